@@ -1,0 +1,1 @@
+//! Pinned threads, UDP sockets and the kernel's signals for oncue.

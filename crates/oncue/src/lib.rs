@@ -1,0 +1,1 @@
+//! Calls that arrive just as a core frees up.

@@ -1,0 +1,1 @@
+//! The oncue wire protocol, without I/O or a clock.

@@ -1,0 +1,1 @@
+//! Core shares, predicted starts and admission, without I/O or a clock.
