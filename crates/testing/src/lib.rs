@@ -1,0 +1,106 @@
+//! What the tests need from the machine, and how they wait.
+//!
+//! A test that cannot run here says so and passes, and `cargo xtask test` counts it:
+//!
+//! ```no_run
+//! use oncue_testing::{Need, require};
+//!
+//! if !require(Need::Shaping) {
+//!     return;
+//! }
+//! ```
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+/// The environment variable that names the file in which skipped tests list themselves.
+pub const SKIP_LOG_VARIABLE: &str = "ONCUE_SKIP_LOG";
+
+/// Long enough that only a condition that will never hold runs out of it, even on a loaded machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A Debian package that some tests use.
+#[derive(Clone, Copy, Debug)]
+pub struct Package {
+    /// Its name for `apt-get install`.
+    pub name: &'static str,
+    /// A command that succeeds once it is installed.
+    probe: &'static [&'static str],
+}
+
+/// Debian's own interpreter, the one that sees Debian's Python packages.
+pub const PYTHON: &str = "/usr/bin/python3";
+
+const IPROUTE: Package = Package { name: "iproute2", probe: &["tc", "-V"] };
+const NFTABLES: Package = Package { name: "nftables", probe: &["nft", "--version"] };
+const MEMCACHED_TOOLS: Package =
+    Package { name: "libmemcached-tools", probe: &["sh", "-c", "command -v memccapable"] };
+const PYMEMCACHE: Package =
+    Package { name: "python3-pymemcache", probe: &[PYTHON, "-c", "import pymemcache"] };
+
+/// Every package that the tests use.
+pub const PACKAGES: &[Package] = &[IPROUTE, NFTABLES, MEMCACHED_TOOLS, PYMEMCACHE];
+
+impl Package {
+    /// Whether the tests can use it now.
+    pub fn is_installed(&self) -> bool {
+        succeeds(self.probe)
+    }
+}
+
+/// Something that not every machine has.
+#[derive(Clone, Copy, Debug)]
+pub enum Need {
+    /// Network namespaces, shaped links and network faults.
+    Shaping,
+    /// The `memccapable` program.
+    Memccapable,
+    /// The `pymemcache` module, for [`PYTHON`].
+    Pymemcache,
+}
+
+impl Need {
+    fn missing(self) -> Option<&'static str> {
+        let packages: &[Package] = match self {
+            Need::Shaping if !succeeds(&["unshare", "--net", "--mount", "true"]) => {
+                return Some("root, with the right to make namespaces");
+            }
+            Need::Shaping => &[IPROUTE, NFTABLES],
+            Need::Memccapable => &[MEMCACHED_TOOLS],
+            Need::Pymemcache => &[PYMEMCACHE],
+        };
+        packages.iter().find(|package| !package.is_installed()).map(|package| package.name)
+    }
+}
+
+/// Whether the calling test can run. If it cannot, it is recorded as skipped.
+#[must_use]
+pub fn require(need: Need) -> bool {
+    let Some(missing) = need.missing() else { return true };
+    let line = format!("{} needs {missing}\n", std::thread::current().name().unwrap_or("a test"));
+    eprint!("skipped: {line}");
+    if let Some(path) = std::env::var_os(SKIP_LOG_VARIABLE) {
+        let log = OpenOptions::new().create(true).append(true).open(path);
+        log.and_then(|mut log| log.write_all(line.as_bytes())).expect("the skip log is writable");
+    }
+    false
+}
+
+/// Waits until `condition` holds.
+///
+/// # Panics
+/// After two minutes, naming `what` it waited for.
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !condition() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn succeeds(command: &[&str]) -> bool {
+    Command::new(command[0]).args(&command[1..]).output().is_ok_and(|run| run.status.success())
+}

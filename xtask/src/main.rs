@@ -1,0 +1,52 @@
+//! The project's own checks: `cargo xtask test`.
+
+mod packages;
+
+use std::process::Command;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use oncue_testing::SKIP_LOG_VARIABLE;
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Checks the format, runs clippy with warnings denied, and runs every test.
+    Test,
+}
+
+/// Cargo's arguments for each step, and what to do when it fails.
+const STEPS: &[(&str, &str)] = &[
+    ("fmt --all --check", "run `cargo fmt --all`"),
+    ("clippy --workspace --all-targets -- --deny warnings", "mend the warnings above"),
+    ("test --workspace --no-fail-fast", "the failed tests are named above"),
+];
+
+fn main() -> Result<()> {
+    let Task::Test = Task::parse();
+    let started = Instant::now();
+    let missing = packages::install_missing();
+    let skip_log = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
+
+    for (number, (arguments, advice)) in (1..).zip(STEPS) {
+        eprintln!("[{number}/{}] cargo {arguments}", STEPS.len());
+        let status = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()))
+            .args(arguments.split(' '))
+            .env(SKIP_LOG_VARIABLE, skip_log.path())
+            .status()
+            .context("cannot run cargo")?;
+        ensure!(status.success(), "`cargo {arguments}` failed: {advice}");
+    }
+
+    let skipped = std::fs::read_to_string(skip_log.path())?;
+    for line in skipped.lines() {
+        eprintln!("skipped: {line}");
+    }
+    if !missing.is_empty() {
+        eprintln!("to run those too: sudo apt-get install {}", missing.join(" "));
+    }
+    let seconds = started.elapsed().as_secs();
+    eprintln!("passed in {seconds} s; {} tests skipped", skipped.lines().count());
+    Ok(())
+}

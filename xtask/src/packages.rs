@@ -1,0 +1,33 @@
+//! The Debian packages that the tests use.
+
+use std::process::Command;
+
+use oncue_testing::PACKAGES;
+
+/// Installs what is missing if this is root, and returns the names that are missing still.
+pub(crate) fn install_missing() -> Vec<&'static str> {
+    let wanted = missing();
+    if !wanted.is_empty() && nix::unistd::geteuid().is_root() {
+        eprintln!("installing {}", wanted.join(" "));
+        apt_get(&["update"]);
+        apt_get(&[&["install", "--yes", "--no-install-recommends"], &wanted[..]].concat());
+    }
+    let missing = missing();
+    if !missing.is_empty() {
+        eprintln!("not installed, so their tests will be skipped: {}", missing.join(" "));
+    }
+    missing
+}
+
+fn missing() -> Vec<&'static str> {
+    PACKAGES.iter().filter(|package| !package.is_installed()).map(|package| package.name).collect()
+}
+
+/// A failure is not fatal: the tests that need the package are skipped and counted.
+fn apt_get(arguments: &[&str]) {
+    let status =
+        Command::new("apt-get").args(arguments).env("DEBIAN_FRONTEND", "noninteractive").status();
+    if !status.is_ok_and(|status| status.success()) {
+        eprintln!("`apt-get {}` failed", arguments.join(" "));
+    }
+}

@@ -1,0 +1,94 @@
+//! The core crates take the time and an input and give back outputs, so that one seed replays
+//! any run of them. This test keeps out whatever would break that.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const CORE_CRATES: &[&str] = &["proto", "sched", "store"];
+
+/// Names that may not appear, and what to use in their place.
+const BANS: &[(&[&str], &str)] = &[
+    (&["Instant", "SystemTime", "clock_gettime", "_rdtsc"], "take `now: Time` as an argument"),
+    (
+        &["UdpSocket", "TcpStream", "TcpListener", "UnixStream", "UnixDatagram", "socket2"],
+        "hand datagrams to the caller, which owns the sockets",
+    ),
+    (&["std::fs", "fs::", "OpenOptions"], "hand writes to the caller, which owns the disk"),
+    (
+        &["std::thread", "thread::", "tokio", "rayon"],
+        "return the time at which to be called again; the caller owns the threads",
+    ),
+    (
+        &[
+            "thread_rng",
+            "ThreadRng",
+            "rand::rng",
+            "rand::random",
+            "OsRng",
+            "from_os_rng",
+            "getrandom",
+        ],
+        "take a seed as an argument and use `SeedableRng::seed_from_u64`",
+    ),
+    (
+        &["RandomState", "HashMap::new", "HashSet::new", "HashMap::with_capacity"],
+        "use `FxHashMap` or `BTreeMap`, whose order is the same in every run",
+    ),
+];
+
+/// Whether `name` is in `code` as a whole, and not as part of a longer identifier.
+fn mentions(code: &str, name: &str) -> bool {
+    let in_identifier = |letter: char| letter.is_alphanumeric() || letter == '_';
+    code.match_indices(name).any(|(start, _)| {
+        let runs_on =
+            name.ends_with(in_identifier) && code[start + name.len()..].starts_with(in_identifier);
+        !code[..start].ends_with(in_identifier) && !runs_on
+    })
+}
+
+fn complaints(source: &str) -> Vec<String> {
+    let mut found = Vec::new();
+    for (number, line) in (1..).zip(source.lines()) {
+        let code = line.split("//").next().unwrap_or_default();
+        for (names, replacement) in BANS {
+            if let Some(name) = names.iter().find(|name| mentions(code, name)) {
+                found.push(format!("{number}: `{name}` is banned here; {replacement}"));
+            }
+        }
+    }
+    found
+}
+
+fn rust_files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| if path.is_dir() { rust_files(&path) } else { vec![path] })
+        .filter(|path| path.extension().is_some_and(|extension| extension == "rs"))
+        .collect()
+}
+
+#[test]
+fn core_crates_have_no_clocks_sockets_threads_or_unseeded_randomness() {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("crates");
+    let files: Vec<_> =
+        CORE_CRATES.iter().flat_map(|name| rust_files(&crates.join(name).join("src"))).collect();
+    assert!(!files.is_empty(), "the core crates have moved; update CORE_CRATES");
+
+    let mut report = String::new();
+    for file in files {
+        for complaint in complaints(&fs::read_to_string(&file).unwrap()) {
+            report += &format!("{}:{complaint}\n", file.display());
+        }
+    }
+    assert!(report.is_empty(), "\n{report}");
+}
+
+#[test]
+fn bans_catch_code_but_not_comments_or_longer_names() {
+    for banned in ["Instant::now()", "thread::spawn(work)", "rand::rng()", "HashMap::new()"] {
+        assert_eq!(complaints(banned).len(), 1, "{banned}");
+    }
+    for allowed in ["// not an Instant", "rand::rngs::SmallRng", "FxHashMap::new()", "refs::all"] {
+        assert!(complaints(allowed).is_empty(), "{allowed}");
+    }
+}
