@@ -22,7 +22,20 @@ hop. It needs no neighbour entry for each address. Its link has no shaper: 2,000
 | shaped, with 0.1% each of loss, reordering and duplicates | 8.1 | 7.4 | 8.3 |
 
 The last two rows differ by no more than the noise. The profile is flat: no function takes 3%. `br_netfilter` is built
-into this kernel, and its hook still takes 1.5% when turned off. Conntrack does not appear. We left it there.
+into this kernel, and its hook still takes 1.5% when turned off. Conntrack does not appear.
+
+We then tried three changes, in turn with the rig as it is. Medians of five runs, host to crowd:
+
+| µs | 1 sender | 12 senders |
+|---|---|---|
+| the bridge, as built | 7.25 | 8.81 |
+| `tc mirred` from port to port, with no bridge | 6.80 | 8.86 |
+| early demultiplexing off, and local sources accepted | 7.06 | 9.13 |
+| no shaper on the host's own `eth0` | 6.48 | 6.99 |
+
+We guessed that the bridge was the cost. It is not: `mirred` gains nothing once cores send together, so the bridge stays.
+What grows with the senders is the shaper, whose one lock all of a host's cores share. It stays too, because
+without it the link would not be 10 Gbit/s.
 
 **Loss, reordering and duplicates.** This kernel has no `netem`. nftables can draw a random number, drop, copy and
 redirect where a packet enters the switch, but it cannot delay. We thought of an `ifb` with a slow `tbf`, and did not

@@ -40,7 +40,8 @@ fn send_cost_us(from: &Node, to: &Node, senders: usize) -> Result<f64> {
 fn show(label: &str, network: &Network) -> Result<()> {
     let [host, crowd] = network.nodes() else { unreachable!() };
     for senders in [1, 4, 12] {
-        let (out, back) = (send_cost_us(host, crowd, senders)?, send_cost_us(crowd, host, senders)?);
+        let (out, back) =
+            (send_cost_us(host, crowd, senders)?, send_cost_us(crowd, host, senders)?);
         println!("{label}, {senders:2} senders: host to crowd {out:.2} µs, back {back:.2} µs");
     }
     Ok(())
