@@ -1,1 +1,60 @@
 //! The oncue wire protocol, without I/O or a clock.
+//!
+//! A [`Caller`] starts calls and a [`Server`] answers them. Both are a [`Machine`]: the time and
+//! datagrams go in, and datagrams and one deadline come out. A host runs one of each for every
+//! core. What those have to agree on, such as the room left on the link, is in a few atomics.
+//!
+//! `docs/protocol.md` describes the protocol in prose.
+
+mod caller;
+mod counters;
+mod credit;
+mod message;
+mod method;
+mod server;
+mod settings;
+mod support;
+mod wire;
+
+use std::net::{IpAddr, SocketAddr};
+
+pub use caller::{Call, Caller, Ending, Origin, REPLICAS_MAX, Replicas, Route};
+pub use counters::Counters;
+pub use credit::{Downlink, Grants, Prefix};
+pub use method::MethodId;
+pub use server::{Answer, Claim, Commitment, Job, RequestHandle, Server, Target, Workers};
+pub use settings::{MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX};
+pub use support::{Buffer, Time, UnknownChoice};
+pub use wire::{Address, Direction, LANE_OFFSET, Status, Transmit, address_of, frame_table};
+
+/// Where and when a datagram came in.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    /// The sender.
+    pub remote: SocketAddr,
+    /// The address that it was sent to, where a host has several.
+    pub local: Option<IpAddr>,
+    /// When it reached this host's kernel, which may be well before it was read.
+    pub at: Time,
+}
+
+/// How a [`Caller`] or a [`Server`] is driven.
+///
+/// Any input can change [`due_at`](Machine::due_at). Whenever that time has come, call
+/// [`handle_timers`](Machine::handle_timers) and then [`poll_transmit`](Machine::poll_transmit).
+pub trait Machine {
+    /// Takes one datagram. Anything malformed or unexpected is counted and ignored.
+    fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]);
+
+    /// Does whatever has fallen due.
+    fn handle_timers(&mut self, now: Time);
+
+    /// Fills `transmit` with datagrams for one peer, or returns `false` if there are none.
+    fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool;
+
+    /// When there is next something to do; in the past while there is something to send.
+    fn due_at(&self) -> Time;
+
+    /// What has happened so far.
+    fn counters(&self) -> Counters;
+}

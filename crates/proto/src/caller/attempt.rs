@@ -1,0 +1,164 @@
+//! One try at a call, on one session.
+
+use std::time::Duration;
+
+use super::origin::FirstGrant;
+use super::{Call, Caller, Route};
+use crate::credit::prefix_budget;
+use crate::message::{Inbound, Outbound};
+use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
+
+/// Probes slow down by halves, to this many times the first wait.
+const BACKOFF_MAX: u32 = 8;
+
+pub(super) struct Attempt {
+    pub(super) call: usize,
+    pub(super) replica: usize,
+    pub(super) session: usize,
+    pub(super) number: u64,
+    detour: u8,
+
+    pub(super) prefix_bytes: u32,
+    pub(super) request: Outbound,
+    pub(super) first_grant: FirstGrant,
+    pub(super) response: Option<(Status, Inbound)>,
+
+    pub(super) owes_announce: bool,
+    pub(super) was_announced: bool,
+    /// Whether it is in its session's queue of things to send.
+    pub(super) is_sending: bool,
+    pub(super) is_in_line: bool,
+
+    pub(super) patience: Duration,
+    pub(super) progress_at: Time,
+    pub(super) probe_at: Time,
+    /// Since the last progress.
+    pub(super) probes: u32,
+}
+
+impl Attempt {
+    pub(super) fn note_progress(&mut self, now: Time) {
+        (self.progress_at, self.probe_at, self.probes) = (now, now + self.patience, 0);
+    }
+}
+
+impl<T> Caller<T> {
+    pub(super) fn open_attempt(&mut self, now: Time, call_key: usize, replica: usize) {
+        let open = &mut self.calls[call_key];
+        let (call, origin) = (&open.call, &open.call.replicas.origin);
+        let route = &call.replicas.routes[replica];
+        // A hedge to the same server takes another of its lanes, in case the first is stuck.
+        let others = || open.attempts.iter().map(|&other| &self.attempts[other]);
+        let is_free =
+            |&detour: &u8| others().all(|it| (it.replica, it.detour) != (replica, detour));
+        let detour = (0..u8::MAX).find(is_free).expect("a call has few attempts");
+        let from = (origin.source, self.lane);
+        let session_key = self.sessions.find_or_open(now, (route, detour), from, &mut self.random);
+        let session = &mut self.sessions[session_key];
+
+        let (prefix_bytes, first_grant) = unscheduled(&self.settings, now, call, route);
+        let patience = origin.patience(call.method);
+        let key = self.attempts.insert(Attempt {
+            call: call_key,
+            replica,
+            session: session_key,
+            number: session.next_attempt,
+            detour,
+            prefix_bytes,
+            request: Outbound::new(call.payload.len() as u32, prefix_bytes),
+            first_grant,
+            response: None,
+            owes_announce: true,
+            was_announced: false,
+            is_sending: false,
+            is_in_line: false,
+            patience,
+            progress_at: now,
+            probe_at: now + patience,
+            probes: 0,
+        });
+        session.attempts.insert(session.next_attempt, key);
+        session.next_attempt += 1;
+        open.attempts.push(key);
+        open.attempts_made += 1;
+        open.tried |= 1 << replica;
+        self.send(key);
+        self.set_timer(call_key);
+    }
+
+    /// Removes an attempt and gives back its credit.
+    pub(super) fn close_attempt(&mut self, key: usize) -> Attempt {
+        let mut attempt = self.attempts.remove(key);
+        let open = &mut self.calls[attempt.call];
+        open.attempts.retain(|other| *other != key);
+        self.sessions[attempt.session].attempts.remove(attempt.number);
+        let origin = &open.call.replicas.origin;
+        origin.release_first_grant(&mut attempt.first_grant);
+        if let Some((_, inbound)) = &mut attempt.response {
+            inbound.release(&origin.link);
+        }
+        if attempt.is_in_line {
+            self.line.keys.retain(|&other| other != key);
+        }
+        attempt
+    }
+
+    /// Closes an attempt that the server still thinks is wanted.
+    pub(super) fn abandon_attempt(&mut self, key: usize) {
+        let attempt = self.close_attempt(key);
+        if attempt.was_announced {
+            self.sessions[attempt.session].cancel(attempt.number);
+            // News that frees only a little memory can wait for the next datagram.
+            if !attempt.request.is_all_sent() || attempt.response.is_some() {
+                self.sessions.mark_ready(attempt.session);
+            }
+        }
+    }
+
+    /// Asks the server for whatever has been lost, in either direction.
+    pub(super) fn probe(&mut self, now: Time, key: usize) {
+        let attempt = &mut self.attempts[key];
+        attempt.probes += 1;
+        attempt.probe_at = now + attempt.patience * BACKOFF_MAX.min(1 << attempt.probes.min(16));
+        let session = &self.sessions[attempt.session];
+        if session.heard_at + attempt.patience <= now {
+            session.route.note_silence(now);
+        }
+        self.counters.probes += 1;
+        match &mut attempt.response {
+            Some((_, inbound)) => {
+                // The lease on the response's credit ends here too.
+                self.counters.leases_expired += u64::from(inbound.holds_credit());
+                inbound.release(&self.calls[attempt.call].call.replicas.origin.link);
+                inbound.ask_again();
+                self.join_line(now, key);
+            }
+            None => {
+                attempt.owes_announce = true;
+                let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
+                attempt.request.resend(0..bytes);
+                self.send(key);
+            }
+        }
+    }
+
+    /// Queues the attempt to say whatever it owes.
+    pub(super) fn send(&mut self, key: usize) {
+        let attempt = &mut self.attempts[key];
+        if !std::mem::replace(&mut attempt.is_sending, true) {
+            self.sessions[attempt.session].sending.push_back(attempt.number);
+            self.sessions.mark_ready(attempt.session);
+        }
+    }
+}
+
+/// What goes without a grant of its own: the request's prefix, and the start of the response.
+fn unscheduled(settings: &Settings, now: Time, call: &Call, route: &Route) -> (u32, FirstGrant) {
+    let size = call.payload.len() as u32;
+    if !settings.grants.policy().is_scheduled() {
+        return (size, FirstGrant { bytes: MESSAGE_BYTES_MAX as u32, charge: 0 });
+    }
+    let standing = prefix_budget(settings, Duration::ZERO);
+    let budget = route.prefix_bytes(now, call.method.service).unwrap_or(standing);
+    (size.min(budget), call.replicas.origin.take_first_grant(call.method))
+}

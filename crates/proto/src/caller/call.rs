@@ -1,0 +1,177 @@
+//! A call's life: when it probes, hedges, tries again or ends.
+//!
+//! A write has one attempt open at a time, and gets another only after a definite refusal. That,
+//! and a server running each attempt at most once, is all there is to at-most-once.
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use rand::Rng;
+
+use super::{Call, Caller, Ending};
+use crate::wire::Reason;
+use crate::{MESSAGE_BYTES_MAX, Time};
+
+const CALLS_MAX: usize = 1 << 16;
+const OPEN_ATTEMPTS_MAX: usize = 3;
+const ATTEMPTS_MAX: u32 = 6;
+
+/// A second copy of a larger request costs the link more than waiting costs the call.
+const HEDGED_BYTES_MAX: usize = 128 << 10;
+
+const RETRY_AFTER_MIN: Duration = Duration::from_micros(50);
+
+pub(super) struct OpenCall<T> {
+    pub(super) call: Call,
+    token: T,
+    pub(super) attempts: ArrayVec<usize, OPEN_ATTEMPTS_MAX>,
+    pub(super) attempts_made: u32,
+    /// One bit for each replica.
+    pub(super) tried: u8,
+    retry_at: Time,
+}
+
+impl<T> Caller<T> {
+    /// Starts a call. `token` comes back exactly once, from [`poll_ending`](Self::poll_ending).
+    pub fn start(&mut self, now: Time, call: Call, token: T) {
+        assert!(call.payload.len() <= MESSAGE_BYTES_MAX);
+        if call.deadline <= now {
+            return self.endings.push_back((token, Ending::Timeout));
+        }
+        if self.calls.len() >= CALLS_MAX {
+            self.counters.turned_away += 1;
+            return self.endings.push_back((token, Ending::Busy));
+        }
+        self.ping_silent_replicas(now, &call);
+        call.replicas.origin.earn_extra_attempts();
+        let Call { first_replica, cancel_id, .. } = call;
+        let (attempts, retry_at) = (ArrayVec::new(), Time::NEVER);
+        let open = OpenCall { call, token, attempts, attempts_made: 0, tried: 0, retry_at };
+        let key = self.calls.insert(open);
+        if let Some(cancel_id) = cancel_id {
+            self.key_of_cancel_id.insert(cancel_id, key);
+        }
+        self.open_attempt(now, key, first_replica);
+    }
+
+    fn ping_silent_replicas(&mut self, now: Time, call: &Call) {
+        let from = (call.replicas.origin.source, self.lane);
+        for route in call.replicas.routes.iter().filter(|route| route.take_ping(now)) {
+            let session = self.sessions.find_or_open(now, (route, 0), from, &mut self.random);
+            self.sessions[session].owes_ping = true;
+            self.sessions.mark_ready(session);
+        }
+    }
+
+    pub(super) fn end(&mut self, key: usize, ending: Ending) {
+        while let Some(&attempt) = self.calls[key].attempts.last() {
+            self.abandon_attempt(attempt);
+        }
+        self.timers.cancel(key);
+        let open = self.calls.remove(key);
+        if let Some(cancel_id) = open.call.cancel_id {
+            self.key_of_cancel_id.remove(&cancel_id);
+        }
+        self.endings.push_back((open.token, ending));
+    }
+
+    pub(super) fn set_timer(&mut self, key: usize) {
+        let open = &self.calls[key];
+        let probes = open.attempts.iter().map(|&attempt| self.attempts[attempt].probe_at);
+        self.timers.set(key, probes.fold(open.call.deadline.min(open.retry_at), Time::min));
+    }
+
+    pub(super) fn on_call_timer(&mut self, now: Time, key: usize) {
+        let open = &mut self.calls[key];
+        if open.call.deadline <= now {
+            let ending = if open.attempts.is_empty() { Ending::Busy } else { Ending::Timeout };
+            return self.end(key, ending);
+        }
+        if open.retry_at <= now {
+            open.retry_at = Time::NEVER;
+            let replica = self.next_replica(now, key);
+            return self.open_attempt(now, key, replica);
+        }
+        for attempt in open.attempts.clone() {
+            if self.attempts[attempt].probe_at <= now {
+                self.probe(now, attempt);
+                self.hedge(now, key, attempt);
+            }
+        }
+        self.set_timer(key);
+    }
+
+    /// Starts a read again beside its `slow` attempt. A probe repairs losses, but it cannot help
+    /// a request that is in the hands of a stalled core or a dead server.
+    fn hedge(&mut self, now: Time, key: usize, slow: usize) {
+        let open = &self.calls[key];
+        let is_useful = !open.call.is_write
+            && open.call.may_hedge
+            && open.attempts.last() == Some(&slow)
+            && !open.attempts.is_full()
+            && (open.call.payload.len() <= HEDGED_BYTES_MAX || self.attempts[slow].probes > 2);
+        if is_useful && self.take_extra_attempt(key) {
+            self.counters.hedges += 1;
+            let replica = self.next_replica(now, key);
+            self.open_attempt(now, key, replica);
+        }
+    }
+
+    pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, after: Duration) {
+        let key = self.close_attempt(attempt).call;
+        let open = &self.calls[key];
+        if open.call.is_write && why == Reason::Forgotten {
+            return self.end(key, Ending::Timeout);
+        }
+        if !open.attempts.is_empty() {
+            return;
+        }
+        let replica = self.next_replica(now, key);
+        let open = &self.calls[key];
+        let retry_at = if open.tried & (1 << replica) == 0 {
+            now
+        } else {
+            // Callers that were refused together must not come back together.
+            let wait = after.max(RETRY_AFTER_MIN * (1 << (open.attempts_made - 1)));
+            now + wait.mul_f32(self.random.random_range(0.5..1.5))
+        };
+        if !(open.call.may_retry && retry_at < open.call.deadline && self.take_extra_attempt(key)) {
+            return self.end(key, Ending::Busy);
+        }
+        self.counters.retries += 1;
+        if retry_at == now {
+            self.open_attempt(now, key, replica);
+        } else {
+            self.calls[key].retry_at = retry_at;
+            self.set_timer(key);
+        }
+    }
+
+    /// The server is not the incarnation that `session` was with, so nothing sent on it will be
+    /// answered. A write that was sent may have run in the last one, and must not be sent again.
+    pub(super) fn on_reset(&mut self, now: Time, session: usize) {
+        self.counters.resets += 1;
+        let keys: Vec<_> = self.sessions[session].attempts.keys().collect();
+        let closed: Vec<_> = keys.into_iter().map(|key| self.close_attempt(key)).collect();
+        self.sessions.close(session);
+        for attempt in closed {
+            let open = &self.calls[attempt.call];
+            let may_have_run = open.call.is_write && attempt.was_announced;
+            if !may_have_run && open.attempts_made < ATTEMPTS_MAX {
+                self.open_attempt(now, attempt.call, attempt.replica);
+            } else if open.attempts.is_empty() {
+                self.end(attempt.call, Ending::Timeout);
+            }
+        }
+    }
+
+    fn take_extra_attempt(&self, key: usize) -> bool {
+        let open = &self.calls[key];
+        open.attempts_made < ATTEMPTS_MAX && open.call.replicas.origin.take_extra_attempt()
+    }
+
+    fn next_replica(&mut self, now: Time, key: usize) -> usize {
+        let OpenCall { call, tried, .. } = &self.calls[key];
+        call.replicas.choose_untried(now, call.method.service, self.random.random(), *tried)
+    }
+}

@@ -1,0 +1,151 @@
+//! The half of a lane that makes calls.
+//!
+//! A *call* is what the user starts, and ends exactly once. It makes *attempts*, each to one
+//! incarnation of one server over a *session*. `call.rs` decides when to make another,
+//! `attempt.rs` opens and closes them, `receive.rs` and `transmit.rs` speak to the server, and
+//! `grant.rs` paces the responses.
+
+mod attempt;
+mod call;
+mod grant;
+mod origin;
+mod receive;
+mod replicas;
+mod route;
+mod session;
+mod table;
+mod transmit;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::attempt::Attempt;
+use self::call::OpenCall;
+use self::grant::Line;
+pub use self::origin::Origin;
+pub use self::replicas::{REPLICAS_MAX, Replicas};
+pub use self::route::Route;
+use self::session::Sessions;
+use crate::support::Timers;
+use crate::{Arrival, Buffer, Counters, Machine, MethodId, Settings, Status, Time, Transmit};
+
+/// A call to make.
+pub struct Call {
+    /// Who can answer.
+    pub replicas: Arc<Replicas>,
+    /// Who is asked first, from [`Replicas::choose`].
+    pub first_replica: usize,
+    /// What to run.
+    pub method: MethodId,
+    /// Whether it must run at most once.
+    pub is_write: bool,
+    /// The request, of at most [`MESSAGE_BYTES_MAX`](crate::MESSAGE_BYTES_MAX).
+    pub payload: Buffer,
+    /// When to give up, at most [`TIMEOUT_MAX`](crate::TIMEOUT_MAX) away.
+    pub deadline: Time,
+    /// The page's priority. The lowest are refused first.
+    pub priority: u8,
+    /// Whether a slow read may be started again elsewhere.
+    pub may_hedge: bool,
+    /// Whether a refused call may be tried again.
+    pub may_retry: bool,
+    /// A number that no other open call has, for [`Caller::cancel`].
+    pub cancel_id: Option<u64>,
+}
+
+/// How a call ended.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// A server answered.
+    Response(Status, Buffer),
+    /// It was refused. A write has not run and never will.
+    Busy,
+    /// No answer came. A write may have run, once.
+    Timeout,
+}
+
+/// Makes calls, and ends each exactly once. `T` is whatever the host needs to deliver an ending.
+pub struct Caller<T> {
+    settings: Settings,
+    lane: u8,
+    random: StdRng,
+    sessions: Sessions,
+    calls: Slab<OpenCall<T>>,
+    attempts: Slab<Attempt>,
+    key_of_cancel_id: FxHashMap<u64, usize>,
+    /// One for each call, never later than the first thing that it has due.
+    timers: Timers,
+    line: Line,
+    endings: VecDeque<(T, Ending)>,
+    counters: Counters,
+}
+
+impl<T> Caller<T> {
+    /// The caller for `lane` of a host. `seed` must be fresh entropy, or else a restarted host
+    /// could be mistaken for its last life.
+    pub fn new(settings: Settings, lane: u8, seed: [u8; 32]) -> Self {
+        Self {
+            settings,
+            lane,
+            random: StdRng::from_seed(seed),
+            sessions: Sessions::default(),
+            calls: Slab::new(),
+            attempts: Slab::new(),
+            key_of_cancel_id: FxHashMap::default(),
+            timers: Timers::default(),
+            line: Line::default(),
+            endings: VecDeque::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Ends a call now as a timeout, and has its servers free what they hold for it.
+    pub fn cancel(&mut self, cancel_id: u64) {
+        if let Some(&key) = self.key_of_cancel_id.get(&cancel_id) {
+            self.end(key, Ending::Timeout);
+        }
+    }
+
+    /// The next call that has ended.
+    pub fn poll_ending(&mut self) -> Option<(T, Ending)> {
+        self.endings.pop_front()
+    }
+
+    /// How many calls have not ended.
+    pub fn open_calls(&self) -> usize {
+        self.calls.len()
+    }
+}
+
+impl<T> Machine for Caller<T> {
+    fn handle_datagram(&mut self, now: Time, _: Arrival, datagram: &[u8]) {
+        if self.receive(now, datagram).is_none() {
+            self.counters.ignored += 1;
+        }
+    }
+
+    fn handle_timers(&mut self, now: Time) {
+        while let Some(key) = self.timers.pop_due(now) {
+            self.on_call_timer(now, key);
+        }
+        self.sessions.expire(now);
+    }
+
+    fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
+        self.grant(now);
+        self.pack(now, transmit)
+    }
+
+    fn due_at(&self) -> Time {
+        self.timers.next().min(self.line.reconsider_at).min(self.sessions.due_at())
+    }
+
+    fn counters(&self) -> Counters {
+        self.counters
+    }
+}

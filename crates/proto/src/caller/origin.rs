@@ -1,0 +1,125 @@
+//! What all the calls of one host share: its budgets, and what it has learned of each method.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::table::Table;
+use crate::{Downlink, MethodId, Settings};
+
+/// Each call earns one unit, so a retry or hedge that costs twenty keeps them to 5% of calls.
+const EXTRA_ATTEMPT_UNITS: u32 = 20;
+/// Enough to move a whole page's calls off a replica that has just died.
+const EXTRA_UNITS_MAX: u32 = 300 * EXTRA_ATTEMPT_UNITS;
+
+/// The least first grant: an error message or a small value never waits for another.
+const FIRST_GRANT_BYTES_MIN: u32 = 512;
+
+const PATIENCE_MIN_NS: u32 = 500_000;
+const PATIENCE_MAX_NS: u32 = 2_000_000_000;
+
+#[derive(Default)]
+struct Estimate {
+    /// The mean response. Zero until one has come.
+    response_bytes: AtomicU32,
+    /// How long a healthy server can stay quiet about one call: about the 99.5th percentile.
+    patience_ns: AtomicU32,
+}
+
+/// A response's first grant, and what it counts for in the budget.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FirstGrant {
+    pub(super) bytes: u32,
+    pub(super) charge: u32,
+}
+
+/// The identity that calls are made under. Lanes share it without a lock.
+pub struct Origin {
+    pub(super) source: Option<IpAddr>,
+    pub(super) link: Arc<Downlink>,
+    unscheduled_bytes_max: u32,
+    /// What the first grants of open calls are expected to bring.
+    unscheduled_bytes: AtomicU32,
+    spent_units: AtomicU32,
+    estimates: Table<Estimate, 32>,
+}
+
+impl Origin {
+    /// An origin that sends from `source`, or from whatever address the kernel picks, and whose
+    /// responses come in over `link`.
+    pub fn new(settings: &Settings, source: Option<IpAddr>, link: Arc<Downlink>) -> Self {
+        Self {
+            source,
+            link,
+            unscheduled_bytes_max: settings.unscheduled_bytes_max(),
+            unscheduled_bytes: AtomicU32::new(0),
+            spent_units: AtomicU32::new(0),
+            estimates: Table::default(),
+        }
+    }
+
+    /// The credit that open calls hold, in bytes. Zero once they have all ended.
+    pub fn credit_held_bytes(&self) -> u32 {
+        self.unscheduled_bytes.load(Relaxed) + self.link.granted_bytes()
+    }
+
+    /// Most responses are far smaller than their grant, so each is charged its method's mean.
+    /// That lets 300 calls each be granted several packets out of a budget of one packet each.
+    pub(super) fn take_first_grant(&self, method: MethodId) -> FirstGrant {
+        let free = self.unscheduled_bytes_max.saturating_sub(self.unscheduled_bytes.load(Relaxed));
+        let bytes = (free / 8).min(self.link.window_bytes()).max(FIRST_GRANT_BYTES_MIN);
+        let charge = match self.estimate(method).response_bytes.load(Relaxed) {
+            0 => bytes,
+            mean => mean.min(bytes),
+        };
+        self.unscheduled_bytes.fetch_add(charge, Relaxed);
+        FirstGrant { bytes, charge }
+    }
+
+    pub(super) fn release_first_grant(&self, grant: &mut FirstGrant) {
+        if grant.charge > 0 {
+            self.unscheduled_bytes.fetch_sub(std::mem::take(&mut grant.charge), Relaxed);
+        }
+    }
+
+    pub(super) fn patience(&self, method: MethodId) -> Duration {
+        let patience_ns = self.estimate(method).patience_ns.load(Relaxed);
+        Duration::from_nanos(patience_ns.max(PATIENCE_MIN_NS).into())
+    }
+
+    /// Learns from a response of `size` that came `waited` after the last sign of progress, on an
+    /// attempt that was given `patience`. Racing updates lose a sample, which is harmless.
+    pub(super) fn learn(&self, method: MethodId, size: u32, waited: Duration, patience: Duration) {
+        let estimate = self.estimate(method);
+        let mean = match estimate.response_bytes.load(Relaxed) {
+            0 => size,
+            mean => (mean * 15 + size) / 16,
+        };
+        estimate.response_bytes.store(mean.max(1), Relaxed);
+
+        // The step up starts from the attempt's own patience, so that one stall that delays a
+        // whole page is one step, not 300.
+        let current = estimate.patience_ns.load(Relaxed);
+        if waited > patience {
+            let raised = (patience * 5 / 4).as_nanos().min(PATIENCE_MAX_NS.into()) as u32;
+            estimate.patience_ns.store(current.max(raised), Relaxed);
+        } else if current > PATIENCE_MIN_NS {
+            estimate.patience_ns.store(current - current / 1024, Relaxed);
+        }
+    }
+
+    pub(super) fn earn_extra_attempts(&self) {
+        let _ = self.spent_units.fetch_update(Relaxed, Relaxed, |spent| spent.checked_sub(1));
+    }
+
+    pub(super) fn take_extra_attempt(&self) -> bool {
+        let spend = |spent| Some(spent + EXTRA_ATTEMPT_UNITS).filter(|&it| it <= EXTRA_UNITS_MAX);
+        self.spent_units.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    }
+
+    fn estimate(&self, method: MethodId) -> &Estimate {
+        self.estimates.get(method.service ^ method.method.rotate_left(16))
+    }
+}

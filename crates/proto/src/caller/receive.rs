@@ -1,0 +1,118 @@
+//! What each of a server's frames does.
+
+use super::{Caller, Ending};
+use crate::message::Inbound;
+use crate::wire::{self, Direction, Frame, Report};
+use crate::{MESSAGE_BYTES_MAX, Status, Time};
+
+/// A refusal counts against its replica at least as much as a queue this long.
+const REFUSAL_START_US: u16 = 1000;
+
+/// The server is told at once that it may free a response larger than this.
+const LARGE_RESPONSE_BYTES: usize = 64 << 10;
+
+impl<T> Caller<T> {
+    pub(super) fn receive(&mut self, now: Time, datagram: &[u8]) -> Option<()> {
+        let (header, frames) = wire::open(datagram, Direction::ToCaller)?;
+        // Our incarnation is a nonce: whoever echoes it has heard from this very session.
+        let key = self.sessions.find(header.caller).filter(|_| header.server != 0)?;
+        self.sessions[key].heard_at = now;
+        self.sessions[key].route.note_heard();
+        if !self.sessions[key].is_bound() {
+            self.bind(key, header.server);
+        } else if self.sessions[key].header.server != header.server {
+            self.on_reset(now, key);
+            return Some(());
+        }
+        for (frame, bytes) in frames {
+            if frame == (Frame::Reset {}) {
+                self.on_reset(now, key);
+                break;
+            }
+            let attempts = &self.sessions[key].attempts;
+            if let Some(attempt) = frame.attempt().and_then(|number| attempts.get(number)) {
+                self.on_frame(now, attempt, frame, bytes);
+            }
+        }
+        Some(())
+    }
+
+    /// Ties a session to the incarnation that first answered it, which lets its writes go.
+    fn bind(&mut self, session: usize, server: u128) {
+        self.sessions[session].header.server = server;
+        let keys = self.sessions[session].attempts.keys();
+        for key in keys.filter(|&key| !self.attempts[key].was_announced).collect::<Vec<_>>() {
+            self.send(key);
+        }
+    }
+
+    fn on_frame(&mut self, now: Time, key: usize, frame: Frame, bytes: &[u8]) {
+        let attempt = &mut self.attempts[key];
+        match frame {
+            _ if !attempt.was_announced => {}
+            Frame::Grant { limit, .. } if attempt.request.grant(limit) => {
+                attempt.note_progress(now);
+                self.send(key);
+            }
+            Frame::Resend { start, end, .. } => {
+                attempt.request.resend(start..end);
+                self.send(key);
+            }
+            Frame::Reply { status, size, report, .. }
+                if attempt.response.is_none() && size as usize <= MESSAGE_BYTES_MAX =>
+            {
+                self.note_report(now, key, report);
+                self.on_reply(now, key, status, size);
+            }
+            Frame::Data { offset, .. } => {
+                let link = &self.calls[attempt.call].call.replicas.origin.link;
+                if let Some((_, inbound)) = &mut attempt.response
+                    && inbound.insert(offset, bytes, link)
+                {
+                    self.on_response_progress(now, key);
+                }
+            }
+            Frame::Refuse { reason, retry_after, report, .. } => {
+                let start_us = report.start_us.max(REFUSAL_START_US);
+                self.note_report(now, key, Report { start_us, ..report });
+                self.on_refusal(now, key, reason, retry_after);
+            }
+            _ => {}
+        }
+    }
+
+    fn note_report(&self, now: Time, key: usize, report: Report) {
+        let attempt = &self.attempts[key];
+        let service = self.calls[attempt.call].call.method.service;
+        self.sessions[attempt.session].route.note_report(now, service, report);
+    }
+
+    fn on_reply(&mut self, now: Time, key: usize, status: Status, size: u32) {
+        let attempt = &mut self.attempts[key];
+        let call = &self.calls[attempt.call].call;
+        let origin = &call.replicas.origin;
+        origin.learn(call.method, size, now - attempt.progress_at, attempt.patience);
+        origin.release_first_grant(&mut attempt.first_grant);
+        attempt.response = Some((status, Inbound::new(size, attempt.first_grant.bytes)));
+        self.on_response_progress(now, key);
+    }
+
+    fn on_response_progress(&mut self, now: Time, key: usize) {
+        let attempt = &mut self.attempts[key];
+        attempt.note_progress(now);
+        let (status, inbound) = attempt.response.as_mut().expect("a response has begun");
+        if inbound.is_whole() {
+            let (status, body) = (*status, inbound.take_bytes());
+            let attempt = self.close_attempt(key);
+            if body.len() > LARGE_RESPONSE_BYTES {
+                self.sessions[attempt.session].cancel(attempt.number);
+                self.sessions.mark_ready(attempt.session);
+            }
+            return self.end(attempt.call, Ending::Response(status, body));
+        }
+        let link = &self.calls[attempt.call].call.replicas.origin.link;
+        if !inbound.is_all_granted() && inbound.credit_wanted(link) > 0 {
+            self.join_line(now, key);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Which of a shard's replicas gets a call.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use arrayvec::ArrayVec;
+
+use super::{Origin, Route};
+use crate::Time;
+
+/// The most replicas that a shard can have.
+pub const REPLICAS_MAX: usize = 8;
+
+/// The servers that can answer for one shard, as one origin sees them.
+pub struct Replicas {
+    pub(super) origin: Arc<Origin>,
+    pub(super) routes: ArrayVec<Arc<Route>, REPLICAS_MAX>,
+}
+
+impl Replicas {
+    /// Takes from one to [`REPLICAS_MAX`] routes. An origin should have one route to each server,
+    /// shared by all its shards.
+    pub fn new(origin: Arc<Origin>, routes: impl IntoIterator<Item = Arc<Route>>) -> Self {
+        let routes: ArrayVec<_, REPLICAS_MAX> = routes.into_iter().collect();
+        assert!(!routes.is_empty(), "a shard has a replica");
+        Self { origin, routes }
+    }
+
+    /// The replicas' addresses.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.routes.iter().map(|route| route.address)
+    }
+
+    /// Picks the replica for a call's first attempt.
+    pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
+        self.choose_untried(now, service, entropy, 0)
+    }
+
+    /// The lane that should make a call to `replica`, modulo however many the host has.
+    pub fn lane(&self, replica: usize) -> usize {
+        self.routes[replica].lane.into()
+    }
+
+    /// The better of two, at random, among the best class: those that answer and have not been
+    /// tried. Always taking the best of all would send every caller to the same one.
+    pub(super) fn choose_untried(&self, now: Time, service: u32, entropy: u32, tried: u8) -> usize {
+        if self.routes.len() == 1 {
+            return 0;
+        }
+        let classes: ArrayVec<_, REPLICAS_MAX> = (self.routes.iter().enumerate())
+            .map(|(replica, route)| (route.is_silent(), tried & (1 << replica) != 0))
+            .collect();
+        let best_class = classes.iter().min();
+        let mut pool: ArrayVec<_, REPLICAS_MAX> =
+            (0..classes.len()).filter(|&replica| Some(&classes[replica]) == best_class).collect();
+        let first = pool.swap_remove((entropy & 0xffff) as usize % pool.len());
+        let second = pool.get((entropy >> 16) as usize % pool.len().max(1)).copied();
+        let start_us = |replica: usize| self.routes[replica].start_us(now, service);
+        second.filter(|&second| start_us(second) < start_us(first)).unwrap_or(first)
+    }
+}

@@ -1,0 +1,88 @@
+//! What an origin believes about one server. Lanes share it without a lock.
+
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::table::Table;
+use crate::Time;
+use crate::wire::Report;
+
+/// A report counts for less as it ages, and for nothing after this.
+const REPORT_LIFETIME_US: u32 = 4_000;
+
+const PING_EVERY: Duration = Duration::from_millis(5);
+
+/// One server, as one origin sees it.
+pub struct Route {
+    pub(super) address: SocketAddr,
+    /// Our lane for calls to this server. Keeping them on one lets them share sends.
+    pub(super) lane: u8,
+    pub(super) server_lane: u8,
+    /// Zero while the server answers. Once it has gone silent, when to ping it next.
+    ping_at_ns: AtomicU64,
+    /// For each service: the report's time in microseconds, its start and its prefix.
+    reports: Table<AtomicU64, 8>,
+}
+
+impl Route {
+    /// A server of which nothing is known yet. Calls to it leave from `lane` and arrive on
+    /// `server_lane`, each modulo the number of lanes there. Vary both to spread the load.
+    pub fn new(address: SocketAddr, lane: u8, server_lane: u8) -> Self {
+        let (ping_at_ns, reports) = Default::default();
+        Self { address, lane, server_lane, ping_at_ns, reports }
+    }
+
+    pub(super) fn is_silent(&self) -> bool {
+        self.ping_at_ns.load(Relaxed) != 0
+    }
+
+    pub(super) fn note_silence(&self, now: Time) {
+        self.ping_at_ns.store((now + PING_EVERY).as_nanos(), Relaxed);
+    }
+
+    pub(super) fn note_heard(&self) {
+        if self.is_silent() {
+            self.ping_at_ns.store(0, Relaxed);
+        }
+    }
+
+    /// Calls avoid a silent server, so only pings can find it back. True for one asker at a time.
+    pub(super) fn take_ping(&self, now: Time) -> bool {
+        let next = |at| (at != 0 && at <= now.as_nanos()).then(|| (now + PING_EVERY).as_nanos());
+        self.ping_at_ns.fetch_update(Relaxed, Relaxed, next).is_ok()
+    }
+
+    pub(super) fn note_report(&self, now: Time, service: u32, report: Report) {
+        let packed = u64::from(micros(now)) << 32
+            | u64::from(report.start_us) << 16
+            | u64::from(report.prefix_bytes);
+        self.reports.get(service).store(packed, Relaxed);
+    }
+
+    /// The prefix that the service last asked for, unless that has expired.
+    pub(super) fn prefix_bytes(&self, now: Time, service: u32) -> Option<u32> {
+        self.report(now, service).map(|(report, _)| report.prefix_bytes.into())
+    }
+
+    /// The service's last reported start, faded by the report's age.
+    pub(super) fn start_us(&self, now: Time, service: u32) -> u32 {
+        self.report(now, service).map_or(0, |(report, age_us)| {
+            u32::from(report.start_us) * (REPORT_LIFETIME_US - age_us) / REPORT_LIFETIME_US
+        })
+    }
+
+    fn report(&self, now: Time, service: u32) -> Option<(Report, u32)> {
+        let packed = self.reports.get(service).load(Relaxed);
+        // Another lane's clock reading can be a little ahead of ours.
+        let age_us = (micros(now).wrapping_sub((packed >> 32) as u32) as i32).unsigned_abs();
+        let report = Report { start_us: (packed >> 16) as u16, prefix_bytes: packed as u16 };
+        (packed != 0 && age_us < REPORT_LIFETIME_US).then_some((report, age_us))
+    }
+}
+
+/// Wraps every 71 minutes. A report that old is believed again for 8 ms, which does no harm.
+fn micros(time: Time) -> u32 {
+    (time.as_nanos() / 1000) as u32
+}

@@ -1,0 +1,145 @@
+//! What a caller remembers of each server.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::Route;
+use crate::Time;
+use crate::support::{Timers, Window};
+use crate::wire::{Header, Incarnation};
+
+/// Shorter than a server keeps an idle session.
+const IDLE_MAX: Duration = Duration::from_secs(30);
+
+/// A cancellation only frees memory sooner, so more than fit in any datagram are dropped.
+const CANCELS_MAX: usize = 48;
+
+pub(super) struct Session {
+    /// The header of the next datagram. Its server is zero until the first answer names one.
+    pub(super) header: Header,
+    pub(super) route: Arc<Route>,
+    pub(super) source: Option<IpAddr>,
+    pub(super) attempts: Window,
+    pub(super) next_attempt: u64,
+    /// Attempts with something to send.
+    pub(super) sending: VecDeque<u64>,
+    pub(super) cancels: Vec<u64>,
+    pub(super) owes_ping: bool,
+    pub(super) heard_at: Time,
+    /// How many lanes past the route's own this session reaches the server on.
+    detour: u8,
+    is_ready: bool,
+}
+
+impl Session {
+    pub(super) fn is_bound(&self) -> bool {
+        self.header.server != 0
+    }
+
+    pub(super) fn cancel(&mut self, attempt: u64) {
+        if self.cancels.len() < CANCELS_MAX {
+            self.cancels.push(attempt);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Sessions {
+    slab: Slab<Session>,
+    /// By the route's address in memory, which the session's `Arc` keeps unique, and the detour.
+    key_of_route: FxHashMap<(usize, u8), usize>,
+    key_of_incarnation: FxHashMap<Incarnation, usize>,
+    expiries: Timers,
+    /// Sessions with something to send, served in turn.
+    ready: VecDeque<usize>,
+}
+
+impl Sessions {
+    pub(super) fn find(&self, caller: Incarnation) -> Option<usize> {
+        self.key_of_incarnation.get(&caller).copied()
+    }
+
+    pub(super) fn find_or_open(
+        &mut self,
+        now: Time,
+        (route, detour): (&Arc<Route>, u8),
+        (source, reply_lane): (Option<IpAddr>, u8),
+        random: &mut impl Rng,
+    ) -> usize {
+        *self.key_of_route.entry((Arc::as_ptr(route).addr(), detour)).or_insert_with(|| {
+            let lane = route.server_lane.wrapping_add(detour);
+            let header = Header::first(random.random(), lane, reply_lane);
+            let key = self.slab.insert(Session {
+                header,
+                route: Arc::clone(route),
+                source,
+                attempts: Window::default(),
+                next_attempt: 0,
+                sending: VecDeque::new(),
+                cancels: Vec::new(),
+                owes_ping: false,
+                heard_at: Time::ZERO,
+                detour,
+                is_ready: false,
+            });
+            self.key_of_incarnation.insert(header.caller, key);
+            self.expiries.set(key, now + IDLE_MAX);
+            key
+        })
+    }
+
+    /// Ends a session that has no attempts. Nothing that is sent to it later is believed.
+    pub(super) fn close(&mut self, key: usize) {
+        let session = self.slab.remove(key);
+        assert_eq!(session.attempts.len(), 0);
+        self.key_of_route.remove(&(Arc::as_ptr(&session.route).addr(), session.detour));
+        self.key_of_incarnation.remove(&session.header.caller);
+        self.expiries.cancel(key);
+        self.ready.retain(|&other| other != key);
+    }
+
+    pub(super) fn mark_ready(&mut self, key: usize) {
+        if !std::mem::replace(&mut self[key].is_ready, true) {
+            self.ready.push_back(key);
+        }
+    }
+
+    pub(super) fn pop_ready(&mut self) -> Option<usize> {
+        self.ready.pop_front().inspect(|&key| self[key].is_ready = false)
+    }
+
+    pub(super) fn due_at(&self) -> Time {
+        if self.ready.is_empty() { self.expiries.next() } else { Time::ZERO }
+    }
+
+    pub(super) fn expire(&mut self, now: Time) {
+        while let Some(key) = self.expiries.pop_due(now) {
+            if self[key].attempts.len() == 0 && self[key].heard_at + IDLE_MAX <= now {
+                self.close(key);
+            } else {
+                self.expiries.set(key, now + IDLE_MAX);
+            }
+        }
+    }
+}
+
+impl Index<usize> for Sessions {
+    type Output = Session;
+
+    fn index(&self, key: usize) -> &Session {
+        &self.slab[key]
+    }
+}
+
+impl IndexMut<usize> for Sessions {
+    fn index_mut(&mut self, key: usize) -> &mut Session {
+        &mut self.slab[key]
+    }
+}

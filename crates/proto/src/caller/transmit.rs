@@ -1,0 +1,79 @@
+//! Puts all that is owed to one server into one send.
+
+use super::attempt::Attempt;
+use super::{Call, Caller};
+use crate::wire::{Announce, Frame, Packer};
+use crate::{Time, Transmit};
+
+impl<T> Caller<T> {
+    pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
+        let session = self.sessions.pop_ready();
+        session.inspect(|&session| self.pack_session(now, session, transmit)).is_some()
+    }
+
+    fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
+        let session = &mut self.sessions[key];
+        let (is_bound, remote) = (session.is_bound(), session.route.address);
+        let datagram_bytes = self.settings.datagram_bytes(remote);
+        let path = (remote, session.source);
+        let mut packer = Packer::new(transmit, &mut session.header, path, datagram_bytes);
+
+        let floor = session.attempts.oldest().map_or(session.next_attempt, |(number, _)| number);
+        packer.frame(Frame::Floor { attempt: floor });
+        for attempt in session.cancels.drain(..).filter(|&attempt| attempt >= floor) {
+            packer.frame(Frame::Cancel { attempt });
+        }
+        let mut owes_ping = std::mem::take(&mut session.owes_ping);
+        while packer.has_room()
+            && let Some(number) = session.sending.pop_front()
+        {
+            let Some(attempt) = session.attempts.get(number) else { continue };
+            let attempt = &mut self.attempts[attempt];
+            let call = &self.calls[attempt.call].call;
+            attempt.is_sending = false;
+            if call.is_write && !is_bound {
+                // It goes once the answer to this ping names the incarnation that it is for.
+                owes_ping = true;
+            } else if !pack_attempt(now, attempt, call, &mut packer, &mut self.counters.resends) {
+                attempt.is_sending = true;
+                session.sending.push_back(number);
+            }
+        }
+        if owes_ping && packer.has_room() {
+            packer.frame(Frame::Ping {});
+        }
+        packer.finish();
+        if !session.sending.is_empty() {
+            self.sessions.mark_ready(key);
+        }
+    }
+}
+
+/// Returns whether all that the attempt had to say fitted.
+fn pack_attempt(
+    now: Time,
+    attempt: &mut Attempt,
+    call: &Call,
+    packer: &mut Packer<'_>,
+    resends: &mut u64,
+) -> bool {
+    if let Some((_, inbound)) = &mut attempt.response {
+        *resends += inbound.pack(packer, attempt.number);
+        return true;
+    }
+    if std::mem::take(&mut attempt.owes_announce) {
+        attempt.was_announced = true;
+        let announce = Announce {
+            attempt: attempt.number,
+            method: call.method,
+            is_write: call.is_write,
+            priority: call.priority,
+            size: call.payload.len() as u32,
+            prefix: attempt.prefix_bytes,
+            response_grant: attempt.first_grant.bytes,
+            timeout: call.deadline - now,
+        };
+        packer.head(Frame::Announce { announce }, attempt.prefix_bytes);
+    }
+    attempt.request.pack(packer, attempt.number, &call.payload)
+}

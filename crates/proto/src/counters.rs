@@ -1,0 +1,44 @@
+//! Counts of protocol events.
+
+use std::iter::Sum;
+
+macro_rules! counters {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// How often each protocol event has happened.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        pub struct Counters {
+            $($(#[$doc])* pub $name: u64,)*
+        }
+
+        impl Sum for Counters {
+            fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+                all.fold(Self::default(), |a, b| Self { $($name: a.$name + b.$name,)* })
+            }
+        }
+    };
+}
+
+counters! {
+    /// Grants given, for requests and responses.
+    grants,
+    /// Grants whose credit was taken back because no data followed.
+    leases_expired,
+    /// Requests refused before the rest of their bytes were asked for.
+    refused_early,
+    /// Requests refused once they were whole.
+    refused_whole,
+    /// Requests, calls and peers turned away because a table was full.
+    turned_away,
+    /// Probes sent for attempts that made no progress.
+    probes,
+    /// Ranges of bytes asked for again.
+    resends,
+    /// Extra attempts started while an earlier one was still open.
+    hedges,
+    /// Attempts started after an earlier one was refused.
+    retries,
+    /// Sessions given up because the server had restarted.
+    resets,
+    /// Datagrams that could not be decoded or belonged to no session.
+    ignored,
+}

@@ -1,0 +1,127 @@
+//! The budget of one host's incoming link, shared by its lanes without a lock.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+
+use super::Rank;
+use crate::{Settings, Time};
+
+/// A lane that has not renewed its bid for this long has stalled, and is not waited for.
+const BID_LIFETIME: Duration = Duration::from_micros(200);
+
+/// How long prefixes stay bare after the kernel dropped a datagram for want of room.
+const DROP_MEMORY: Duration = Duration::from_millis(2);
+
+/// The best request that a lane could not grant for lack of room.
+#[derive(Default)]
+struct Bid {
+    rank: AtomicU64,
+    bytes: AtomicU32,
+    expires_at_ns: AtomicU64,
+}
+
+/// Counts the bytes that a host has granted and not yet received.
+///
+/// Each lane ranks only its own requests. While the link is full they post bids here and leave
+/// room for better ones, which makes the order host-wide. Races can overcommit the link by a
+/// window for each lane; they never lose credit.
+pub struct Downlink {
+    granted_bytes_max: u32,
+    granted_bytes: CachePadded<AtomicU32>,
+    /// One bit for each lane that has a bid.
+    bidders: AtomicU64,
+    bids: Box<[CachePadded<Bid>]>,
+    dropping_until_ns: AtomicU64,
+}
+
+impl Downlink {
+    /// The most lanes that a host can have.
+    pub const LANES_MAX: usize = u64::BITS as usize;
+
+    /// An idle link, shared by `lanes` servers.
+    pub fn new(settings: &Settings, lanes: usize) -> Self {
+        assert!(lanes <= Self::LANES_MAX);
+        Self {
+            granted_bytes_max: settings.granted_bytes_max(),
+            granted_bytes: CachePadded::default(),
+            bidders: AtomicU64::new(0),
+            bids: (0..lanes).map(|_| CachePadded::default()).collect(),
+            dropping_until_ns: AtomicU64::new(0),
+        }
+    }
+
+    /// Bytes granted and still on their way.
+    pub fn granted_bytes(&self) -> u32 {
+        self.granted_bytes.load(Relaxed)
+    }
+
+    /// Tells the link that the kernel has dropped datagrams from a full socket.
+    pub fn note_drops(&self, now: Time) {
+        self.dropping_until_ns.store((now + DROP_MEMORY).as_nanos(), Relaxed);
+    }
+
+    pub(crate) fn is_dropping(&self, now: Time) -> bool {
+        now.as_nanos() < self.dropping_until_ns.load(Relaxed)
+    }
+
+    /// The most that one message may hold, so that a silent sender cannot idle the link.
+    pub(crate) fn window_bytes(&self) -> u32 {
+        self.granted_bytes_max / 2
+    }
+
+    pub(crate) fn has_room(&self, bytes: u32) -> bool {
+        self.granted_bytes() + bytes <= self.granted_bytes_max
+    }
+
+    /// Changes one message's holding from `before` to `after`.
+    pub(crate) fn exchange(&self, before: u32, after: u32) {
+        if before != after {
+            self.granted_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
+    /// Says whether `lane` may grant `bytes` now. If not, its bid stands until it is withdrawn.
+    pub(crate) fn bid(&self, now: Time, lane: usize, rank: Rank, bytes: u32) -> bool {
+        let rivals = self.bidders.load(Relaxed) & !(1 << lane);
+        let ahead = (self.bids.iter().enumerate())
+            .filter(|&(rival, _)| rivals & (1 << rival) != 0)
+            .filter(|(_, bid)| now.as_nanos() < bid.expires_at_ns.load(Relaxed))
+            .filter(|&(rival, bid)| (bid.rank.load(Relaxed), rival) < (rank, lane));
+        if self.has_room(bytes + ahead.map(|(_, bid)| bid.bytes.load(Relaxed)).sum::<u32>()) {
+            return true;
+        }
+        let bid = &self.bids[lane];
+        bid.rank.store(rank, Relaxed);
+        bid.bytes.store(bytes, Relaxed);
+        bid.expires_at_ns.store((now + BID_LIFETIME).as_nanos(), Relaxed);
+        self.bidders.fetch_or(1 << lane, Relaxed);
+        false
+    }
+
+    pub(crate) fn withdraw(&self, lane: usize) {
+        if self.bidders.load(Relaxed) & (1 << lane) != 0 {
+            self.bidders.fetch_and(!(1 << lane), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_goes_to_the_best_bid_unless_its_lane_stalls() {
+        let link = Downlink::new(&Settings::default(), 2);
+        let (now, window) = (Time::ZERO, link.window_bytes());
+        link.exchange(0, 2 * window);
+        assert!(!link.bid(now, 0, 20, window));
+        assert!(!link.bid(now, 1, 10, window));
+        link.exchange(window, 0);
+        assert!(!link.bid(now, 0, 20, window));
+        assert!(link.bid(now, 1, 10, window));
+        assert!(link.bid(now + BID_LIFETIME, 0, 20, window));
+    }
+}

@@ -1,0 +1,17 @@
+//! Who may send what, and when: the link's budget, the prefix and the grant policies.
+
+mod downlink;
+mod policy;
+mod prefix;
+
+use std::time::Duration;
+
+pub use downlink::Downlink;
+pub use policy::Grants;
+pub(crate) use policy::{Candidate, Rank};
+pub use prefix::Prefix;
+pub(crate) use prefix::prefix_budget;
+
+/// How soon a lane looks again at messages that it could not grant. What they wait for, a core or
+/// room on the link, is freed on other lanes without a word.
+pub(crate) const RECONSIDER_AFTER: Duration = Duration::from_micros(10);

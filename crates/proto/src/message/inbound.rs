@@ -1,0 +1,192 @@
+//! The receiver's view of a message: what has come, what is granted, and the credit that holds.
+
+use std::ops::Range;
+
+use super::RESENDS_MAX;
+use crate::Buffer;
+use crate::credit::Downlink;
+use crate::wire::{Frame, Packer};
+
+/// Pieces that would leave more gaps than this are dropped, and asked for again later.
+const ISLANDS_MAX: usize = 128;
+
+pub(crate) struct Inbound {
+    bytes: Buffer,
+    size: u32,
+    granted: u32,
+    /// Everything before this has arrived.
+    contiguous: u32,
+    /// What has arrived after the first gap: sorted, and not touching.
+    islands: Vec<Range<u32>>,
+    /// Granted bytes that the link's budget still counts as on their way.
+    credit: u32,
+    owes_grant: bool,
+    /// Gaps before this are to be asked for again.
+    repair_before: u32,
+}
+
+impl Inbound {
+    pub(crate) fn new(size: u32, unscheduled: u32) -> Self {
+        Self {
+            bytes: Buffer::new(),
+            size,
+            granted: unscheduled.min(size),
+            contiguous: 0,
+            islands: Vec::new(),
+            credit: 0,
+            owes_grant: false,
+            repair_before: 0,
+        }
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.contiguous == self.size
+    }
+
+    pub(crate) fn is_all_granted(&self) -> bool {
+        self.granted == self.size
+    }
+
+    pub(crate) fn holds_credit(&self) -> bool {
+        self.credit > 0
+    }
+
+    pub(crate) fn missing_bytes(&self) -> u32 {
+        let in_islands: u32 = self.islands.iter().map(|island| island.end - island.start).sum();
+        self.size - self.contiguous - in_islands
+    }
+
+    pub(crate) fn take_bytes(&mut self) -> Buffer {
+        assert!(self.is_whole() && !self.holds_credit());
+        std::mem::take(&mut self.bytes)
+    }
+
+    /// Stores a piece and returns its credit. Says whether any of it was new.
+    pub(crate) fn insert(&mut self, offset: u32, piece: &[u8], link: &Downlink) -> bool {
+        let (start, end) = (offset as usize, offset as usize + piece.len());
+        if piece.is_empty() || end > self.granted as usize || end <= self.contiguous as usize {
+            return false;
+        }
+        let missing_before = self.missing_bytes();
+        if !self.mark(offset..end as u32) {
+            return false;
+        }
+        self.bytes.reserve(self.granted as usize - self.bytes.len());
+        if start == self.bytes.len() {
+            self.bytes.extend_from_slice(piece);
+        } else {
+            self.bytes.resize(end.max(self.bytes.len()), 0);
+            self.bytes[start..end].copy_from_slice(piece);
+        }
+        self.hold(self.credit.min(self.outstanding_bytes()), link);
+        self.missing_bytes() < missing_before
+    }
+
+    /// The credit that a grant would take now; zero while a further grant is not worth a send.
+    pub(crate) fn credit_wanted(&self, link: &Downlink) -> u32 {
+        let missing = self.missing_bytes();
+        let wanted = missing.min(link.window_bytes()).saturating_sub(self.credit);
+        let is_last = missing <= link.window_bytes();
+        if is_last || wanted >= link.window_bytes() / 3 { wanted } else { 0 }
+    }
+
+    /// Grants a full window.
+    pub(crate) fn grant(&mut self, link: &Downlink) {
+        let received = self.size - self.missing_bytes();
+        self.granted = self.granted.max(self.size.min(received + link.window_bytes()));
+        self.owes_grant = true;
+        self.hold(self.outstanding_bytes().min(link.window_bytes()), link);
+    }
+
+    /// Gives the credit back. Bytes that were granted are still taken if they come.
+    pub(crate) fn release(&mut self, link: &Downlink) {
+        self.hold(0, link);
+    }
+
+    /// Treats all that was granted and has not come as lost, and the grant itself too.
+    pub(crate) fn ask_again(&mut self) {
+        self.repair_before = self.granted;
+        self.owes_grant = true;
+    }
+
+    /// Packs the grant and the requests to resend that are due. Returns the number of the latter.
+    pub(crate) fn pack(&mut self, packer: &mut Packer<'_>, attempt: u64) -> u64 {
+        if std::mem::take(&mut self.owes_grant) {
+            packer.frame(Frame::Grant { attempt, limit: self.granted });
+        }
+        let repair_before = std::mem::take(&mut self.repair_before);
+        let gaps = self.gaps_before(repair_before).take(RESENDS_MAX);
+        let frames = gaps.map(|Range { start, end }| Frame::Resend { attempt, start, end });
+        frames.map(|frame| packer.frame(frame)).count() as u64
+    }
+
+    fn outstanding_bytes(&self) -> u32 {
+        self.missing_bytes() - (self.size - self.granted)
+    }
+
+    fn hold(&mut self, credit: u32, link: &Downlink) {
+        link.exchange(std::mem::replace(&mut self.credit, credit), credit);
+    }
+
+    fn gaps_before(&self, limit: u32) -> impl Iterator<Item = Range<u32>> {
+        let starts = [self.contiguous].into_iter().chain(self.islands.iter().map(|at| at.end));
+        let ends = self.islands.iter().map(|island| island.start).chain([limit]);
+        starts
+            .zip(ends)
+            .map(move |(start, end)| start..end.min(limit))
+            .filter(|gap| !gap.is_empty())
+    }
+
+    /// Records that `range` has arrived, unless that would take one island too many.
+    fn mark(&mut self, mut range: Range<u32>) -> bool {
+        let first = self.islands.partition_point(|island| island.end < range.start);
+        let after = self.islands.partition_point(|island| island.start <= range.end);
+        if first < after {
+            range.start = range.start.min(self.islands[first].start);
+            range.end = range.end.max(self.islands[after - 1].end);
+            self.islands.drain(first..after);
+        }
+        if range.start <= self.contiguous {
+            self.contiguous = range.end;
+        } else if self.islands.len() < ISLANDS_MAX {
+            self.islands.insert(first, range);
+        } else {
+            return false;
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Settings;
+
+    proptest! {
+        #[test]
+        fn agrees_with_a_map_of_every_byte(
+            pieces in prop::collection::vec((0..260_usize, 0..60_usize), 0..60),
+        ) {
+            const SIZE: usize = 250;
+            let link = Downlink::new(&Settings::default(), 1);
+            let message: Vec<u8> = (0..=255).cycle().take(400).collect();
+            let (mut inbound, mut arrived) = (Inbound::new(SIZE as u32, 0), [false; SIZE]);
+            inbound.grant(&link);
+            for (start, length) in pieces {
+                let range = start..start + length;
+                let is_news = arrived.get(range.clone()).is_some_and(|flags| flags.contains(&false));
+                prop_assert_eq!(inbound.insert(start as u32, &message[range.clone()], &link), is_news);
+                if is_news {
+                    arrived[range].fill(true);
+                }
+                let missing: Vec<_> = (0..SIZE as u32).filter(|&at| !arrived[at as usize]).collect();
+                prop_assert_eq!(link.granted_bytes() as usize, missing.len());
+                prop_assert_eq!(inbound.gaps_before(SIZE as u32).flatten().collect::<Vec<_>>(), missing);
+            }
+            inbound.insert(0, &message[..SIZE], &link);
+            prop_assert_eq!(&inbound.take_bytes()[..], &message[..SIZE]);
+        }
+    }
+}

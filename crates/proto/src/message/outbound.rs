@@ -1,0 +1,54 @@
+//! The sender's view of a message: what it may send, and what it must send again.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+use super::RESENDS_MAX;
+use crate::wire::Packer;
+
+pub(crate) struct Outbound {
+    size: u32,
+    granted: u32,
+    sent: u32,
+    resends: ArrayVec<Range<u32>, RESENDS_MAX>,
+}
+
+impl Outbound {
+    pub(crate) fn new(size: u32, unscheduled: u32) -> Self {
+        Self { size, granted: unscheduled.min(size), sent: 0, resends: ArrayVec::new() }
+    }
+
+    pub(crate) fn is_all_sent(&self) -> bool {
+        self.sent == self.size
+    }
+
+    /// Grants are cumulative, so a late or repeated one does nothing. Says if this one was news.
+    pub(crate) fn grant(&mut self, limit: u32) -> bool {
+        let before = self.granted;
+        self.granted = before.max(limit.min(self.size));
+        self.granted > before
+    }
+
+    /// Sends `range` again. What was never sent goes out under its grant instead.
+    pub(crate) fn resend(&mut self, range: Range<u32>) {
+        let range = range.start..range.end.min(self.sent);
+        if !range.is_empty() && !self.resends.contains(&range) {
+            // If this is full, the receiver asks again.
+            let _ = self.resends.try_push(range);
+        }
+    }
+
+    /// Packs what may be sent of `message`. Returns whether all of that fitted.
+    pub(crate) fn pack(&mut self, packer: &mut Packer<'_>, attempt: u64, message: &[u8]) -> bool {
+        debug_assert_eq!(message.len(), self.size as usize);
+        let mut pack =
+            |start: u32, end: u32| packer.data(attempt, start, &message[start as _..end as _]);
+        self.resends.retain(|range| {
+            range.start += pack(range.start, range.end);
+            range.start < range.end
+        });
+        self.sent += pack(self.sent, self.granted);
+        self.resends.is_empty() && self.sent == self.granted
+    }
+}

@@ -1,0 +1,37 @@
+//! How a method is named on the wire.
+
+/// A service's name and a method's, each hashed, so that no directory is needed to make a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MethodId {
+    /// The hash of the service's name.
+    pub service: u32,
+    /// The hash of the method's name.
+    pub method: u32,
+}
+
+impl MethodId {
+    /// The identifier of `method` in `service`.
+    pub const fn new(service: &str, method: &str) -> Self {
+        Self { service: fnv1a(service), method: fnv1a(method) }
+    }
+}
+
+/// Written out because it must be `const` and may never change.
+const fn fnv1a(name: &str) -> u32 {
+    let mut rest = name.as_bytes();
+    let mut hash = 0x811c_9dc5_u32;
+    while let [byte, tail @ ..] = rest {
+        hash = (hash ^ *byte as u32).wrapping_mul(0x0100_0193);
+        rest = tail;
+    }
+    hash
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn matches_the_published_vectors() {
+        assert_eq!(super::fnv1a("a"), 0xe40c_292c);
+        assert_eq!(super::fnv1a("foobar"), 0xbf9c_f968);
+    }
+}

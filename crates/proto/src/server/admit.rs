@@ -1,0 +1,135 @@
+//! Whether a request may go on: once at its announcement, and again when it is whole.
+
+use std::time::Duration;
+
+use super::request::{Arriving, Request, Stage};
+use super::{Commitment, Job, RequestHandle, Server, Target};
+use crate::message::Inbound;
+use crate::wire::{Announce, Reason};
+use crate::{MESSAGE_BYTES_MAX, Status, TIMEOUT_MAX, Time};
+
+const REQUESTS_MAX: usize = 1 << 16;
+const REQUESTS_A_SESSION_MAX: usize = 1 << 14;
+const HELD_BYTES_MAX: usize = 128 << 20;
+const TURNED_AWAY_MAX: usize = 8;
+
+/// Forgetting an attempt also shuts out older ones that have not arrived yet. They get this long.
+const MEMORY_MIN: Duration = Duration::from_millis(50);
+
+/// The share of the longest wait that a prediction may use. The rest is for its error.
+const WHOLE_WAIT_SHARE: f32 = 0.8;
+
+impl Server {
+    /// Takes an attempt's first announcement.
+    pub(super) fn open(&mut self, now: Time, at: Time, session: usize, announce: &Announce) {
+        let Some(key) = self.record(at, session, announce) else { return };
+        let Some(target) = self.requests[key].target.filter(|it| it.is_write == announce.is_write)
+        else {
+            return self.reject_method(key);
+        };
+        let size = announce.size as usize;
+        if size > MESSAGE_BYTES_MAX || self.held_bytes + size > HELD_BYTES_MAX {
+            self.counters.turned_away += 1;
+            return self.refuse(key);
+        }
+        let needs_grant = announce.prefix < announce.size;
+        if needs_grant && self.is_hopeless(target, announce.priority) {
+            self.counters.refused_early += 1;
+            return self.refuse(key);
+        }
+        self.hold_bytes(key, size);
+        self.requests[key].stage = Stage::Arriving(Arriving {
+            inbound: Inbound::new(announce.size, announce.prefix),
+            target,
+            priority: announce.priority,
+            announced_at: now,
+            deadline: at + announce.timeout,
+            claim: None,
+            is_in_line: false,
+            was_granted: false,
+            timed_grant: None,
+        });
+        if needs_grant {
+            self.join_line(now, key);
+        } else if size == 0 {
+            self.admit(now, at, key);
+        }
+    }
+
+    /// Turns a whole request into a job, if that can start in time.
+    pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
+        let serial = self.requests[key].serial;
+        let arriving = self.requests[key].arriving();
+        let Arriving { target, priority, deadline, .. } = *arriving;
+        let payload = arriving.inbound.take_bytes();
+        self.enter(key, Stage::Running);
+
+        let start = now + self.workers.start_in(target, Commitment::Committed);
+        let latest = arrived_at + self.patience(priority).mul_f32(WHOLE_WAIT_SHARE);
+        if start > latest.min(deadline) {
+            self.counters.refused_whole += 1;
+            return self.refuse(key);
+        }
+        let claim = self.workers.claim(target, Commitment::Committed);
+        let handle = RequestHandle { key, serial };
+        self.jobs.push_back(Job { handle, claim, payload, arrived_at, deadline, priority });
+    }
+
+    fn is_hopeless(&self, target: Target, priority: u8) -> bool {
+        self.settings.grants.policy().refuses_early()
+            && self.workers.start_in(target, Commitment::Announced) > self.patience(priority)
+    }
+
+    /// Low priorities run out of patience first, so that every host sheds the same pages.
+    fn patience(&self, priority: u8) -> Duration {
+        self.settings.core_wait_max.mul_f32(0.75 + 0.25 * f32::from(priority) / 255.0)
+    }
+
+    /// Makes the attempt's record, or turns it away if it may not have one.
+    fn record(&mut self, at: Time, session_key: usize, announce: &Announce) -> Option<usize> {
+        let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
+        // The last number is never used, so that the watermark can always pass a used one.
+        if attempt < session.forgotten_before || attempt == u64::MAX {
+            return self.turn_away(session_key, attempt, Reason::Forgotten);
+        }
+        if self.requests.len() >= REQUESTS_MAX || session.requests.len() >= REQUESTS_A_SESSION_MAX {
+            session.forgotten_before = attempt + 1;
+            self.counters.turned_away += 1;
+            return self.turn_away(session_key, attempt, Reason::Busy);
+        }
+        let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);
+        self.next_serial += 1;
+        let key = self.requests.insert(Request {
+            session: session_key,
+            attempt,
+            serial: self.next_serial,
+            target: self.workers.find(announce.method),
+            response_grant: announce.response_grant,
+            forget_at,
+            held_bytes: 0,
+            is_sending: false,
+            stage: Stage::Refused(Reason::Busy),
+        });
+        session.requests.insert(attempt, key);
+        self.timers.set(key, forget_at);
+        Some(key)
+    }
+
+    fn turn_away(&mut self, session: usize, attempt: u64, reason: Reason) -> Option<usize> {
+        let refusals = &mut self.sessions[session].turned_away;
+        if refusals.len() < TURNED_AWAY_MAX {
+            refusals.push((attempt, reason));
+        }
+        self.sessions.mark_ready(session);
+        None
+    }
+
+    fn reject_method(&mut self, key: usize) {
+        let problem = match self.requests[key].target {
+            None => "the host has no such service or method; check the name and the address",
+            Some(_) => "one side declares the method a read and the other a write; make them agree",
+        };
+        let message = format!("{problem}. It runs {}", self.workers.catalogue());
+        self.respond(key, Status::UnknownMethod, message.into_bytes().into());
+    }
+}

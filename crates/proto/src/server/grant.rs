@@ -1,0 +1,165 @@
+//! The line of requests that want a grant, and the leases of those that have one.
+
+use std::time::Duration;
+
+use super::request::{Arriving, Stage};
+use super::{Commitment, Server};
+use crate::Time;
+use crate::credit::{Candidate, RECONSIDER_AFTER, Rank};
+
+/// Each grant looks at the whole line, so it is kept short.
+const LINE_MAX: usize = 1024;
+
+/// A grant is given this much before it is needed: a late one idles a core, and an early one
+/// costs only memory.
+const EARLY_BY: Duration = Duration::from_micros(50);
+
+const LEASE_MIN: Duration = Duration::from_micros(500);
+
+pub(super) struct Line {
+    keys: Vec<usize>,
+    reconsider_at: Time,
+    /// The smoothed time from a grant to the first byte that it brings.
+    round_trip: Duration,
+}
+
+impl Default for Line {
+    fn default() -> Self {
+        Self { keys: Vec::new(), reconsider_at: Time::NEVER, round_trip: Duration::from_micros(50) }
+    }
+}
+
+impl Line {
+    pub(super) fn reconsider_at(&self) -> Time {
+        self.reconsider_at
+    }
+
+    pub(super) fn leave(&mut self, key: usize) {
+        let position = self.keys.iter().position(|&other| other == key);
+        self.keys.swap_remove(position.expect("is_in_line is true only of those in it"));
+    }
+
+    fn lease(&self) -> Duration {
+        LEASE_MIN.max(4 * self.round_trip)
+    }
+
+    fn measure(&mut self, sample: Duration) {
+        // A sender that stalled says little about the network.
+        self.round_trip = (self.round_trip * 15 + sample.min(self.lease())) / 16;
+    }
+}
+
+impl Server {
+    pub(super) fn join_line(&mut self, now: Time, key: usize) {
+        let forget_at = self.requests[key].forget_at;
+        let arriving = self.requests[key].arriving();
+        if arriving.is_in_line {
+            return;
+        }
+        if self.line.keys.len() >= LINE_MAX {
+            self.counters.turned_away += 1;
+            return self.refuse(key);
+        }
+        arriving.is_in_line = true;
+        if arriving.claim.is_none() {
+            arriving.claim = Some(self.workers.claim(arriving.target, Commitment::Announced));
+        }
+        if !arriving.was_granted {
+            // An announcement is held only briefly, or the line would be a hidden backlog.
+            self.timers.set(key, forget_at.min(now + self.settings.core_wait_max));
+        }
+        self.line.keys.push(key);
+        self.line.reconsider_at = now;
+    }
+
+    /// Grants the best requests in line, for as long as the policy and the link allow.
+    pub(super) fn grant(&mut self, now: Time) {
+        if now < self.line.reconsider_at {
+            return;
+        }
+        loop {
+            let ranked = self.line.keys.iter().filter_map(|&key| Some((self.rank(now, key)?, key)));
+            let Some((rank, key)) = ranked.min() else { break self.link.withdraw(self.lane) };
+            let wanted = self.requests[key].arriving().inbound.credit_wanted(&self.link);
+            if !self.link.bid(now, self.lane, rank, wanted) {
+                break;
+            }
+            self.give_grant(now, key);
+        }
+        let is_empty = self.line.keys.is_empty();
+        self.line.reconsider_at = if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
+    }
+
+    fn rank(&self, now: Time, key: usize) -> Option<Rank> {
+        let Stage::Arriving(arriving) = &self.requests[key].stage else { return None };
+        let missing_bytes = arriving.inbound.missing_bytes();
+        let start_in = match is_committed(arriving) {
+            true => Duration::ZERO,
+            false => self.workers.start_in(arriving.target, Commitment::Committed),
+        };
+        let whole_in = self.line.round_trip + self.settings.transfer_time(missing_bytes) + EARLY_BY;
+        let announced_at = arriving.announced_at;
+        let candidate = Candidate { announced_at, missing_bytes, start_in, whole_in };
+        self.settings.grants.policy().rank(now, &candidate)
+    }
+
+    /// A grant is in both currencies: the link's bytes and the workers' time.
+    fn give_grant(&mut self, now: Time, key: usize) {
+        self.line.leave(key);
+        let arriving = self.requests[key].arriving();
+        arriving.is_in_line = false;
+        arriving.inbound.grant(&self.link);
+        if !std::mem::replace(&mut arriving.was_granted, true) {
+            arriving.timed_grant = Some(now);
+        }
+        if !is_committed(arriving) {
+            let committed = self.workers.claim(arriving.target, Commitment::Committed);
+            let announced = arriving.claim.replace(committed);
+            self.workers.release(announced.expect("a request in line has a claim"));
+        }
+        self.counters.grants += 1;
+        self.renew_lease(now, key);
+        self.send(key);
+    }
+
+    /// New bytes have come: renews the lease, and asks for the next window if it is time.
+    pub(super) fn note_progress(&mut self, now: Time, key: usize) {
+        let arriving = self.requests[key].arriving();
+        if let Some(granted_at) = arriving.timed_grant.take() {
+            self.line.measure(now - granted_at);
+        }
+        if !arriving.was_granted || arriving.inbound.is_whole() {
+            return;
+        }
+        let inbound = &arriving.inbound;
+        let wants_more = !inbound.is_all_granted() && inbound.credit_wanted(&self.link) > 0;
+        self.renew_lease(now, key);
+        if wants_more {
+            self.join_line(now, key);
+        }
+    }
+
+    fn renew_lease(&mut self, now: Time, key: usize) {
+        self.timers.set(key, self.requests[key].forget_at.min(now + self.line.lease()));
+    }
+
+    /// An announcement has been held too long, or a lease has run out.
+    pub(super) fn stop_waiting(&mut self, key: usize) {
+        self.timers.set(key, self.requests[key].forget_at);
+        let arriving = self.requests[key].arriving();
+        if !arriving.was_granted {
+            self.counters.refused_early += 1;
+            return self.refuse(key);
+        }
+        self.counters.leases_expired += u64::from(arriving.inbound.holds_credit());
+        arriving.inbound.release(&self.link);
+        // If it is in line then the wait is ours, not the sender's.
+        if let Some(claim) = arriving.claim.take_if(|_| !arriving.is_in_line) {
+            self.workers.release(claim);
+        }
+    }
+}
+
+fn is_committed(arriving: &Arriving) -> bool {
+    arriving.claim.as_ref().is_some_and(|claim| claim.commitment == Commitment::Committed)
+}

@@ -1,0 +1,136 @@
+//! The half of a lane that answers calls.
+//!
+//! A request moves through the stages in `request.rs`. `receive.rs` moves it on a caller's frames,
+//! `admit.rs` decides whether it may run, `grant.rs` when its bytes may come, and `transmit.rs`
+//! says all that on the wire. The server never retransmits by itself: callers probe.
+
+mod admit;
+mod grant;
+mod receive;
+mod request;
+mod session;
+mod transmit;
+mod workers;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use slab::Slab;
+
+use self::grant::Line;
+use self::request::{Request, Stage};
+use self::session::Sessions;
+pub use self::workers::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
+use crate::support::Timers;
+use crate::{Arrival, Counters, Downlink, Machine, Settings, Time, Transmit};
+
+/// Receives requests, admits or refuses them, and sends their responses.
+///
+/// Every attempt that a caller makes becomes a [`Job`] at most once, whatever the network does.
+pub struct Server {
+    settings: Settings,
+    lane: usize,
+    workers: Arc<dyn Workers>,
+    link: Arc<Downlink>,
+    random: StdRng,
+    sessions: Sessions,
+    requests: Slab<Request>,
+    timers: Timers,
+    line: Line,
+    jobs: VecDeque<Job>,
+    held_bytes: usize,
+    next_serial: u64,
+    counters: Counters,
+}
+
+impl Server {
+    /// The server for `lane` of a host. `seed` must be fresh entropy, or else a restarted host
+    /// could be mistaken for its last life.
+    pub fn new(
+        settings: Settings,
+        lane: usize,
+        workers: Arc<dyn Workers>,
+        link: Arc<Downlink>,
+        seed: [u8; 32],
+    ) -> Self {
+        Self {
+            settings,
+            lane,
+            workers,
+            link,
+            random: StdRng::from_seed(seed),
+            sessions: Sessions::default(),
+            requests: Slab::new(),
+            timers: Timers::default(),
+            line: Line::default(),
+            jobs: VecDeque::new(),
+            held_bytes: 0,
+            next_serial: 0,
+            counters: Counters::default(),
+        }
+    }
+
+    /// The next request that has become whole and was admitted.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.jobs.pop_front()
+    }
+
+    /// Ends a job. Returns whether the same caller has more running, in which case a short wait
+    /// before the next transmit may put their answers in one send.
+    pub fn answer(&mut self, handle: RequestHandle, answer: Answer) -> bool {
+        let is_awaited = |request: &&Request| {
+            request.serial == handle.serial && matches!(request.stage, Stage::Running)
+        };
+        let Some(request) = self.requests.get(handle.key).filter(is_awaited) else { return false };
+        let session = request.session;
+        match answer {
+            Answer::Response(status, body) => self.respond(handle.key, status, body),
+            Answer::Busy => self.refuse(handle.key),
+        }
+        self.sessions[session].running > 0
+    }
+
+    /// How many requests are remembered, in any stage.
+    pub fn open_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// The bytes of the requests and responses that are held.
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+}
+
+impl Machine for Server {
+    fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) {
+        if self.receive(now, arrival, datagram).is_none() {
+            self.counters.ignored += 1;
+        }
+    }
+
+    fn handle_timers(&mut self, now: Time) {
+        while let Some(key) = self.timers.pop_due(now) {
+            if self.requests[key].forget_at <= now {
+                self.forget(key);
+            } else {
+                self.stop_waiting(key);
+            }
+        }
+        self.sessions.expire(now);
+    }
+
+    fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
+        self.grant(now);
+        self.pack(now, transmit)
+    }
+
+    fn due_at(&self) -> Time {
+        self.timers.next().min(self.line.reconsider_at()).min(self.sessions.due_at())
+    }
+
+    fn counters(&self) -> Counters {
+        self.counters
+    }
+}

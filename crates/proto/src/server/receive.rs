@@ -1,0 +1,110 @@
+//! What each of a caller's frames does.
+
+use super::Server;
+use super::request::Stage;
+use super::session::Lookup;
+use crate::wire::{self, Announce, Direction, Frame, Reason};
+use crate::{Arrival, Time};
+
+impl Server {
+    pub(super) fn receive(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) -> Option<()> {
+        let (header, frames) = wire::open(datagram, Direction::ToServer)?;
+        let session = match self.sessions.look_up(now, &header, arrival, &mut self.random) {
+            Lookup::Found(session) => session,
+            Lookup::Stale => return None,
+            Lookup::Full => {
+                self.counters.turned_away += 1;
+                return None;
+            }
+        };
+        for (frame, bytes) in frames {
+            match frame {
+                // A write must name this incarnation, or a copy could run again after a restart.
+                Frame::Announce { announce } if announce.is_write && header.server == 0 => {}
+                Frame::Announce { announce } => self.on_announce(now, arrival, session, &announce),
+                Frame::Floor { attempt } => self.on_floor(session, attempt),
+                Frame::Ping {} => self.pong(session),
+                _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
+            }
+        }
+        Some(())
+    }
+
+    fn on_request_frame(
+        &mut self,
+        now: Time,
+        arrival: Arrival,
+        session: usize,
+        frame: Frame,
+        bytes: &[u8],
+    ) -> Option<()> {
+        let key = self.sessions[session].requests.get(frame.attempt()?)?;
+        match (frame, &mut self.requests[key].stage) {
+            (Frame::Data { offset, .. }, Stage::Arriving(arriving)) => {
+                if !arriving.inbound.insert(offset, bytes, &self.link) {
+                    return None;
+                }
+                let is_whole = arriving.inbound.is_whole();
+                self.note_progress(now, key);
+                if is_whole {
+                    self.admit(now, arrival.at, key);
+                }
+            }
+            (Frame::Grant { limit, .. }, Stage::Answered(answered)) => {
+                answered.outbound.grant(limit);
+                self.send(key);
+            }
+            (Frame::Resend { start, end, .. }, Stage::Answered(answered)) => {
+                answered.outbound.resend(start..end);
+                self.send(key);
+            }
+            (Frame::Cancel { .. }, _) => self.discard(key, Reason::Forgotten),
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn on_announce(&mut self, now: Time, arrival: Arrival, session: usize, announce: &Announce) {
+        match self.sessions[session].requests.get(announce.attempt) {
+            Some(key) => self.on_probe(now, key),
+            None if announce.attempt < self.sessions[session].floor => {}
+            None => self.open(now, arrival.at, session, announce),
+        }
+    }
+
+    /// A repeated announcement asks for whatever its caller has missed.
+    fn on_probe(&mut self, now: Time, key: usize) {
+        self.pong(self.requests[key].session);
+        match &mut self.requests[key].stage {
+            Stage::Arriving(arriving) => {
+                arriving.inbound.ask_again();
+                if arriving.inbound.holds_credit() {
+                    self.send(key);
+                } else {
+                    self.join_line(now, key);
+                }
+            }
+            Stage::Running => {}
+            Stage::Answered(answered) => {
+                answered.owes_reply = true;
+                answered.outbound.resend(0..u32::MAX);
+                self.send(key);
+            }
+            Stage::Refused(_) => self.send(key),
+        }
+    }
+
+    fn on_floor(&mut self, session: usize, floor: u64) {
+        self.sessions[session].floor = self.sessions[session].floor.max(floor);
+        while let Some((_, key)) =
+            self.sessions[session].requests.oldest().filter(|&(attempt, _)| attempt < floor)
+        {
+            self.forget(key);
+        }
+    }
+
+    fn pong(&mut self, session: usize) {
+        self.sessions[session].owes_pong = true;
+        self.sessions.mark_ready(session);
+    }
+}

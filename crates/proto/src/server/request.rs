@@ -1,0 +1,141 @@
+//! A request's stages, and the one place where it gives up what a stage holds.
+//!
+//! ```text
+//! Arriving ──► Running ──► Answered
+//!     └───────────┴───────────┴──► Refused        any stage ──► forgotten
+//! ```
+
+use super::{Claim, Server, Target};
+use crate::message::{Inbound, Outbound};
+use crate::wire::Reason;
+use crate::{Buffer, MESSAGE_BYTES_MAX, Status, Time};
+
+pub(super) struct Request {
+    pub(super) session: usize,
+    pub(super) attempt: u64,
+    /// Tells this request from others that have had its slab key.
+    pub(super) serial: u64,
+    /// `None` if the host has no such method.
+    pub(super) target: Option<Target>,
+    pub(super) response_grant: u32,
+    pub(super) forget_at: Time,
+    pub(super) held_bytes: usize,
+    /// Whether it is in its session's queue of things to send.
+    pub(super) is_sending: bool,
+    pub(super) stage: Stage,
+}
+
+pub(super) enum Stage {
+    Arriving(Arriving),
+    Running,
+    /// Kept until the caller has it all, so that a lost piece never means a second run.
+    Answered(Answered),
+    /// Kept so that a late copy of the request is refused as well.
+    Refused(Reason),
+}
+
+pub(super) struct Arriving {
+    pub(super) inbound: Inbound,
+    pub(super) target: Target,
+    pub(super) priority: u8,
+    pub(super) announced_at: Time,
+    pub(super) deadline: Time,
+    pub(super) claim: Option<Claim>,
+    pub(super) is_in_line: bool,
+    pub(super) was_granted: bool,
+    /// When the first grant was given, until the first byte answers it.
+    pub(super) timed_grant: Option<Time>,
+}
+
+pub(super) struct Answered {
+    pub(super) status: Status,
+    pub(super) body: Buffer,
+    pub(super) outbound: Outbound,
+    pub(super) owes_reply: bool,
+}
+
+impl Request {
+    pub(super) fn arriving(&mut self) -> &mut Arriving {
+        match &mut self.stage {
+            Stage::Arriving(arriving) => arriving,
+            _ => unreachable!("only an arriving request is in line or has an early timer"),
+        }
+    }
+}
+
+impl Server {
+    pub(super) fn respond(&mut self, key: usize, status: Status, body: Buffer) {
+        if body.len() > MESSAGE_BYTES_MAX {
+            let message = format!(
+                "the response is {} bytes and the limit is {MESSAGE_BYTES_MAX}; \
+                 have the handler return it in parts",
+                body.len()
+            );
+            return self.respond(key, Status::TooLarge, message.into_bytes().into());
+        }
+        let outbound = Outbound::new(body.len() as u32, self.requests[key].response_grant);
+        self.hold_bytes(key, body.len());
+        self.enter(key, Stage::Answered(Answered { status, body, outbound, owes_reply: true }));
+        self.send(key);
+    }
+
+    pub(super) fn refuse(&mut self, key: usize) {
+        self.discard(key, Reason::Busy);
+        self.send(key);
+    }
+
+    /// Frees all but the record that the attempt has been here.
+    pub(super) fn discard(&mut self, key: usize, reason: Reason) {
+        self.hold_bytes(key, 0);
+        self.enter(key, Stage::Refused(reason));
+    }
+
+    /// Drops the record too. The session's watermark stands in for it.
+    pub(super) fn forget(&mut self, key: usize) {
+        self.discard(key, Reason::Forgotten);
+        self.timers.cancel(key);
+        let request = self.requests.remove(key);
+        let session = &mut self.sessions[request.session];
+        session.requests.remove(request.attempt);
+        session.forgotten_before = session.forgotten_before.max(request.attempt.saturating_add(1));
+    }
+
+    pub(super) fn enter(&mut self, key: usize, stage: Stage) {
+        let request = &mut self.requests[key];
+        if matches!(stage, Stage::Running) {
+            self.sessions[request.session].running += 1;
+        }
+        match std::mem::replace(&mut request.stage, stage) {
+            Stage::Arriving(mut arriving) => {
+                self.timers.set(key, request.forget_at);
+                self.release(key, &mut arriving);
+            }
+            Stage::Running => self.sessions[request.session].running -= 1,
+            Stage::Answered(_) | Stage::Refused(_) => {}
+        }
+    }
+
+    fn release(&mut self, key: usize, arriving: &mut Arriving) {
+        arriving.inbound.release(&self.link);
+        if let Some(claim) = arriving.claim.take() {
+            self.workers.release(claim);
+        }
+        if arriving.is_in_line {
+            self.line.leave(key);
+        }
+    }
+
+    pub(super) fn hold_bytes(&mut self, key: usize, bytes: usize) {
+        self.held_bytes -= std::mem::replace(&mut self.requests[key].held_bytes, bytes);
+        self.held_bytes += bytes;
+    }
+
+    /// Queues the request to say whatever its stage has to say.
+    pub(super) fn send(&mut self, key: usize) {
+        let request = &mut self.requests[key];
+        if !std::mem::replace(&mut request.is_sending, true) {
+            self.sessions[request.session].sending.push_back(request.attempt);
+            self.sessions.mark_ready(request.session);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! What a server remembers of each caller.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use crate::support::{Timers, Window};
+use crate::wire::{Header, Incarnation, Reason};
+use crate::{Arrival, Time};
+
+const SESSIONS_MAX: usize = 1 << 16;
+const RESETS_MAX: usize = 64;
+
+/// Longer than a caller keeps an idle session, so that a live caller is never surprised.
+const IDLE_MAX: Duration = Duration::from_secs(90);
+
+pub(super) type Path = (SocketAddr, Option<IpAddr>);
+
+pub(super) struct Session {
+    /// The header of the next datagram to the caller.
+    pub(super) header: Header,
+    pub(super) path: Path,
+    pub(super) requests: Window,
+    /// The caller has finished with every attempt before this one.
+    pub(super) floor: u64,
+    /// An attempt before this one that is not in `requests` may have been here, so it never runs.
+    pub(super) forgotten_before: u64,
+    pub(super) running: u32,
+    /// Attempts with something to send.
+    pub(super) sending: VecDeque<u64>,
+    /// Refusals of attempts that have no record.
+    pub(super) turned_away: Vec<(u64, Reason)>,
+    pub(super) owes_pong: bool,
+    heard_at: Time,
+    is_ready: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Sessions {
+    slab: Slab<Session>,
+    key_of_caller: FxHashMap<Incarnation, usize>,
+    expiries: Timers,
+    /// Sessions with something to send, served in turn.
+    ready: VecDeque<usize>,
+    /// Answers to datagrams that were meant for another incarnation.
+    pub(super) resets: VecDeque<(Header, Path)>,
+}
+
+pub(super) enum Lookup {
+    Found(usize),
+    Stale,
+    Full,
+}
+
+impl Sessions {
+    /// Finds a datagram's session. Only a first contact, which names no server, makes a new one.
+    pub(super) fn look_up(
+        &mut self,
+        now: Time,
+        header: &Header,
+        arrival: Arrival,
+        random: &mut impl Rng,
+    ) -> Lookup {
+        let path = (arrival.remote, arrival.local);
+        let known = self.key_of_caller.get(&header.caller).copied();
+        match known {
+            Some(key) if header.server == 0 || header.server == self[key].header.server => {
+                self[key].heard_at = now;
+                Lookup::Found(key)
+            }
+            _ if header.server != 0 => {
+                if self.resets.len() < RESETS_MAX {
+                    self.resets.push_back((header.answer(header.server), path));
+                }
+                Lookup::Stale
+            }
+            _ if self.slab.len() >= SESSIONS_MAX => Lookup::Full,
+            _ => Lookup::Found(self.open(
+                now,
+                header.answer(random.random_range(1..=u128::MAX)),
+                path,
+            )),
+        }
+    }
+
+    fn open(&mut self, now: Time, header: Header, path: Path) -> usize {
+        let key = self.slab.insert(Session {
+            header,
+            path,
+            requests: Window::default(),
+            floor: 0,
+            forgotten_before: 0,
+            running: 0,
+            sending: VecDeque::new(),
+            turned_away: Vec::new(),
+            owes_pong: false,
+            heard_at: now,
+            is_ready: false,
+        });
+        self.key_of_caller.insert(header.caller, key);
+        self.expiries.set(key, now + IDLE_MAX);
+        key
+    }
+
+    pub(super) fn mark_ready(&mut self, key: usize) {
+        if !std::mem::replace(&mut self[key].is_ready, true) {
+            self.ready.push_back(key);
+        }
+    }
+
+    pub(super) fn pop_ready(&mut self) -> Option<usize> {
+        self.ready.pop_front().inspect(|&key| self[key].is_ready = false)
+    }
+
+    pub(super) fn due_at(&self) -> Time {
+        let is_quiet = self.ready.is_empty() && self.resets.is_empty();
+        if is_quiet { self.expiries.next() } else { Time::ZERO }
+    }
+
+    pub(super) fn expire(&mut self, now: Time) {
+        while let Some(key) = self.expiries.pop_due(now) {
+            let session = &self[key];
+            if session.heard_at + IDLE_MAX > now {
+                self.expiries.set(key, session.heard_at + IDLE_MAX);
+            } else if session.is_ready || session.requests.len() > 0 {
+                self.expiries.set(key, now + IDLE_MAX);
+            } else {
+                self.key_of_caller.remove(&self.slab.remove(key).header.caller);
+            }
+        }
+    }
+}
+
+impl Index<usize> for Sessions {
+    type Output = Session;
+
+    fn index(&self, key: usize) -> &Session {
+        &self.slab[key]
+    }
+}
+
+impl IndexMut<usize> for Sessions {
+    fn index_mut(&mut self, key: usize) -> &mut Session {
+        &mut self.slab[key]
+    }
+}

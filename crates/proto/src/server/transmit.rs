@@ -1,0 +1,103 @@
+//! Puts all that is owed to one caller into one send.
+
+use std::time::Duration;
+
+use super::request::{Request, Stage};
+use super::{Commitment, Server, Target, Workers};
+use crate::credit::prefix_budget;
+use crate::wire::{Frame, Packer, Reason, Report};
+use crate::{Settings, Time, Transmit};
+
+/// Writes the report of a service's queue that rides on each answer.
+struct Reporter<'a> {
+    settings: &'a Settings,
+    workers: &'a dyn Workers,
+    is_dropping: bool,
+}
+
+impl Reporter<'_> {
+    fn report(&self, target: Option<Target>) -> Report {
+        let start_in = target
+            .map_or(Duration::ZERO, |target| self.workers.start_in(target, Commitment::Announced));
+        let pressure = if self.is_dropping { self.settings.core_wait_max } else { start_in };
+        Report {
+            start_us: start_in.as_micros().try_into().unwrap_or(u16::MAX),
+            prefix_bytes: prefix_budget(self.settings, pressure) as u16,
+        }
+    }
+
+    fn refusal(&self, attempt: u64, reason: Reason, target: Option<Target>) -> Frame {
+        let report = self.report(target);
+        let retry_after = Duration::from_micros(report.start_us.into());
+        Frame::Refuse { attempt, reason, retry_after, report }
+    }
+}
+
+impl Server {
+    pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
+        while let Some(session) = self.sessions.pop_ready() {
+            if self.pack_session(now, session, transmit) {
+                return true;
+            }
+        }
+        let Some((mut header, path)) = self.sessions.resets.pop_front() else { return false };
+        let datagram_bytes = self.settings.datagram_bytes(path.0);
+        let mut packer = Packer::new(transmit, &mut header, path, datagram_bytes);
+        packer.frame(Frame::Reset {});
+        packer.finish()
+    }
+
+    fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) -> bool {
+        let is_dropping = self.link.is_dropping(now);
+        let reporter = Reporter { settings: &self.settings, workers: &*self.workers, is_dropping };
+        let session = &mut self.sessions[key];
+        let datagram_bytes = self.settings.datagram_bytes(session.path.0);
+        let mut packer = Packer::new(transmit, &mut session.header, session.path, datagram_bytes);
+        if std::mem::take(&mut session.owes_pong) {
+            packer.frame(Frame::Pong {});
+        }
+        for (attempt, reason) in session.turned_away.drain(..) {
+            packer.frame(reporter.refusal(attempt, reason, None));
+        }
+        while packer.has_room()
+            && let Some(attempt) = session.sending.pop_front()
+        {
+            let Some(request) = session.requests.get(attempt) else { continue };
+            let request = &mut self.requests[request];
+            request.is_sending =
+                !pack_request(request, &mut packer, &reporter, &mut self.counters.resends);
+            if request.is_sending {
+                session.sending.push_back(attempt);
+            }
+        }
+        let wrote = packer.finish();
+        if !session.sending.is_empty() {
+            self.sessions.mark_ready(key);
+        }
+        wrote
+    }
+}
+
+/// Returns whether all that the request had to say fitted.
+fn pack_request(
+    request: &mut Request,
+    packer: &mut Packer<'_>,
+    reporter: &Reporter<'_>,
+    resends: &mut u64,
+) -> bool {
+    let Request { attempt, target, .. } = *request;
+    match &mut request.stage {
+        Stage::Arriving(arriving) => *resends += arriving.inbound.pack(packer, attempt),
+        Stage::Running => {}
+        Stage::Refused(reason) => packer.frame(reporter.refusal(attempt, *reason, target)),
+        Stage::Answered(answered) => {
+            if std::mem::take(&mut answered.owes_reply) {
+                let (status, size) = (answered.status, answered.body.len() as u32);
+                let report = reporter.report(target);
+                packer.head(Frame::Reply { attempt, status, size, report }, size);
+            }
+            return answered.outbound.pack(packer, attempt, &answered.body);
+        }
+    }
+    true
+}

@@ -1,0 +1,88 @@
+//! What the transport needs to know of a host's workers, and what it hands them.
+
+use std::time::Duration;
+
+use crate::{Buffer, MethodId, Status, Time};
+
+/// A method that this host runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Target {
+    /// The service's index on this host.
+    pub service: usize,
+    /// The method's index among all of this host's.
+    pub method: usize,
+    /// Whether the method must run at most once.
+    pub is_write: bool,
+}
+
+/// How sure it is that a request will need its worker time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Commitment {
+    /// It is waiting for its first grant.
+    Announced,
+    /// It is granted, queued or running.
+    Committed,
+}
+
+/// Worker time set aside for one request. It must go back through [`Workers::release`].
+#[derive(Debug)]
+#[must_use]
+pub struct Claim {
+    /// What is to run.
+    pub target: Target,
+    /// Which total it was added to.
+    pub commitment: Commitment,
+    /// How much was added.
+    pub cost_ns: u64,
+}
+
+/// The scheduler, as the transport sees it. Every lane shares one, so none of this may block.
+pub trait Workers: Send + Sync {
+    /// Looks a method up.
+    fn find(&self, method: MethodId) -> Option<Target>;
+
+    /// What the host does run, in words, for a caller who asked for something else.
+    fn catalogue(&self) -> &str;
+
+    /// When one more request would start, behind all work that is at least as sure as `behind`.
+    fn start_in(&self, target: Target, behind: Commitment) -> Duration;
+
+    /// Sets aside the time that a request is expected to take.
+    fn claim(&self, target: Target, commitment: Commitment) -> Claim;
+
+    /// Gives that time back.
+    fn release(&self, claim: Claim);
+}
+
+/// Names a request to the server that admitted it. It stays harmless after the request is gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestHandle {
+    pub(super) key: usize,
+    pub(super) serial: u64,
+}
+
+/// A whole, admitted request. The host owes it an [`Answer`], and the workers their claim.
+#[derive(Debug)]
+pub struct Job {
+    /// For [`Server::answer`](super::Server::answer).
+    pub handle: RequestHandle,
+    /// What to run, and the time set aside for it.
+    pub claim: Claim,
+    /// The request.
+    pub payload: Buffer,
+    /// When its last byte reached the kernel.
+    pub arrived_at: Time,
+    /// When its caller stops waiting.
+    pub deadline: Time,
+    /// Its page's priority, for any calls that it makes.
+    pub priority: u8,
+}
+
+/// What became of a [`Job`].
+#[derive(Debug)]
+pub enum Answer {
+    /// It ran, and this is the result.
+    Response(Status, Buffer),
+    /// It did not run, or did nothing.
+    Busy,
+}

@@ -1,0 +1,85 @@
+//! What an operator chooses, and the budgets that follow from it.
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::credit::{Grants, Prefix};
+
+/// The largest request or response.
+pub const MESSAGE_BYTES_MAX: usize = 1 << 20;
+
+/// The longest that a call may be given, and so the longest that a server remembers one.
+pub const TIMEOUT_MAX: Duration = Duration::from_secs(60);
+
+/// The MTUs that the protocol works with.
+pub const MTU_RANGE: RangeInclusive<usize> = 576..=9216;
+
+/// The burst of simultaneous senders whose prefixes must fit in the switch port's buffer.
+const INCAST_SENDERS: usize = 500;
+
+/// What a lone announcement takes in that buffer, from the Ethernet header to the trailer.
+const ANNOUNCEMENT_WIRE_BYTES: usize = 164;
+
+/// The protocol's settings. Every host of a fleet should use the same ones.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How receivers rank and time their grants.
+    pub grants: Grants,
+    /// How much of a request is sent without a grant.
+    pub prefix: Prefix,
+    /// The largest IP packet, within [`MTU_RANGE`].
+    pub mtu: usize,
+    /// The speed of this host's link.
+    pub link_gbit: f64,
+    /// The buffer of the switch port that faces this host.
+    pub port_buffer_bytes: usize,
+    /// The longest that a whole request may wait for a core.
+    pub core_wait_max: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            grants: Grants::default(),
+            prefix: Prefix::default(),
+            mtu: 1500,
+            link_gbit: 10.0,
+            port_buffer_bytes: 512 << 10,
+            core_wait_max: Duration::from_millis(1),
+        }
+    }
+}
+
+impl Settings {
+    /// The largest UDP payload toward `remote`.
+    pub(crate) fn datagram_bytes(&self, remote: SocketAddr) -> usize {
+        self.mtu - if remote.ip().to_canonical().is_ipv4() { 28 } else { 48 }
+    }
+
+    /// How long `bytes` occupy the link.
+    pub(crate) fn transfer_time(&self, bytes: u32) -> Duration {
+        Duration::from_nanos((f64::from(bytes) * 8.0 / self.link_gbit) as u64)
+    }
+
+    /// The part of the port's buffer for granted bytes: two round trips' worth by default.
+    pub(crate) fn granted_bytes_max(&self) -> u32 {
+        (self.port_buffer_bytes / 4).clamp(16 << 10, 1 << 30) as u32
+    }
+
+    /// The rest of the port's buffer, for bytes that come without a grant of their own.
+    pub(crate) fn unscheduled_bytes_max(&self) -> u32 {
+        3 * self.granted_bytes_max()
+    }
+
+    /// The prefix that any sender may use toward a service with no queue.
+    pub(crate) fn standing_prefix_bytes(&self) -> u32 {
+        let share = self.unscheduled_bytes_max() as usize / INCAST_SENDERS;
+        share.saturating_sub(ANNOUNCEMENT_WIRE_BYTES).min(u16::MAX.into()) as u32
+    }
+
+    /// How much of a request fits in one packet beside its announcement.
+    pub(crate) fn packet_prefix_bytes(&self) -> u32 {
+        (self.mtu - ANNOUNCEMENT_WIRE_BYTES - 16) as u32
+    }
+}

@@ -1,0 +1,13 @@
+//! Small tools that know nothing of the protocol.
+
+mod buffer;
+mod choice;
+mod time;
+mod timers;
+mod window;
+
+pub use buffer::Buffer;
+pub use choice::UnknownChoice;
+pub use time::Time;
+pub(crate) use timers::Timers;
+pub(crate) use window::Window;

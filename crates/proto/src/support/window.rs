@@ -1,0 +1,39 @@
+//! A session's open attempts, by number.
+
+use std::collections::VecDeque;
+
+/// Maps attempt numbers to slab keys. Numbers mostly come and go in order, so both ends are cheap.
+#[derive(Default)]
+pub(crate) struct Window(VecDeque<(u64, usize)>);
+
+impl Window {
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn oldest(&self) -> Option<(u64, usize)> {
+        self.0.front().copied()
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().map(|&(_, key)| key)
+    }
+
+    pub(crate) fn get(&self, number: u64) -> Option<usize> {
+        self.position(number).ok().map(|position| self.0[position].1)
+    }
+
+    pub(crate) fn insert(&mut self, number: u64, key: usize) {
+        let position = self.position(number).expect_err("an attempt is opened once");
+        self.0.insert(position, (number, key));
+    }
+
+    pub(crate) fn remove(&mut self, number: u64) {
+        let position = self.position(number).expect("an attempt is closed once");
+        self.0.remove(position);
+    }
+
+    fn position(&self, number: u64) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&number, |&(number, _)| number)
+    }
+}

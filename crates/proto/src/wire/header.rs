@@ -1,0 +1,69 @@
+//! The part of a datagram that says which session it belongs to.
+
+use super::field::{Field, code, record};
+
+const VERSION: u8 = 1;
+
+/// Where the lane is in a datagram, so that the kernel can steer it to that lane's socket.
+pub const LANE_OFFSET: usize = 2;
+
+/// 128 random bits that name one end of one session. Zero stands for "not known yet".
+pub(crate) type Incarnation = u128;
+
+code! {
+    /// Which half of a host a datagram is for.
+    pub enum Direction {
+        /// For a [`Server`](crate::Server).
+        ToServer = 1,
+        /// For a [`Caller`](crate::Caller).
+        ToCaller = 2,
+    }
+}
+
+record! {
+    struct Header {
+        version: u8,
+        direction: Direction,
+        /// The receiver's lane, modulo however many it has.
+        lane: u8,
+        /// The lane that the sender wants its answers on.
+        reply_lane: u8,
+        /// Counts this direction's datagrams in this session: an AEAD's nonce.
+        number: u64,
+        caller: Incarnation,
+        server: Incarnation,
+    }
+}
+
+impl Header {
+    /// The header of a new session's first datagram.
+    pub(crate) fn first(caller: Incarnation, lane: u8, reply_lane: u8) -> Self {
+        let direction = Direction::ToServer;
+        Self { version: VERSION, direction, lane, reply_lane, number: 0, caller, server: 0 }
+    }
+
+    /// The header of the first datagram that answers this one.
+    pub(crate) fn answer(&self, server: Incarnation) -> Self {
+        let (lane, reply_lane) = (self.reply_lane, self.lane);
+        Self { direction: Direction::ToCaller, lane, reply_lane, number: 0, server, ..*self }
+    }
+
+    pub(super) fn parse(input: &mut &[u8]) -> Option<Self> {
+        Self::read(input).filter(|header| header.version == VERSION)
+    }
+}
+
+/// The machine, among a host's, that a datagram is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Address {
+    /// A caller or a server.
+    pub direction: Direction,
+    /// Which one, modulo however many the host has.
+    pub lane: usize,
+}
+
+/// Says who a datagram is for, or `None` if it is not of this protocol and version.
+pub fn address_of(mut datagram: &[u8]) -> Option<Address> {
+    let header = Header::parse(&mut datagram)?;
+    Some(Address { direction: header.direction, lane: header.lane.into() })
+}

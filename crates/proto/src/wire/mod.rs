@@ -1,0 +1,23 @@
+//! The bytes on the wire: a header, then frames, then a trailer.
+
+mod field;
+mod frame;
+mod header;
+mod packer;
+
+pub(crate) use frame::{Announce, Frame, Frames, Reason, Report};
+pub use frame::{Status, frame_table};
+pub use header::{Address, Direction, LANE_OFFSET, address_of};
+pub(crate) use header::{Header, Incarnation};
+pub(crate) use packer::Packer;
+pub use packer::Transmit;
+
+/// Kept free, and zero, for an AEAD tag. The header is laid out to be the associated data.
+const TRAILER_BYTES: usize = 16;
+
+/// Splits a datagram into its header and its frames.
+pub(crate) fn open(datagram: &[u8], direction: Direction) -> Option<(Header, Frames<'_>)> {
+    let mut body = &datagram[..datagram.len().checked_sub(TRAILER_BYTES)?];
+    let header = Header::parse(&mut body).filter(|header| header.direction == direction)?;
+    Some((header, Frames::new(body)))
+}

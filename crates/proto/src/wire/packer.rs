@@ -1,0 +1,179 @@
+//! Packs frames into a run of datagrams that the kernel takes in one segmented send.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use super::field::Field;
+use super::{Frame, Header, TRAILER_BYTES};
+
+/// The kernel's limits on one segmented send.
+const TRANSMIT_BYTES_MAX: usize = 65_000;
+const DATAGRAMS_MAX: usize = 64;
+
+/// Data is not cut into pieces smaller than this, so that a small message stays in one datagram.
+const PIECE_BYTES_MIN: usize = 128;
+const DATA_FRAME_BYTES: usize = 15;
+
+/// Datagrams for one peer, back to back. All but the last are `datagram_bytes` long.
+pub struct Transmit {
+    /// The peer.
+    pub remote: SocketAddr,
+    /// The address to send from, where a host has several.
+    pub local: Option<IpAddr>,
+    /// The size of a full datagram.
+    pub datagram_bytes: usize,
+    storage: Box<[u8]>,
+    len: usize,
+}
+
+impl Default for Transmit {
+    fn default() -> Self {
+        Self {
+            remote: (Ipv4Addr::UNSPECIFIED, 0).into(),
+            local: None,
+            datagram_bytes: TRANSMIT_BYTES_MAX,
+            storage: vec![0; TRANSMIT_BYTES_MAX].into(),
+            len: 0,
+        }
+    }
+}
+
+impl Transmit {
+    /// All the datagrams as one run of bytes.
+    pub fn bytes(&self) -> &[u8] {
+        &self.storage[..self.len]
+    }
+
+    /// The datagrams one by one.
+    pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
+        self.bytes().chunks(self.datagram_bytes)
+    }
+}
+
+pub(crate) struct Packer<'a> {
+    transmit: &'a mut Transmit,
+    /// The session's header, whose number goes up with each datagram.
+    header: &'a mut Header,
+    /// Where the open datagram's frames must end.
+    limit: usize,
+    datagrams_left: usize,
+}
+
+impl<'a> Packer<'a> {
+    pub(crate) fn new(
+        transmit: &'a mut Transmit,
+        header: &'a mut Header,
+        (remote, local): (SocketAddr, Option<IpAddr>),
+        datagram_bytes: usize,
+    ) -> Self {
+        (transmit.remote, transmit.local) = (remote, local);
+        (transmit.datagram_bytes, transmit.len) = (datagram_bytes, 0);
+        let datagrams_left = DATAGRAMS_MAX.min(TRANSMIT_BYTES_MAX / datagram_bytes);
+        Self { transmit, header, limit: 0, datagrams_left }
+    }
+
+    /// Whether one more message's control frames are sure to fit. They take less than a datagram.
+    pub(crate) fn has_room(&self) -> bool {
+        self.datagrams_left > 0
+    }
+
+    pub(crate) fn frame(&mut self, frame: Frame) {
+        assert!(self.make_room(frame.encoded_bytes()), "has_room was not checked");
+        frame.write(&mut self.advance(frame.encoded_bytes()));
+    }
+
+    /// Writes a message's first frame so that the start of its `data_bytes` can follow at once.
+    pub(crate) fn head(&mut self, frame: Frame, data_bytes: u32) {
+        let piece_bytes = DATA_FRAME_BYTES + PIECE_BYTES_MIN.min(data_bytes as usize);
+        self.make_room(frame.encoded_bytes() + piece_bytes);
+        self.frame(frame);
+    }
+
+    /// Writes as much of `bytes` as fits, and says how much that was.
+    pub(crate) fn data(&mut self, attempt: u64, offset: u32, bytes: &[u8]) -> u32 {
+        let mut rest = bytes;
+        while !rest.is_empty() && self.make_room(DATA_FRAME_BYTES + PIECE_BYTES_MIN.min(rest.len()))
+        {
+            let length = rest.len().min(self.limit - self.transmit.len - DATA_FRAME_BYTES);
+            let offset = offset + (bytes.len() - rest.len()) as u32;
+            self.frame(Frame::Data { attempt, offset, length: length as u16 });
+            self.advance(length).copy_from_slice(&rest[..length]);
+            rest = &rest[length..];
+        }
+        (bytes.len() - rest.len()) as u32
+    }
+
+    /// Closes the last datagram. Returns whether anything was written.
+    pub(crate) fn finish(mut self) -> bool {
+        if self.transmit.len > 0 {
+            self.advance(TRAILER_BYTES).fill(0);
+        }
+        self.transmit.len > 0
+    }
+
+    fn make_room(&mut self, bytes: usize) -> bool {
+        if self.transmit.len + bytes <= self.limit {
+            return true;
+        }
+        if !self.has_room() {
+            return false;
+        }
+        if self.transmit.len > 0 {
+            self.advance(self.limit - self.transmit.len + TRAILER_BYTES).fill(0);
+        }
+        self.datagrams_left -= 1;
+        self.limit = self.transmit.len + self.transmit.datagram_bytes - TRAILER_BYTES;
+        let header = *self.header;
+        self.header.number += 1;
+        header.write(&mut self.advance(Header::BYTES));
+        true
+    }
+
+    fn advance(&mut self, bytes: usize) -> &mut [u8] {
+        self.transmit.len += bytes;
+        &mut self.transmit.storage[self.transmit.len - bytes..self.transmit.len]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::wire::{Direction, LANE_OFFSET, open};
+
+    proptest! {
+        #[test]
+        fn what_is_packed_is_read_back(
+            sizes in prop::collection::vec(0..9000_usize, 1..40),
+            datagram_bytes in 528..9188_usize,
+        ) {
+            let (mut transmit, mut header) = (Transmit::default(), Header::first(9, 3, 4));
+            let path = (transmit.remote, None);
+            let mut packer = Packer::new(&mut transmit, &mut header, path, datagram_bytes);
+            let mut written = Vec::new();
+            for (attempt, size) in (0..).zip(sizes) {
+                if packer.has_room() {
+                    let bytes: Vec<u8> = (0..size).map(|at| (at % 251) as u8).collect();
+                    packer.head(Frame::Floor { attempt }, size as u32);
+                    written.push(bytes[..packer.data(attempt, 0, &bytes) as usize].to_vec());
+                }
+            }
+            prop_assert!(packer.finish());
+
+            let mut read: Vec<Vec<u8>> = Vec::new();
+            for (number, datagram) in (0..).zip(transmit.datagrams()) {
+                let (header, frames) = open(datagram, Direction::ToServer).unwrap();
+                prop_assert_eq!((header.number, header.caller, datagram[LANE_OFFSET]), (number, 9, 3));
+                for (frame, bytes) in frames {
+                    let Frame::Data { attempt, offset, .. } = frame else {
+                        read.push(Vec::new());
+                        continue;
+                    };
+                    prop_assert_eq!(read[attempt as usize].len(), offset as usize);
+                    read[attempt as usize].extend_from_slice(bytes);
+                }
+            }
+            prop_assert_eq!(read, written);
+        }
+    }
+}
