@@ -1,0 +1,88 @@
+//! How many cores each service can count on, given what the others want and the kernel gives.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use oncue_proto::Time;
+
+use crate::{Lending, Scheduler};
+
+/// How far back a service's use of cores is remembered.
+const USAGE_MEMORY: Duration = Duration::from_millis(2);
+
+/// A service is taken to want its backlog gone within this.
+const BACKLOG_HORIZON_NS: f64 = 500_000.0;
+
+/// A prediction divides by the cores, so they never reach zero.
+const CORES_MIN: f64 = 0.01;
+
+#[derive(Clone, Default)]
+struct Usage {
+    used_ns: u64,
+    cores: f64,
+}
+
+/// Updates the cores that each service can count on. Any core may hold one and take a turn.
+pub struct Reviewer {
+    reviewed_at: Time,
+    usage: Vec<Usage>,
+    demands: Vec<f64>,
+}
+
+impl Reviewer {
+    /// A reviewer that has seen no work yet.
+    pub fn new(scheduler: &Scheduler) -> Self {
+        let services = scheduler.shares.len();
+        let usage = vec![Usage::default(); services];
+        Self { reviewed_at: Time::ZERO, usage, demands: vec![0.0; services] }
+    }
+
+    /// `availability` says what share of the time each core is really ours, from 0 to 1.
+    pub fn review(&mut self, now: Time, scheduler: &Scheduler, availability: &[f64]) {
+        self.measure(now, scheduler);
+        for (service, account) in scheduler.accounts.iter().enumerate() {
+            let cores = match scheduler.lending {
+                Lending::Lent => self.lent(scheduler, service, availability.iter().sum()),
+                Lending::Fixed => (scheduler.pools.iter().zip(availability))
+                    .filter(|(pool, _)| pool.contains(&service))
+                    .map(|(pool, available)| available / pool.len() as f64)
+                    .sum(),
+            };
+            account.set_cores(cores.max(CORES_MIN));
+        }
+    }
+
+    fn measure(&mut self, now: Time, scheduler: &Scheduler) {
+        let elapsed = (now - self.reviewed_at).max(Duration::from_micros(1));
+        self.reviewed_at = now;
+        let weight = elapsed.div_duration_f64(USAGE_MEMORY).min(1.0);
+        for (service, account) in scheduler.accounts.iter().enumerate() {
+            let (usage, used_ns) = (&mut self.usage[service], account.used_ns.load(Relaxed));
+            let cores = (used_ns - usage.used_ns) as f64 / elapsed.as_nanos() as f64;
+            *usage = Usage { used_ns, cores: usage.cores + weight * (cores - usage.cores) };
+            let backlog_ns = account.committed_ns.load(Relaxed) as f64;
+            self.demands[service] = usage.cores.max(backlog_ns / BACKLOG_HORIZON_NS);
+        }
+    }
+
+    /// What weighted fair sharing would give `service` if it wanted everything. Those that want
+    /// less than their share take what they want, and the rest split what is left.
+    fn lent(&self, scheduler: &Scheduler, service: usize, capacity: f64) -> f64 {
+        let mut level = capacity / scheduler.shares.iter().sum::<f64>();
+        loop {
+            let (mut left, mut hungry_shares) = (capacity, 0.0);
+            for (other, (share, demand)) in scheduler.shares.iter().zip(&self.demands).enumerate() {
+                if other != service && *demand < level * share {
+                    left -= demand;
+                } else {
+                    hungry_shares += share;
+                }
+            }
+            // The level only rises, and only when another service has dropped out.
+            if left / hungry_shares <= level {
+                return level * scheduler.shares[service];
+            }
+            level = left / hungry_shares;
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Whose request a core runs next.
+
+use std::time::Duration;
+
+use crate::Scheduler;
+
+/// The most that a service can save up while it is idle, and so how long it can keep a core to
+/// itself afterwards. It lets a burst of cheap requests go ahead of a flooding neighbour.
+const SAVINGS_MAX_NS: f64 = 200_000.0;
+
+struct Turn {
+    service: usize,
+    /// The service's part of this core.
+    weight: f64,
+    /// The time that it has had, over its weight.
+    served_ns: f64,
+}
+
+/// One core's fair queueing among services.
+///
+/// Every core divides its own time by the same shares, so the host's time is divided by them too,
+/// with nothing shared. A core is lent when the owner of a share has no work, and it is taken back
+/// at the next pick.
+pub struct Picker {
+    /// Least served first.
+    turns: Vec<Turn>,
+    /// How much has been served of those that were waiting for it.
+    frontier_ns: f64,
+}
+
+impl Picker {
+    /// The picker for `core`.
+    pub fn new(scheduler: &Scheduler, core: usize) -> Self {
+        let pool = &scheduler.pools[core];
+        let total: f64 = pool.iter().map(|&service| scheduler.shares[service]).sum();
+        let turn =
+            |&service| Turn { service, weight: scheduler.shares[service] / total, served_ns: 0.0 };
+        Self { turns: pool.iter().map(turn).collect(), frontier_ns: 0.0 }
+    }
+
+    /// The services that this core may run, in the order to try their queues.
+    pub fn order(&self) -> impl Iterator<Item = usize> {
+        self.turns.iter().map(|turn| turn.service)
+    }
+
+    /// Records that `service` had this core for `took`.
+    pub fn charge(&mut self, service: usize, took: Duration) {
+        let position = self.turns.iter().position(|turn| turn.service == service);
+        let mut turn = self.turns.remove(position.expect("a core runs only what it picked"));
+        let start_ns = turn.served_ns.max(self.frontier_ns - SAVINGS_MAX_NS);
+        self.frontier_ns = self.frontier_ns.max(start_ns);
+        // A stall in the middle of a handler should not cost its service many turns.
+        let took_ns = took.min(Duration::from_millis(1)).as_nanos() as f64;
+        turn.served_ns = start_ns + took_ns / turn.weight;
+        let position = self.turns.partition_point(|other| other.served_ns <= turn.served_ns);
+        self.turns.insert(position, turn);
+        self.rebase();
+    }
+
+    /// Keeps the numbers small, so that they stay exact over months.
+    fn rebase(&mut self) {
+        if self.frontier_ns > 1e12 {
+            for turn in &mut self.turns {
+                turn.served_ns = (turn.served_ns - self.frontier_ns).max(-SAVINGS_MAX_NS);
+            }
+            self.frontier_ns = 0.0;
+        }
+    }
+}
