@@ -1,1 +1,32 @@
 //! Pinned threads, UDP sockets and the kernel's signals for oncue.
+//!
+//! A host has one thread for each core, and as many *lanes*: a socket with its own caller and
+//! server. A core looks after its own lane first, but nothing is its alone. Any core takes over a
+//! lane that has been left for a moment, and any core runs any queued request.
+//!
+//! Two rules keep one stalled core from stalling the others. No lock is held across a system
+//! call, a handler or a callback. And no core waits for a lock: it leaves a message instead.
+//!
+//! Users want the `oncue` crate, which puts types and futures on top of this one.
+
+mod config;
+mod core;
+mod dialer;
+mod error;
+mod handler;
+mod lane;
+mod os;
+mod outcome;
+mod runtime;
+mod sleep;
+mod stats;
+mod stripes;
+
+pub use config::{Config, Cores};
+pub use dialer::{Dialer, Wakeups};
+pub use error::Error;
+pub use handler::{Handler, Hosted, Poller, Request, Started};
+pub use os::now;
+pub use outcome::{CallError, ErrorKind, Outcome, Sink, Unanswered};
+pub use runtime::Runtime;
+pub use stats::{ServiceStats, Stats};

@@ -1,1 +1,39 @@
 //! Calls that arrive just as a core frees up.
+//!
+//! A [`Host`] owns some cores and a UDP port. It runs [`Service`]s, and its [`Client`] calls those
+//! of other hosts. Every call ends in exactly one [`Outcome`]: a response, `Busy` or `Timeout`.
+//!
+//! ```
+//! use oncue::{Config, Host, Method, Service};
+//!
+//! const DOUBLE: Method<u64, u64> = Method::read("maths", "double");
+//!
+//! # #[tokio::main] async fn main() -> anyhow::Result<()> {
+//! let maths = Service::new("maths").handle(DOUBLE, |_, number| Ok(2 * number));
+//! let config = Config::new("127.0.0.1:0".parse()?);
+//! # let config = Config { core_wait_max: std::time::Duration::from_secs(10), ..config };
+//! let host = Host::bind(config)?.service(maths).start()?;
+//!
+//! let client = host.client();
+//! # let client = client.with_timeout(std::time::Duration::from_secs(10));
+//! let shard = client.shard(&[host.address()])?;
+//! let outcomes = client.fan_out(DOUBLE, (0..300).map(|number| (&shard, number))).await;
+//! assert_eq!(outcomes[21].clone().into_result()?, 42);
+//! # Ok(()) }
+//! ```
+
+mod client;
+mod host;
+mod method;
+mod service;
+
+pub use client::{Batch, Client, FanOut, Pending, Shard};
+pub use host::{Binding, Host};
+pub use method::{Method, RawMethod};
+pub use oncue_host::{
+    CallError, Config, Cores, Error, ErrorKind, Outcome, Poller, ServiceStats, Sink, Stats,
+    Unanswered, now,
+};
+pub use oncue_proto::{Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Time, UnknownChoice};
+pub use oncue_sched::Lending;
+pub use service::{Context, Failure, Service};

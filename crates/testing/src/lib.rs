@@ -53,6 +53,8 @@ impl Package {
 /// Something that not every machine has.
 #[derive(Clone, Copy, Debug)]
 pub enum Need {
+    /// An IPv6 loopback address.
+    Ipv6,
     /// Network namespaces, shaped links and network faults.
     Shaping,
     /// The `memccapable` program.
@@ -64,6 +66,7 @@ pub enum Need {
 impl Need {
     fn missing(self) -> Option<&'static str> {
         let packages: &[Package] = match self {
+            Need::Ipv6 => return std::net::UdpSocket::bind("[::1]:0").err().map(|_| "IPv6"),
             Need::Shaping if !succeeds(&["unshare", "--net", "--mount", "true"]) => {
                 return Some("root, with the right to make namespaces");
             }

@@ -1,0 +1,126 @@
+//! What a host is given, and the checks on it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use oncue_proto::{Grants, MTU_RANGE, Prefix, Settings, TIMEOUT_MAX};
+use oncue_sched::Lending;
+
+use crate::{Error, os};
+
+const CORES_MAX: usize = 1024;
+const PORT_BUFFER_BYTES_MIN: usize = 64 << 10;
+
+/// The cores that a host runs on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Cores {
+    /// A thread pinned to each of these CPUs. They poll while there is load, and sleep otherwise.
+    Pinned(Vec<usize>),
+    /// This many threads, placed by the kernel. They never poll, so they suit a shared machine.
+    Floating(usize),
+}
+
+impl Cores {
+    /// Pins a thread to every CPU that this process may use.
+    pub fn all() -> Self {
+        Self::Pinned(os::allowed_cpus())
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Pinned(cpus) => cpus.len(),
+            Self::Floating(count) => *count,
+        }
+    }
+
+    pub(crate) fn cpu(&self, core: usize) -> Option<usize> {
+        if let Self::Pinned(cpus) = self { Some(cpus[core]) } else { None }
+    }
+}
+
+/// A host's settings. Start from [`Config::new`].
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The UDP address to answer on, and to call from. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// The cores for services and transport together.
+    pub cores: Cores,
+    /// Whether services may use each other's idle cores.
+    pub lending: Lending,
+    /// How grants are ranked and timed. Callers should use the same as their servers.
+    pub grants: Grants,
+    /// How much of a request is sent without a grant. Likewise.
+    pub prefix: Prefix,
+    /// The largest IP packet that the network carries.
+    pub mtu: usize,
+    /// The speed of this host's link.
+    pub link_gbit: f64,
+    /// The buffer of the switch port that faces this host.
+    pub port_buffer_bytes: usize,
+    /// No handler starts later than this after its request arrived. It is refused instead.
+    pub core_wait_max: Duration,
+}
+
+impl Config {
+    /// The shipped defaults, on two floating cores.
+    pub fn new(listen: SocketAddr) -> Self {
+        let Settings { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max } =
+            Settings::default();
+        let (cores, lending) = (Cores::Floating(2), Lending::default());
+        Self {
+            listen,
+            cores,
+            lending,
+            grants,
+            prefix,
+            mtu,
+            link_gbit,
+            port_buffer_bytes,
+            core_wait_max,
+        }
+    }
+
+    pub(crate) fn settings(&self) -> Settings {
+        let Self { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max, .. } = *self;
+        Settings { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let require = |holds: bool, what: &str, value: &dyn std::fmt::Debug, advice: &str| {
+            let error = || Error::Invalid(format!("{what} is {value:?}; {advice}"));
+            holds.then_some(()).ok_or_else(error)
+        };
+        let count = self.cores.count();
+        require((1..=CORES_MAX).contains(&count), "the number of cores", &count, "use 1 to 1024")?;
+        require(MTU_RANGE.contains(&self.mtu), "mtu", &self.mtu, "use 576 to 9216")?;
+        require(self.link_gbit > 0.0, "link_gbit", &self.link_gbit, "use a positive speed")?;
+        let buffer = self.port_buffer_bytes;
+        require(
+            buffer >= PORT_BUFFER_BYTES_MIN,
+            "port_buffer_bytes",
+            &buffer,
+            "use 65536 or more",
+        )?;
+        let (wait, waits) = (self.core_wait_max, Duration::from_micros(100)..=TIMEOUT_MAX);
+        require(waits.contains(&wait), "core_wait_max", &wait, "use 100µs to 60s")?;
+
+        let Cores::Pinned(cpus) = &self.cores else { return Ok(()) };
+        let is_distinct = (0..count).all(|core| !cpus[..core].contains(&cpus[core]));
+        require(is_distinct, "the list of pinned CPUs", cpus, "name each only once")?;
+        let online = os::pinnable_cpus();
+        let advice = format!("this process can only use {online:?}");
+        require(
+            cpus.iter().all(|cpu| online.contains(cpu)),
+            "the list of pinned CPUs",
+            cpus,
+            &advice,
+        )
+    }
+}
+
+impl From<SocketAddr> for Config {
+    fn from(listen: SocketAddr) -> Self {
+        Self::new(listen)
+    }
+}

@@ -1,0 +1,81 @@
+//! Where a core's time goes, and how much of it the kernel really gives.
+
+use std::time::Duration;
+
+use oncue_proto::Time;
+
+use super::review::Presence;
+use crate::os;
+use crate::stats::CoreFigures;
+
+/// Nothing that a core does outside a handler takes this long, unless it was not running.
+const STALL: Duration = Duration::from_millis(1);
+
+/// Asking for a thread's CPU time is a system call, so it is done only after this long awake.
+const SAMPLE_EVERY: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy)]
+pub(super) enum Spent {
+    Handlers,
+    Transport,
+    Polling,
+}
+
+pub(super) struct Meter<'a> {
+    figures: &'a CoreFigures,
+    presence: &'a Presence,
+    now: Time,
+    /// Since the last sample.
+    awake: Duration,
+    sampled_cpu_time: Duration,
+}
+
+impl<'a> Meter<'a> {
+    pub(super) fn new(figures: &'a CoreFigures, presence: &'a Presence) -> Self {
+        let sampled_cpu_time = os::thread_cpu_time();
+        Self { figures, presence, now: os::now(), awake: Duration::ZERO, sampled_cpu_time }
+    }
+
+    /// The clock at the last lap.
+    pub(super) fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Reads the clock, and puts the time since the last lap down to `spent`.
+    pub(super) fn lap(&mut self, spent: Spent) -> Time {
+        let now = os::now();
+        let elapsed = now - std::mem::replace(&mut self.now, now);
+        let figure = match spent {
+            Spent::Handlers => &self.figures.handlers_ns,
+            _ if elapsed > STALL => &self.figures.stalled_ns,
+            Spent::Transport => &self.figures.transport_ns,
+            Spent::Polling => &self.figures.polling_ns,
+        };
+        figure.add(elapsed.as_nanos() as u64);
+        self.awake += elapsed;
+        self.expect_back_in(Duration::ZERO);
+        now
+    }
+
+    /// Says when the next lap should be. A core that is much later than that counts as gone.
+    pub(super) fn expect_back_in(&self, time: Duration) {
+        self.presence.set_missed_at(self.now + time + STALL / 2);
+    }
+
+    /// Runs `sleep`, whose time counts as nothing.
+    pub(super) fn asleep<T>(&mut self, sleep: impl FnOnce() -> T) -> T {
+        self.presence.set_missed_at(Time::NEVER);
+        let result = sleep();
+        self.now = os::now();
+        result
+    }
+
+    /// Publishes the share of its time awake that this thread really ran.
+    pub(super) fn sample(&mut self) {
+        if self.awake >= SAMPLE_EVERY {
+            let cpu_time = os::thread_cpu_time();
+            let ran = cpu_time - std::mem::replace(&mut self.sampled_cpu_time, cpu_time);
+            self.presence.note_sample(ran, std::mem::take(&mut self.awake));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The loop that every core runs. There is no other kind of thread.
+
+mod idle;
+mod meter;
+mod network;
+mod review;
+mod shared;
+mod task;
+mod work;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use oncue_proto::{Time, Transmit};
+use oncue_sched::Picker;
+
+use self::meter::{Meter, Spent};
+use self::network::Network;
+pub(crate) use self::shared::Shared;
+use self::work::Work;
+use crate::os;
+use crate::stats::CoreFigures;
+
+struct Core<'a> {
+    shared: &'a Arc<Shared>,
+    index: usize,
+    /// The lane that this core looks after first.
+    home: usize,
+    figures: &'a CoreFigures,
+    meter: Meter<'a>,
+    network: Network,
+    transmit: Transmit,
+    picker: Picker,
+    /// A request that this core has received and will run next, without queueing it.
+    in_hand: Option<Work>,
+    last_service: Option<usize>,
+    turns_taken: usize,
+    /// Lanes to look at on the next turn, whoever's they are.
+    urgent_lanes: u64,
+    /// Lanes with answers that are being held a moment, to share a send with others.
+    unflushed_lanes: u64,
+    pollers_due_at: Time,
+}
+
+/// Runs core `index` until the host stops.
+pub(crate) fn run(shared: &Arc<Shared>, index: usize) {
+    if let Some(cpu) = shared.config.cores.cpu(index)
+        && let Err(error) = os::pin_to([cpu])
+    {
+        tracing::warn!(cpu, %error, "cannot pin a core, so it floats; check the cgroup's cpuset");
+    }
+    let mut core = Core::new(shared, index);
+    let turns = catch_unwind(AssertUnwindSafe(|| {
+        while !shared.dialer.is_stopped() {
+            core.turn();
+        }
+    }));
+    if turns.is_err() {
+        // Users' panics are caught nearer to them. This one broke an invariant of ours, and to go
+        // on could give a wrong answer.
+        std::process::abort();
+    }
+    shared.dialer.sleep.wake_one();
+}
+
+impl<'a> Core<'a> {
+    fn new(shared: &'a Arc<Shared>, index: usize) -> Self {
+        let figures = &shared.figures[index];
+        Self {
+            shared,
+            index,
+            home: index % shared.lanes.len(),
+            figures,
+            meter: Meter::new(figures, &shared.presences[index]),
+            network: Network::new(),
+            transmit: Transmit::default(),
+            picker: Picker::new(&shared.scheduler, index),
+            in_hand: None,
+            last_service: None,
+            turns_taken: index,
+            urgent_lanes: 0,
+            unflushed_lanes: 0,
+            pollers_due_at: Time::NEVER,
+        }
+    }
+
+    fn turn(&mut self) {
+        self.run_pollers();
+        let moved_datagrams = self.attend_lanes();
+        self.meter.lap(if moved_datagrams { Spent::Transport } else { Spent::Polling });
+        let ran_handler = self.run_next();
+        self.review();
+        if !moved_datagrams && !ran_handler {
+            self.idle();
+        }
+    }
+
+    fn run_pollers(&mut self) {
+        let (index, now) = (self.index, self.meter.now());
+        let due_times = self.shared.pollers.iter().map(|poller| {
+            catch_unwind(AssertUnwindSafe(|| poller.poll(index, now))).unwrap_or(Time::NEVER)
+        });
+        if let Some(due_at) = due_times.min() {
+            self.pollers_due_at = due_at;
+            self.meter.lap(Spent::Polling);
+        }
+    }
+}
+
+/// The lanes whose bits are set.
+pub(crate) fn lanes_in(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lane = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(lane)
+    })
+}

@@ -1,0 +1,165 @@
+//! A core's turn at the lanes: read, run the protocol, send.
+
+use std::time::Duration;
+
+use oncue_proto::{Direction, Ending, Job, Time, address_of};
+
+use super::{Core, lanes_in};
+use crate::lane::{Completion, Half, Station};
+use crate::os::{self, Inbox};
+
+/// How often a core looks for lanes that have been left. Looking costs a cache miss for each.
+const SCAN_EVERY: Duration = Duration::from_micros(10);
+
+/// Limits on one visit to one lane, so that handlers get their turn too.
+const READS_A_VISIT: usize = 4;
+const SENDS_A_VISIT: usize = 8;
+
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+pub(super) struct Network {
+    inbox: Inbox,
+    jobs: Vec<Job>,
+    endings: Vec<(Completion, Ending)>,
+    scan_at: Time,
+    warn_at: Time,
+}
+
+impl Network {
+    pub(super) fn new() -> Self {
+        let (jobs, endings) = (Vec::new(), Vec::new());
+        Self { inbox: Inbox::new(), jobs, endings, scan_at: Time::ZERO, warn_at: Time::ZERO }
+    }
+}
+
+impl Core<'_> {
+    /// Visits this core's lane and any that need a stand-in. Returns whether there was work.
+    pub(super) fn attend_lanes(&mut self) -> bool {
+        let now = self.meter.now();
+        let mut had_work = self.attend(self.home);
+        for lane in lanes_in(std::mem::take(&mut self.urgent_lanes)) {
+            had_work |= self.attend(lane);
+        }
+        // A core with a request of its own to run leaves the others' lanes to idle ones.
+        if now >= self.network.scan_at && self.in_hand.is_none() {
+            self.network.scan_at = now + SCAN_EVERY;
+            let lanes = &self.shared.lanes;
+            for lane in (self.home + 1..lanes.len()).chain(0..self.home) {
+                if lanes[lane].take_over(now) && self.attend(lane) {
+                    self.figures.takeovers.add(1);
+                    self.urgent_lanes |= 1 << lane;
+                    return true;
+                }
+            }
+        }
+        had_work
+    }
+
+    fn attend(&mut self, lane: usize) -> bool {
+        self.shared.lanes[lane].note_attended(self.meter.now());
+        let mut had_work = false;
+        for _ in 0..READS_A_VISIT {
+            let (count, addressed_lanes) = self.read(lane);
+            had_work |= count > 0;
+            for lane in lanes_in(addressed_lanes | 1 << lane) {
+                had_work |= self.drive(lane);
+            }
+            if count < Inbox::BATCH {
+                return had_work;
+            }
+        }
+        self.urgent_lanes |= 1 << lane;
+        true
+    }
+
+    /// Reads one batch into the machines. Returns its size and the lanes that it was for, which
+    /// are this one unless the kernel could not steer.
+    fn read(&mut self, index: usize) -> (usize, u64) {
+        let (shared, lane) = (self.shared, &self.shared.lanes[index]);
+        let Some((now, batch)) = self.network.inbox.receive(&lane.socket) else { return (0, 0) };
+        let (count, mut addressed_lanes) = (batch.len(), 0);
+        for received in batch {
+            if let drops @ 1.. = lane.note_drops(received.drops) {
+                self.figures.socket_drops.add(drops.into());
+                shared.dialer.link.note_drops(now);
+            }
+            for datagram in received.datagrams() {
+                // What has no address is the server's to count as ignored.
+                let address = address_of(datagram);
+                let lane = address.map_or(index, |address| address.lane % shared.lanes.len());
+                addressed_lanes |= 1 << lane;
+                if address.is_some_and(|address| address.direction == Direction::ToCaller) {
+                    shared.dialer.callers[lane].deliver(now, received.arrival, datagram);
+                } else {
+                    shared.lanes[lane].server.deliver(now, received.arrival, datagram);
+                }
+            }
+        }
+        (count, addressed_lanes)
+    }
+
+    fn drive(&mut self, lane: usize) -> bool {
+        let (shared, now) = (self.shared, self.meter.now());
+        let served = shared.lanes[lane].server.due_at() <= now && self.drive_server(lane);
+        let called = shared.dialer.callers[lane].due_at() <= now && self.drive_caller(lane);
+        served || called
+    }
+
+    pub(super) fn drive_server(&mut self, lane: usize) -> bool {
+        let shared = self.shared;
+        self.unflushed_lanes &= !(1 << lane);
+        let mut jobs = std::mem::take(&mut self.network.jobs);
+        let queue = |core: &mut Self, job, is_sending| core.queue_job(lane, job, is_sending);
+        let had_work = self.drive_station(lane, &shared.lanes[lane].server, &mut jobs, queue);
+        self.network.jobs = jobs;
+        had_work
+    }
+
+    fn drive_caller(&mut self, lane: usize) -> bool {
+        let shared = self.shared;
+        let mut endings = std::mem::take(&mut self.network.endings);
+        let end = |core: &mut Self, (mut completion, ending): (Completion, Ending), _| {
+            shared.presences[core.index].calls.add(1);
+            completion.end(ending);
+        };
+        let had_work = self.drive_station(lane, &shared.dialer.callers[lane], &mut endings, end);
+        self.network.endings = endings;
+        had_work
+    }
+
+    /// Steps a machine while it is due. Its outputs go first, so that others can start on them.
+    fn drive_station<M: Half>(
+        &mut self,
+        lane: usize,
+        station: &Station<M>,
+        outputs: &mut Vec<M::Output>,
+        mut take: impl FnMut(&mut Self, M::Output, bool),
+    ) -> bool {
+        let mut had_work = false;
+        for _ in 0..SENDS_A_VISIT {
+            let now = os::now();
+            let Some(is_sending) = station.step(now, outputs, &mut self.transmit) else { break };
+            had_work |= is_sending || !outputs.is_empty();
+            outputs.drain(..).for_each(|output| take(self, output, is_sending));
+            if is_sending {
+                self.send(now, lane);
+            }
+            if station.due_at() > now {
+                break;
+            }
+        }
+        had_work
+    }
+
+    /// A send that fails is a loss, which the protocol recovers from.
+    fn send(&mut self, now: Time, lane: usize) {
+        self.figures.sends.add(1);
+        let Err(error) = os::send(&self.shared.lanes[lane].socket, &self.transmit) else { return };
+        self.figures.send_errors.add(1);
+        if now >= self.network.warn_at {
+            self.network.warn_at = now + WARN_EVERY;
+            let to = self.transmit.remote;
+            tracing::warn!(%to, %error, "cannot send; check the route, the listen address and the MTU");
+        }
+    }
+}

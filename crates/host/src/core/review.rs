@@ -1,0 +1,126 @@
+//! The host's look at itself, taken by whichever core finds it due: how many cores it really
+//! has, what each service can count on, and whether there is enough load to poll for.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use oncue_proto::Time;
+use oncue_sched::{Reviewer, Scheduler};
+use parking_lot::Mutex;
+
+use super::Core;
+use crate::stats::Figure;
+
+const REVIEW_EVERY: Duration = Duration::from_micros(200);
+
+/// How far back the kernel's view of a core is remembered: a few of its time slices.
+const AVAILABILITY_MEMORY: Duration = Duration::from_millis(10);
+
+/// A host polls from 5,000 calls a second, which is above a quiet fleet's heartbeats, and goes on
+/// for a while after.
+const LOAD_WINDOW: Duration = Duration::from_millis(20);
+const LOADED_CALLS_A_SECOND: f64 = 5_000.0;
+const LOADED_FOR: Duration = Duration::from_millis(200);
+
+/// What one core tells the reviewer.
+pub(super) struct Presence {
+    missed_at_ns: Figure,
+    /// The bits of an `f64` from 0 to 1.
+    availability: Figure,
+    /// Requests started and calls ended.
+    pub(super) calls: Figure,
+}
+
+impl Presence {
+    pub(super) fn new() -> Self {
+        let (missed_at_ns, availability, calls) = Default::default();
+        let presence = Self { missed_at_ns, availability, calls };
+        presence.set_missed_at(Time::NEVER);
+        presence.availability.set(1.0_f64.to_bits());
+        presence
+    }
+
+    pub(super) fn set_missed_at(&self, at: Time) {
+        self.missed_at_ns.set(at.as_nanos());
+    }
+
+    pub(super) fn note_sample(&self, ran: Duration, awake: Duration) {
+        let before = f64::from_bits(self.availability.get());
+        let sample = ran.div_duration_f64(awake).min(1.0);
+        // A long stall is over by the time it is sampled, so it weighs no more than a slice.
+        let weight = awake.div_duration_f64(AVAILABILITY_MEMORY).min(0.4);
+        self.availability.set((before + weight * (sample - before)).to_bits());
+    }
+
+    /// A core that has stalled cannot say so, but it can be missed.
+    fn availability(&self, now: Time) -> f64 {
+        let is_missed = now.as_nanos() > self.missed_at_ns.get();
+        if is_missed { 0.0 } else { f64::from_bits(self.availability.get()) }
+    }
+}
+
+struct Desk {
+    reviewer: Reviewer,
+    availability: Vec<f64>,
+    counted_at: Time,
+    counted_calls: u64,
+}
+
+pub(super) struct Review {
+    due_at_ns: CachePadded<AtomicU64>,
+    loaded_until_ns: CachePadded<AtomicU64>,
+    /// Two, so that a core that stalls at one does not end the reviews.
+    desks: [Mutex<Desk>; 2],
+}
+
+impl Review {
+    pub(super) fn new(scheduler: &Scheduler, cores: usize) -> Self {
+        let desk = |_| {
+            let (reviewer, availability) = (Reviewer::new(scheduler), vec![1.0; cores]);
+            Mutex::new(Desk { reviewer, availability, counted_at: Time::ZERO, counted_calls: 0 })
+        };
+        let (due_at_ns, loaded_until_ns) = Default::default();
+        Self { due_at_ns, loaded_until_ns, desks: std::array::from_fn(desk) }
+    }
+
+    pub(super) fn is_loaded(&self, now: Time) -> bool {
+        now.as_nanos() < self.loaded_until_ns.load(Relaxed)
+    }
+}
+
+impl Core<'_> {
+    pub(super) fn review(&mut self) {
+        self.meter.sample();
+        let (shared, now) = (self.shared, self.meter.now());
+        let claim = |at| (at <= now.as_nanos()).then(|| (now + REVIEW_EVERY).as_nanos());
+        if shared.review.due_at_ns.fetch_update(Relaxed, Relaxed, claim).is_err() {
+            return;
+        }
+        if let Some(mut desk) = shared.review.desks.iter().find_map(Mutex::try_lock) {
+            let desk = &mut *desk;
+            for (available, presence) in desk.availability.iter_mut().zip(&shared.presences) {
+                *available = presence.availability(now);
+            }
+            desk.reviewer.review(now, &shared.scheduler, &desk.availability);
+            self.count_load(now, desk);
+        }
+        if self.should_poll() {
+            shared.dialer.sleep.wake_one();
+            shared.dialer.sleep.stop_watching(&shared.lanes);
+        }
+    }
+
+    fn count_load(&self, now: Time, desk: &mut Desk) {
+        let elapsed = now - desk.counted_at;
+        if elapsed < LOAD_WINDOW {
+            return;
+        }
+        let calls: u64 = self.shared.presences.iter().map(|presence| presence.calls.get()).sum();
+        if (calls - desk.counted_calls) as f64 >= LOADED_CALLS_A_SECOND * elapsed.as_secs_f64() {
+            self.shared.review.loaded_until_ns.store((now + LOADED_FOR).as_nanos(), Relaxed);
+        }
+        (desk.counted_at, desk.counted_calls) = (now, calls);
+    }
+}

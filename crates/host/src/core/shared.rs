@@ -1,0 +1,71 @@
+//! All that a host's cores have in common.
+
+use std::sync::Arc;
+
+use crossbeam_utils::CachePadded;
+use oncue_proto::Time;
+use oncue_sched::Scheduler;
+
+use super::review::{Presence, Review};
+use super::work::Queue;
+use crate::lane::Lane;
+use crate::stats::CoreFigures;
+use crate::{Config, Dialer, Handler, Poller, Stats};
+
+pub(crate) struct Shared {
+    pub(super) config: Config,
+    pub(super) dialer: Arc<Dialer>,
+    pub(super) lanes: Box<[Lane]>,
+    pub(super) scheduler: Arc<Scheduler>,
+    /// One for each service.
+    pub(super) queues: Box<[Queue]>,
+    /// One for each method, numbered as the scheduler numbers them.
+    pub(super) handlers: Box<[Handler]>,
+    pub(super) pollers: Box<[Arc<dyn Poller>]>,
+    pub(super) review: Review,
+    pub(super) presences: Box<[CachePadded<Presence>]>,
+    pub(super) figures: Box<[CachePadded<CoreFigures>]>,
+}
+
+impl Shared {
+    pub(crate) fn new(
+        config: Config,
+        dialer: Arc<Dialer>,
+        lanes: Box<[Lane]>,
+        scheduler: Arc<Scheduler>,
+        handlers: Vec<Vec<Handler>>,
+        pollers: Vec<Arc<dyn Poller>>,
+    ) -> Self {
+        let cores = config.cores.count();
+        Self {
+            queues: handlers.iter().map(|_| Queue::new(lanes.len())).collect(),
+            handlers: handlers.into_iter().flatten().collect(),
+            pollers: pollers.into(),
+            review: Review::new(&scheduler, cores),
+            presences: (0..cores).map(|_| Presence::new().into()).collect(),
+            figures: (0..cores).map(|_| CachePadded::default()).collect(),
+            config,
+            dialer,
+            lanes,
+            scheduler,
+        }
+    }
+
+    pub(super) fn lane_due_at(&self, lane: usize) -> Time {
+        self.lanes[lane].server.due_at().min(self.dialer.callers[lane].due_at())
+    }
+
+    pub(super) fn has_queued_work(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    pub(crate) fn stats(&self) -> Stats {
+        let servers = self.lanes.iter().map(|lane| lane.server.counters());
+        let callers = self.dialer.callers.iter().map(|caller| caller.counters());
+        Stats {
+            granted_bytes: self.dialer.link.granted_bytes().into(),
+            services: self.scheduler.loads().map(Into::into).collect(),
+            ..Stats::gather(self.figures.iter().map(|it| &**it), servers.chain(callers).sum())
+        }
+    }
+}

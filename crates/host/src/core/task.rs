@@ -1,0 +1,84 @@
+//! Handlers that wait. Between their turns they hold no core, only a place in a bounded count.
+
+use std::cell::Cell;
+use std::panic::AssertUnwindSafe;
+use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use async_task::Runnable;
+use futures_lite::FutureExt;
+use oncue_proto::{Answer, Commitment, RequestHandle, Target, Workers};
+
+use super::Shared;
+use super::work::{Work, panicked};
+use crate::dialer::thread_stripe;
+
+const TASKS_A_SERVICE_MAX: usize = 1 << 16;
+
+/// A task's place in its service's count. Weak, since the host's queues own the task.
+struct Place {
+    shared: Weak<Shared>,
+    service: usize,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        if let Some(shared) = self.shared.upgrade() {
+            shared.queues[self.service].tasks.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl Shared {
+    /// Whether `service` may start a handler that could turn out to wait.
+    pub(super) fn has_room_for_task(&self, service: usize) -> bool {
+        self.queues[service].tasks.load(Relaxed) < TASKS_A_SERVICE_MAX
+    }
+}
+
+thread_local! {
+    /// Where a task that has just finished leaves its answer, for the core that is running it.
+    static FINISHED: Cell<Option<Finished>> = const { Cell::new(None) };
+}
+
+pub(super) struct Finished {
+    pub(super) lane: usize,
+    pub(super) handle: RequestHandle,
+    pub(super) answer: Answer,
+}
+
+/// Gives a task one turn.
+pub(super) fn run(task: Runnable) -> Option<Finished> {
+    task.run();
+    FINISHED.take()
+}
+
+/// Makes a task of a handler's `future`, ready for its first turn.
+pub(super) fn spawn(
+    shared: &Arc<Shared>,
+    (lane, handle): (usize, RequestHandle),
+    target: Target,
+    future: Pin<Box<dyn Future<Output = Answer> + Send>>,
+) -> Runnable {
+    shared.queues[target.service].tasks.fetch_add(1, Relaxed);
+    let place = Place { shared: Arc::downgrade(shared), service: target.service };
+    let finish = async move {
+        let _place = place;
+        let result = AssertUnwindSafe(future).catch_unwind().await;
+        let answer = result.unwrap_or_else(|panic| panicked(&*panic));
+        FINISHED.set(Some(Finished { lane, handle, answer }));
+    };
+    let shared = Arc::downgrade(shared);
+    let (task, join) = async_task::spawn(finish, move |task| resume(&shared, target, task));
+    join.detach();
+    task
+}
+
+/// A woken task queues behind its service's other work, and counts toward its predicted start.
+fn resume(shared: &Weak<Shared>, target: Target, task: Runnable) {
+    let Some(shared) = shared.upgrade() else { return };
+    let claim = shared.scheduler.claim(target, Commitment::Committed);
+    shared.queues[target.service].ready.force(thread_stripe(), Work::Resume { task, claim });
+    shared.dialer.sleep.wake_one();
+}

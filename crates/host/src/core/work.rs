@@ -1,0 +1,190 @@
+//! A core's turn at the handlers: queue, pick, run, answer.
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use async_task::Runnable;
+use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Workers};
+
+use super::meter::Spent;
+use super::task::{self, Finished};
+use super::{Core, Shared, lanes_in};
+use crate::stripes::Stripes;
+use crate::{Request, Started};
+
+/// Admission keeps queues far shorter. This only bounds the harm of a bad prediction.
+const QUEUED_MAX: usize = 1 << 14;
+
+/// How long an answer may wait for others to the same caller. A send costs about a third of this.
+const MERGE_WINDOW: Duration = Duration::from_micros(30);
+
+pub(super) enum Work {
+    Start { lane: usize, job: Job },
+    Resume { task: Runnable, claim: Claim },
+}
+
+impl Work {
+    fn claim(&self) -> &Claim {
+        match self {
+            Self::Start { job, .. } => &job.claim,
+            Self::Resume { claim, .. } => claim,
+        }
+    }
+}
+
+/// One service's work.
+pub(super) struct Queue {
+    pub(super) ready: Stripes<Work>,
+    /// Handlers that have started and are waiting for something.
+    pub(super) tasks: AtomicUsize,
+}
+
+impl Queue {
+    pub(super) fn new(lanes: usize) -> Self {
+        Self { ready: Stripes::new(lanes, QUEUED_MAX), tasks: AtomicUsize::new(0) }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.ready.is_empty()
+    }
+}
+
+impl Shared {
+    /// Leaves an answer for the lane's next step. If there is no room, the caller times out.
+    fn post_answer(&self, lane: usize, handle: RequestHandle, answer: Answer) {
+        let _ = self.lanes[lane].server.post(crate::dialer::thread_stripe(), (handle, answer));
+        self.lanes[lane].server.kick();
+    }
+}
+
+impl Core<'_> {
+    pub(super) fn queue_job(&mut self, lane: usize, job: Job, is_sending: bool) {
+        let (shared, service) = (self.shared, job.claim.target.service);
+        let work = Work::Start { lane, job };
+        // With nothing ahead of it, a request runs where its bytes are already in the cache.
+        let is_next = !is_sending && self.in_hand.is_none() && !shared.has_queued_work();
+        if is_next && self.picker.order().any(|allowed| allowed == service) {
+            self.in_hand = Some(work);
+        } else if let Err(Work::Start { job, .. }) = shared.queues[service].ready.push(lane, work) {
+            self.figures.refused_after_admission.add(1);
+            shared.scheduler.release(job.claim);
+            shared.post_answer(lane, job.handle, Answer::Busy);
+        }
+    }
+
+    /// Gives one request a turn on this core. Returns whether there was one.
+    pub(super) fn run_next(&mut self) -> bool {
+        let shared = self.shared;
+        let Some(work) = self.in_hand.take().or_else(|| self.pick()) else { return self.flush() };
+        let target = work.claim().target;
+        let cost = shared.scheduler.cost(target);
+        if cost > MERGE_WINDOW {
+            self.flush();
+        }
+        if shared.has_queued_work() || self.urgent_lanes != 0 {
+            shared.dialer.sleep.wake_one();
+        }
+        if self.last_service.replace(target.service).is_some_and(|last| last != target.service) {
+            self.figures.core_moves.add(1);
+        }
+        let started_at = self.meter.lap(Spent::Transport);
+        self.meter.expect_back_in(2 * cost);
+        let (claim, ran) = match work {
+            Work::Start { lane, job } => self.start(lane, job),
+            Work::Resume { task, claim } => {
+                self.end_turn(task::run(task));
+                (claim, true)
+            }
+        };
+        // Sending the answer keeps the next request waiting too, so it is part of the cost.
+        let took = self.meter.lap(Spent::Transport) - started_at;
+        self.picker.charge(target.service, took);
+        if ran {
+            shared.scheduler.settle(claim, took);
+        } else {
+            shared.scheduler.release(claim);
+        }
+        true
+    }
+
+    fn pick(&mut self) -> Option<Work> {
+        // Starting at a different stripe each time keeps one lane's requests from starving another's.
+        self.turns_taken = self.turns_taken.wrapping_add(1);
+        self.picker
+            .order()
+            .find_map(|service| self.shared.queues[service].ready.pop(self.turns_taken))
+    }
+
+    /// Runs a request's handler, unless it has waited too long. Says whether it ran.
+    fn start(&mut self, lane: usize, job: Job) -> (Claim, bool) {
+        let Job { handle, claim, payload, arrived_at, deadline, priority } = job;
+        let (shared, now) = (self.shared, self.meter.now());
+        let waited = now - arrived_at;
+        let is_late = waited > shared.config.core_wait_max || now >= deadline;
+        if is_late || !shared.has_room_for_task(claim.target.service) {
+            self.figures.refused_after_admission.add(1);
+            self.answer(lane, handle, Answer::Busy);
+            return (claim, false);
+        }
+        let handler = &shared.handlers[claim.target.method];
+        let started =
+            catch_unwind(AssertUnwindSafe(|| handler(Request { payload, deadline, priority })));
+        self.end_turn(match started.unwrap_or_else(|panic| Started::Done(panicked(&*panic))) {
+            Started::Done(answer) => Some(Finished { lane, handle, answer }),
+            Started::Later(future) => {
+                task::run(task::spawn(shared, (lane, handle), claim.target, future))
+            }
+        });
+        let longest_ns = &self.figures.core_wait_max_ns;
+        longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
+        shared.presences[self.index].calls.add(1);
+        (claim, true)
+    }
+
+    fn end_turn(&mut self, finished: Option<Finished>) {
+        self.meter.lap(Spent::Handlers);
+        let Some(Finished { lane, handle, answer }) = finished else { return };
+        if let Answer::Response(status, _) = answer {
+            self.figures.calls_answered.add(1);
+            self.figures.panics.add(u64::from(status == Status::Panicked));
+        }
+        self.answer(lane, handle, answer);
+    }
+
+    fn answer(&mut self, lane: usize, handle: RequestHandle, answer: Answer) {
+        let station = &self.shared.lanes[lane].server;
+        let Some(mut server) = station.lock_briefly() else {
+            self.shared.post_answer(lane, handle, answer);
+            self.urgent_lanes |= 1 << lane;
+            return;
+        };
+        let has_company = server.answer(handle, answer);
+        station.due_by(self.meter.now() + MERGE_WINDOW);
+        drop(server);
+        if has_company {
+            self.unflushed_lanes |= 1 << lane;
+        } else {
+            self.drive_server(lane);
+        }
+    }
+
+    /// Sends the answers that were being held. Returns whether there were any.
+    fn flush(&mut self) -> bool {
+        let sent =
+            lanes_in(self.unflushed_lanes).fold(false, |sent, lane| self.drive_server(lane) | sent);
+        if sent {
+            self.meter.lap(Spent::Transport);
+        }
+        sent
+    }
+}
+
+/// The answer to a call whose handler panicked.
+pub(super) fn panicked(panic: &(dyn Any + Send)) -> Answer {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+    let message = format!("the handler panicked ({text}); see the server's log");
+    Answer::Response(Status::Panicked, message.into_bytes().into())
+}

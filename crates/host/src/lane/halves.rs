@@ -1,0 +1,71 @@
+//! What goes into and comes out of a lane's two machines.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use oncue_proto::{Answer, Call, Caller, Ending, Job, RequestHandle, Server, Time};
+
+use super::Half;
+use crate::Sink;
+
+pub(crate) type HostCaller = Caller<Completion>;
+
+pub(crate) enum Command {
+    Start(Call, Completion),
+    Cancel(u64),
+}
+
+/// The duty to tell a sink how its call ended. Dropping it is a timeout, so that even a host
+/// that stops ends every call.
+pub(crate) struct Completion {
+    sink: Option<Arc<dyn Sink>>,
+    token: u64,
+}
+
+impl Completion {
+    pub(crate) fn new(sink: Arc<dyn Sink>, token: u64) -> Self {
+        Self { sink: Some(sink), token }
+    }
+
+    pub(crate) fn end(&mut self, ending: Ending) {
+        if let Some(sink) = self.sink.take() {
+            // The panic has been printed, and must not take the core with it.
+            let _ = catch_unwind(AssertUnwindSafe(|| sink.finish(self.token, ending.into())));
+        }
+    }
+}
+
+impl Drop for Completion {
+    fn drop(&mut self) {
+        self.end(Ending::Timeout);
+    }
+}
+
+impl Half for HostCaller {
+    type Input = Command;
+    type Output = (Completion, Ending);
+
+    fn apply(&mut self, now: Time, command: Command) {
+        match command {
+            Command::Start(call, completion) => self.start(now, call, completion),
+            Command::Cancel(cancel_id) => self.cancel(cancel_id),
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<Self::Output> {
+        self.poll_ending()
+    }
+}
+
+impl Half for Server {
+    type Input = (RequestHandle, Answer);
+    type Output = Job;
+
+    fn apply(&mut self, _: Time, (handle, answer): Self::Input) {
+        self.answer(handle, answer);
+    }
+
+    fn poll_output(&mut self) -> Option<Job> {
+        self.poll_job()
+    }
+}

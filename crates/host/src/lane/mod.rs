@@ -1,0 +1,56 @@
+//! A lane: a socket, and the protocol state for the sessions that the kernel steers to it.
+
+mod halves;
+mod station;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use oncue_proto::{Server, Time};
+use socket2::Socket;
+
+pub(crate) use self::halves::{Command, Completion, HostCaller};
+pub(crate) use self::station::{Half, Station};
+
+/// A lane that nobody has looked at for this long is anybody's. It is far shorter than a stall,
+/// because the usual reason is that the lane's own core is in a handler.
+const TAKEOVER_AFTER: Duration = Duration::from_micros(30);
+
+/// The serving half of a lane. Its calling half is in the `Dialer`, which clients keep alive.
+pub(crate) struct Lane {
+    pub(crate) socket: Socket,
+    pub(crate) server: Station<Server>,
+    attended_at_ns: CachePadded<AtomicU64>,
+    drops: AtomicU32,
+}
+
+impl Lane {
+    pub(crate) fn new(socket: Socket, server: Server) -> Self {
+        let (attended_at_ns, drops) = Default::default();
+        Self { socket, server: Station::new(server), attended_at_ns, drops }
+    }
+
+    /// Says that the lane is being looked after. Every other core reads this, so it is not
+    /// written on every turn.
+    pub(crate) fn note_attended(&self, now: Time) {
+        if now - Time::from_nanos(self.attended_at_ns.load(Relaxed)) > TAKEOVER_AFTER / 4 {
+            self.attended_at_ns.store(now.as_nanos(), Relaxed);
+        }
+    }
+
+    /// Claims one turn at a lane that has been left. True for one core at a time.
+    pub(crate) fn take_over(&self, now: Time) -> bool {
+        let claim = |at| (now - Time::from_nanos(at) > TAKEOVER_AFTER).then_some(now.as_nanos());
+        self.attended_at_ns.fetch_update(Relaxed, Relaxed, claim).is_ok()
+    }
+
+    /// Takes the kernel's running count of drops, and returns how many are new.
+    pub(crate) fn note_drops(&self, total: u32) -> u32 {
+        let advance = |seen: u32| (total.wrapping_sub(seen) as i32 > 0).then_some(total);
+        self.drops
+            .fetch_update(Relaxed, Relaxed, advance)
+            .map_or(0, |seen| total.wrapping_sub(seen))
+    }
+}

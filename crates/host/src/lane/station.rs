@@ -1,0 +1,140 @@
+//! A protocol machine that any core may drive, and that none waits for.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use crossbeam_utils::CachePadded;
+use oncue_proto::{Arrival, Buffer, Counters, Machine, Time, Transmit};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::stripes::{Stripes, lock_briefly};
+
+/// A few microseconds: about as long as a holder that is running takes to pack a large send.
+const LOCK_SPINS: usize = 256;
+
+const MAIL_MAX: usize = 1 << 15;
+
+/// Bounds how long the lock is held.
+const MAIL_A_STEP: usize = 256;
+
+/// A machine with its inputs and outputs other than datagrams.
+pub(crate) trait Half: Machine {
+    type Input;
+    type Output;
+
+    /// Gives the machine an input.
+    fn apply(&mut self, now: Time, input: Self::Input);
+
+    fn poll_output(&mut self) -> Option<Self::Output>;
+}
+
+enum Mail<Input> {
+    Datagram(Arrival, Buffer),
+    Input(Input),
+}
+
+pub(crate) struct Station<M: Half> {
+    machine: Mutex<M>,
+    /// For whoever next holds the lock.
+    mail: Stripes<Mail<M::Input>>,
+    due: CachePadded<Due>,
+}
+
+/// Lets a core see that there is nothing to do without taking the lock.
+struct Due {
+    /// Written under the lock.
+    at_ns: AtomicU64,
+    /// Set by anyone who has left work, and cleared by whoever then takes the lock.
+    is_kicked: AtomicBool,
+}
+
+impl<M: Half> Station<M> {
+    pub(crate) fn new(machine: M) -> Self {
+        let due = Due { at_ns: AtomicU64::new(u64::MAX), is_kicked: AtomicBool::new(false) };
+        Self { machine: Mutex::new(machine), mail: Stripes::new(4, MAIL_MAX), due: due.into() }
+    }
+
+    pub(crate) fn due_at(&self) -> Time {
+        let is_kicked = self.due.is_kicked.load(SeqCst);
+        if is_kicked { Time::ZERO } else { Time::from_nanos(self.due.at_ns.load(Relaxed)) }
+    }
+
+    /// Makes the station due at once.
+    pub(crate) fn kick(&self) {
+        self.due.is_kicked.store(true, SeqCst);
+    }
+
+    /// Makes the station due no later than `at`. The lock must be held.
+    pub(crate) fn due_by(&self, at: Time) {
+        self.due.at_ns.fetch_min(at.as_nanos(), Relaxed);
+    }
+
+    pub(crate) fn lock_briefly(&self) -> Option<MutexGuard<'_, M>> {
+        lock_briefly(&self.machine, LOCK_SPINS)
+    }
+
+    /// Leaves an input, to be taken after the next [`kick`](Self::kick) at the latest.
+    pub(crate) fn post(&self, stripe: usize, input: M::Input) -> Result<(), M::Input> {
+        self.mail.push(stripe, Mail::Input(input)).map_err(|mail| match mail {
+            Mail::Input(input) => input,
+            Mail::Datagram(..) => unreachable!("a queue gives back what it was given"),
+        })
+    }
+
+    /// Hands over a datagram, or leaves a copy. If there is no room it is lost like any other.
+    pub(crate) fn deliver(&self, now: Time, arrival: Arrival, datagram: &[u8]) {
+        if let Some(mut machine) = self.lock_briefly() {
+            machine.handle_datagram(now, arrival, datagram);
+            self.due.at_ns.store(0, Relaxed);
+        } else {
+            let _ = self.mail.push(0, Mail::Datagram(arrival, datagram.into()));
+            self.kick();
+        }
+    }
+
+    /// Does what is due, up to one transmit. Says whether it filled that, unless the lock is busy.
+    pub(crate) fn step(
+        &self,
+        now: Time,
+        outputs: &mut Vec<M::Output>,
+        transmit: &mut Transmit,
+    ) -> Option<bool> {
+        let mut machine = self.lock_briefly()?;
+        if self.due.is_kicked.load(Relaxed) {
+            self.due.is_kicked.swap(false, SeqCst);
+        }
+        for mail in std::iter::from_fn(|| self.mail.pop(0)).take(MAIL_A_STEP) {
+            match mail {
+                Mail::Datagram(arrival, datagram) => {
+                    machine.handle_datagram(now, arrival, &datagram)
+                }
+                Mail::Input(input) => machine.apply(now, input),
+            }
+        }
+        machine.handle_timers(now);
+        outputs.extend(std::iter::from_fn(|| machine.poll_output()));
+        let has_transmit = machine.poll_transmit(now, transmit);
+        let due_at = if self.mail.is_empty() { machine.due_at() } else { Time::ZERO };
+        self.due.at_ns.store(due_at.as_nanos(), Relaxed);
+        Some(has_transmit)
+    }
+
+    /// This waits for the lock, so it is not for a core to call.
+    pub(crate) fn counters(&self) -> Counters {
+        self.machine.lock().counters()
+    }
+
+    /// Drops all mail, and the machine in favour of `empty`. For when the cores have stopped.
+    pub(crate) fn clear(&self, empty: M) {
+        // What is dropped may call back, so the lock is released first.
+        let old = std::mem::replace(&mut *self.machine.lock(), empty);
+        drop(old);
+        self.drop_mail();
+    }
+
+    pub(crate) fn drop_mail(&self) {
+        while !self.mail.is_empty() {
+            drop(self.mail.pop(0));
+        }
+    }
+}

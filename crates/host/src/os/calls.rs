@@ -1,0 +1,51 @@
+//! The few system calls that no library here wraps.
+#![allow(unsafe_code)]
+
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+use std::{io, ptr};
+
+use libc::c_int;
+use nix::sys::epoll::{Epoll, EpollEvent};
+use nix::sys::time::TimeSpec;
+use socket2::Socket;
+
+/// Sets a socket option. `T` must be the type that the kernel expects for it.
+pub(super) fn set_option<T>(
+    socket: &Socket,
+    level: c_int,
+    name: c_int,
+    value: T,
+) -> io::Result<()> {
+    let (address, size) = (ptr::from_ref(&value).cast(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the kernel only reads, and `address` is valid for `size` bytes during the call.
+    let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, address, size) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// `epoll_wait`, with a timeout finer than a millisecond where the kernel has that (5.11 on).
+pub(crate) fn wait_for_events(
+    epoll: &Epoll,
+    events: &mut [EpollEvent],
+    timeout: Duration,
+) -> usize {
+    let (limit, no_signal_mask) = (TimeSpec::from(timeout), ptr::null::<libc::sigset_t>());
+    // SAFETY: `EpollEvent` is a transparent `epoll_event`, the kernel writes at most `len` of
+    // them, and it only reads the `timespec`, which outlives the call.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_epoll_pwait2,
+            epoll.0.as_raw_fd(),
+            events.as_mut_ptr(),
+            events.len() as c_int,
+            ptr::from_ref::<libc::timespec>(limit.as_ref()),
+            no_signal_mask,
+            0_usize,
+        )
+    };
+    if result < 0 && io::Error::last_os_error().kind() != io::ErrorKind::Interrupted {
+        let millis = u16::try_from(timeout.as_micros().div_ceil(1000)).unwrap_or(u16::MAX);
+        return epoll.wait(events, millis).unwrap_or(0);
+    }
+    result.max(0) as usize
+}

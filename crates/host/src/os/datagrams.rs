@@ -1,0 +1,196 @@
+//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate.
+#![allow(unsafe_code)]
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+use std::{io, mem, ptr};
+
+use libc::{c_int, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, msghdr, sockaddr_in6};
+use nix::time::ClockId;
+use oncue_proto::{Arrival, Time, Transmit};
+use socket2::{SockAddr, Socket};
+
+/// A core that stalls holds what it has read, so it reads little at a time.
+const BATCH: usize = 8;
+const SLOT_BYTES: usize = 64 << 10;
+
+/// Room for a timestamp, a drop count, a segment size and an address, aligned for `cmsghdr`.
+type Control = [u64; 16];
+
+/// Datagrams from one sender that the kernel delivered as one.
+pub(crate) struct Received<'a> {
+    pub(crate) arrival: Arrival,
+    /// The socket's drops so far, modulo 2³².
+    pub(crate) drops: u32,
+    bytes: &'a [u8],
+    datagram_bytes: usize,
+}
+
+impl<'a> Received<'a> {
+    pub(crate) fn datagrams(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.bytes.chunks(self.datagram_bytes.max(1))
+    }
+}
+
+/// Room for one batch. It belongs to a core, not to a socket.
+pub(crate) struct Inbox {
+    bytes: Box<[u8]>,
+    /// The larger of the two kinds of address.
+    names: [sockaddr_in6; BATCH],
+    controls: [Control; BATCH],
+    vectors: [iovec; BATCH],
+    headers: [mmsghdr; BATCH],
+}
+
+impl Inbox {
+    pub(crate) const BATCH: usize = BATCH;
+
+    pub(crate) fn new() -> Self {
+        // SAFETY: these are C structures of integers and pointers, for which zero is a value.
+        let (names, controls, vectors, headers) = unsafe { mem::zeroed() };
+        Self { bytes: vec![0; BATCH * SLOT_BYTES].into(), names, controls, vectors, headers }
+    }
+
+    /// Reads what is waiting, without blocking, and returns it with the time after the read.
+    pub(crate) fn receive(
+        &mut self,
+        socket: &Socket,
+    ) -> Option<(Time, impl ExactSizeIterator<Item = Received<'_>>)> {
+        for (slot, bytes) in self.bytes.chunks_mut(SLOT_BYTES).enumerate() {
+            self.vectors[slot] = iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
+            let header = &mut self.headers[slot].msg_hdr;
+            (header.msg_iov, header.msg_iovlen) = (&raw mut self.vectors[slot], 1);
+            header.msg_name = (&raw mut self.names[slot]).cast();
+            header.msg_namelen = size_of::<sockaddr_in6>() as _;
+            header.msg_control = (&raw mut self.controls[slot]).cast();
+            header.msg_controllen = size_of::<Control>() as _;
+        }
+        let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
+        // SAFETY: each header has just been pointed at parts of `self` of the lengths it states.
+        let count = unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
+        let count = usize::try_from(count).ok()?;
+        // In this order, a stall between the two readings makes arrivals older, never younger.
+        let (now, wall) = (super::now(), super::read(ClockId::CLOCK_REALTIME));
+        let inbox = &*self;
+        Some((now, (0..count).map(move |slot| inbox.received(slot, now, wall))))
+    }
+
+    fn received(&self, slot: usize, now: Time, wall: Duration) -> Received<'_> {
+        let bytes = &self.bytes[slot * SLOT_BYTES..][..self.headers[slot].msg_len as usize];
+        let arrival = Arrival { remote: address(&self.names[slot]), local: None, at: now };
+        let mut received = Received { arrival, drops: 0, bytes, datagram_bytes: bytes.len() };
+        let header = &self.headers[slot].msg_hdr;
+        // SAFETY: the kernel has filled the header's control buffer, and the `CMSG` functions stay
+        // inside it. Each message is read as the type that its level and type stand for.
+        unsafe {
+            let mut next = libc::CMSG_FIRSTHDR(header);
+            while let Some(message) = next.as_ref() {
+                match (message.cmsg_level, message.cmsg_type) {
+                    (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                        let stamp: libc::timespec = data(next);
+                        let stamp = Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32);
+                        received.arrival.at = now - wall.saturating_sub(stamp);
+                    }
+                    (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => received.drops = data(next),
+                    (libc::SOL_UDP, libc::UDP_GRO) => {
+                        received.datagram_bytes = data::<c_int>(next) as usize;
+                    }
+                    (libc::SOL_IP, libc::IP_PKTINFO) => {
+                        let octets = data::<in_pktinfo>(next).ipi_addr.s_addr.to_ne_bytes();
+                        received.arrival.local = Some(octets.into());
+                    }
+                    (libc::SOL_IPV6, libc::IPV6_PKTINFO) => {
+                        let octets = data::<in6_pktinfo>(next).ipi6_addr.s6_addr;
+                        received.arrival.local = Some(octets.into());
+                    }
+                    _ => {}
+                }
+                next = libc::CMSG_NXTHDR(header, next);
+            }
+        }
+        received
+    }
+}
+
+/// # Safety
+/// `message` must be a control message whose data is a `T`.
+unsafe fn data<T>(message: *const cmsghdr) -> T {
+    // SAFETY: as the caller promised.
+    unsafe { libc::CMSG_DATA(message).cast::<T>().read_unaligned() }
+}
+
+fn address(name: &sockaddr_in6) -> SocketAddr {
+    let port = u16::from_be(name.sin6_port);
+    if c_int::from(name.sin6_family) == libc::AF_INET {
+        // An IPv4 address lies where an IPv6 one has its flow label.
+        return (Ipv4Addr::from(name.sin6_flowinfo.to_ne_bytes()), port).into();
+    }
+    SocketAddrV6::new(Ipv6Addr::from(name.sin6_addr.s6_addr), port, 0, name.sin6_scope_id).into()
+}
+
+/// Sends all of `transmit` in one call, or one by one where the device cannot segment it.
+pub(crate) fn send(socket: &Socket, transmit: &Transmit) -> io::Result<()> {
+    if transmit.bytes().len() <= transmit.datagram_bytes {
+        return send_bytes(socket, transmit, transmit.bytes());
+    }
+    send_bytes(socket, transmit, transmit.bytes()).or_else(|error| match error.raw_os_error() {
+        Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE) => {
+            transmit.datagrams().try_for_each(|datagram| send_bytes(socket, transmit, datagram))
+        }
+        _ => Err(error),
+    })
+}
+
+fn send_bytes(socket: &Socket, transmit: &Transmit, bytes: &[u8]) -> io::Result<()> {
+    let mut control = Controls { buffer: Control::default(), len: 0 };
+    if bytes.len() > transmit.datagram_bytes {
+        control.push(libc::SOL_UDP, libc::UDP_SEGMENT, transmit.datagram_bytes as u16);
+    }
+    match transmit.local {
+        Some(IpAddr::V4(local)) => {
+            let local = libc::in_addr { s_addr: u32::from_ne_bytes(local.octets()) };
+            let info = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: local, ipi_addr: local };
+            control.push(libc::SOL_IP, libc::IP_PKTINFO, info);
+        }
+        Some(IpAddr::V6(local)) => {
+            let ipi6_addr = libc::in6_addr { s6_addr: local.octets() };
+            let info = in6_pktinfo { ipi6_addr, ipi6_ifindex: 0 };
+            control.push(libc::SOL_IPV6, libc::IPV6_PKTINFO, info);
+        }
+        None => {}
+    }
+    let remote = SockAddr::from(transmit.remote);
+    let mut vector = iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+    // SAFETY: a C structure of integers and pointers, for which zero is a value.
+    let mut header: msghdr = unsafe { mem::zeroed() };
+    (header.msg_name, header.msg_namelen) = (remote.as_ptr().cast_mut().cast(), remote.len());
+    (header.msg_iov, header.msg_iovlen) = (&raw mut vector, 1);
+    header.msg_control = (&raw mut control.buffer).cast();
+    header.msg_controllen = control.len as _;
+    // SAFETY: all that the header points to lives until the call returns, and is only read.
+    let sent = unsafe { libc::sendmsg(socket.as_raw_fd(), &header, 0) };
+    if sent < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+struct Controls {
+    buffer: Control,
+    len: usize,
+}
+
+impl Controls {
+    fn push<T>(&mut self, level: c_int, kind: c_int, value: T) {
+        let size = size_of::<T>() as u32;
+        // SAFETY: the message is asserted to fit, and `len` is a sum of `CMSG_SPACE`s into a
+        // buffer of `u64`s, so it is aligned.
+        unsafe {
+            let space = libc::CMSG_SPACE(size) as usize;
+            assert!(self.len + space <= size_of::<Control>());
+            let message = self.buffer.as_mut_ptr().byte_add(self.len).cast::<cmsghdr>();
+            ((*message).cmsg_level, (*message).cmsg_type) = (level, kind);
+            (*message).cmsg_len = libc::CMSG_LEN(size) as _;
+            libc::CMSG_DATA(message).cast::<T>().write_unaligned(value);
+            self.len += space;
+        }
+    }
+}

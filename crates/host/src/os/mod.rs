@@ -1,0 +1,30 @@
+//! Linux. All of this crate's `unsafe` is in `datagrams.rs` and `calls.rs`.
+
+mod calls;
+mod cpus;
+mod datagrams;
+mod socket;
+
+use std::time::Duration;
+
+use nix::time::{ClockId, clock_gettime};
+use oncue_proto::Time;
+
+pub(crate) use self::calls::wait_for_events;
+pub(crate) use self::cpus::{allowed_cpus, pin_to, pinnable_cpus};
+pub(crate) use self::datagrams::{Inbox, send};
+pub(crate) use self::socket::bind_lanes;
+
+/// The monotonic clock. Readings can be compared between the processes of one machine.
+pub fn now() -> Time {
+    Time::ZERO + read(ClockId::CLOCK_MONOTONIC)
+}
+
+/// The time that this thread has really had a CPU, without other processes' turns or steal.
+pub(crate) fn thread_cpu_time() -> Duration {
+    read(ClockId::CLOCK_THREAD_CPUTIME_ID)
+}
+
+fn read(clock: ClockId) -> Duration {
+    clock_gettime(clock).expect("Linux has this clock").into()
+}

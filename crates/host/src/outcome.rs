@@ -1,0 +1,101 @@
+//! How a call ends.
+
+use oncue_proto::{Buffer, Ending, Status};
+
+/// Hears how calls end, without a future for each.
+pub trait Sink: Send + Sync {
+    /// Called exactly once for each call, on any thread. It may start further calls. It usually
+    /// runs on a polling core, so it must not block.
+    fn finish(&self, token: u64, outcome: Outcome<Buffer>);
+}
+
+/// The one result of a call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Outcome<T> {
+    /// The call was answered, with a value or with an error.
+    Response(Result<T, CallError>),
+    /// The call was refused. A write has not run, and never will.
+    Busy,
+    /// No answer came in time. A write may have run, once, or may still.
+    Timeout,
+}
+
+impl<T> Outcome<T> {
+    /// Turns the value, if there is one, into another or into an error.
+    pub fn and_then<U>(self, convert: impl FnOnce(T) -> Result<U, CallError>) -> Outcome<U> {
+        match self {
+            Self::Response(result) => Outcome::Response(result.and_then(convert)),
+            Self::Busy => Outcome::Busy,
+            Self::Timeout => Outcome::Timeout,
+        }
+    }
+
+    /// The value, with everything else as an error.
+    pub fn into_result(self) -> Result<T, Unanswered> {
+        match self {
+            Self::Response(result) => result.map_err(Unanswered::Error),
+            Self::Busy => Err(Unanswered::Busy),
+            Self::Timeout => Err(Unanswered::Timeout),
+        }
+    }
+}
+
+impl From<Ending> for Outcome<Buffer> {
+    fn from(ending: Ending) -> Self {
+        let (status, body) = match ending {
+            Ending::Response(status, body) => (status, body),
+            Ending::Busy => return Self::Busy,
+            Ending::Timeout => return Self::Timeout,
+        };
+        let kind = match status {
+            Status::Ok => return Self::Response(Ok(body)),
+            Status::Failed => ErrorKind::Service,
+            Status::UnknownMethod => ErrorKind::UnknownMethod,
+            Status::Panicked => ErrorKind::Panicked,
+            Status::TooLarge => ErrorKind::TooLarge,
+            Status::Undecodable => ErrorKind::Undecodable,
+        };
+        Self::Response(Err(CallError { kind, message: String::from_utf8_lossy(&body).into() }))
+    }
+}
+
+/// An answer that is not a value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct CallError {
+    /// What sort of error it is.
+    pub kind: ErrorKind,
+    /// What happened, and what to change.
+    pub message: String,
+}
+
+/// The sorts of [`CallError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum ErrorKind {
+    /// The handler returned its own error.
+    Service,
+    /// The host has no such service or method, or the two sides disagree on whether it writes.
+    UnknownMethod,
+    /// The handler panicked.
+    Panicked,
+    /// The request or the response was over 1 MiB.
+    TooLarge,
+    /// The request or the response was not of the method's type.
+    Undecodable,
+}
+
+/// Any [`Outcome`] but a value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unanswered {
+    /// The answer was an error.
+    #[error(transparent)]
+    Error(CallError),
+    /// As [`Outcome::Busy`].
+    #[error("the call was refused because its shard is busy; try again later, or add capacity")]
+    Busy,
+    /// As [`Outcome::Timeout`].
+    #[error("no answer came in time; check that the shard's hosts are up and can be reached")]
+    Timeout,
+}

@@ -1,0 +1,121 @@
+//! A host from its sockets being bound to its threads being joined.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use oncue_proto::{Downlink, MethodId, Server};
+use oncue_sched::{Scheduler, ServiceSpec};
+use rand::TryRngCore;
+use socket2::Socket;
+
+use crate::core::{self, Shared};
+use crate::lane::Lane;
+use crate::sleep::Sleep;
+use crate::{Config, Dialer, Error, Hosted, Poller, Stats, os};
+
+/// One host's sockets and threads. Dropping it stops them, and ends its open calls.
+pub struct Runtime {
+    config: Config,
+    dialer: Arc<Dialer>,
+    /// Until the start, when the lanes take them.
+    sockets: Vec<Socket>,
+    shared: Option<Arc<Shared>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Runtime {
+    /// Checks `config` and takes its port. Calls can be queued from now on.
+    pub fn bind(config: Config) -> Result<Self, Error> {
+        config.check()?;
+        let lanes = config.cores.count().min(Downlink::LANES_MAX);
+        let (sockets, address) =
+            os::bind_lanes(config.listen, lanes).map_err(|error| match error.kind() {
+                io::ErrorKind::AddrInUse => Error::PortInUse(config.listen),
+                _ => Error::Listen(config.listen, error),
+            })?;
+        let sleep = Sleep::new().map_err(|error| Error::System("make an epoll", error))?;
+        let dialer = Arc::new(Dialer::new(config.settings(), address, lanes, sleep));
+        Ok(Self { config, dialer, sockets, shared: None, threads: Vec::new() })
+    }
+
+    /// The host's calling side.
+    pub fn dialer(&self) -> &Arc<Dialer> {
+        &self.dialer
+    }
+
+    /// Starts the cores.
+    ///
+    /// # Panics
+    /// If they have been started before.
+    pub fn start(
+        &mut self,
+        services: Vec<Hosted>,
+        pollers: Vec<Arc<dyn Poller>>,
+    ) -> Result<(), Error> {
+        assert!(self.shared.is_none(), "a runtime starts once");
+        let (specs, handlers): (Vec<_>, Vec<_>) =
+            services.into_iter().map(|hosted| (hosted.spec, hosted.handlers)).unzip();
+        check_services(&specs)?;
+        let (config, link) = (&self.config, &self.dialer.link);
+        let scheduler = Arc::new(Scheduler::new(&specs, config.cores.count(), config.lending));
+        let lanes = self.sockets.drain(..).enumerate().map(|(lane, socket)| {
+            let (workers, link) = (Arc::clone(&scheduler), Arc::clone(link));
+            Lane::new(socket, Server::new(config.settings(), lane, workers, link, fresh_seed()))
+        });
+        let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));
+        let shared =
+            Arc::new(Shared::new(config.clone(), dialer, lanes, scheduler, handlers, pollers));
+        self.shared = Some(Arc::clone(&shared));
+        for index in 0..config.cores.count() {
+            let shared = Arc::clone(&shared);
+            let builder = std::thread::Builder::new().name(format!("oncue-{index}"));
+            let thread = builder.spawn(move || core::run(&shared, index));
+            self.threads.push(thread.map_err(|error| Error::System("start a thread", error))?);
+        }
+        Ok(())
+    }
+
+    /// The totals so far.
+    pub fn stats(&self) -> Stats {
+        self.shared.as_deref().map(Shared::stats).unwrap_or_default()
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        self.dialer.stop();
+        let this_thread = std::thread::current().id();
+        for thread in self.threads.drain(..).filter(|thread| thread.thread().id() != this_thread) {
+            let _ = thread.join();
+        }
+        self.dialer.end_all();
+    }
+}
+
+/// Straight from the kernel: a generator that a fork or a snapshot had copied would repeat it.
+pub(crate) fn fresh_seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    rand::rngs::OsRng.try_fill_bytes(&mut seed).expect("Linux has getrandom");
+    seed
+}
+
+fn check_services(specs: &[ServiceSpec]) -> Result<(), Error> {
+    let mut names = HashMap::new();
+    let mut declare = |id: MethodId, name: String| match names.insert(id, name.clone()) {
+        None => Ok(()),
+        Some(other) if other == name => Err(format!("{name} is added twice; remove or rename one")),
+        Some(other) => Err(format!("{name} and {other} have the same hash; rename one")),
+    };
+    let check = |spec: &ServiceSpec| {
+        if !(spec.guaranteed_cores >= 0.0 && spec.guaranteed_cores.is_finite()) {
+            return Err(format!("{}: guaranteed_cores must be 0 or more", spec.name));
+        }
+        declare(MethodId::new(spec.name, "\0"), format!("the service {}", spec.name))?;
+        spec.methods.iter().try_for_each(|method| {
+            declare(MethodId::new(spec.name, method.name), format!("{}/{}", spec.name, method.name))
+        })
+    };
+    specs.iter().try_for_each(check).map_err(Error::Invalid)
+}

@@ -1,0 +1,79 @@
+//! Where cores wait when there is nothing to do.
+
+use std::io;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use parking_lot::Mutex;
+
+use crate::lane::Lane;
+use crate::os;
+
+/// Edge-triggered, so that one datagram or one ring wakes one sleeper.
+const READABLE: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
+
+/// Every sleeper watches every socket, so a sleeping host also survives a stuck core.
+pub(crate) struct Sleep {
+    epoll: Epoll,
+    bell: EventFd,
+    sleepers: CachePadded<AtomicUsize>,
+    is_watching: Mutex<bool>,
+}
+
+impl Sleep {
+    pub(crate) fn new() -> io::Result<Self> {
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
+        epoll.add(&bell, EpollEvent::new(READABLE, 0))?;
+        Ok(Self { epoll, bell, sleepers: CachePadded::default(), is_watching: Mutex::new(false) })
+    }
+
+    pub(crate) fn wake_one(&self) {
+        if self.sleepers.load(SeqCst) > 0 {
+            // The count is never read: every write is an edge, and 2⁶⁴ of them are out of reach.
+            let _ = self.bell.write(1);
+        }
+    }
+
+    /// Sleeps for at most `timeout()`, which is asked only once wakers can see this sleeper.
+    /// Returns the lanes whose sockets have become readable.
+    pub(crate) fn sleep(&self, lanes: &[Lane], timeout: impl FnOnce() -> Duration) -> u64 {
+        self.sleepers.fetch_add(1, SeqCst);
+        let timeout = timeout();
+        let mut events = [EpollEvent::empty(); 8];
+        let count = match !timeout.is_zero() && self.watch(lanes) {
+            true => os::wait_for_events(&self.epoll, &mut events, timeout),
+            false => 0,
+        };
+        self.sleepers.fetch_sub(1, SeqCst);
+        events[..count].iter().fold(0, |ready, event| ready | event.data())
+    }
+
+    /// A watched socket takes the epoll's lock for every datagram, so a polling host stops that.
+    pub(crate) fn stop_watching(&self, lanes: &[Lane]) {
+        let Some(mut is_watching) = self.is_watching.try_lock() else { return };
+        if *is_watching && self.sleepers.load(SeqCst) == 0 {
+            *is_watching = false;
+            lanes.iter().for_each(|lane| _ = self.epoll.delete(&lane.socket));
+        }
+    }
+
+    /// Whoever finds the lock taken stays awake for another turn.
+    fn watch(&self, lanes: &[Lane]) -> bool {
+        let Some(mut is_watching) = self.is_watching.try_lock() else { return false };
+        if !std::mem::replace(&mut *is_watching, true) {
+            for (index, lane) in lanes.iter().enumerate() {
+                if let Err(error) =
+                    self.epoll.add(&lane.socket, EpollEvent::new(READABLE, 1 << index))
+                {
+                    tracing::error!(%error, "cannot watch a socket; raise fs.epoll.max_user_watches");
+                }
+            }
+        }
+        true
+    }
+}

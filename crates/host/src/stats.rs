@@ -1,0 +1,141 @@
+//! What a host has done since it started.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use oncue_proto::Counters;
+use oncue_sched::ServiceLoad;
+use serde::{Deserialize, Serialize};
+
+/// A figure that one core writes and any thread reads.
+#[derive(Default)]
+pub(crate) struct Figure(AtomicU64);
+
+impl Figure {
+    pub(crate) fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    pub(crate) fn set(&self, value: u64) {
+        self.0.store(value, Relaxed);
+    }
+
+    pub(crate) fn add(&self, amount: u64) {
+        self.set(self.get() + amount);
+    }
+}
+
+/// Declares each figure once: the cores' own, with how they combine, and the protocol's.
+macro_rules! stats {
+    (
+        cores { $($(#[$core_doc:meta])* $core:ident: $combine:expr,)* }
+        protocol { $($(#[$protocol_doc:meta])* $protocol:ident,)* }
+    ) => {
+        #[derive(Default)]
+        pub(crate) struct CoreFigures {
+            $(pub(crate) $core: Figure,)*
+        }
+
+        /// A host's totals since it started, and its services' state now.
+        #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+        pub struct Stats {
+            /// How many cores it has.
+            pub cores: usize,
+            $($(#[$core_doc])* pub $core: u64,)*
+            $($(#[$protocol_doc])* pub $protocol: u64,)*
+            /// The bytes that it has granted and not yet received.
+            pub granted_bytes: u64,
+            /// Each service, in the order added.
+            pub services: Vec<ServiceStats>,
+        }
+
+        impl Stats {
+            pub(crate) fn gather<'a>(
+                cores: impl Iterator<Item = &'a CoreFigures>,
+                counters: Counters,
+            ) -> Self {
+                let mut stats = Self { $($protocol: counters.$protocol,)* ..Self::default() };
+                for figures in cores {
+                    stats.cores += 1;
+                    $(stats.$core = $combine(stats.$core, figures.$core.get());)*
+                }
+                stats
+            }
+        }
+    };
+}
+
+stats! {
+    cores {
+        /// Core time inside handlers.
+        handlers_ns: u64::wrapping_add,
+        /// Core time on all other work for calls, the kernel's included.
+        transport_ns: u64::wrapping_add,
+        /// Core time spent looking for work and finding none.
+        polling_ns: u64::wrapping_add,
+        /// Time in which a core that was awake, and not in a handler, did not run for over 1 ms.
+        stalled_ns: u64::wrapping_add,
+        /// Requests that a handler answered.
+        calls_answered: u64::wrapping_add,
+        /// Sends. One may carry several datagrams to one peer.
+        sends: u64::wrapping_add,
+        /// Sends that the kernel would not take.
+        send_errors: u64::wrapping_add,
+        /// Times that a core went from one service's request to another's.
+        core_moves: u64::wrapping_add,
+        /// Times that a core found work on a lane that was not its own.
+        takeovers: u64::wrapping_add,
+        /// The longest from a request's last byte reaching the kernel to its handler starting.
+        core_wait_max_ns: u64::max,
+        /// Requests that were admitted, and then refused for having waited too long.
+        refused_after_admission: u64::wrapping_add,
+        /// Handlers that panicked.
+        panics: u64::wrapping_add,
+        /// Datagrams that the kernel dropped because a socket was full.
+        socket_drops: u64::wrapping_add,
+    }
+    protocol {
+        /// Grants given, for requests and responses.
+        grants,
+        /// Grants whose credit was taken back because no data followed.
+        leases_expired,
+        /// Requests refused before the rest of their bytes were asked for.
+        refused_early,
+        /// Requests refused once they were whole.
+        refused_whole,
+        /// Requests, calls and peers turned away because a table was full.
+        turned_away,
+        /// Probes sent for calls that made no progress.
+        probes,
+        /// Ranges of bytes asked for again.
+        resends,
+        /// Reads started again while the first try was still open.
+        hedges,
+        /// Calls tried again after a refusal.
+        retries,
+        /// Sessions given up because the server had restarted.
+        resets,
+        /// Datagrams that could not be decoded or belonged to no session.
+        ignored,
+    }
+}
+
+/// How one service is doing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServiceStats {
+    /// Its name.
+    pub name: String,
+    /// The cores that it can count on now. Its grants and refusals follow from this.
+    pub cores: f64,
+    /// The work that is granted, queued or running.
+    pub backlog_ns: u64,
+    /// The core time that it has used, the sending of its answers included.
+    pub used_ns: u64,
+}
+
+impl From<ServiceLoad> for ServiceStats {
+    fn from(load: ServiceLoad) -> Self {
+        let (backlog_ns, used_ns) = (load.backlog.as_nanos() as u64, load.used.as_nanos() as u64);
+        Self { name: load.name.into(), cores: load.cores, backlog_ns, used_ns }
+    }
+}

@@ -1,0 +1,93 @@
+//! Calls that leave together.
+
+use std::sync::Arc;
+
+use oncue_host::Wakeups;
+use oncue_proto::Call;
+
+use super::pending::{Pending, Slot};
+use super::{Client, Shard};
+use crate::{Buffer, Method, RawMethod, Sink, Time};
+
+/// A long batch does not hold its first calls back while the rest are being made.
+const CALLS_A_WAKE: usize = 512;
+
+/// Calls that leave together, at the latest when the batch is dropped. Their timeouts run from
+/// when it was made.
+pub struct Batch<'a> {
+    client: &'a Client,
+    now: Time,
+    wakeups: Wakeups,
+    calls: usize,
+}
+
+impl<'a> Batch<'a> {
+    pub(super) fn new(client: &'a Client) -> Self {
+        Self { client, now: crate::now(), wakeups: Wakeups::default(), calls: 0 }
+    }
+
+    /// Adds a call. Dropping the result gives the call up.
+    pub fn call<Request, Response>(
+        &mut self,
+        shard: &Shard,
+        method: Method<Request, Response>,
+        request: Request,
+    ) -> Pending<Response> {
+        let (slot, cancel_id) = Slot::take();
+        let call = self.describe(shard, &method, (method.request.encode)(request));
+        let call = Call { cancel_id: Some(cancel_id), ..call };
+        let lane = self.submit(call, Arc::clone(&slot) as Arc<dyn Sink>, cancel_id);
+        Pending::new(slot, method.response, Arc::clone(&self.client.identity.dialer), lane)
+    }
+
+    /// Adds a call whose outcome goes to `sink`, with `token`.
+    pub fn start(
+        &mut self,
+        shard: &Shard,
+        method: RawMethod,
+        payload: Buffer,
+        sink: Arc<dyn Sink>,
+        token: u64,
+    ) {
+        let call = self.describe(shard, &method, payload);
+        self.submit(call, sink, token);
+    }
+
+    fn describe<Request, Response>(
+        &self,
+        shard: &Shard,
+        method: &Method<Request, Response>,
+        payload: Buffer,
+    ) -> Call {
+        let Client { timeout, deadline, priority, may_hedge, may_retry, .. } = *self.client;
+        Call {
+            first_replica: shard.0.choose(self.now, method.id.service, rand::random()),
+            replicas: Arc::clone(&shard.0),
+            method: method.id,
+            is_write: method.is_write,
+            payload,
+            deadline: deadline.min(self.now + timeout),
+            priority,
+            may_hedge,
+            may_retry,
+            cancel_id: None,
+        }
+    }
+
+    /// Returns the call's lane.
+    fn submit(&mut self, call: Call, sink: Arc<dyn Sink>, token: u64) -> usize {
+        let dialer = &self.client.identity.dialer;
+        let lane = dialer.start(call, (sink, token), &mut self.wakeups);
+        self.calls += 1;
+        if self.calls.is_multiple_of(CALLS_A_WAKE) {
+            dialer.wake(&mut self.wakeups);
+        }
+        lane
+    }
+}
+
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        self.client.identity.dialer.wake(&mut self.wakeups);
+    }
+}

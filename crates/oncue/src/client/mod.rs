@@ -1,0 +1,117 @@
+//! Making calls.
+
+mod batch;
+mod pending;
+mod shard;
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use oncue_host::Dialer;
+use oncue_proto::TIMEOUT_MAX;
+
+pub use self::batch::Batch;
+pub use self::pending::{FanOut, Pending};
+use self::shard::Identity;
+pub use self::shard::Shard;
+use crate::{Error, Method, Time};
+
+/// Leaves room under the promised 50 ms for a core that stalls just as the deadline falls due.
+const DEFAULT_TIMEOUT: Duration = Duration::from_millis(20);
+
+/// Makes calls from a [`Host`](crate::Host). It works from tokio, from any other executor and
+/// from handlers. Clones are cheap, and each `with_` method makes one with one thing changed.
+#[derive(Clone)]
+pub struct Client {
+    identity: Arc<Identity>,
+    timeout: Duration,
+    deadline: Time,
+    priority: u8,
+    may_hedge: bool,
+    may_retry: bool,
+}
+
+impl Client {
+    pub(crate) fn new(dialer: &Arc<Dialer>, source: Option<IpAddr>) -> Self {
+        Self {
+            identity: Arc::new(Identity::new(dialer, source)),
+            timeout: DEFAULT_TIMEOUT,
+            deadline: Time::NEVER,
+            priority: u8::MAX,
+            may_hedge: true,
+            may_retry: true,
+        }
+    }
+
+    pub(crate) fn nested(&self, deadline: Time, priority: u8) -> Self {
+        Self { timeout: TIMEOUT_MAX, deadline, priority, ..self.clone() }
+    }
+
+    /// Gives each call this long instead of 20 ms, up to a minute.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
+    }
+
+    /// Also ends each call by `deadline`, if that comes before its timeout or an earlier deadline.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Time) -> Self {
+        Self { deadline: deadline.min(self.deadline), ..self.clone() }
+    }
+
+    /// Marks calls as parts of one page. Every overloaded host refuses the same pages first, so
+    /// that a few pages fail instead of most having a hole.
+    #[must_use]
+    pub fn with_page(&self, page: u64) -> Self {
+        // The top bits of this product are evenly spread, even for pages numbered in order.
+        let priority = (page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
+        Self { priority, ..self.clone() }
+    }
+
+    /// Whether a slow read is started again on another replica. It is, within a budget of 5%.
+    #[must_use]
+    pub fn with_hedging(&self, may_hedge: bool) -> Self {
+        Self { may_hedge, ..self.clone() }
+    }
+
+    /// Whether a refused call is tried again. It is, within the same budget.
+    #[must_use]
+    pub fn with_retries(&self, may_retry: bool) -> Self {
+        Self { may_retry, ..self.clone() }
+    }
+
+    /// Names the one to eight hosts that can each answer for a shard. Make it once and keep it.
+    pub fn shard(&self, replicas: &[SocketAddr]) -> Result<Shard, Error> {
+        self.identity.shard(replicas)
+    }
+
+    /// Starts one call at once. Dropping the result gives the call up.
+    pub fn call<Request, Response>(
+        &self,
+        shard: &Shard,
+        method: Method<Request, Response>,
+        request: Request,
+    ) -> Pending<Response> {
+        self.batch().call(shard, method, request)
+    }
+
+    /// Starts many calls at once, and gives each one's outcome, in the same order. Calls to one
+    /// host share datagrams.
+    pub fn fan_out<'a, Request, Response, Calls>(
+        &self,
+        method: Method<Request, Response>,
+        calls: Calls,
+    ) -> FanOut<Response>
+    where
+        Calls: IntoIterator<Item = (&'a Shard, Request)>,
+    {
+        let mut batch = self.batch();
+        calls.into_iter().map(|(shard, request)| batch.call(shard, method, request)).collect()
+    }
+
+    /// Gathers calls of any methods, so that those to one host share datagrams.
+    pub fn batch(&self) -> Batch<'_> {
+        Batch::new(self)
+    }
+}

@@ -1,0 +1,163 @@
+//! The futures of calls.
+
+use std::cell::{Cell, RefCell};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker, ready};
+
+use oncue_host::Dialer;
+use parking_lot::Mutex;
+
+use crate::method::Codec;
+use crate::{Buffer, CallError, ErrorKind, Outcome, Sink};
+
+const SPARE_SLOTS_MAX: usize = 4096;
+const IDS_A_BLOCK: u64 = 1 << 20;
+
+thread_local! {
+    static SPARE_SLOTS: RefCell<Vec<Arc<Slot>>> = const { RefCell::new(Vec::new()) };
+    static NEXT_ID: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Where a call's outcome meets its future. Slots are reused, so that a call allocates nothing.
+#[derive(Default)]
+pub(super) struct Slot(Mutex<Meeting>);
+
+#[derive(Default)]
+struct Meeting {
+    /// The call that the slot is for now. One that was given up may still end into it.
+    id: u64,
+    outcome: Option<Outcome<Buffer>>,
+    waker: Option<Waker>,
+}
+
+impl Slot {
+    /// An empty slot, and an identifier that no other call of this process has.
+    pub(super) fn take() -> (Arc<Self>, u64) {
+        let spare = SPARE_SLOTS.try_with(|spare| spare.borrow_mut().pop());
+        let (slot, id) = (spare.ok().flatten().unwrap_or_default(), next_id());
+        *slot.0.lock() = Meeting { id, outcome: None, waker: None };
+        (slot, id)
+    }
+
+    fn recycle(self: Arc<Self>) {
+        let _ = SPARE_SLOTS.try_with(|spare| {
+            let mut spare = spare.borrow_mut();
+            if spare.len() < SPARE_SLOTS_MAX {
+                spare.push(self);
+            }
+        });
+    }
+}
+
+/// Threads take identifiers in blocks, so that they seldom touch the same memory.
+fn next_id() -> u64 {
+    static NEXT_BLOCK: AtomicU64 = AtomicU64::new(IDS_A_BLOCK);
+    if NEXT_ID.get().is_multiple_of(IDS_A_BLOCK) {
+        NEXT_ID.set(NEXT_BLOCK.fetch_add(IDS_A_BLOCK, Relaxed));
+    }
+    NEXT_ID.replace(NEXT_ID.get() + 1)
+}
+
+impl Sink for Slot {
+    fn finish(&self, id: u64, outcome: Outcome<Buffer>) {
+        let mut meeting = self.0.lock();
+        if meeting.id == id {
+            meeting.outcome = Some(outcome);
+            let waker = meeting.waker.take();
+            drop(meeting);
+            waker.into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+/// A call that has started. Await it for its outcome; drop it to give the call up.
+///
+/// Giving up a write does not take it back: it may still run, once.
+#[must_use = "dropping a call gives it up"]
+pub struct Pending<Response> {
+    /// Until the outcome has been taken.
+    slot: Option<Arc<Slot>>,
+    codec: Codec<Response>,
+    dialer: Arc<Dialer>,
+    lane: usize,
+}
+
+impl<Response> Pending<Response> {
+    pub(super) fn new(
+        slot: Arc<Slot>,
+        codec: Codec<Response>,
+        dialer: Arc<Dialer>,
+        lane: usize,
+    ) -> Self {
+        Self { slot: Some(slot), codec, dialer, lane }
+    }
+}
+
+impl<Response> Future for Pending<Response> {
+    type Output = Outcome<Response>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let mut meeting = self.slot.as_ref().expect("a finished call is not polled").0.lock();
+        let Some(outcome) = meeting.outcome.take() else {
+            let stale = meeting.waker.replace(context.waker().clone());
+            drop((meeting, stale));
+            return Poll::Pending;
+        };
+        drop(meeting);
+        self.slot.take().into_iter().for_each(Slot::recycle);
+        Poll::Ready(outcome.and_then(|body| (self.codec.decode)(body).map_err(undecodable)))
+    }
+}
+
+fn undecodable(error: String) -> CallError {
+    let message = format!("cannot read the response ({error}); give both sides the same types");
+    CallError { kind: ErrorKind::Undecodable, message }
+}
+
+impl<Response> Drop for Pending<Response> {
+    fn drop(&mut self) {
+        let Some(slot) = self.slot.take() else { return };
+        let meeting = std::mem::take(&mut *slot.0.lock());
+        if meeting.outcome.is_none() {
+            self.dialer.cancel(self.lane, meeting.id);
+        }
+        slot.recycle();
+    }
+}
+
+/// Many calls that have started. Await it for all their outcomes, in order; drop it to give them
+/// up. Collect it from [`Batch::call`](super::Batch::call)s, or use [`fan_out`](super::Client::fan_out).
+#[must_use = "dropping calls gives them up"]
+pub struct FanOut<Response> {
+    calls: Vec<Pending<Response>>,
+    outcomes: Vec<Outcome<Response>>,
+}
+
+impl<Response> FromIterator<Pending<Response>> for FanOut<Response> {
+    fn from_iter<Calls: IntoIterator<Item = Pending<Response>>>(calls: Calls) -> Self {
+        let calls: Vec<_> = calls.into_iter().collect();
+        Self { outcomes: Vec::with_capacity(calls.len()), calls }
+    }
+}
+
+/// Nothing in it is ever pinned, whatever the response is.
+impl<Response> Unpin for FanOut<Response> {}
+
+impl<Response> Future for FanOut<Response> {
+    type Output = Vec<Outcome<Response>>;
+
+    /// Waits on one call at a time, from the last. That is likely to end last too, so the task is
+    /// woken a few times instead of once for each call.
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        while let Some(call) = self.calls.last_mut() {
+            let outcome = ready!(Pin::new(call).poll(context));
+            self.outcomes.push(outcome);
+            self.calls.pop();
+        }
+        self.outcomes.reverse();
+        Poll::Ready(std::mem::take(&mut self.outcomes))
+    }
+}

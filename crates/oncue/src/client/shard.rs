@@ -1,0 +1,85 @@
+//! Shards, and the routes to servers that they share.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Weak};
+
+use oncue_host::Dialer;
+use oncue_proto::{Origin, REPLICAS_MAX, Replicas, Route};
+use parking_lot::Mutex;
+
+use crate::Error;
+
+/// The hosts that can answer for one shard. A call picks among them by their load and health.
+///
+/// It belongs to the client that made it, and to that client's clones.
+#[derive(Clone)]
+pub struct Shard(pub(super) Arc<Replicas>);
+
+impl fmt::Debug for Shard {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.0.addresses()).finish()
+    }
+}
+
+/// What a client's clones share.
+pub(super) struct Identity {
+    pub(super) dialer: Arc<Dialer>,
+    origin: Arc<Origin>,
+    /// Locked only to make a shard, never to make a call.
+    routes: Mutex<Routes>,
+}
+
+struct Routes {
+    by_address: HashMap<SocketAddr, Weak<Route>>,
+    /// Lanes are dealt in turn, so that even a few servers keep all cores equally busy.
+    next_lane: u8,
+}
+
+impl Identity {
+    pub(super) fn new(dialer: &Arc<Dialer>, source: Option<IpAddr>) -> Self {
+        let routes = Mutex::new(Routes { by_address: HashMap::new(), next_lane: rand::random() });
+        Self { dialer: Arc::clone(dialer), origin: Arc::new(dialer.origin(source)), routes }
+    }
+
+    pub(super) fn shard(&self, addresses: &[SocketAddr]) -> Result<Shard, Error> {
+        if !(1..=REPLICAS_MAX).contains(&addresses.len()) {
+            let count = addresses.len();
+            return Err(Error::Invalid(format!(
+                "a shard has {count} replicas; give 1 to {REPLICAS_MAX}"
+            )));
+        }
+        addresses.iter().try_for_each(|&address| check_reach(self.dialer.address(), address))?;
+        let mut routes = self.routes.lock();
+        let routes = addresses.iter().map(|&address| routes.get(address));
+        Ok(Shard(Arc::new(Replicas::new(Arc::clone(&self.origin), routes))))
+    }
+}
+
+impl Routes {
+    fn get(&mut self, address: SocketAddr) -> Arc<Route> {
+        if let Some(route) = self.by_address.get(&address).and_then(Weak::upgrade) {
+            return route;
+        }
+        if self.by_address.len() == self.by_address.capacity() {
+            self.by_address.retain(|_, route| route.strong_count() > 0);
+        }
+        self.next_lane = self.next_lane.wrapping_add(1);
+        let route = Arc::new(Route::new(address, self.next_lane, rand::random()));
+        self.by_address.insert(address, Arc::downgrade(&route));
+        route
+    }
+}
+
+fn check_reach(own: SocketAddr, replica: SocketAddr) -> Result<(), Error> {
+    let is_dual = own.is_ipv6() && own.ip().is_unspecified();
+    let advice = if replica.port() == 0 {
+        "give the port that its host listens on"
+    } else if own.is_ipv4() != replica.is_ipv4() && !is_dual {
+        "use one IP version, or listen on [::] for both"
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(format!("a host on {own} cannot call {replica}; {advice}")))
+}

@@ -1,0 +1,92 @@
+//! Starting and stopping a host.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use oncue_host::Runtime;
+
+use crate::{Client, Config, Error, Poller, Service, Stats};
+
+/// Cores and a UDP port, shared by services and clients. A process usually has one.
+///
+/// Dropping it stops its threads and frees its port. Its open calls end as timeouts.
+pub struct Host {
+    runtime: Runtime,
+    client: Client,
+}
+
+impl Host {
+    /// Takes the port. Add services to the result, and then start it.
+    pub fn bind(config: impl Into<Config>) -> Result<Binding, Error> {
+        let runtime = Runtime::bind(config.into())?;
+        let client = Client::new(runtime.dialer(), None);
+        Ok(Binding { host: Self { runtime, client }, services: Vec::new(), pollers: Vec::new() })
+    }
+
+    /// Where it listens, with the port that it really got.
+    pub fn address(&self) -> SocketAddr {
+        self.runtime.dialer().address()
+    }
+
+    /// A client that calls from this host.
+    pub fn client(&self) -> Client {
+        self.client.clone()
+    }
+
+    /// A client with an identity of its own, as if it were on another machine: its own address,
+    /// sessions, budgets and estimates. `source` must be a local address, and the host must listen
+    /// on all of them. This lets a load generator play thousands of machines.
+    pub fn client_from(&self, source: IpAddr) -> Client {
+        Client::new(self.runtime.dialer(), Some(source))
+    }
+
+    /// What it has done so far.
+    pub fn stats(&self) -> Stats {
+        self.runtime.stats()
+    }
+}
+
+/// A host that has its port and has not started. Calls made now wait for the start.
+#[must_use = "a host does nothing until it is started"]
+pub struct Binding {
+    host: Host,
+    services: Vec<Service>,
+    pollers: Vec<Arc<dyn Poller>>,
+}
+
+impl Binding {
+    /// As [`Host::address`].
+    pub fn address(&self) -> SocketAddr {
+        self.host.address()
+    }
+
+    /// As [`Host::client`], for services that make calls of their own.
+    pub fn client(&self) -> Client {
+        self.host.client()
+    }
+
+    /// As [`Host::client_from`].
+    pub fn client_from(&self, source: IpAddr) -> Client {
+        self.host.client_from(source)
+    }
+
+    /// Adds a service.
+    pub fn service(mut self, service: Service) -> Self {
+        self.services.push(service);
+        self
+    }
+
+    /// Adds work that keeps time itself.
+    pub fn poller(mut self, poller: Arc<dyn Poller>) -> Self {
+        self.pollers.push(poller);
+        self
+    }
+
+    /// Starts the cores.
+    pub fn start(self) -> Result<Host, Error> {
+        let Self { mut host, services, pollers } = self;
+        let hosted = services.into_iter().map(|service| service.into_hosted(&host.client));
+        host.runtime.start(hosted.collect::<Result<_, _>>()?, pollers)?;
+        Ok(host)
+    }
+}

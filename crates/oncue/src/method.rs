@@ -1,0 +1,107 @@
+//! A method's name, kind and types, declared once for both sides.
+
+use std::fmt;
+
+use oncue_proto::MethodId;
+
+use crate::Buffer;
+
+/// How a type is turned into a message and back.
+pub(crate) struct Codec<T> {
+    pub(crate) encode: fn(T) -> Buffer,
+    pub(crate) decode: fn(Buffer) -> Result<T, String>,
+}
+
+impl<T: prost::Message + Default> Codec<T> {
+    const PROST: Self = Self {
+        encode: |message| {
+            let mut buffer = Buffer::new();
+            buffer.resize(message.encoded_len(), 0);
+            message.encode(&mut &mut buffer[..]).expect("the buffer is as long as the message");
+            buffer
+        },
+        decode: |buffer| T::decode(&buffer[..]).map_err(|error| error.to_string()),
+    };
+}
+
+impl Codec<Buffer> {
+    const RAW: Self = Self { encode: |buffer| buffer, decode: Ok };
+}
+
+/// Something that a service does. Declare it as a constant that server and client share.
+///
+/// A **read** may be hedged, and retried on any replica, so it can run more than once.
+/// A **write** runs at most once, across retries and across restarts of the server.
+pub struct Method<Request, Response> {
+    pub(crate) service: &'static str,
+    pub(crate) name: &'static str,
+    pub(crate) id: MethodId,
+    pub(crate) is_write: bool,
+    pub(crate) request: Codec<Request>,
+    pub(crate) response: Codec<Response>,
+}
+
+/// A method whose request and response are plain bytes.
+pub type RawMethod = Method<Buffer, Buffer>;
+
+impl<Request, Response> Method<Request, Response> {
+    const fn new(
+        (service, name): (&'static str, &'static str),
+        is_write: bool,
+        request: Codec<Request>,
+        response: Codec<Response>,
+    ) -> Self {
+        Self { service, name, id: MethodId::new(service, name), is_write, request, response }
+    }
+}
+
+impl<Request, Response> Method<Request, Response>
+where
+    Request: prost::Message + Default,
+    Response: prost::Message + Default,
+{
+    /// A read, between [`prost`] types. `String`, `Vec<u8>`, numbers and `()` are such types too.
+    pub const fn read(service: &'static str, name: &'static str) -> Self {
+        Self::new((service, name), false, Codec::PROST, Codec::PROST)
+    }
+
+    /// A write, between [`prost`] types.
+    pub const fn write(service: &'static str, name: &'static str) -> Self {
+        Self::new((service, name), true, Codec::PROST, Codec::PROST)
+    }
+}
+
+impl RawMethod {
+    /// A read, of plain bytes.
+    pub const fn raw_read(service: &'static str, name: &'static str) -> Self {
+        Self::new((service, name), false, Codec::RAW, Codec::RAW)
+    }
+
+    /// A write, of plain bytes.
+    pub const fn raw_write(service: &'static str, name: &'static str) -> Self {
+        Self::new((service, name), true, Codec::RAW, Codec::RAW)
+    }
+}
+
+// Deriving these would ask the same of the message types.
+impl<T> Copy for Codec<T> {}
+
+impl<T> Clone for Codec<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<Request, Response> Copy for Method<Request, Response> {}
+
+impl<Request, Response> Clone for Method<Request, Response> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<Request, Response> fmt::Debug for Method<Request, Response> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.service, self.name)
+    }
+}

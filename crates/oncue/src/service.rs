@@ -1,0 +1,148 @@
+//! Services and their handlers.
+
+use oncue_host::{Handler, Hosted, Request as RawRequest, Started};
+use oncue_proto::{Answer, Status};
+use oncue_sched::{MethodSpec, ServiceSpec};
+
+use crate::method::Codec;
+use crate::{Client, Error, Method, Time, Unanswered};
+
+/// Why a handler gives no value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The handler has changed nothing, and another replica or a later try may do better.
+    Busy,
+    /// The service's own error, for the caller to read.
+    Error(String),
+}
+
+/// A nested call's failure is an error, even when it was `Busy`: the handler that made it may
+/// already have changed something.
+impl From<Unanswered> for Failure {
+    fn from(unanswered: Unanswered) -> Self {
+        Self::Error(unanswered.to_string())
+    }
+}
+
+/// What a handler knows of its call.
+#[derive(Clone)]
+pub struct Context {
+    client: Client,
+    deadline: Time,
+}
+
+impl Context {
+    /// When the caller stops waiting.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// A client whose calls have this one's deadline and page.
+    pub fn client(&self) -> Client {
+        self.client.clone()
+    }
+
+    /// Lets other requests have this core. A handler that computes for long should do this every
+    /// 100 µs or so.
+    pub async fn yield_now(&self) {
+        futures_lite::future::yield_now().await;
+    }
+}
+
+type Unbound = Box<dyn Fn(Context, crate::Buffer) -> Started + Send + Sync>;
+
+/// Handlers that share a name, a queue and a share of a host's cores.
+#[must_use = "a service does nothing until it is added to a host"]
+pub struct Service {
+    spec: ServiceSpec,
+    handlers: Vec<Unbound>,
+    /// A method that was declared for another service, to report at the start.
+    stray: Option<String>,
+}
+
+impl Service {
+    /// A service with no methods, and an even share of whatever cores are not guaranteed.
+    pub fn new(name: &'static str) -> Self {
+        let spec = ServiceSpec { name, guaranteed_cores: 0.0, methods: Vec::new() };
+        Self { spec, handlers: Vec::new(), stray: None }
+    }
+
+    /// The cores that it gets however busy its neighbours are. It may use more while they are
+    /// idle. If a host's guarantees add up to more than its cores, they shrink in proportion.
+    pub fn guaranteed_cores(mut self, cores: f64) -> Self {
+        self.spec.guaranteed_cores = cores;
+        self
+    }
+
+    /// Answers `method` with a function. It runs on a polling core, so it must not block.
+    pub fn handle<Request: 'static, Response: 'static>(
+        self,
+        method: Method<Request, Response>,
+        handler: impl Fn(&Context, Request) -> Result<Response, Failure> + Send + Sync + 'static,
+    ) -> Self {
+        self.add(method, move |context, request| {
+            Started::Done(answer(handler(&context, request), method.response))
+        })
+    }
+
+    /// Answers `method` with a future, which holds no core while it waits.
+    ///
+    /// The host's own cores poll it. It can be woken from anywhere, so tokio's channels work, but
+    /// tokio's timers and sockets need a tokio runtime: spawn those there and await the handle.
+    pub fn handle_async<Request: 'static, Response: 'static, Answering>(
+        self,
+        method: Method<Request, Response>,
+        handler: impl Fn(Context, Request) -> Answering + Send + Sync + 'static,
+    ) -> Self
+    where
+        Answering: Future<Output = Result<Response, Failure>> + Send + 'static,
+    {
+        self.add(method, move |context, request| {
+            let answering = handler(context, request);
+            Started::Later(Box::pin(async move { answer(answering.await, method.response) }))
+        })
+    }
+
+    fn add<Request: 'static, Response: 'static>(
+        mut self,
+        method: Method<Request, Response>,
+        start: impl Fn(Context, Request) -> Started + Send + Sync + 'static,
+    ) -> Self {
+        if method.service != self.spec.name {
+            self.stray = Some(format!("{method:?}"));
+        }
+        self.spec.methods.push(MethodSpec { name: method.name, is_write: method.is_write });
+        self.handlers.push(Box::new(move |context, payload| match (method.request.decode)(payload) {
+            Ok(request) => start(context, request),
+            Err(error) => {
+                let text = format!("{method:?} cannot read the request ({error}); give both sides the same types");
+                Started::Done(Answer::Response(Status::Undecodable, text.into_bytes().into()))
+            }
+        }));
+        self
+    }
+
+    pub(crate) fn into_hosted(self, client: &Client) -> Result<Hosted, Error> {
+        if let Some(method) = self.stray {
+            let name = self.spec.name;
+            return Err(Error::Invalid(format!(
+                "{method} was added to {name}; make the names agree"
+            )));
+        }
+        let bind = |handler: Unbound| -> Handler {
+            let client = client.clone();
+            Box::new(move |RawRequest { payload, deadline, priority }| {
+                handler(Context { client: client.nested(deadline, priority), deadline }, payload)
+            })
+        };
+        Ok(Hosted { spec: self.spec, handlers: self.handlers.into_iter().map(bind).collect() })
+    }
+}
+
+fn answer<T>(result: Result<T, Failure>, codec: Codec<T>) -> Answer {
+    match result {
+        Ok(response) => Answer::Response(Status::Ok, (codec.encode)(response)),
+        Err(Failure::Busy) => Answer::Busy,
+        Err(Failure::Error(text)) => Answer::Response(Status::Failed, text.into_bytes().into()),
+    }
+}
