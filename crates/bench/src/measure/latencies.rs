@@ -1,0 +1,76 @@
+//! Histograms of latency, in which a miss is slower than any answer.
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+const LATENCY_US_MAX: u64 = 100_000_000;
+
+/// Latencies in microseconds, to within 1%. Recording never allocates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Latencies(Histogram<u64>);
+
+/// In microseconds. `None` is a quantile that falls on a call with no right response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub struct Quantiles {
+    pub p50: Option<u64>,
+    pub p99: Option<u64>,
+    pub p999: Option<u64>,
+    pub max: Option<u64>,
+}
+
+impl Latencies {
+    /// Adds one latency.
+    pub fn record(&mut self, latency_ns: u64) {
+        self.0.saturating_record(latency_ns.div_ceil(1000));
+    }
+
+    /// Adds all of another's.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("all histograms have the same range");
+    }
+
+    /// How many were recorded.
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// The quantiles among `offered` calls, of which the recorded ones were answered.
+    pub fn quantiles(&self, offered: u64) -> Quantiles {
+        let at = |thousandths: u64| self.at_rank((offered * thousandths).div_ceil(1000));
+        Quantiles { p50: at(500), p99: at(990), p999: at(999), max: at(1000) }
+    }
+
+    fn at_rank(&self, rank: u64) -> Option<u64> {
+        let mut passed = 0;
+        let reached = self.0.iter_recorded().find(|bucket| {
+            passed += bucket.count_at_value();
+            passed >= rank
+        });
+        reached.map(|bucket| bucket.value_iterated_to())
+    }
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(Histogram::new_with_max(LATENCY_US_MAX, 2).expect("the range is valid"))
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Latencies {
+    fn from(buckets: Vec<(u64, u64)>) -> Self {
+        let mut latencies = Self::default();
+        for (latency_us, count) in buckets {
+            latencies.0.saturating_record_n(latency_us, count);
+        }
+        latencies
+    }
+}
+
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(latencies: Latencies) -> Self {
+        let buckets = latencies.0.iter_recorded();
+        buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+    }
+}

@@ -1,0 +1,19 @@
+//! From the outcomes of calls to a report, and from reports to a capacity.
+
+mod capacity;
+mod latencies;
+mod report;
+mod slo;
+mod summary;
+mod tally;
+#[cfg(test)]
+mod tests;
+
+pub use capacity::CapacitySearch;
+pub use latencies::{Latencies, Quantiles};
+pub use report::{
+    CallFigures, CpuShares, EventReach, LinkShares, Report, ServerFigures, ServiceFigures, Setting,
+    TimelineEntry,
+};
+pub use slo::{Check, Slo};
+pub use tally::{Class, Ending, Offer, Tally};

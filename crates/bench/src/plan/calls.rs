@@ -1,0 +1,83 @@
+//! The calls of a page.
+
+use rand::Rng;
+
+use super::{Key, Plan};
+use crate::payload::{ComputeRequest, Pattern, REQUEST_HEADER_BYTES};
+use crate::workload::{Distribution, ServiceKind};
+
+/// One call, as drawn.
+#[derive(Clone, Copy, Debug)]
+pub struct Call {
+    /// An index into the workload's services.
+    pub service: usize,
+    /// Which of that service's shards.
+    pub shard: usize,
+    /// What it asks.
+    pub operation: Operation,
+}
+
+/// What a call asks.
+#[derive(Clone, Copy, Debug)]
+pub enum Operation {
+    /// A cache's value.
+    Read(Key),
+    /// That a cache save a new value.
+    Write(Key),
+    /// A function of this request.
+    Compute(ComputeRequest),
+}
+
+impl Plan {
+    /// Replaces `calls` with those of a page that starts at `at_ns`.
+    pub fn draw_page(&self, at_ns: u64, random: &mut impl Rng, calls: &mut Vec<Call>) {
+        calls.clear();
+        for service in 0..self.workload.services.len() {
+            let count = (self.calls_per_page(service, at_ns) + random.random::<f64>()) as usize;
+            calls.extend((0..count).map(|_| self.draw_call(service, at_ns, random)));
+        }
+    }
+
+    /// One call to `service` that starts at `at_ns`.
+    pub fn draw_call(&self, service: usize, at_ns: u64, random: &mut impl Rng) -> Call {
+        let ServiceKind::Cache(cache) = &self.workload.services[service].kind else {
+            let shard = random.random_range(0..self.size.servers);
+            return self.draw_read_of_shard(service, shard, None, random);
+        };
+        let key = self.draw_key(service, at_ns, random);
+        let operation = match random.random_bool(cache.write_fraction) {
+            true => Operation::Write(key),
+            false => Operation::Read(key),
+        };
+        Call { service, shard: key.shard(), operation }
+    }
+
+    /// A read or a compute call, to a given shard.
+    pub(super) fn draw_read_of_shard(
+        &self,
+        service: usize,
+        shard: usize,
+        request_bytes: Option<&Distribution>,
+        random: &mut impl Rng,
+    ) -> Call {
+        let called = &self.workload.services[service];
+        let operation = match &called.kind {
+            ServiceKind::Cache(_) => {
+                Operation::Read(self.draw_key_of_shard(service, shard, random))
+            }
+            ServiceKind::Compute(sizes) => {
+                let bytes = request_bytes.unwrap_or(&sizes.request_bytes).sample_count(random);
+                Operation::Compute(ComputeRequest {
+                    work_ns: (called.work_us.sample(random) * 1e3) as u32,
+                    response_bytes: sizes.response_bytes.sample_count(random) as u32,
+                    body: Pattern { seed: random.random(), bytes: bytes.max(REQUEST_HEADER_BYTES) },
+                })
+            }
+        };
+        Call { service, shard, operation }
+    }
+
+    pub(super) fn calls_per_page(&self, service: usize, at_ns: u64) -> f64 {
+        self.workload.services[service].calls_per_page * self.surge(Some(service), at_ns)
+    }
+}

@@ -1,0 +1,158 @@
+//! A workload fitted to a rig: who calls what, and when. Every draw follows from the seed.
+//!
+//! Times here are nanoseconds since the start of the warm-up.
+
+mod arrivals;
+mod calls;
+mod keys;
+mod placement;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use rand::rngs::SmallRng;
+use rand::{SeedableRng, seq};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use arrivals::{Arrivals, IncastStart};
+pub use calls::{Call, Operation};
+pub use keys::{Key, PRELOADED};
+pub use placement::{Placement, REPLICAS};
+pub use schedule::Window;
+
+use crate::workload::{Effect, Event, Workload};
+
+/// How long a run goes on after its last call starts, and so the longest that a call may take.
+pub const OUTCOME_LIMIT_NS: u64 = 50_000_000;
+
+/// The part of a workload's fleet that really runs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Size {
+    /// One on a slice.
+    pub servers: usize,
+    /// Of each server.
+    pub cores: usize,
+    /// False on a slice, whose server sees single calls of many pages.
+    pub whole_pages: bool,
+}
+
+/// A workload fitted to a rig.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// With the command line's changes.
+    pub workload: Workload,
+    /// What it runs on.
+    pub size: Size,
+    /// When each of the workload's events is on.
+    windows: Vec<Window>,
+    /// For each service; `None` for those that are not caches.
+    key_spaces: Vec<Option<keys::KeySpace>>,
+}
+
+/// Keeps the draws for one purpose independent of all the others.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Arrival,
+    EventServers,
+    Incast,
+    Value,
+    Work,
+}
+
+impl Plan {
+    /// Fits `workload` to `size`.
+    pub fn new(workload: Workload, size: Size) -> Self {
+        let mut plan = Self { workload, size, windows: Vec::new(), key_spaces: Vec::new() };
+        plan.windows = plan.workload.events.iter().map(|event| Window::new(event, &plan)).collect();
+        let services = plan.workload.services.iter();
+        plan.key_spaces = services.map(|service| keys::KeySpace::new(service, &plan)).collect();
+        plan
+    }
+
+    /// Rates, keys and guarantees shrink by this, with a server's cores.
+    pub fn shrink(&self) -> f64 {
+        self.size.cores as f64 / self.workload.fleet.cores as f64
+    }
+
+    /// Over all servers, when no surge is on.
+    pub fn pages_per_second(&self) -> f64 {
+        self.workload.pages_per_server_per_second * self.shrink() * self.size.servers as f64
+    }
+
+    /// When the warm-up ends.
+    pub fn measure_from_ns(&self) -> u64 {
+        (self.workload.warmup_seconds * 1e9).round() as u64
+    }
+
+    /// No call starts at or after this.
+    pub fn end_ns(&self) -> u64 {
+        self.measure_from_ns() + (self.workload.seconds * 1e9).round() as u64
+    }
+
+    /// Each event, with its index and the times at which it is on.
+    pub fn events(&self) -> impl Iterator<Item = (usize, &Event, Window)> {
+        let events = self.workload.events.iter().enumerate();
+        events.map(|(index, event)| (index, event, self.windows[index]))
+    }
+
+    /// How many of the running servers an event hits: its share of the fleet, and at least one.
+    pub fn event_server_count(&self, event: &Event) -> usize {
+        let share = |count: usize| count as f64 / self.workload.fleet.servers as f64;
+        ((event.servers.map_or(1.0, share) * self.size.servers as f64).round() as usize).max(1)
+    }
+
+    /// The servers that an event hits.
+    pub fn event_servers(&self, event: usize) -> Vec<usize> {
+        let mut servers = self.server_order(event, 0);
+        servers.truncate(self.event_server_count(&self.workload.events[event]));
+        servers
+    }
+
+    /// All servers, in the order in which one occurrence of an event prefers to hit them.
+    pub fn server_order(&self, event: usize, occurrence: u64) -> Vec<usize> {
+        let mut random = self.random(Purpose::EventServers, event as u64, occurrence);
+        seq::index::sample(&mut random, self.size.servers, self.size.servers).into_vec()
+    }
+
+    /// When a service on a server is slowed, and by what factor.
+    pub fn slowdowns(&self, slowed: usize, server: usize) -> Vec<(Window, f64)> {
+        let slowdowns = self.events().filter_map(|(index, event, window)| match event.effect {
+            Effect::Slow { service, factor } if service == slowed => {
+                self.event_servers(index).contains(&server).then_some((window, factor))
+            }
+            _ => None,
+        });
+        slowdowns.collect()
+    }
+
+    /// The work of a call to a cache whose handler starts at `at_ns`.
+    pub fn cache_work_ns(&self, service: usize, at_ns: u64) -> f64 {
+        let mut random = self.random(Purpose::Work, service as u64, at_ns);
+        self.workload.services[service].work_us.sample(&mut random) * 1e3
+    }
+
+    /// The product of the surges that are on, for one service or, with `None`, for the page rate.
+    fn surge(&self, target: Option<usize>, at_ns: u64) -> f64 {
+        let on = self.surges(target).filter(|(window, _)| window.contains(at_ns));
+        on.map(|(_, factor)| factor).product()
+    }
+
+    /// No value of [`Self::surge`] is higher.
+    fn surge_bound(&self, target: Option<usize>) -> f64 {
+        self.surges(target).map(|(_, factor)| factor.max(1.0)).product()
+    }
+
+    fn surges(&self, target: Option<usize>) -> impl Iterator<Item = (Window, f64)> {
+        self.events().filter_map(move |(_, event, window)| match event.effect {
+            Effect::Surge { service, factor } if service == target => Some((window, factor)),
+            _ => None,
+        })
+    }
+
+    /// A generator that depends only on its arguments, so that any core can make any draw.
+    fn random(&self, purpose: Purpose, subject: u64, occasion: u64) -> SmallRng {
+        let words = [purpose as u64, subject, occasion].map(u64::to_le_bytes);
+        SmallRng::seed_from_u64(xxh3_64_with_seed(words.as_flattened(), self.workload.seed))
+    }
+}

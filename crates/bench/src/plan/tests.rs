@@ -1,0 +1,100 @@
+use super::*;
+
+const SLICE: Size = Size { servers: 1, cores: 16, whole_pages: false };
+const CLUSTER: Size = Size { servers: 8, cores: 2, whole_pages: true };
+
+/// One measured second of the peak, with no warm-up.
+fn plan(size: Size, event: &str) -> Plan {
+    let text = format!("{}\n{event}", include_str!("../../../../workloads/peak.toml"));
+    let workload = Workload { warmup_seconds: 0.0, seconds: 1.0, ..text.parse().unwrap() };
+    Plan::new(workload, size)
+}
+
+/// Every call that two streams make, with its time.
+fn calls(plan: &Plan) -> Vec<(u64, Call)> {
+    let (mut all, mut page) = (Vec::new(), Vec::new());
+    for arrivals in [0, 1].map(|stream| Arrivals::new(plan, stream, 0.5)) {
+        let mut due_ns = arrivals.first_ns(plan);
+        while due_ns < plan.end_ns() {
+            let (next_ns, mut random) = arrivals.advance(plan, due_ns);
+            if !plan.size.whole_pages {
+                page.extend(arrivals.single_call(plan, due_ns, &mut random));
+            } else if arrivals.keeps_page(plan, due_ns, &mut random) {
+                plan.draw_page(due_ns, &mut random, &mut page);
+            }
+            all.extend(page.drain(..).map(|call| (due_ns, call)));
+            due_ns = next_ns;
+        }
+    }
+    all
+}
+
+#[track_caller]
+fn assert_near(
+    calls: &[(u64, Call)],
+    counts: impl Fn(u64, Call) -> bool,
+    expected: f64,
+    error: f64,
+) {
+    let count = calls.iter().filter(|&&(at_ns, call)| counts(at_ns, call)).count() as f64;
+    assert!((count / expected - 1.0).abs() < error, "{count}, not {expected}");
+}
+
+#[test]
+fn a_slice_gets_one_servers_calls_in_the_workloads_mix() {
+    let calls = calls(&plan(SLICE, ""));
+    assert_near(&calls, |_, _| true, 600_000.0, 0.005);
+    assert_near(&calls, |_, call| call.service == 5, 20_000.0, 0.03);
+    assert_near(&calls, |_, call| matches!(call.operation, Operation::Write(_)), 1440.0, 0.1);
+    // The harmonic number of 250,000 keys with exponent 1.2 is 5.175.
+    let top =
+        |call: Call| matches!(call.operation, Operation::Read(Key(0)) | Operation::Write(Key(0)));
+    assert_near(&calls, |_, call| top(call), 200_000.0 / 5.175, 0.02);
+}
+
+#[test]
+fn a_surge_multiplies_its_target_only_while_it_is_on() {
+    let surge = "[[event]]\nkind = 'surge'\nat = 0\nfor_ms = 50\nevery_ms = 100\nfactor = 3\n";
+    let on = |at_ns: u64| at_ns % 100_000_000 < 50_000_000;
+    for (size, error) in [(SLICE, 0.03), (CLUSTER, 0.1)] {
+        let pages = calls(&plan(size, surge));
+        assert_near(&pages, |at_ns, _| on(at_ns), 900_000.0, error);
+        assert_near(&pages, |at_ns, _| !on(at_ns), 300_000.0, error);
+        let ads = calls(&plan(size, &format!("{surge}service = 'ads-rank'")));
+        assert_near(&ads, |at_ns, call| on(at_ns) && call.service == 5, 30_000.0, error);
+        assert_near(&ads, |at_ns, call| on(at_ns) && call.service == 4, 20_000.0, error);
+    }
+}
+
+#[test]
+fn a_hot_key_takes_its_share_of_one_cache() {
+    let plan = plan(SLICE, "[[event]]\nkind = 'hot_key'\nat = 0.5\nservice = 'graph'\nshare = 0.5");
+    let hot =
+        |call: Call| matches!(call.operation, Operation::Read(key) if key == Key::new(1, 0, 0));
+    assert_near(&calls(&plan), |_, call| hot(call), 41_000.0, 0.03);
+}
+
+#[test]
+fn the_seed_decides_the_load() {
+    let mut plan = plan(CLUSTER, "");
+    let first = format!("{:?}", &calls(&plan)[..1000]);
+    assert_eq!(first, format!("{:?}", &calls(&plan)[..1000]));
+    plan.workload.seed += 1;
+    assert_ne!(first, format!("{:?}", &calls(&plan)[..1000]));
+}
+
+#[test]
+fn an_events_servers_shrink_with_the_fleet_to_at_least_one() {
+    for (servers, expected) in [("servers = 10", 1), ("servers = 250", 2), ("", 8)] {
+        let plan =
+            plan(CLUSTER, &format!("[[event]]\nkind = 'loss'\nat = 0\npercent = 1\n{servers}"));
+        assert_eq!(plan.event_servers(0).len(), expected);
+    }
+}
+
+#[test]
+fn servers_share_a_shard_only_with_their_four_neighbours() {
+    let placement = Placement { servers: 8 };
+    let apart: Vec<_> = (0..8).filter(|&other| !placement.share_a_shard(7, other)).collect();
+    assert_eq!(apart, [2, 3, 4]);
+}
