@@ -1,8 +1,11 @@
 //! The `oncue` command.
 
+mod commands;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use commands::{bench, demo};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
@@ -13,14 +16,26 @@ struct CommandLine {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Serves pages from a cluster on this machine, and shows the result.
+    Demo(demo::Arguments),
+    /// Measures a workload against the SLO.
+    Bench(bench::Arguments),
+    /// One of the processes that `bench` and `demo` start.
+    #[command(hide = true)]
+    BenchNode,
+}
 
 fn run(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Demo(arguments) => demo::run(arguments),
+        Command::Bench(arguments) => bench::run(arguments),
+        Command::BenchNode => oncue_bench::node::main(),
+    }
 }
 
 fn main() -> ExitCode {
-    match Some(CommandLine::parse).map(|parse| parse().command).map_or(Ok(()), run) {
+    match run(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -18,6 +18,11 @@ pub fn usable_cores() -> Vec<usize> {
     CORES.clone()
 }
 
+/// Keeps the calling thread, and the threads and programs that it starts, to these cores.
+pub fn keep_thread_to(cores: &[usize]) -> Result<()> {
+    sched_setaffinity(Pid::from_raw(0), &core_set(cores)?).to(format!("use cores {cores:?}"))
+}
+
 pub(crate) fn core_set(cores: &[usize]) -> Result<CpuSet> {
     let mut set = CpuSet::new();
     for &core in cores {

@@ -26,7 +26,7 @@ mod sys;
 
 pub use cleanup::clean_up_on_signals;
 pub use cluster_file::{ClusterFile, GatewayEntry, ServerEntry};
-pub use cores::{Hog, usable_cores};
+pub use cores::{Hog, keep_thread_to, usable_cores};
 pub use disk::{Disk, DiskState, Scratch};
 pub use error::{Error, Result};
 pub use network::{Counters, Link, Loss, Network, Node, Role};

@@ -12,8 +12,8 @@ mod tests;
 pub use capacity::CapacitySearch;
 pub use latencies::{Latencies, Quantiles};
 pub use report::{
-    CallFigures, CpuShares, EventReach, LinkShares, Report, ServerFigures, ServiceFigures, Setting,
-    TimelineEntry,
+    CallFigures, CpuShares, EventReach, FaultRecord, LinkShares, Report, ServerFigures,
+    ServiceFigures, Setting, TimelineEntry,
 };
 pub use slo::{Check, Slo};
 pub use tally::{Class, Ending, Offer, Tally};

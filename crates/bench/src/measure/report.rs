@@ -2,7 +2,7 @@
 
 #![expect(missing_docs, reason = "docs/benchmarking.md defines the fields, and a test checks that")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -45,7 +45,8 @@ pub struct Setting {
     pub grants: String,
     pub prefix: String,
     pub lending: String,
-    pub skipped_events: Vec<String>,
+    pub skipped_events: BTreeSet<&'static str>,
+    pub faults: Vec<FaultRecord>,
     pub notes: Vec<String>,
 }
 
@@ -55,6 +56,16 @@ pub struct EventReach {
     pub kind: &'static str,
     pub servers: Option<usize>,
     pub share_of_fleet: Option<f64>,
+}
+
+/// One fault on one server. Its times count from the end of the warm-up.
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultRecord {
+    pub kind: &'static str,
+    pub server: usize,
+    pub at_seconds: f64,
+    pub undone_at_seconds: Option<f64>,
+    pub caught_up_at_seconds: Option<f64>,
 }
 
 /// What the servers and their kernels counted.
@@ -148,8 +159,7 @@ impl Report {
             let share_of_fleet = servers.map(|count| count as f64 / plan.size.servers as f64);
             EventReach { kind: event.effect.kind(), servers, share_of_fleet }
         });
-        let ran =
-            |event: &EventReach| !setting.skipped_events.iter().any(|kind| kind == event.kind);
+        let ran = |event: &EventReach| !setting.skipped_events.contains(event.kind);
         Self {
             workload: plan.workload.name.clone(),
             seed: plan.workload.seed,

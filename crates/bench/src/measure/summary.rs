@@ -41,7 +41,11 @@ impl Report {
             calls.unresolved,
         )?;
         if !setting.skipped_events.is_empty() {
-            writeln!(out, "Skipped events: {}", setting.skipped_events.join(", "))?;
+            writeln!(
+                out,
+                "Skipped events: {}",
+                Vec::from_iter(setting.skipped_events.clone()).join(", ")
+            )?;
         }
         calls
             .wrong_examples

@@ -20,8 +20,8 @@ pub struct Call {
 /// What a call asks.
 #[derive(Clone, Copy, Debug)]
 pub enum Operation {
-    /// A cache's value.
-    Read(Key),
+    /// A cache's value, and this many nanoseconds of work.
+    Read(Key, u32),
     /// That a cache save a new value.
     Write(Key),
     /// A function of this request.
@@ -47,7 +47,7 @@ impl Plan {
         let key = self.draw_key(service, at_ns, random);
         let operation = match random.random_bool(cache.write_fraction) {
             true => Operation::Write(key),
-            false => Operation::Read(key),
+            false => Operation::Read(key, self.draw_work_ns(service, random)),
         };
         Call { service, shard: key.shard(), operation }
     }
@@ -60,21 +60,25 @@ impl Plan {
         request_bytes: Option<&Distribution>,
         random: &mut impl Rng,
     ) -> Call {
-        let called = &self.workload.services[service];
-        let operation = match &called.kind {
+        let work_ns = self.draw_work_ns(service, random);
+        let operation = match &self.workload.services[service].kind {
             ServiceKind::Cache(_) => {
-                Operation::Read(self.draw_key_of_shard(service, shard, random))
+                Operation::Read(self.draw_key_of_shard(service, shard, random), work_ns)
             }
             ServiceKind::Compute(sizes) => {
                 let bytes = request_bytes.unwrap_or(&sizes.request_bytes).sample_count(random);
                 Operation::Compute(ComputeRequest {
-                    work_ns: (called.work_us.sample(random) * 1e3) as u32,
+                    work_ns,
                     response_bytes: sizes.response_bytes.sample_count(random) as u32,
                     body: Pattern { seed: random.random(), bytes: bytes.max(REQUEST_HEADER_BYTES) },
                 })
             }
         };
         Call { service, shard, operation }
+    }
+
+    fn draw_work_ns(&self, service: usize, random: &mut impl Rng) -> u32 {
+        (self.workload.services[service].work_us.sample(random) * 1e3) as u32
     }
 
     pub(super) fn calls_per_page(&self, service: usize, at_ns: u64) -> f64 {

@@ -4,6 +4,7 @@
 
 mod arrivals;
 mod calls;
+mod faults;
 mod keys;
 mod placement;
 mod schedule;
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use arrivals::{Arrivals, IncastStart};
 pub use calls::{Call, Operation};
+pub use faults::{FaultQueue, Strike};
 pub use keys::{Key, PRELOADED};
 pub use placement::{Placement, REPLICAS};
 pub use schedule::Window;
@@ -57,7 +59,6 @@ enum Purpose {
     EventServers,
     Incast,
     Value,
-    Work,
 }
 
 impl Plan {
@@ -124,12 +125,6 @@ impl Plan {
             _ => None,
         });
         slowdowns.collect()
-    }
-
-    /// The work of a call to a cache whose handler starts at `at_ns`.
-    pub fn cache_work_ns(&self, service: usize, at_ns: u64) -> f64 {
-        let mut random = self.random(Purpose::Work, service as u64, at_ns);
-        self.workload.services[service].work_us.sample(&mut random) * 1e3
     }
 
     /// The product of the surges that are on, for one service or, with `None`, for the page rate.

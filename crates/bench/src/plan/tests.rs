@@ -47,8 +47,9 @@ fn a_slice_gets_one_servers_calls_in_the_workloads_mix() {
     assert_near(&calls, |_, call| call.service == 5, 20_000.0, 0.03);
     assert_near(&calls, |_, call| matches!(call.operation, Operation::Write(_)), 1440.0, 0.1);
     // The harmonic number of 250,000 keys with exponent 1.2 is 5.175.
-    let top =
-        |call: Call| matches!(call.operation, Operation::Read(Key(0)) | Operation::Write(Key(0)));
+    let top = |call: Call| {
+        matches!(call.operation, Operation::Read(Key(0), _) | Operation::Write(Key(0)))
+    };
     assert_near(&calls, |_, call| top(call), 200_000.0 / 5.175, 0.02);
 }
 
@@ -70,7 +71,7 @@ fn a_surge_multiplies_its_target_only_while_it_is_on() {
 fn a_hot_key_takes_its_share_of_one_cache() {
     let plan = plan(SLICE, "[[event]]\nkind = 'hot_key'\nat = 0.5\nservice = 'graph'\nshare = 0.5");
     let hot =
-        |call: Call| matches!(call.operation, Operation::Read(key) if key == Key::new(1, 0, 0));
+        |call: Call| matches!(call.operation, Operation::Read(key, _) if key == Key::new(1, 0, 0));
     assert_near(&calls(&plan), |_, call| hot(call), 41_000.0, 0.03);
 }
 
@@ -97,4 +98,24 @@ fn servers_share_a_shard_only_with_their_four_neighbours() {
     let placement = Placement { servers: 8 };
     let apart: Vec<_> = (0..8).filter(|&other| !placement.share_a_shard(7, other)).collect();
     assert_eq!(apart, [2, 3, 4]);
+}
+
+#[test]
+fn a_fault_waits_rather_than_take_a_second_replica_of_a_shard() {
+    let plan = plan(CLUSTER, "[[event]]\nkind = 'pause'\nat = 0.5\nfor_ms = 1");
+    let (mut queue, mut hit) = (FaultQueue::new(&plan), Vec::new());
+    assert!(queue.strike(plan.end_ns() / 2 - 1).is_none());
+    while queue.waiting().next().is_some() {
+        let strikes = std::iter::from_fn(|| queue.strike(plan.end_ns() / 2));
+        let down: Vec<_> = strikes.map(|strike| strike.server).collect();
+        match down[..] {
+            [_] => {}
+            [one, other] => assert!(!Placement { servers: 8 }.share_a_shard(one, other)),
+            _ => panic!("{down:?} went down at once"),
+        }
+        down.iter().for_each(|&server| queue.caught_up(server));
+        hit.extend(down);
+    }
+    hit.sort_unstable();
+    assert_eq!(hit, [0, 1, 2, 3, 4, 5, 6, 7]);
 }

@@ -63,7 +63,7 @@ fn fleet(section: &Section) -> Result<Fleet> {
         cores: section.get("cores")?.count(1..=1024)?,
         link_gbit: section.number("link_gbit", 0.001..=1000.0)?.unwrap_or(10.0),
         port_buffer_kb: section.count("port_buffer_kb", 2..=1 << 20)?.unwrap_or(512),
-        mtu: section.count("mtu", 576..=65_535)?.unwrap_or(1500),
+        mtu: section.count("mtu", 576..=9216)?.unwrap_or(1500),
     })
 }
 

@@ -1,0 +1,115 @@
+//! One calling host: turns the plan's calls into real ones.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use oncue::{Buffer, Client, RawMethod, Shard};
+
+use super::caches::{CacheSession, CacheTarget};
+use super::ledger::{Expected, Ledger};
+use super::pages::PageNumber;
+use crate::measure::{Class, Offer};
+use crate::node::{NodeSpec, compute_method};
+use crate::plan::{Call, Operation, Placement, Plan};
+use crate::workload::ServiceKind;
+
+/// Why a call is made.
+#[derive(Clone, Copy)]
+pub(super) enum Origin {
+    Page(PageNumber),
+    /// For a page whose other calls are not followed.
+    Single,
+    Incast,
+}
+
+/// Where the calls to each service go. Many callers share one.
+pub(super) struct Reach {
+    shards: Vec<Vec<SocketAddr>>,
+    services: Vec<Route<CacheTarget>>,
+}
+
+enum Route<Cache> {
+    Compute(RawMethod),
+    Cache(Cache),
+}
+
+/// A host with an identity of its own, and a client in the sense of the store's promises.
+pub(super) struct Caller {
+    client: Client,
+    ledger: Arc<Ledger>,
+    shards: Vec<Shard>,
+    services: Vec<Route<CacheSession>>,
+}
+
+impl Reach {
+    /// With `only_server`, every read and compute call goes to that one replica.
+    pub(super) fn new(plan: &Plan, node: &NodeSpec, only_server: Option<usize>) -> Result<Self> {
+        let placement = Placement { servers: node.servers.len() };
+        let shards = (0..plan.size.servers).map(|shard| match only_server {
+            Some(server) => vec![node.servers[server]],
+            None => placement.replicas(shard).map(|server| node.servers[server]).to_vec(),
+        });
+        let services = plan.workload.services.iter().map(|service| {
+            Ok(match service.kind {
+                ServiceKind::Compute(_) => Route::Compute(compute_method(&service.name)),
+                ServiceKind::Cache(_) => {
+                    Route::Cache(CacheTarget::new(node, &service.name, only_server)?)
+                }
+            })
+        });
+        Ok(Self { shards: shards.collect(), services: services.collect::<Result<_>>()? })
+    }
+}
+
+impl Caller {
+    pub(super) fn new(client: Client, reach: &Reach, ledger: &Arc<Ledger>) -> Result<Self> {
+        let shards = reach.shards.iter().map(|replicas| client.shard(replicas));
+        let shards = shards.collect::<Result<_, _>>()?;
+        let services = reach.services.iter().map(|route| match route {
+            Route::Compute(method) => Route::Compute(*method),
+            Route::Cache(target) => Route::Cache(target.session(&client, ledger)),
+        });
+        Ok(Self { services: services.collect(), client, ledger: ledger.clone(), shards })
+    }
+
+    /// Starts `calls` together, as part of the page `page_id`.
+    pub(super) fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin) {
+        let client = self.client.with_page(page_id);
+        let mut batch = client.batch();
+        for call in calls {
+            let class = match (origin, call.operation) {
+                (Origin::Incast, _) => Class::Incast,
+                (_, Operation::Write(_)) => Class::Write,
+                _ => Class::Service(call.service),
+            };
+            let page = if let Origin::Page(page) = origin { Some(page) } else { None };
+            let open = |expected| self.ledger.open(Offer { intended_ns, class }, page, expected);
+            match (&self.services[call.service], call.operation) {
+                (&Route::Compute(method), Operation::Compute(request)) => {
+                    let mut payload = Buffer::new();
+                    payload.resize(request.body.bytes, 0);
+                    let answer = request.write(&mut payload);
+                    let Some(token) = open(Expected::Answer(answer)) else { continue };
+                    batch.start(
+                        &self.shards[call.shard],
+                        method,
+                        payload,
+                        self.ledger.clone(),
+                        token,
+                    );
+                }
+                (Route::Cache(session), Operation::Read(key, work_ns)) => {
+                    let Some(token) = open(Expected::Value(key)) else { continue };
+                    session.read(&mut batch, key, work_ns, token);
+                }
+                (Route::Cache(session), Operation::Write(key)) => {
+                    let write_id = self.ledger.new_write_id();
+                    let Some(token) = open(Expected::Saved) else { continue };
+                    session.write(key, write_id, token);
+                }
+                _ => unreachable!("the plan draws only calls of the service's kind"),
+            }
+        }
+    }
+}

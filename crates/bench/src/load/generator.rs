@@ -1,0 +1,204 @@
+//! Open-loop load, started from the polling cores of a real host.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use crossbeam_utils::CachePadded;
+use oncue::{Binding, Poller, Time};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::caller::{Caller, Origin, Reach};
+use super::ledger::{Ledger, Pulse};
+use crate::clock::RunClock;
+use crate::measure::Tally;
+use crate::node::{BuilderSpec, NodeSpec};
+use crate::plan::{Arrivals, Call, IncastStart, Plan};
+use crate::workload::Effect;
+
+/// Any core carries on a stream that is overdue by this much.
+const TAKEOVER_NS: u64 = 100_000;
+/// How often a core looks at the others' streams. Each look pulls their cache lines over.
+const SCAN_PERIOD_NS: u64 = 50_000;
+/// A core that is behind still goes back to its sockets after this many calls.
+const CALLS_PER_TURN_MAX: usize = 8;
+
+/// Offers one builder process's share of the load.
+pub(crate) struct Generator {
+    plan: Arc<Plan>,
+    clock: RunClock,
+    ledger: Arc<Ledger>,
+    /// The hosts that build pages: one, or on a slice thousands.
+    builders: Vec<Caller>,
+    /// One for each core.
+    streams: Vec<Stream>,
+    incasts: Vec<Incast>,
+}
+
+struct Stream {
+    arrivals: Arrivals,
+    /// The next arrival. The core that moves this on makes that arrival's calls.
+    due_ns: CachePadded<AtomicU64>,
+    next_scan_ns: CachePadded<AtomicU64>,
+}
+
+struct Incast {
+    event: usize,
+    senders: Vec<Caller>,
+    /// Counts the starts of all occurrences. Every core takes from it, to send them close together.
+    next: CachePadded<AtomicU64>,
+}
+
+impl Generator {
+    pub(crate) fn new(
+        plan: Arc<Plan>,
+        clock: RunClock,
+        node: &NodeSpec,
+        spec: &BuilderSpec,
+        binding: &Binding,
+    ) -> Result<Self> {
+        let cores = node.cores.count();
+        let ledger = Arc::new(Ledger::new(plan.clone(), clock.clone(), node, spec));
+        let reach = Reach::new(&plan, node, (!plan.size.whole_pages).then_some(0))?;
+        let mut clients: Vec<_> = spec.builders.iter().map(|&ip| binding.client_from(ip)).collect();
+        if clients.is_empty() {
+            clients.push(binding.client());
+        }
+        let builders = clients.into_iter().map(|client| Caller::new(client, &reach, &ledger));
+        let builders = builders.collect::<Result<_>>()?;
+
+        let streams = (0..cores as u64).map(|core| {
+            let stream = u64::from(spec.number) << 32 | core;
+            let arrivals = Arrivals::new(&plan, stream, spec.page_share / cores as f64);
+            let first_ns = if spec.page_share > 0.0 { arrivals.first_ns(&plan) } else { u64::MAX };
+            Stream {
+                arrivals,
+                due_ns: AtomicU64::new(first_ns).into(),
+                next_scan_ns: <_>::default(),
+            }
+        });
+        let streams = streams.collect();
+
+        let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
+        let mut incasts = Vec::new();
+        for (event, each, _) in plan.events().filter(|_| !extra.is_empty()) {
+            let Effect::Incast(incast) = &each.effect else { continue };
+            let shard = IncastStart { event, occurrence: 0, sender: 0 }.call(&plan).shard;
+            let reach = Reach::new(&plan, node, Some(shard))?;
+            let senders = extra[..incast.senders].iter();
+            let senders = senders.map(|client| Caller::new(client.clone(), &reach, &ledger));
+            incasts.push(Incast {
+                event,
+                senders: senders.collect::<Result<_>>()?,
+                next: <_>::default(),
+            });
+        }
+        Ok(Self { plan, clock, ledger, builders, streams, incasts })
+    }
+
+    pub(crate) fn pulse(&self) -> Pulse {
+        self.ledger.pulse()
+    }
+
+    /// Call it once every call has had its time. What is still due then counts as never sent.
+    pub(crate) fn finish(&self) -> Tally {
+        let now_ns = self.clock.now_ns();
+        for stream in &self.streams {
+            while self.run_stream(stream, now_ns) <= now_ns {}
+        }
+        for incast in &self.incasts {
+            while self.run_incast(incast, now_ns) <= now_ns {}
+        }
+        self.ledger.tally()
+    }
+
+    /// Starts what is due by `until_ns`, up to a turn's worth. Returns when more is due.
+    fn run_stream(&self, stream: &Stream, until_ns: u64) -> u64 {
+        let mut started = 0;
+        loop {
+            let due_ns = stream.due_ns.load(Relaxed);
+            if due_ns >= self.plan.end_ns() {
+                return u64::MAX;
+            }
+            if due_ns > until_ns || started >= CALLS_PER_TURN_MAX {
+                return due_ns;
+            }
+            let (next_ns, random) = stream.arrivals.advance(&self.plan, due_ns);
+            if stream.due_ns.compare_exchange(due_ns, next_ns, Relaxed, Relaxed).is_ok() {
+                started += self.arrive(&stream.arrivals, due_ns, random).max(1);
+            }
+        }
+    }
+
+    /// Returns how many calls it started.
+    fn arrive(&self, arrivals: &Arrivals, due_ns: u64, mut random: SmallRng) -> usize {
+        thread_local!(static PAGE: RefCell<Vec<Call>> = const { RefCell::new(Vec::new()) });
+        let builder = &self.builders[random.random_range(0..self.builders.len())];
+        let page_id = random.random();
+        if !self.plan.size.whole_pages {
+            let call = arrivals.single_call(&self.plan, due_ns, &mut random);
+            builder.start(call.as_slice(), due_ns, page_id, Origin::Single);
+            return 1;
+        }
+        if !arrivals.keeps_page(&self.plan, due_ns, &mut random) {
+            return 0;
+        }
+        PAGE.with_borrow_mut(|calls| {
+            self.plan.draw_page(due_ns, &mut random, calls);
+            let page = self.ledger.open_page(due_ns, calls.len());
+            builder.start(calls, due_ns, page_id, page.map_or(Origin::Single, Origin::Page));
+            calls.len()
+        })
+    }
+
+    /// Like [`Self::run_stream`].
+    fn run_incast(&self, incast: &Incast, until_ns: u64) -> u64 {
+        let senders = incast.senders.len() as u64;
+        for _ in 0..CALLS_PER_TURN_MAX {
+            let next = incast.next.load(Relaxed);
+            let (occurrence, sender) = (next / senders, (next % senders) as usize);
+            let start = IncastStart { event: incast.event, occurrence, sender };
+            let due_ns = start.due_ns(&self.plan).unwrap_or(u64::MAX);
+            if due_ns > until_ns {
+                return due_ns;
+            }
+            if incast.next.compare_exchange(next, next + 1, Relaxed, Relaxed).is_ok() {
+                let call = start.call(&self.plan);
+                incast.senders[sender].start(&[call], due_ns, next, Origin::Incast);
+                self.ledger.note_incast(start);
+            }
+        }
+        until_ns
+    }
+
+    /// Returns when another core's stream will next be overdue, if it looked.
+    fn take_over(&self, own: &Stream, now_ns: u64) -> u64 {
+        let next_scan_ns = own.next_scan_ns.load(Relaxed);
+        if now_ns < next_scan_ns {
+            return next_scan_ns;
+        }
+        let overdue_ns = now_ns.saturating_sub(TAKEOVER_NS);
+        let dues_ns = self.streams.iter().map(|stream| self.run_stream(stream, overdue_ns));
+        let first_overdue_ns = dues_ns.min().unwrap_or(u64::MAX).saturating_add(TAKEOVER_NS);
+        let next_scan_ns = match first_overdue_ns <= now_ns {
+            true => now_ns,
+            false => first_overdue_ns.max(now_ns + SCAN_PERIOD_NS),
+        };
+        own.next_scan_ns.store(next_scan_ns, Relaxed);
+        next_scan_ns
+    }
+}
+
+impl Poller for Generator {
+    fn poll(&self, core: usize, now: Time) -> Time {
+        let Some(epoch) = self.clock.epoch() else { return now + Duration::from_millis(10) };
+        let Some(now_ns) = now.as_nanos().checked_sub(epoch.as_nanos()) else { return epoch };
+        let own = &self.streams[core];
+        let next_ns = self.run_stream(own, now_ns).min(self.take_over(own, now_ns));
+        let incasts_ns = self.incasts.iter().map(|incast| self.run_incast(incast, now_ns));
+        epoch + Duration::from_nanos(incasts_ns.fold(next_ns, u64::min))
+    }
+}

@@ -1,0 +1,249 @@
+//! Remembers each call in flight, checks its outcome, and counts it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+
+use crossbeam_utils::CachePadded;
+use oncue::{Buffer, Outcome, Sink};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::pages::{PageNumber, Pages};
+use crate::clock::RunClock;
+use crate::measure::{Ending, Offer, Tally};
+use crate::node::{BuilderSpec, NodeSpec};
+use crate::payload::Pattern;
+use crate::plan::{IncastStart, Key, OUTCOME_LIMIT_NS, Plan};
+
+/// Calls in flight that one thread may have started.
+const SLOTS_PER_LANE: u64 = 1 << 16;
+/// For threads that are not polling cores.
+const SPARE_LANES: usize = 2;
+/// The low bits of a token are its lane, and the rest counts that lane's calls.
+const LANE_BITS: u32 = 16;
+
+/// What the right response to a call is.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Expected {
+    Answer(Pattern),
+    /// Some value that was written to this key.
+    Value(Key),
+    Saved,
+}
+
+/// What a response said.
+pub(super) enum Received<'a> {
+    Answer(&'a [u8]),
+    Value {
+        bytes: &'a [u8],
+        write_id: u32,
+    },
+    Saved,
+    /// Something that is right for no call of a benchmark, such as a key that is not there.
+    Other(String),
+}
+
+/// Running totals, with the warm-up, for a live display.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pulse {
+    /// Calls that have an outcome.
+    pub calls: u64,
+    /// Those of them that were right and in time.
+    pub calls_within_slo: u64,
+    /// Pages whose calls were all answered rightly.
+    pub pages_whole: u64,
+    /// The sum of those pages' latencies.
+    pub page_latencies_ns: u64,
+}
+
+pub(super) struct Ledger {
+    pub(super) plan: Arc<Plan>,
+    clock: RunClock,
+    lanes: Vec<CachePadded<Lane>>,
+    pages: Pages,
+    /// Builder processes take turns at write IDs, so that no two are the same.
+    next_write_id: CachePadded<AtomicU32>,
+    builder_processes: u32,
+}
+
+/// One thread's own. Others touch only the slot of a call that they end, so no lock is waited for.
+struct Lane {
+    opened: AtomicU64,
+    slots: Vec<Mutex<Option<Pending>>>,
+    tally: Mutex<Tally>,
+    /// The fields of [`Pulse`], in order.
+    pulse: [AtomicU64; 4],
+}
+
+#[derive(Clone, Copy)]
+struct Pending {
+    token: u64,
+    offer: Offer,
+    page: Option<PageNumber>,
+    expected: Expected,
+}
+
+impl Ledger {
+    pub(super) fn new(
+        plan: Arc<Plan>,
+        clock: RunClock,
+        node: &NodeSpec,
+        spec: &BuilderSpec,
+    ) -> Self {
+        let lane = |_| Lane {
+            opened: AtomicU64::new(0),
+            slots: (0..SLOTS_PER_LANE).map(|_| Mutex::new(None)).collect(),
+            tally: Mutex::new(Tally::new(&plan, node.slo)),
+            pulse: <_>::default(),
+        };
+        Self {
+            lanes: (0..node.cores.count() + SPARE_LANES).map(lane).map(CachePadded::new).collect(),
+            pages: Pages::new(),
+            next_write_id: AtomicU32::new(1 + spec.number).into(),
+            builder_processes: spec.processes,
+            plan,
+            clock,
+        }
+    }
+
+    pub(super) fn new_write_id(&self) -> u32 {
+        self.next_write_id.fetch_add(self.builder_processes, Relaxed)
+    }
+
+    pub(super) fn open_page(&self, intended_ns: u64, calls: usize) -> Option<PageNumber> {
+        if calls == 0 {
+            return None;
+        }
+        self.lanes[self.lane()].tally.lock().offer_page(intended_ns);
+        self.pages.open(calls)
+    }
+
+    /// Counts a call as offered, and returns its token. With `None` it must not be sent, and is a
+    /// miss: it is too late to end in time, or the table is full.
+    pub(super) fn open(
+        &self,
+        offer: Offer,
+        page: Option<PageNumber>,
+        expected: Expected,
+    ) -> Option<u64> {
+        let (index, now_ns) = (self.lane(), self.clock.now_ns());
+        let lane = &self.lanes[index];
+        let token = lane.opened.fetch_add(1, Relaxed) << LANE_BITS | index as u64;
+        let is_in_time = now_ns < offer.intended_ns + OUTCOME_LIMIT_NS;
+        let slot = self.slot(token).try_lock().filter(|slot| is_in_time && slot.is_none());
+        let is_open =
+            slot.map(|mut slot| *slot = Some(Pending { token, offer, page, expected })).is_some();
+        lane.tally.lock().offer(offer, is_open.then_some(now_ns));
+        if !is_open && let Some(page) = page {
+            self.pages.end_call(page, false);
+        }
+        is_open.then_some(token)
+    }
+
+    /// Checks and counts the outcome of the call with this token.
+    pub(super) fn close(&self, token: u64, outcome: Outcome<Received>) {
+        let (lane, now_ns) = (&self.lanes[self.lane()], self.clock.now_ns());
+        let Some(call) = self.slot(token).lock().take_if(|call| call.token == token) else {
+            return lane.tally.lock().count_wrong("a call had two outcomes");
+        };
+        let ending = match outcome {
+            Outcome::Response(Ok(received)) => self.check(call.expected, received),
+            Outcome::Response(Err(error)) => Ending::Wrong(format!("a call failed: {error}")),
+            Outcome::Busy => Ending::Refused,
+            Outcome::Timeout => Ending::TimedOut,
+        };
+        let is_right = ending == Ending::Right;
+        let [calls, calls_within_slo, pages_whole, page_latencies_ns] = &lane.pulse;
+        let mut tally = lane.tally.lock();
+        calls.fetch_add(1, Relaxed);
+        calls_within_slo.fetch_add(tally.end(call.offer, ending, now_ns).into(), Relaxed);
+        if call.page.is_some_and(|page| self.pages.end_call(page, is_right)) {
+            // Read anew: another core may have ended a call of the page since this one's arrived.
+            let now_ns = self.clock.now_ns();
+            tally.complete_page(call.offer.intended_ns, now_ns);
+            pages_whole.fetch_add(1, Relaxed);
+            page_latencies_ns.fetch_add(now_ns - call.offer.intended_ns, Relaxed);
+        }
+    }
+
+    fn check(&self, expected: Expected, received: Received) -> Ending {
+        let is_right = match (expected, received) {
+            (Expected::Answer(answer), Received::Answer(bytes)) => answer.matches(bytes),
+            (Expected::Value(key), Received::Value { bytes, write_id }) => {
+                self.plan.value(key, write_id).matches(bytes)
+            }
+            (Expected::Saved, Received::Saved) => true,
+            (_, Received::Other(what)) => {
+                return Ending::Wrong(format!("{what}, for {expected:x?}"));
+            }
+            _ => false,
+        };
+        if is_right {
+            Ending::Right
+        } else {
+            Ending::Wrong(format!("other bytes than {expected:x?}"))
+        }
+    }
+
+    pub(super) fn note_incast(&self, start: IncastStart) {
+        self.lanes[self.lane()].tally.lock().note_incast(start, self.clock.now_ns());
+    }
+
+    pub(super) fn pulse(&self) -> Pulse {
+        let sum =
+            |field: usize| self.lanes.iter().map(|lane| lane.pulse[field].load(Relaxed)).sum();
+        let [calls, calls_within_slo, pages_whole, page_latencies_ns] = std::array::from_fn(sum);
+        Pulse { calls, calls_within_slo, pages_whole, page_latencies_ns }
+    }
+
+    /// Of one instant, so that no call is seen to end without having been offered.
+    pub(super) fn tally(&self) -> Tally {
+        let tallies: Vec<_> = self.lanes.iter().map(|lane| lane.tally.lock()).collect();
+        let mut sum = tallies[0].clone();
+        tallies[1..].iter().for_each(|tally| sum.merge(tally));
+        sum
+    }
+
+    fn lane(&self) -> usize {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static THREAD: usize = THREADS.fetch_add(1, Relaxed));
+        THREAD.with(|thread| thread % self.lanes.len())
+    }
+
+    fn slot(&self, token: u64) -> &Mutex<Option<Pending>> {
+        let lane = &self.lanes[(token % (1 << LANE_BITS)) as usize];
+        &lane.slots[((token >> LANE_BITS) % SLOTS_PER_LANE) as usize]
+    }
+}
+
+impl Sink for Ledger {
+    fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
+        match outcome {
+            Outcome::Response(Ok(bytes)) => {
+                self.close(token, Outcome::Response(Ok(Received::Answer(&bytes))))
+            }
+            other => self.close(token, map_response(other, |_| unreachable!("matched above"))),
+        }
+    }
+}
+
+/// Changes a successful response, and leaves any other outcome as it is.
+pub(super) fn map_response<T, U>(outcome: Outcome<T>, change: impl FnOnce(T) -> U) -> Outcome<U> {
+    match outcome {
+        Outcome::Response(result) => Outcome::Response(result.map(change)),
+        Outcome::Busy => Outcome::Busy,
+        Outcome::Timeout => Outcome::Timeout,
+    }
+}
+
+impl std::iter::Sum for Pulse {
+    fn sum<I: Iterator<Item = Self>>(pulses: I) -> Self {
+        pulses.fold(Self::default(), |sum, pulse| Self {
+            calls: sum.calls + pulse.calls,
+            calls_within_slo: sum.calls_within_slo + pulse.calls_within_slo,
+            pages_whole: sum.pages_whole + pulse.pages_whole,
+            page_latencies_ns: sum.page_latencies_ns + pulse.page_latencies_ns,
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! A workload's compute services, and the spinning that stands for any handler's work.
+
+use oncue::{Buffer, Context, Failure, Method, RawMethod, Service};
+
+use crate::clock::RunClock;
+use crate::payload::ComputeRequest;
+use crate::plan::{Plan, Window};
+
+/// A longer gap between two clock readings is time in which the thread did not run.
+const SPIN_STEP_NS_MAX: u64 = 1000;
+
+/// Does one service's work on one server.
+pub(super) struct Worker {
+    clock: RunClock,
+    slowdowns: Vec<(Window, f64)>,
+}
+
+impl Worker {
+    pub(super) fn new(plan: &Plan, clock: &RunClock, service: usize, server: usize) -> Self {
+        Self { clock: clock.clone(), slowdowns: plan.slowdowns(service, server) }
+    }
+
+    /// Uses that much of a core. Time for which the core is taken away does not count as work.
+    pub(super) fn spin(&self, work_ns: u64) {
+        let on = self.slowdowns.iter().filter(|(window, _)| window.contains(self.clock.now_ns()));
+        let mut left_ns = on.fold(work_ns as f64, |work_ns, (_, factor)| work_ns * factor) as u64;
+        let mut before_ns = oncue::now().as_nanos();
+        while left_ns > 0 {
+            let now_ns = oncue::now().as_nanos();
+            left_ns = left_ns.saturating_sub((now_ns - before_ns).min(SPIN_STEP_NS_MAX));
+            before_ns = now_ns;
+        }
+    }
+}
+
+/// Services are named for the life of a process.
+pub(super) fn lasting(name: &str) -> &'static str {
+    name.to_owned().leak()
+}
+
+pub(crate) fn compute_method(service: &str) -> RawMethod {
+    Method::raw_read(lasting(service), "compute")
+}
+
+pub(super) fn compute_service(name: &str, worker: Worker) -> Service {
+    Service::new(lasting(name)).handle(compute_method(name), move |_: &Context, request: Buffer| {
+        let (work_ns, answer) = ComputeRequest::answer(&request)
+            .ok_or_else(|| Failure::Error("the request is shorter than its header".into()))?;
+        worker.spin(work_ns.into());
+        let mut response = Buffer::new();
+        response.resize(answer.bytes, 0);
+        answer.write(&mut response);
+        Ok(response)
+    })
+}

@@ -1,0 +1,98 @@
+//! What a run and its nodes say to each other: one line of JSON each, on the node's standard streams.
+
+use std::io::Write;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use super::Usage;
+use crate::load::Pulse;
+use crate::measure::{Slo, Tally};
+use crate::plan::Size;
+use crate::workload::Workload;
+
+/// The first line that a node reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeSpec {
+    pub(crate) workload: Workload,
+    pub(crate) size: Size,
+    pub(crate) slo: Slo,
+    pub(crate) policies: Policies,
+    pub(crate) listen: SocketAddr,
+    pub(crate) cores: CoreSpec,
+    /// Every host of replicas. On a slice, the first is the server and two more stand in.
+    pub(crate) servers: Vec<SocketAddr>,
+    /// Its own, for its data or its record of calls.
+    pub(crate) folder: PathBuf,
+    pub(crate) server: Option<ServerSpec>,
+    pub(crate) builder: Option<BuilderSpec>,
+}
+
+/// The second and last line that a node reads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    /// When the warm-up starts, on the machine's monotonic clock.
+    pub(crate) epoch_ns: u64,
+}
+
+/// The policies under test, spelled as on the command line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Policies {
+    pub(crate) grants: String,
+    pub(crate) prefix: String,
+    pub(crate) lending: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CoreSpec {
+    Pinned(Vec<usize>),
+    Floating(usize),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ServerSpec {
+    pub(crate) index: usize,
+    /// False for a slice's two other replicas, which only take part in writes.
+    pub(crate) is_measured: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BuilderSpec {
+    /// Its place among the run's builder `processes`.
+    pub(crate) number: u32,
+    pub(crate) processes: u32,
+    pub(crate) page_share: f64,
+    /// The hosts that it plays. With none, it builds pages as itself.
+    pub(crate) builders: Vec<IpAddr>,
+    pub(crate) incast_senders: Vec<IpAddr>,
+}
+
+/// What a node writes, many times a second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Status {
+    /// On the run's clock.
+    pub(crate) at_ns: u64,
+    pub(crate) is_ready: bool,
+    pub(crate) usage: Usage,
+    pub(crate) pulse: Pulse,
+    /// Set on the last one.
+    pub(crate) is_finished: bool,
+    /// On a builder's last one.
+    pub(crate) tally: Option<Tally>,
+}
+
+impl CoreSpec {
+    pub(crate) fn count(&self) -> usize {
+        match self {
+            Self::Pinned(cores) => cores.len(),
+            Self::Floating(count) => *count,
+        }
+    }
+}
+
+pub(crate) fn send(stream: &mut impl Write, message: &impl Serialize) -> std::io::Result<()> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    stream.write_all(&line).and_then(|()| stream.flush())
+}

@@ -1,0 +1,141 @@
+//! One process of a run: a server, a builder, or both.
+
+mod caches;
+mod compute;
+mod messages;
+mod usage;
+
+use std::io::{stdin, stdout};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use oncue::{Config, Cores, Host, Time};
+use serde::de::DeserializeOwned;
+
+pub(crate) use caches::cache_methods;
+pub(crate) use compute::compute_method;
+pub(crate) use messages::{
+    BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec, Start, Status, send,
+};
+pub(crate) use usage::Usage;
+
+use crate::clock::RunClock;
+use crate::load::Generator;
+use crate::plan::{OUTCOME_LIMIT_NS, Plan};
+use crate::workload::ServiceKind;
+use caches::Caches;
+use compute::{Worker, compute_service};
+
+const STATUS_PERIOD: Duration = Duration::from_millis(50);
+
+/// Takes a node's orders from standard input, and carries them out until it is killed.
+pub fn main() -> Result<()> {
+    let spec: NodeSpec =
+        receive().context("`oncue bench` starts this command; run that instead")?;
+    let node = Node::start(&spec)?;
+    let clock = node.clock.clone();
+    std::thread::spawn(move || {
+        receive().map(|Start { epoch_ns }| clock.start_at(Time::from_nanos(epoch_ns)))
+    });
+    node.report_until_finished()?;
+    // Other nodes may still need this one.
+    loop {
+        std::thread::park();
+    }
+}
+
+fn receive<T: DeserializeOwned>() -> Result<T> {
+    let mut line = String::new();
+    stdin().read_line(&mut line)?;
+    Ok(serde_json::from_str(&line)?)
+}
+
+struct Node {
+    plan: Arc<Plan>,
+    clock: RunClock,
+    host: Host,
+    caches: Option<Caches>,
+    generator: Option<Arc<Generator>>,
+}
+
+impl Node {
+    fn start(spec: &NodeSpec) -> Result<Self> {
+        let (plan, clock) =
+            (Arc::new(Plan::new(spec.workload.clone(), spec.size)), RunClock::default());
+        let mut binding = Host::bind(config(spec)?)?;
+        let (mut caches, mut generator) = (None, None);
+        if let Some(server) = &spec.server {
+            let started = Caches::start(&plan, &clock, spec, server, binding.client())?;
+            for service in caches.insert(started).services() {
+                binding = binding.service(service);
+            }
+            for (index, service) in plan.workload.services.iter().enumerate() {
+                if server.is_measured && matches!(service.kind, ServiceKind::Compute(_)) {
+                    let worker = Worker::new(&plan, &clock, index, server.index);
+                    let cores = service.guaranteed_cores * plan.shrink();
+                    binding = binding
+                        .service(compute_service(&service.name, worker).guaranteed_cores(cores));
+                }
+            }
+        }
+        if let Some(builder) = &spec.builder {
+            let made =
+                Arc::new(Generator::new(plan.clone(), clock.clone(), spec, builder, &binding)?);
+            binding = binding.poller(made.clone());
+            generator = Some(made);
+        }
+        Ok(Self { plan, clock, host: binding.start()?, caches, generator })
+    }
+
+    fn report_until_finished(&self) -> Result<()> {
+        let reading = || (oncue::now(), self.host.stats());
+        let nothing = || Usage::between(&reading(), &reading());
+        self.report_until(self.plan.measure_from_ns(), nothing)?;
+        let first = reading();
+        self.report_until(self.plan.end_ns(), || Usage::between(&first, &reading()))?;
+        let (end, mut totals) = reading();
+        self.clock.sleep_until(self.plan.end_ns() + OUTCOME_LIMIT_NS);
+        let tally = self.generator.as_ref().map(|generator| generator.finish());
+        // The promises also cover the calls that started last.
+        let after = self.host.stats();
+        totals.core_wait_max_ns = after.core_wait_max_ns;
+        totals.refused_after_admission = after.refused_after_admission;
+        let status = self.status(Usage::between(&first, &(end, totals)));
+        Ok(send(&mut stdout(), &Status { is_finished: true, tally, ..status })?)
+    }
+
+    fn report_until(&self, end_ns: u64, usage: impl Fn() -> Usage) -> Result<()> {
+        while !self.clock.until(end_ns).is_zero() {
+            send(&mut stdout(), &self.status(usage()))?;
+            std::thread::sleep(self.clock.until(end_ns).min(STATUS_PERIOD));
+        }
+        Ok(())
+    }
+
+    fn status(&self, usage: Usage) -> Status {
+        Status {
+            at_ns: self.clock.now_ns(),
+            is_ready: self.caches.as_ref().is_none_or(Caches::is_ready),
+            usage,
+            pulse: self.generator.as_ref().map(|generator| generator.pulse()).unwrap_or_default(),
+            ..Status::default()
+        }
+    }
+}
+
+/// The shipped defaults, but for the workload's link and the policies under test.
+fn config(spec: &NodeSpec) -> Result<Config> {
+    let (fleet, mut config) = (&spec.workload.fleet, Config::new(spec.listen));
+    config.cores = match spec.cores.clone() {
+        CoreSpec::Pinned(cores) => Cores::Pinned(cores),
+        CoreSpec::Floating(count) => Cores::Floating(count),
+    };
+    config.grants = spec.policies.grants.parse().map_err(|error| anyhow!("{error}"))?;
+    config.prefix = spec.policies.prefix.parse().map_err(|error| anyhow!("{error}"))?;
+    config.lending = spec.policies.lending.parse().map_err(|error| anyhow!("{error}"))?;
+    config.mtu = fleet.mtu;
+    config.link_gbit = fleet.link_gbit;
+    config.port_buffer_bytes = fleet.port_buffer_kb << 10;
+    Ok(config)
+}

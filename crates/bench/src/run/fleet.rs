@@ -1,0 +1,110 @@
+//! The network and the processes of one run.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::Result;
+use oncue_rig::{Link, Network, Role, Scratch};
+
+use super::Options;
+use super::layout::{Layout, Seat};
+use super::member::Member;
+use crate::clock::RunClock;
+use crate::node::{BuilderSpec, NodeSpec, Policies, ServerSpec};
+use crate::plan::Plan;
+
+/// Every node has an address of its own, so all can use the same port.
+const PORT: u16 = 7400;
+
+/// Dropping it ends the processes, then removes their network and their folders.
+pub(super) struct Fleet {
+    /// In the order of the layout's seats, and of the network's nodes.
+    pub(super) members: Vec<Member>,
+    pub(super) network: Network,
+    _scratch: Scratch,
+    pub(super) plan: Plan,
+    pub(super) clock: RunClock,
+}
+
+impl Fleet {
+    pub(super) fn spawn(plan: Plan, layout: &Layout, options: &Options) -> Result<Self> {
+        let (network, scratch) = (network(&plan, layout, options)?, Scratch::new()?);
+        let seats = || layout.seats.iter().zip(network.nodes());
+        let servers = seats().filter(|(seat, _)| seat.holds_replicas);
+        let servers: Vec<_> = servers.map(|(_, node)| SocketAddr::new(node.ip(), PORT)).collect();
+        let policies = Policies {
+            grants: options.grants.to_string(),
+            prefix: options.prefix.to_string(),
+            lending: options.lending.to_string(),
+        };
+        let mut members = Vec::new();
+        for (index, (seat, node)) in seats().enumerate() {
+            let name = match index.checked_sub(servers.len()) {
+                None => format!("s{index}"),
+                Some(builder) => format!("b{builder}"),
+            };
+            let spec = NodeSpec {
+                workload: plan.workload.clone(),
+                size: plan.size,
+                slo: options.slo,
+                policies: policies.clone(),
+                listen: match role(seat) {
+                    Role::Host => SocketAddr::new(node.ip(), PORT),
+                    Role::Crowd { .. } => (Ipv4Addr::UNSPECIFIED, 0).into(),
+                },
+                cores: seat.cores.clone(),
+                servers: servers.clone(),
+                folder: scratch.path().join(&name),
+                server: seat
+                    .holds_replicas
+                    .then_some(ServerSpec { index, is_measured: index < plan.size.servers }),
+                builder: seat.makes_calls().then(|| builder_spec(layout, index, node)),
+            };
+            let launch = options.node_command.clone().on(node).pinned(&layout.spare_cores).piped();
+            members.push(Member::spawn(name, &launch, spec)?);
+        }
+        Ok(Self { members, network, _scratch: scratch, plan, clock: RunClock::default() })
+    }
+
+    /// Those that the report is about.
+    pub(super) fn servers(&self) -> &[Member] {
+        &self.members[..self.plan.size.servers]
+    }
+
+    pub(super) fn builders(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.spec.builder.is_some())
+    }
+}
+
+fn role(seat: &Seat) -> Role {
+    match seat.builders + seat.incast_senders {
+        0 => Role::Host,
+        addresses => Role::Crowd { addresses },
+    }
+}
+
+fn network(plan: &Plan, layout: &Layout, options: &Options) -> oncue_rig::Result<Network> {
+    let (fleet, roles) = (&plan.workload.fleet, layout.seats.iter().map(role).collect::<Vec<_>>());
+    let link = Link {
+        gbit: fleet.link_gbit,
+        port_buffer_bytes: fleet.port_buffer_kb << 10,
+        mtu: fleet.mtu,
+    };
+    if options.shape {
+        Network::shaped_or_loopback(&link, &roles)
+    } else {
+        Network::loopback(&roles)
+    }
+}
+
+fn builder_spec(layout: &Layout, index: usize, node: &oncue_rig::Node) -> BuilderSpec {
+    let processes = |seats: &[Seat]| seats.iter().filter(|seat| seat.makes_calls()).count() as u32;
+    let weights: usize = layout.seats.iter().map(|seat| seat.page_weight).sum();
+    let (seat, mut addresses) = (&layout.seats[index], node.addresses());
+    BuilderSpec {
+        number: processes(&layout.seats[..index]),
+        processes: processes(&layout.seats),
+        page_share: seat.page_weight as f64 / weights as f64,
+        builders: addresses.by_ref().take(seat.builders).collect(),
+        incast_senders: addresses.take(seat.incast_senders).collect(),
+    }
+}

@@ -1,0 +1,193 @@
+//! Which process gets which of this machine's cores.
+
+use crate::node::CoreSpec;
+use crate::plan::{REPLICAS, Size};
+use crate::workload::{Effect, Workload};
+
+const CLUSTER_SERVER_CORES: usize = 2;
+const CLUSTER_SERVERS_DEFAULT: usize = 8;
+/// Enough to spread a page's sends, and to cover for a stalled core.
+const BUILDER_CORES: usize = 4;
+/// A slice cannot play more builders than fit its one block of addresses, beside an incast.
+const SLICE_BUILDERS_MAX: usize = 15_000;
+
+/// The processes of a run. Hosts of replicas come first.
+#[derive(Debug)]
+pub(super) struct Layout {
+    pub(super) size: Size,
+    pub(super) seats: Vec<Seat>,
+    /// For all that is not a polling thread: the run itself, and the store's logs and snapshots.
+    pub(super) spare_cores: Vec<usize>,
+    /// Where it falls short of what was asked.
+    pub(super) notes: Vec<String>,
+}
+
+/// One process.
+#[derive(Clone, Debug)]
+pub(super) struct Seat {
+    pub(super) cores: CoreSpec,
+    pub(super) holds_replicas: bool,
+    /// Its part of the page rate, against the other seats'.
+    pub(super) page_weight: usize,
+    /// Hosts that it plays, to build those pages. With none, it builds them as itself.
+    pub(super) builders: usize,
+    pub(super) incast_senders: usize,
+}
+
+/// Hands out cores of their own if there are enough, and threads on shared ones if not.
+struct Allotter(Option<Vec<usize>>);
+
+impl Allotter {
+    fn seat(&mut self, count: usize) -> Seat {
+        let cores = match &mut self.0 {
+            Some(free) => CoreSpec::Pinned(free.split_off(free.len() - count)),
+            None => CoreSpec::Floating(count),
+        };
+        Seat { cores, holds_replicas: false, page_weight: 0, builders: 0, incast_senders: 0 }
+    }
+}
+
+impl Seat {
+    pub(super) fn makes_calls(&self) -> bool {
+        self.page_weight + self.incast_senders > 0
+    }
+}
+
+impl Layout {
+    pub(super) fn slice(workload: &Workload, usable: &[usize]) -> Self {
+        let (fleet, mut notes) = (&workload.fleet, Vec::new());
+        let mut allotter = Allotter((usable.len() >= 4).then(|| usable.to_vec()));
+        let cores = fleet.cores.min(usable.len() / 2).max(1);
+        if cores < fleet.cores {
+            notes.push(format!(
+                "this machine has {} cores, so the server has {cores} and not {}; its load shrinks with them",
+                usable.len(),
+                fleet.cores
+            ));
+        }
+        let builders = if fleet.builders == 0 { fleet.servers } else { fleet.builders };
+        if fleet.builders == 0 {
+            notes.push("a slice's server builds no pages; use --on cluster to measure that".into());
+        }
+        let server = Seat { holds_replicas: true, ..allotter.seat(cores) };
+        let stand_in = Seat { holds_replicas: true, ..Allotter(None).seat(2) };
+        let crowd = Seat {
+            page_weight: 1,
+            builders: builders.min(SLICE_BUILDERS_MAX),
+            incast_senders: incast_senders(workload),
+            ..allotter.seat(usable.len().saturating_sub(cores + spare_count(usable)).max(1))
+        };
+        let seats = vec![server, stand_in.clone(), stand_in, crowd];
+        Self::new(Size { servers: 1, cores, whole_pages: false }, seats, allotter, usable, notes)
+    }
+
+    pub(super) fn cluster(workload: &Workload, asked: Option<usize>, usable: &[usize]) -> Self {
+        let mut notes = Vec::new();
+        let polling = usable.len() - spare_count(usable);
+        // The builders need two cores at the least, and are best off with one for each server.
+        let fit = polling.saturating_sub(2) / CLUSTER_SERVER_CORES;
+        let usual = (polling / (CLUSTER_SERVER_CORES + 1)).min(CLUSTER_SERVERS_DEFAULT);
+        let servers = asked.unwrap_or(usual).min(fit).max(REPLICAS);
+        if let Some(asked) = asked.filter(|&asked| asked > servers) {
+            notes.push(format!("{} cores hold {servers} servers, not {asked}", usable.len()));
+        }
+        let mut allotter = Allotter((servers <= fit).then(|| usable.to_vec()));
+        let (cores, mut left) = match allotter.0 {
+            Some(_) => (CLUSTER_SERVER_CORES, polling - servers * CLUSTER_SERVER_CORES),
+            None => (1, 2),
+        };
+
+        let has_faults =
+            workload.events.iter().any(|event| matches!(event.effect, Effect::Fault(_)));
+        let is_colocated = workload.fleet.builders == 0 && !has_faults;
+        if workload.fleet.builders == 0 && has_faults {
+            notes.push(
+                "separate builders make the pages, so that faults cannot lose their counts".into(),
+            );
+        }
+        let page_weight = usize::from(is_colocated);
+        let server = |_| Seat { holds_replicas: true, page_weight, ..allotter.seat(cores) };
+        let mut seats: Vec<_> = (0..servers).map(server).collect();
+        if let incast_senders @ 1.. = incast_senders(workload) {
+            seats.push(Seat { incast_senders, ..allotter.seat(left / 2) });
+            left -= left / 2;
+        }
+        let builders = if is_colocated { 0 } else { (left / BUILDER_CORES).max(1) };
+        for builders_left in (1..=builders).rev() {
+            let count = left / builders_left;
+            seats.push(Seat { page_weight: count, ..allotter.seat(count) });
+            left -= count;
+        }
+        Self::new(Size { servers, cores, whole_pages: true }, seats, allotter, usable, notes)
+    }
+
+    fn new(
+        size: Size,
+        seats: Vec<Seat>,
+        allotter: Allotter,
+        usable: &[usize],
+        mut notes: Vec<String>,
+    ) -> Self {
+        if allotter.0.is_none() {
+            notes.push(format!(
+                "all processes share this machine's {} cores, so calls wait for the kernel's scheduler",
+                usable.len()
+            ));
+        }
+        Self { size, seats, spare_cores: allotter.0.unwrap_or_else(|| usable.to_vec()), notes }
+    }
+}
+
+fn spare_count(usable: &[usize]) -> usize {
+    (usable.len() / 10).max(1)
+}
+
+/// The same extra hosts make every incast.
+fn incast_senders(workload: &Workload) -> usize {
+    let senders = workload.events.iter().map(|event| match &event.effect {
+        Effect::Incast(incast) => incast.senders,
+        _ => 0,
+    });
+    senders.max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn incast() -> Workload {
+        include_str!("../../../../workloads/incast.toml").parse().unwrap()
+    }
+
+    #[test]
+    fn any_machine_gets_a_layout_in_which_no_pinned_core_is_shared() {
+        for count in 1..=70 {
+            let usable: Vec<_> = (0..count).collect();
+            let clusters =
+                [None, Some(3), Some(40)].map(|asked| Layout::cluster(&incast(), asked, &usable));
+            for layout in clusters.into_iter().chain([Layout::slice(&incast(), &usable)]) {
+                let mut cores = layout.spare_cores.clone();
+                assert!(!cores.is_empty() && layout.seats.iter().any(|seat| seat.page_weight > 0));
+                for seat in &layout.seats {
+                    assert!(seat.cores.count() > 0);
+                    if let CoreSpec::Pinned(pinned) = &seat.cores {
+                        cores.extend(pinned);
+                    }
+                }
+                cores.sort_unstable();
+                assert_eq!(cores, usable, "{layout:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_rig_that_shrinks_says_so() {
+        for (count, is_enough) in [(32, true), (16, false), (2, false)] {
+            let usable: Vec<_> = (0..count).collect();
+            let (slice, cluster) =
+                (Layout::slice(&incast(), &usable), Layout::cluster(&incast(), Some(8), &usable));
+            assert_eq!([slice.size.cores == 16, cluster.size.servers == 8], [is_enough; 2]);
+            assert_eq!([slice.notes.is_empty(), cluster.notes.is_empty()], [is_enough; 2]);
+        }
+    }
+}

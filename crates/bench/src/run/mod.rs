@@ -1,0 +1,230 @@
+//! Runs a workload on real processes of this machine.
+
+mod events;
+mod faults;
+mod fleet;
+mod layout;
+mod links;
+mod member;
+mod results;
+
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use oncue::{Grants, Lending, Prefix};
+use oncue_rig::Launch;
+
+pub use crate::load::Pulse;
+use crate::measure::{CapacitySearch, Report, Slo};
+use crate::plan::{Plan, REPLICAS};
+use crate::workload::{Effect, Workload};
+use fleet::Fleet;
+use layout::Layout;
+use member::Member;
+
+const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
+/// For nodes to load their keys, or to hand in their results.
+const PATIENCE: Duration = Duration::from_secs(600);
+/// Time for the start to reach every node before it comes.
+const START_NOTICE: Duration = Duration::from_millis(200);
+
+/// What a workload runs on.
+#[derive(Clone, Copy, Debug)]
+pub enum Rig {
+    /// One server at full size, called by a process that plays the fleet's builders.
+    Slice,
+    /// Small servers that answer whole pages: this many, or as many as fit, up to 8.
+    Cluster(Option<usize>),
+}
+
+/// How to run a workload.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// What it runs on.
+    pub rig: Rig,
+    /// Whether to give nodes shaped links, where that is possible.
+    pub shape: bool,
+    /// What the run is held against.
+    pub slo: Slo,
+    /// How receivers grant.
+    pub grants: Grants,
+    /// How much is sent without a grant.
+    pub prefix: Prefix,
+    /// Whether idle cores are lent.
+    pub lending: Lending,
+    /// A command that runs [`crate::node::main`].
+    pub node_command: Launch,
+}
+
+/// What a run is doing.
+#[derive(Clone, Copy, Debug)]
+pub enum Progress<'a> {
+    /// It falls short of what was asked in this way.
+    Note(&'a str),
+    /// Its processes are starting.
+    Starting {
+        /// Those that could take load now.
+        ready: usize,
+        /// All of them.
+        processes: usize,
+    },
+    /// The load is on.
+    Running {
+        /// Since the start of the warm-up.
+        elapsed: Duration,
+        /// What is running.
+        plan: &'a Plan,
+        /// What has come of it so far.
+        pulse: Pulse,
+    },
+    /// The load has ended, and the results are being gathered and checked.
+    Checking,
+    /// One run of a search for the capacity has ended.
+    Tried(&'a Report),
+}
+
+/// Takes [`Progress`], several times a second.
+pub type Observer<'a> = &'a mut (dyn FnMut(Progress) + Send);
+
+impl Options {
+    /// The shipped defaults.
+    pub fn new(rig: Rig, node_command: Launch) -> Self {
+        let (slo, grants, prefix, lending) = Default::default();
+        Self { rig, shape: true, slo, grants, prefix, lending, node_command }
+    }
+}
+
+/// Makes one measurement, on processes of its own.
+pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Result<Report> {
+    let mut usable = oncue_rig::usable_cores();
+    // A container may see many cores, but be allowed the time of only a few.
+    usable.truncate(thread::available_parallelism()?.get());
+    let layout = match options.rig {
+        Rig::Slice => Layout::slice(workload, &usable),
+        Rig::Cluster(servers) => {
+            let is_enough = servers.is_none_or(|count| count >= REPLICAS);
+            ensure!(
+                is_enough,
+                "a shard has {REPLICAS} replicas, so ask for at least {REPLICAS} servers"
+            );
+            Layout::cluster(workload, servers, &usable)
+        }
+    };
+    // On a thread of its own, so that the caller's keeps its cores.
+    thread::scope(|scope| join(scope.spawn(|| conduct(workload, layout, options, observer))))
+}
+
+/// Searches over the page rate, with new processes for each try. Reports the last run that held,
+/// or if none did, the last run.
+pub fn find_capacity(workload: &Workload, options: &Options, observer: Observer) -> Result<Report> {
+    let mut search = CapacitySearch::new(workload.pages_per_server_per_second);
+    let mut chosen: Option<Report> = None;
+    while let Some(rate) = search.next_rate() {
+        let report = measure(
+            &Workload { pages_per_server_per_second: rate, ..workload.clone() },
+            options,
+            observer,
+        )?;
+        observer(Progress::Tried(&report));
+        search.record(rate, report.slo_held);
+        // A broken promise is no matter of load, and a later run must not hide it.
+        if report.calls.wrong > 0 {
+            return Ok(Report { capacity: Some(0.0), ..report });
+        }
+        if report.slo_held || chosen.as_ref().is_none_or(|chosen| !chosen.slo_held) {
+            chosen = Some(report);
+        }
+    }
+    Ok(Report { capacity: Some(search.capacity()), ..chosen.expect("a search makes a first run") })
+}
+
+fn conduct(
+    workload: &Workload,
+    mut layout: Layout,
+    options: &Options,
+    observer: Observer,
+) -> Result<Report> {
+    oncue_rig::keep_thread_to(&layout.spare_cores)?;
+    let fleet = &Fleet::spawn(Plan::new(workload.clone(), layout.size), &layout, options)?;
+    if let Some(reason) = fleet.network.fallback_reason() {
+        layout.notes.push(format!("running on loopback, with no shaped links: {reason}"));
+    }
+    layout.notes.iter().for_each(|note| observer(Progress::Note(note)));
+
+    let processes = fleet.members.len();
+    let is_ready = |member: &Member| member.status(|status| status.is_ready);
+    wait_for(fleet, "be ready", is_ready, |ready| {
+        observer(Progress::Starting { ready, processes })
+    })?;
+    fleet.keep_old_disks()?;
+    let epoch = oncue::now() + START_NOTICE;
+    fleet.clock.start_at(epoch);
+    fleet.members.iter().try_for_each(|member| member.start_at(epoch))?;
+
+    let (links, faults) = thread::scope(|scope| {
+        let links = scope.spawn(|| fleet.watch_links());
+        let faults = scope.spawn(|| fleet.make_faults());
+        let mut others = vec![scope.spawn(|| fleet.harm_packets())];
+        for (index, event, window) in fleet.plan.events() {
+            if let (Effect::BusyCores { cores }, true) =
+                (&event.effect, fleet.supports(&event.effect))
+            {
+                others.push(scope.spawn(move || fleet.hold_cores(index, *cores, window)));
+            }
+        }
+        show_progress(fleet, observer)?;
+        others.into_iter().try_for_each(join)?;
+        anyhow::Ok((join(links)?, join(faults)?))
+    })?;
+
+    // A server that is dead, frozen or still starting has nothing more to say.
+    let is_down = |index| {
+        faults
+            .made
+            .iter()
+            .any(|fault| fault.server == index && fault.caught_up_at_seconds.is_none())
+    };
+    let is_finished = |member: &Member| {
+        member.status(|status| status.is_finished)
+            || member.spec.server.as_ref().is_some_and(|server| is_down(server.index))
+    };
+    wait_for(fleet, "finish", is_finished, |_| observer(Progress::Checking))?;
+    fleet.report(layout, options, links, faults)
+}
+
+fn show_progress(fleet: &Fleet, observer: Observer) -> Result<()> {
+    while fleet.clock.now_ns() < fleet.plan.end_ns() {
+        fleet.members.iter().try_for_each(Member::check)?;
+        let pulse = fleet.builders().map(|builder| builder.status(|status| status.pulse)).sum();
+        let elapsed = Duration::from_nanos(fleet.clock.now_ns());
+        observer(Progress::Running { elapsed, plan: &fleet.plan, pulse });
+        thread::sleep(PROGRESS_PERIOD);
+    }
+    Ok(())
+}
+
+fn wait_for(
+    fleet: &Fleet,
+    what: &str,
+    is_done: impl Fn(&Member) -> bool,
+    mut show: impl FnMut(usize),
+) -> Result<()> {
+    let started = Instant::now();
+    loop {
+        fleet.members.iter().try_for_each(Member::check)?;
+        let waiting: Vec<_> = fleet.members.iter().filter(|member| !is_done(member)).collect();
+        show(fleet.members.len() - waiting.len());
+        match waiting.first() {
+            None => return Ok(()),
+            Some(member) if started.elapsed() > PATIENCE => {
+                bail!("{} did not {what} within {PATIENCE:?}", member.name)
+            }
+            Some(_) => thread::sleep(PROGRESS_PERIOD / 2),
+        }
+    }
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,68 @@
+//! Gathers what the nodes and the rig counted into a report.
+
+use anyhow::Result;
+use oncue_rig::Process;
+
+use super::Options;
+use super::faults::FaultLog;
+use super::fleet::Fleet;
+use super::layout::Layout;
+use super::links::LinkFigures;
+use super::member::Member;
+use crate::measure::{Report, Setting, Tally};
+use crate::node::{CoreSpec, Usage};
+
+impl Fleet {
+    pub(super) fn report(
+        &self,
+        layout: Layout,
+        options: &Options,
+        links: Option<LinkFigures>,
+        faults: FaultLog,
+    ) -> Result<Report> {
+        let mut tally = Tally::new(&self.plan, options.slo);
+        for builder in self.builders() {
+            tally.merge(&builder.status(|status| status.tally.take()).expect("it has finished"));
+        }
+        let mut figures = self.servers().iter().map(Member::usage).sum::<Usage>().figures();
+        figures.builder_cpu = self.builders().map(Member::usage).sum::<Usage>().cpu();
+        let peaks =
+            self.servers().iter().map(|server| server.with_process(Process::peak_rss_bytes));
+        figures.server_rss_mb = peaks.max().unwrap_or(0) as f64 / f64::from(1 << 20);
+        if let Some(links) = links {
+            figures.link = links.shares;
+            figures.port_drops = links.port_drops;
+            figures.socket_drops = links.socket_drops;
+        }
+        Ok(Report::new(&self.plan, options.slo, self.setting(layout, faults), &tally, figures))
+    }
+
+    fn setting(&self, mut layout: Layout, faults: FaultLog) -> Setting {
+        let (size, spec) = (self.plan.size, &self.members[0].spec);
+        let effects = self.plan.workload.events.iter().map(|event| &event.effect);
+        let unsupported =
+            effects.filter(|effect| !self.supports(effect)).map(|effect| effect.kind());
+        if !faults.never_made.is_empty() {
+            layout.notes.push("some faults were still waiting for a safe server at the end".into());
+        }
+        let builders =
+            layout.seats.iter().filter(|seat| seat.page_weight > 0 && !seat.holds_replicas);
+        Setting {
+            rig: if size.whole_pages { "cluster" } else { "slice" },
+            servers: size.servers,
+            cores: size.cores,
+            builders: builders.clone().map(|seat| seat.builders.max(1)).sum(),
+            builder_cores: builders.map(|seat| seat.cores.count()).sum(),
+            pinned: matches!(spec.cores, CoreSpec::Pinned(_)),
+            shaped: self.network.is_shaped(),
+            // The transport has no encryption yet.
+            encrypted: false,
+            grants: spec.policies.grants.clone(),
+            prefix: spec.policies.prefix.clone(),
+            lending: spec.policies.lending.clone(),
+            skipped_events: unsupported.chain(faults.never_made).collect(),
+            faults: faults.made,
+            notes: layout.notes,
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! `oncue bench`: measures a workload against the SLO.
+
+mod screen;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, ValueEnum};
+use oncue::{Grants, Lending, Prefix};
+use oncue_bench::measure::{Report, Slo};
+use oncue_bench::run::{self, Options, Rig};
+use oncue_bench::workload::Workload;
+use oncue_rig::Launch;
+use screen::Screen;
+
+/// The flags of `oncue bench`.
+#[derive(Args)]
+pub(crate) struct Arguments {
+    /// A workload file, such as workloads/peak.toml.
+    workload: PathBuf,
+    /// What to run it on.
+    #[arg(long)]
+    on: On,
+    /// Writes the whole report to this file.
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// How many servers a cluster has. [default: as many as fit, up to 8]
+    #[arg(long, value_name = "N")]
+    servers: Option<usize>,
+    /// Measures a running cluster (not built yet).
+    #[arg(long, value_name = "FILE", conflicts_with = "servers")]
+    cluster: Option<PathBuf>,
+    /// Multiplies the page rate.
+    #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
+    scale: f64,
+    /// Replaces the measured time; the warm-up shrinks in proportion.
+    #[arg(long, value_name = "S", value_parser = positive)]
+    seconds: Option<f64>,
+    /// Replaces the workload's seed.
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// The limit for a call. Those for pages and writes move by as much.
+    #[arg(long, value_name = "N", default_value_t = Slo::default().call_us)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=60_000_000))]
+    slo_us: u64,
+    /// Searches over the page rate to within 3%, and reports the last run that held.
+    #[arg(long)]
+    find_capacity: bool,
+    /// What to measure.
+    #[arg(long, default_value = "oncue")]
+    system: System,
+    /// How receivers rank their grants: cpu, size, size-early or none.
+    #[arg(long, default_value_t)]
+    grants: Grants,
+    /// How much is sent without a grant: adaptive, or fixed at one full packet.
+    #[arg(long, default_value_t)]
+    prefix: Prefix,
+    /// Whether a service's idle cores are lent, or fixed.
+    #[arg(long, default_value_t)]
+    cores: Lending,
+    /// How callers choose a replica.
+    #[arg(long, default_value = "credit")]
+    balance: Balance,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum On {
+    /// One server at full size, called by thousands of builders.
+    Slice,
+    /// Small servers that answer whole pages.
+    Cluster,
+    /// The simulator (not built yet).
+    Sim,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum System {
+    Oncue,
+    Grpc,
+    Memcached,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Balance {
+    Credit,
+    LeastLoaded,
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number| (0.001..=86_400.0).contains(number));
+    number.ok_or("give a number from 0.001 to 86400")
+}
+
+impl Arguments {
+    fn workload(&self) -> Result<Workload> {
+        let path = self.workload.display();
+        let text = fs::read_to_string(&self.workload).with_context(|| {
+            format!("cannot read {path}; the folder workloads/ has some to try")
+        })?;
+        let mut workload: Workload = text.parse().with_context(|| path.to_string())?;
+        workload.pages_per_server_per_second *= self.scale;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.set_seconds(self.seconds.unwrap_or(workload.seconds));
+        Ok(workload)
+    }
+
+    fn options(&self) -> Result<Options> {
+        ensure!(
+            self.system == System::Oncue,
+            "no driver for that system is built yet; use --system oncue"
+        );
+        ensure!(
+            self.balance == Balance::Credit,
+            "least-loaded is for the simulator, which is not built yet; use --balance credit"
+        );
+        ensure!(
+            self.cluster.is_none(),
+            "measuring a running cluster is not built yet; use --servers N, and one is started for the run"
+        );
+        let rig = match (self.on, self.servers) {
+            (On::Sim, _) => bail!("the simulator is not built yet; use --on slice or --on cluster"),
+            (On::Slice, None | Some(1)) => Rig::Slice,
+            (On::Slice, Some(_)) => {
+                bail!("a slice is one server; drop --servers, or use --on cluster")
+            }
+            (On::Cluster, servers) => Rig::Cluster(servers),
+        };
+        Ok(Options {
+            slo: Slo { call_us: self.slo_us },
+            grants: self.grants,
+            prefix: self.prefix,
+            lending: self.cores,
+            ..Options::new(rig, node_command()?)
+        })
+    }
+}
+
+/// Runs `oncue bench`. It succeeds if it made a measurement, whether or not the SLO held.
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    let (workload, options) = (arguments.workload()?, arguments.options()?);
+    // A path that cannot be written should not cost a whole run.
+    arguments.json.iter().try_for_each(|path| write(path, String::new()))?;
+    let report = measure(&workload, &options, arguments.find_capacity)?;
+    if let Some(path) = &arguments.json {
+        write(path, serde_json::to_string_pretty(&report)? + "\n")?;
+    }
+    println!("{report}");
+    Ok(())
+}
+
+fn write(path: &Path, text: String) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}; change --json", path.display()))
+}
+
+/// Makes one run or a search, with its progress on the screen, and cleans up also on a signal.
+pub(super) fn measure(
+    workload: &Workload,
+    options: &Options,
+    find_capacity: bool,
+) -> Result<Report> {
+    oncue_rig::clean_up_on_signals()?;
+    let mut screen = Screen::new(options.slo);
+    let method = if find_capacity { run::find_capacity } else { run::measure };
+    method(workload, options, &mut |progress| screen.show(progress))
+}
+
+/// This same program, as one node of a run.
+pub(super) fn node_command() -> Result<Launch> {
+    Ok(Launch::new(std::env::current_exe().context("cannot find this program")?)
+        .args(["bench-node"]))
+}

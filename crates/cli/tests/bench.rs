@@ -1,0 +1,192 @@
+//! `oncue bench` and `oncue demo`, on real processes. Nothing here depends on how fast they are.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::sync::{Mutex, MutexGuard};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use oncue_testing::{Need, require, wait_until};
+use serde_json::{Value, json};
+
+const SMALL: &str = r#"
+name = "small"
+warmup_seconds = 0.2
+seconds = 3
+fleet = { servers = 1000, builders = 50, cores = 2 }
+pages = { per_server_per_second = 20 }
+
+[[service]]
+name = "notes"
+kind = "cache"
+calls_per_page = 16
+keys_per_server = 50
+write_fraction = 0.1
+value_bytes = [[0, 0], [0.9, 100], [1, 9000]]
+
+[[service]]
+name = "rank"
+kind = "compute"
+calls_per_page = 4
+request_bytes = [[0, 0], [1, 9000]]
+response_bytes = [[0, 0], [1, 3000]]
+work_us = 5
+"#;
+
+fn oncue() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_oncue"))
+}
+
+/// Each run takes the whole machine.
+fn machine() -> MutexGuard<'static, ()> {
+    static MACHINE: Mutex<()> = Mutex::new(());
+    MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+/// Each event is its keys, separated by commas.
+fn bench(events: &[&str], flags: &str) -> (Output, Option<Value>) {
+    let folder = tempfile::tempdir().unwrap();
+    let events = events.iter().map(|keys| format!("[[event]]\n{}\n", keys.replace(", ", "\n")));
+    fs::write(folder.path().join("w.toml"), SMALL.to_owned() + &events.collect::<String>())
+        .unwrap();
+    let mut command = oncue();
+    command
+        .current_dir(&folder)
+        .args(["bench", "w.toml", "--json", "r.json"])
+        .args(flags.split(' '));
+    let output = command.output().unwrap();
+    let report = fs::read(folder.path().join("r.json")).ok();
+    (output, report.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+}
+
+fn measure(events: &[&str], flags: &str) -> Value {
+    let _machine = machine();
+    let (output, report) = bench(events, flags);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report = report.unwrap();
+    let count = |field: &str| report[field].as_u64().unwrap();
+    assert!(count("responses") > 0 && count("wrong") == 0, "{report}");
+    let outcomes = ["responses", "refusals", "timeouts", "unresolved"].map(count);
+    assert_eq!(count("offered"), outcomes.iter().sum::<u64>());
+    report
+}
+
+fn assert_documented(value: &Value) {
+    let page = include_str!("../../../docs/benchmarking.md");
+    for field in value.as_object().unwrap().keys() {
+        assert!(page.contains(&format!("`{field}`")), "docs/benchmarking.md lacks `{field}`");
+    }
+}
+
+#[test]
+fn a_slice_plays_its_events_and_skips_faults() {
+    let events = [
+        "kind = 'incast', at = 0.1, every_ms = 1000, service = 'rank', senders = 20, within_us = 20",
+        "kind = 'incast', at = 0.9, service = 'notes', senders = 7, within_us = 0",
+        "kind = 'hot_key', at = 0.2, service = 'notes', share = 0.5",
+        "kind = 'slow', at = 0.3, service = 'rank', factor = 2",
+        "kind = 'pause', at = 0.5, for_ms = 10",
+    ];
+    let report = measure(&events, "--on slice");
+    assert_documented(&report);
+    assert_eq!((&report["rig"], &report["builders"]), (&json!("slice"), &json!(50)));
+    assert_eq!(
+        (&report["skipped_events"], &report["page_latency_us"]),
+        (&json!(["pause"]), &json!(null))
+    );
+    let timeline = report["timeline"].as_array().unwrap();
+    let without_incasts: u64 =
+        timeline.iter().map(|tenth| tenth["offered"].as_u64().unwrap()).sum();
+    assert_eq!((timeline.len(), &report["offered"]), (30, &json!(without_incasts + 3 * 20 + 7)));
+}
+
+#[test]
+fn one_seed_offers_the_same_calls_twice() {
+    let offered = |seed: u64| {
+        let report = measure(&[], &format!("--on cluster --servers 3 --seconds 1 --seed {seed}"));
+        let timeline = report["timeline"].as_array().unwrap();
+        timeline.iter().map(|tenth| tenth["offered"].clone()).collect::<Vec<_>>()
+    };
+    let first = offered(5);
+    assert!(first == offered(5) && first != offered(6));
+}
+
+#[test]
+fn a_killed_server_is_restarted_and_no_answer_is_wrong() {
+    let kill = "kind = 'kill', at = 0.1, for_ms = 100, servers = 1, disk = 'empty'";
+    let report = measure(&[kill], "--on cluster --servers 3");
+    assert_documented(&report["faults"][0]);
+    assert!(report["faults"][0]["undone_at_seconds"].is_number());
+}
+
+#[test]
+fn a_loss_of_every_packet_is_felt_and_is_no_port_drop() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let report = measure(&["kind = 'loss', at = 0.5, percent = 100"], "--on cluster --servers 3");
+    assert_eq!((&report["shaped"], &report["port_drops"]), (&json!(true), &json!(0)));
+    assert_eq!(
+        (&report["timeline"][29]["within_slo"], &report["slo_held"]),
+        (&json!(0), &json!(false))
+    );
+}
+
+#[test]
+fn a_bad_request_says_what_to_change() {
+    for (events, flags, expected) in [
+        (
+            &["kind = 'surge', at = 2, factor = 1"][..],
+            "--on slice",
+            "w.toml: line 25: `at` must be",
+        ),
+        (&[], "--on sim", "not built yet; use --on slice"),
+        (&[], "--on slice --system grpc", "use --system oncue"),
+        (&[], "--on slice --balance least-loaded", "use --balance credit"),
+        (&[], "--on slice --scale 0", "give a number from"),
+        (&[], "--on slice --grants fifo", "size-early"),
+        (&[], "--on cluster --servers 2", "at least 3 servers"),
+    ] {
+        let (output, _) = bench(events, flags);
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && error.contains(expected), "{flags}: {error}");
+    }
+}
+
+#[test]
+fn the_demo_gives_a_verdict_and_leaves_nothing_behind() {
+    let (_machine, folder) = (machine(), tempfile::tempdir().unwrap());
+    let output =
+        oncue().args(["demo", "--seconds", "1"]).env("TMPDIR", folder.path()).output().unwrap();
+    let screen = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && screen.contains("ok   wrong answers"), "{output:?}");
+    assert!(screen.contains("The SLO held") || screen.contains("The SLO was missed"));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+}
+
+#[test]
+fn an_interrupted_demo_leaves_nothing_behind() {
+    let (_machine, folder) = (machine(), tempfile::tempdir().unwrap());
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut command = oncue();
+    command.args(["demo", "--seconds", "600"]).env("TMPDIR", folder.path());
+    let mut demo = command.stdout(Stdio::null()).stderr(log.reopen().unwrap()).spawn().unwrap();
+    wait_until("the load is on", || fs::read_to_string(&log).unwrap().contains("calls/s"));
+    let children = children_of(demo.id());
+    assert!(children.len() >= 4, "{children:?}");
+    kill(Pid::from_raw(demo.id().cast_signed()), Signal::SIGINT).unwrap();
+    assert_eq!(demo.wait().unwrap().code(), Some(130));
+    assert!(children.iter().all(|child| !Path::new("/proc").join(child).exists()));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+}
+
+fn children_of(parent: u32) -> Vec<String> {
+    let names =
+        fs::read_dir("/proc").unwrap().flat_map(|entry| entry.unwrap().file_name().into_string());
+    let is_child = |name: &String| {
+        let status = fs::read_to_string(format!("/proc/{name}/status")).unwrap_or_default();
+        status.contains(&format!("PPid:\t{parent}\n"))
+    };
+    names.filter(is_child).collect()
+}

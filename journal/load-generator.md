@@ -1,0 +1,41 @@
+# The load generator
+
+## The problem
+
+The generator must offer over 600,000 calls a second, on time, from about 13 virtual cores, and check every answer.
+Such cores stall for milliseconds. Calls are timed from their intended start, so a stalled generator looks like a slow server.
+One stream that stops for 10 ms makes 460 calls late. The SLO allows 600 a second.
+
+## Keeping time through a stall
+
+- *A thread for each stream.* Not built: it is the failure above.
+- *A try-lock for each stream, and any core takes over one that is overdue.* This was the plan. But a core can stall while it holds the lock.
+- *No state at all.* Chosen. An arrival's draws are a hash of the seed, the stream and the arrival's own time, and the first draw is the gap to the next.
+  So a stream is one atomic word, and a core claims an arrival with one compare-and-swap. A stall delays only the call or page that was already claimed.
+  Any core takes over a stream that is 100 µs overdue. The load is the same whichever core makes it.
+
+Surges would need state too, to integrate a changing rate. Instead candidates come at the highest rate, and each is kept with a chance in proportion to the rate at its time.
+
+A call that is 50 ms late is not sent, and counts as `unresolved`. That bounds the backlog without hiding it.
+
+## Checking every byte cheaply
+
+Keeping a copy of a million values in each builder would cost a gigabyte and a cache miss for each line.
+So a payload is a run of words with a fixed odd step, from a seed. The seed of a value is a hash of its key and its write's ID.
+The seed of a compute answer is a hash of the whole request.
+
+The ID cannot be inside the value: `peak` has values of 2 bytes. It is stored beside it.
+
+`cargo run --release -p oncue-bench --example generator_cost`, on `peak`, three runs on an AMD EPYC guest:
+
+| | ns a call |
+|---|---|
+| drawing the time, service, key, sizes and work | 170, 178, 183 |
+| that, with writing requests and checking answers | 374, 387, 392 |
+
+That is a quarter of one core at 600,000 calls a second, and about 0.1 ms for a page. We had meant to prepare pages ahead of their start. At that cost we did not.
+
+## Work that is really work
+
+A handler that spins until a time on the clock does less work when another process takes its core, which would flatter `busy_cores`.
+So it adds up the steps between clock readings, and counts no step as more than 1 µs.
