@@ -35,7 +35,8 @@ const RELEASED: u8 = 0;
 const HOLDING: u8 = 1;
 const ENDED: u8 = 2;
 
-/// A spinning thread on each of some cores, which competes with whatever is pinned there.
+/// A spinning thread on each of some cores. With root it gets nearly all of its core, and without,
+/// an equal share with whatever is pinned there.
 pub struct Hog {
     state: Arc<AtomicU8>,
     threads: Vec<JoinHandle<()>>,
@@ -50,6 +51,7 @@ impl Hog {
             let (report, pinned) = mpsc::sync_channel(1);
             let thread = thread::Builder::new().name("hog".into()).spawn(move || {
                 let _ = report.send(sched_setaffinity(Pid::from_raw(0), &set));
+                crate::sys::raise_thread_priority();
                 spin_while_holding(&state);
             });
             hog.threads.push(thread.to("start a thread")?);

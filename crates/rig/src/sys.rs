@@ -1,4 +1,4 @@
-//! The two things that have no safe wrapper.
+//! The few things that have no safe wrapper.
 #![allow(unsafe_code)]
 
 use std::fs::{File, OpenOptions};
@@ -46,4 +46,10 @@ pub(crate) fn open_tap(name: &str) -> io::Result<File> {
     // SAFETY: the file is open, and TUNSETIFF takes one `ifreq`, which outlives the call.
     let status = unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &raw mut request) };
     if status < 0 { Err(io::Error::last_os_error()) } else { Ok(file) }
+}
+
+/// Gives the calling thread the highest ordinary priority, if it has the right to.
+pub(crate) fn raise_thread_priority() {
+    // SAFETY: the call takes only integers.
+    unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, -20) };
 }
