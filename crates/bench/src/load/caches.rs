@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use oncue::{Batch, Buffer, Client, Outcome, RawMethod, Shard, Sink};
 
-use super::ledger::{Ledger, Received, map_response};
+use super::ledger::{Expected, Ledger};
 use crate::node::{NodeSpec, cache_methods};
 use crate::plan::{Key, Placement};
 
@@ -71,14 +71,15 @@ fn request(key: Key, number: u32) -> Buffer {
 
 impl Sink for CacheSink {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
-        let Outcome::Response(Ok(response)) = &outcome else {
-            return self.0.close(token, map_response(outcome, |_| Received::Saved));
-        };
-        let received = match response.split_first_chunk() {
-            Some((id, bytes)) => Received::Value { bytes, write_id: u32::from_le_bytes(*id) },
-            None if response.is_empty() => Received::Saved,
-            None => Received::Other("a cut-off value".into()),
-        };
-        self.0.close(token, Outcome::Response(Ok(received)));
+        self.0.close(token, outcome, |expected, response| {
+            let is_right = match (expected, response.split_first_chunk()) {
+                (Expected::Value(key), Some((id, bytes))) => {
+                    self.0.plan.value(key, u32::from_le_bytes(*id)).matches(bytes)
+                }
+                (Expected::Saved, _) => response.is_empty(),
+                _ => false,
+            };
+            is_right.then_some(()).ok_or_else(|| "other bytes".into())
+        });
     }
 }

@@ -32,16 +32,13 @@ pub(super) enum Expected {
     Saved,
 }
 
-/// What a response said.
-pub(super) enum Received<'a> {
-    Answer(&'a [u8]),
-    Value {
-        bytes: &'a [u8],
-        write_id: u32,
-    },
-    Saved,
-    /// Something that is right for no call of a benchmark, such as a key that is not there.
-    Other(String),
+impl Expected {
+    fn is_answered_by(self, bytes: &[u8]) -> Result<(), String> {
+        match self {
+            Self::Answer(answer) if answer.matches(bytes) => Ok(()),
+            _ => Err("other bytes".into()),
+        }
+    }
 }
 
 /// Running totals, with the warm-up, for a live display.
@@ -141,14 +138,24 @@ impl Ledger {
         is_open.then_some(token)
     }
 
-    /// Checks and counts the outcome of the call with this token.
-    pub(super) fn close(&self, token: u64, outcome: Outcome<Received>) {
+    /// Counts the outcome of the call with this token. `check` says what is wrong with a response.
+    pub(super) fn close<T>(
+        &self,
+        token: u64,
+        outcome: Outcome<T>,
+        check: impl FnOnce(Expected, T) -> Result<(), String>,
+    ) {
         let (lane, now_ns) = (&self.lanes[self.lane()], self.clock.now_ns());
         let Some(call) = self.slot(token).lock().take_if(|call| call.token == token) else {
             return lane.tally.lock().count_wrong("a call had two outcomes");
         };
         let ending = match outcome {
-            Outcome::Response(Ok(received)) => self.check(call.expected, received),
+            Outcome::Response(Ok(response)) => match check(call.expected, response) {
+                Ok(()) => Ending::Right,
+                Err(what) => {
+                    Ending::Wrong(format!("expected {:x?}, but got {what}", call.expected))
+                }
+            },
             Outcome::Response(Err(error)) => Ending::Wrong(format!("a call failed: {error}")),
             Outcome::Busy => Ending::Refused,
             Outcome::Timeout => Ending::TimedOut,
@@ -164,25 +171,6 @@ impl Ledger {
             tally.complete_page(call.offer.intended_ns, now_ns);
             pages_whole.fetch_add(1, Relaxed);
             page_latencies_ns.fetch_add(now_ns - call.offer.intended_ns, Relaxed);
-        }
-    }
-
-    fn check(&self, expected: Expected, received: Received) -> Ending {
-        let is_right = match (expected, received) {
-            (Expected::Answer(answer), Received::Answer(bytes)) => answer.matches(bytes),
-            (Expected::Value(key), Received::Value { bytes, write_id }) => {
-                self.plan.value(key, write_id).matches(bytes)
-            }
-            (Expected::Saved, Received::Saved) => true,
-            (_, Received::Other(what)) => {
-                return Ending::Wrong(format!("{what}, for {expected:x?}"));
-            }
-            _ => false,
-        };
-        if is_right {
-            Ending::Right
-        } else {
-            Ending::Wrong(format!("other bytes than {expected:x?}"))
         }
     }
 
@@ -219,21 +207,7 @@ impl Ledger {
 
 impl Sink for Ledger {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
-        match outcome {
-            Outcome::Response(Ok(bytes)) => {
-                self.close(token, Outcome::Response(Ok(Received::Answer(&bytes))))
-            }
-            other => self.close(token, map_response(other, |_| unreachable!("matched above"))),
-        }
-    }
-}
-
-/// Changes a successful response, and leaves any other outcome as it is.
-pub(super) fn map_response<T, U>(outcome: Outcome<T>, change: impl FnOnce(T) -> U) -> Outcome<U> {
-    match outcome {
-        Outcome::Response(result) => Outcome::Response(result.map(change)),
-        Outcome::Busy => Outcome::Busy,
-        Outcome::Timeout => Outcome::Timeout,
+        self.close(token, outcome, |expected, bytes| expected.is_answered_by(&bytes));
     }
 }
 

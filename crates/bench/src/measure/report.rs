@@ -83,6 +83,8 @@ pub struct ServerFigures {
     pub core_moves_per_second: f64,
     pub stall_share: f64,
     pub server_rss_mb: f64,
+    pub server_counters: BTreeMap<String, u64>,
+    pub builder_counters: BTreeMap<String, u64>,
 }
 
 /// Shares of the hosts' cores.

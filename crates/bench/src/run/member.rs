@@ -48,7 +48,7 @@ impl Member {
 
     /// Over all its lives. One that was killed leaves out the time since its last status.
     pub(super) fn usage(&self) -> Usage {
-        self.state.lock().statuses.iter().map(|status| status.lock().usage).sum()
+        self.state.lock().statuses.iter().map(|status| status.lock().usage.clone()).sum()
     }
 
     /// Fails if it has ended without being killed by the run.

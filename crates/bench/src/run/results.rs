@@ -25,7 +25,8 @@ impl Fleet {
             tally.merge(&builder.status(|status| status.tally.take()).expect("it has finished"));
         }
         let mut figures = self.servers().iter().map(Member::usage).sum::<Usage>().figures();
-        figures.builder_cpu = self.builders().map(Member::usage).sum::<Usage>().cpu();
+        let builders: Usage = self.builders().map(Member::usage).sum();
+        (figures.builder_cpu, figures.builder_counters) = (builders.cpu(), builders.totals);
         let peaks =
             self.servers().iter().map(|server| server.with_process(Process::peak_rss_bytes));
         figures.server_rss_mb = peaks.max().unwrap_or(0) as f64 / f64::from(1 << 20);
