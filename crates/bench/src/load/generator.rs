@@ -24,7 +24,7 @@ const TAKEOVER_NS: u64 = 100_000;
 /// How often a core looks at the others' streams. Each look pulls their cache lines over.
 const SCAN_PERIOD_NS: u64 = 50_000;
 /// A core that is behind still goes back to its sockets after this many calls.
-const CALLS_PER_TURN_MAX: usize = 8;
+const CALLS_PER_TURN_MAX: usize = 4;
 
 /// Offers one builder process's share of the load.
 pub(crate) struct Generator {
@@ -174,20 +174,23 @@ impl Generator {
         until_ns
     }
 
-    /// Returns when another core's stream will next be overdue, if it looked.
+    /// Carries on the stream that is furthest behind, if it is overdue. Only that one: a core that
+    /// served them all would not get back to its sockets. Returns when to look again.
     fn take_over(&self, own: &Stream, now_ns: u64) -> u64 {
         let next_scan_ns = own.next_scan_ns.load(Relaxed);
         if now_ns < next_scan_ns {
             return next_scan_ns;
         }
-        let overdue_ns = now_ns.saturating_sub(TAKEOVER_NS);
-        let dues_ns = self.streams.iter().map(|stream| self.run_stream(stream, overdue_ns));
-        let first_overdue_ns = dues_ns.min().unwrap_or(u64::MAX).saturating_add(TAKEOVER_NS);
-        let next_scan_ns = match first_overdue_ns <= now_ns {
-            true => now_ns,
-            false => first_overdue_ns.max(now_ns + SCAN_PERIOD_NS),
+        let dues = self.streams.iter().map(|stream| (stream.due_ns.load(Relaxed), stream));
+        let Some((due_ns, stream)) = dues.min_by_key(|(due_ns, _)| *due_ns) else {
+            return u64::MAX;
         };
+        if due_ns >= self.plan.end_ns() {
+            return u64::MAX;
+        }
+        let next_scan_ns = (due_ns + TAKEOVER_NS).max(now_ns + SCAN_PERIOD_NS);
         own.next_scan_ns.store(next_scan_ns, Relaxed);
+        self.run_stream(stream, now_ns.saturating_sub(TAKEOVER_NS));
         next_scan_ns
     }
 }
