@@ -1,0 +1,205 @@
+//! Prefixes, grants and refusals, on a wire that loses nothing.
+
+use oncue_proto::{Call, Ending, Grants, MESSAGE_BYTES_MAX, Prefix, Settings};
+
+use crate::workers::{OTHER_READ, READ, WRITE};
+use crate::world::{TIMEOUT, World, micros};
+
+fn world(grants: Grants, clients: usize) -> World {
+    World::new(1, Settings { grants, ..Settings::default() }, clients)
+}
+
+fn once(call: Call) -> Call {
+    Call { may_hedge: false, may_retry: false, ..call }
+}
+
+/// The bytes that a caller sends of a large request before it hears anything.
+fn unscheduled_bytes(world: &mut World) -> usize {
+    let before = world.sent[0].1;
+    world.call_with(0, READ, (5000, 8), once);
+    world.run_for(micros(1));
+    world.sent[0].1 - before
+}
+
+#[test]
+fn a_small_call_is_one_datagram_each_way_even_on_first_contact() {
+    let mut world = world(Grants::Cpu, 1);
+    for (count, method) in (1..).zip([READ, WRITE, READ]) {
+        let call = world.call(0, method, (100, 1200));
+        world.run_for(micros(70));
+        assert!(world.is_answered(call));
+        world.run_for(micros(100_000));
+        assert_eq!((world.sent[0].0, world.sent[1].0), (count, count));
+    }
+}
+
+#[test]
+fn a_response_of_a_few_packets_needs_no_grant_of_its_own() {
+    let mut world = world(Grants::Cpu, 1);
+    world.call(0, READ, (50, 1000));
+    world.run_for(micros(100));
+    let page: Vec<_> =
+        (0..300).map(|at| world.call(0, READ, (50, [5000, 500][1.min(at % 9)]))).collect();
+    world.run_for(micros(70));
+    assert!(page.iter().all(|&call| world.is_answered(call)));
+    assert!(world.sent[0].0 < 30, "a page's requests share datagrams");
+}
+
+#[test]
+fn the_prefix_shrinks_with_the_queue_and_recovers() {
+    let mut world = world(Grants::Cpu, 1);
+    let mut prefix_at = |start_us| {
+        world.host.workers.set_start_us(READ, start_us);
+        world.call(0, READ, (8, 8));
+        world.run_for(micros(100));
+        let bytes = unscheduled_bytes(&mut world);
+        world.run_for(micros(2000));
+        bytes
+    };
+    let [idle, busy, full, idle_again] = [0, 350, 700, 0].map(&mut prefix_at);
+    assert!(idle > busy && busy > full && idle_again == idle, "{idle} {busy} {full} {idle_again}");
+    assert!(500 * (idle + 42) <= 384 << 10, "500 prefixes fit beside the granted bytes");
+
+    assert_eq!(prefix_at(700), full);
+    world.run_for(micros(5000));
+    assert_eq!(unscheduled_bytes(&mut world), idle, "a small budget expires too");
+
+    let mut fixed = World::new(1, Settings { prefix: Prefix::Fixed, ..Settings::default() }, 1);
+    assert!((1400..=1472).contains(&unscheduled_bytes(&mut fixed)));
+}
+
+#[test]
+fn cpu_grants_by_start_and_size_grants_by_size() {
+    for (grants, small_runs_first) in [(Grants::Cpu, false), (Grants::Size, true)] {
+        let mut world = world(grants, 4);
+        world.host.workers.set_start_us(OTHER_READ, 90);
+        // Two requests fill the link, so that the next two have to take turns, on different lanes.
+        world.call(0, READ, (65_000, 8));
+        world.call(1, READ, (66_000, 8));
+        world.run_for(micros(5));
+        let small = world.call(2, OTHER_READ, (40_000, 8));
+        let large = world.call(3, READ, (60_000, 8));
+        world.run_for(micros(25));
+        world.clients[1].is_cut_off = true;
+        world.run_for(micros(400));
+        let ran_at = |call: usize| world.records[call].runs[0];
+        assert_ne!(ran_at(small), ran_at(large));
+        assert_eq!(ran_at(small) < ran_at(large), small_runs_first, "{grants}");
+    }
+}
+
+#[test]
+fn a_grant_waits_until_a_core_is_about_to_be_free() {
+    let mut world = world(Grants::Cpu, 1);
+    world.host.workers.set_start_us(READ, 600);
+    let call = world.call(0, READ, (20_000, 8));
+    world.run_for(micros(300));
+    assert_eq!(world.counters().grants, 0);
+    world.host.workers.set_start_us(READ, 100);
+    world.run_for(micros(110));
+    assert!(world.is_answered(call));
+}
+
+#[test]
+fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
+    for (grants, is_early) in [
+        (Grants::Cpu, true),
+        (Grants::SizeEarly, true),
+        (Grants::Size, false),
+        (Grants::None, false),
+    ] {
+        let mut world = world(grants, 1);
+        world.host.workers.set_start_us(READ, 1500);
+        let call = world.call_with(0, READ, (50_000, 8), once);
+        world.assert_drains();
+        assert!(matches!(world.records[call].ending, Some((_, Ending::Busy))));
+        assert!(world.records[call].runs.is_empty());
+        assert_eq!(world.sent[0].1 < 1000, is_early, "{grants}");
+    }
+}
+
+#[test]
+fn the_lowest_pages_are_refused_first() {
+    let mut world = world(Grants::Cpu, 1);
+    world.host.workers.set_start_us(READ, 700);
+    let calls = [0, 255]
+        .map(|priority| world.call_with(0, READ, (8, 8), |it| Call { priority, ..once(it) }));
+    world.assert_drains();
+    assert_eq!(calls.map(|call| world.is_answered(call)), [false, true]);
+}
+
+#[test]
+fn retries_stay_within_their_budget() {
+    let mut world = world(Grants::Cpu, 1);
+    world.host.workers.set_start_us(READ, 2000);
+    for _ in 0..10_000 {
+        world.call(0, READ, (8, 8));
+        world.run_for(micros(10));
+    }
+    world.assert_drains();
+    assert!((500..=300 + 10_000 / 20).contains(&world.counters().retries));
+}
+
+#[test]
+fn granted_bytes_stay_within_the_budget_in_both_directions() {
+    let mut world = world(Grants::Cpu, 3);
+    let calls: Vec<_> =
+        (0..9).map(|at| world.call(at % 3, READ, (300_000, MESSAGE_BYTES_MAX))).collect();
+    for _ in 0..2000 {
+        world.run_for(micros(5));
+        assert!(world.host.link.granted_bytes() <= 128 << 10);
+        assert!(world.clients[0].origin.credit_held_bytes() <= 512 << 10);
+    }
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
+fn the_credit_of_a_sender_that_dies_expires() {
+    let mut world = world(Grants::Cpu, 3);
+    world.call(0, READ, (MESSAGE_BYTES_MAX, 8));
+    world.call(1, READ, (MESSAGE_BYTES_MAX, 8));
+    world.run_for(micros(30));
+    assert_eq!(world.host.link.granted_bytes(), 128 << 10);
+    (world.clients[0].is_cut_off, world.clients[1].is_cut_off) = (true, true);
+    let call = world.call(2, READ, (10_000, 8));
+    world.run_for(micros(700));
+    assert!(world.is_answered(call));
+    assert_eq!((world.host.link.granted_bytes(), world.host.workers.open_claims()), (0, 0));
+}
+
+#[test]
+fn a_receiver_that_dies_in_mid_message_costs_a_timeout() {
+    let mut world = world(Grants::Cpu, 1);
+    let calls = [(MESSAGE_BYTES_MAX, 8), (8, MESSAGE_BYTES_MAX)].map(|it| world.call(0, READ, it));
+    world.run_for(micros(200));
+    world.is_down = true;
+    world.assert_drains();
+    for record in calls.map(|call| &world.records[call]) {
+        assert_eq!(record.ending, Some((record.started_at + TIMEOUT, Ending::Timeout)));
+    }
+}
+
+#[test]
+fn a_dropped_call_frees_both_ends_at_once() {
+    for sizes in [(MESSAGE_BYTES_MAX, 8), (8, MESSAGE_BYTES_MAX)] {
+        let mut world = world(Grants::Cpu, 1);
+        let call = world.call(0, READ, sizes);
+        world.run_for(micros(200));
+        assert_eq!(world.host.lanes[0].held_bytes(), MESSAGE_BYTES_MAX);
+        world.clients[0].caller.cancel(call as u64);
+        world.run_for(micros(30));
+        assert_eq!(world.clients[0].origin.credit_held_bytes(), 0);
+        assert_eq!((world.host.lanes[0].held_bytes(), world.host.link.granted_bytes()), (0, 0));
+    }
+}
+
+#[test]
+fn idle_sessions_end_without_a_failed_call() {
+    let mut world = world(Grants::Cpu, 1);
+    for idle_seconds in [29, 31, 59, 61, 89, 91, 200] {
+        let call = world.call(0, WRITE, (8, 8));
+        world.run_for(micros(idle_seconds * 1_000_000));
+        assert!(world.is_answered(call));
+    }
+    assert_eq!(world.counters().resets, 0);
+}

@@ -1,0 +1,15 @@
+//! Callers and a server on a simulated wire. A seed repeats a run exactly.
+
+mod faults;
+mod grants;
+mod workers;
+mod world;
+
+#[test]
+fn the_protocol_document_lists_every_frame() {
+    let document = include_str!("../../../../docs/protocol.md");
+    for (tag, name, bytes) in oncue_proto::frame_table() {
+        let row = format!("| {tag} | `{name}` | {bytes} |");
+        assert!(document.contains(&row), "docs/protocol.md needs a row that starts {row}");
+    }
+}

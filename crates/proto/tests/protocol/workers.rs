@@ -1,0 +1,51 @@
+//! Workers whose queues a test sets by hand.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::Duration;
+
+use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
+
+pub(crate) const READ: MethodId = MethodId::new("first", "read");
+pub(crate) const WRITE: MethodId = MethodId::new("first", "write");
+pub(crate) const OTHER_READ: MethodId = MethodId::new("second", "read");
+
+#[derive(Default)]
+pub(crate) struct FakeWorkers {
+    start_in_us: [AtomicU64; 2],
+    claims: AtomicI64,
+}
+
+impl FakeWorkers {
+    pub(crate) fn set_start_us(&self, method: MethodId, micros: u64) {
+        self.start_in_us[self.find(method).unwrap().service].store(micros, Relaxed);
+    }
+
+    pub(crate) fn open_claims(&self) -> i64 {
+        self.claims.load(Relaxed)
+    }
+}
+
+impl Workers for FakeWorkers {
+    fn find(&self, id: MethodId) -> Option<Target> {
+        let method = [READ, WRITE, OTHER_READ].iter().position(|&known| known == id)?;
+        Some(Target { service: method / 2, method, is_write: id == WRITE })
+    }
+
+    fn catalogue(&self) -> &str {
+        "two services"
+    }
+
+    fn start_in(&self, target: Target, _: Commitment) -> Duration {
+        Duration::from_micros(self.start_in_us[target.service].load(Relaxed))
+    }
+
+    fn claim(&self, target: Target, commitment: Commitment) -> Claim {
+        self.claims.fetch_add(1, Relaxed);
+        Claim { target, commitment, cost_ns: 0 }
+    }
+
+    fn release(&self, _: Claim) {
+        self.claims.fetch_sub(1, Relaxed);
+    }
+}

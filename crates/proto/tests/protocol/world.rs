@@ -1,0 +1,283 @@
+//! One server of two lanes, many callers, and the wire between them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use oncue_proto::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::workers::{FakeWorkers, WRITE};
+
+pub(crate) const TIMEOUT: Duration = Duration::from_millis(20);
+const ONE_WAY: Duration = Duration::from_micros(25);
+const HANDLER: Duration = Duration::from_micros(20);
+const LANES: usize = 2;
+
+pub(crate) const fn micros(count: u64) -> Duration {
+    Duration::from_micros(count)
+}
+
+/// The chance that a datagram meets each fate.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Weather {
+    pub(crate) loss: f64,
+    pub(crate) duplicate: f64,
+    /// Held back by up to 2 ms, or now and then by 200.
+    pub(crate) delay: f64,
+    /// The handler declines.
+    pub(crate) decline: f64,
+}
+
+pub(crate) struct Record {
+    pub(crate) is_write: bool,
+    pub(crate) started_at: Time,
+    request_bytes: usize,
+    response_bytes: usize,
+    pub(crate) runs: Vec<Time>,
+    pub(crate) ending: Option<(Time, Ending)>,
+}
+
+pub(crate) struct Client {
+    pub(crate) caller: Caller<usize>,
+    pub(crate) origin: Arc<Origin>,
+    replicas: Arc<Replicas>,
+    pub(crate) is_cut_off: bool,
+}
+
+pub(crate) struct Host {
+    pub(crate) lanes: Vec<Server>,
+    pub(crate) link: Arc<Downlink>,
+    pub(crate) workers: Arc<FakeWorkers>,
+    running: Vec<(Time, usize, Job)>,
+}
+
+pub(crate) struct World {
+    pub(crate) now: Time,
+    pub(crate) random: StdRng,
+    pub(crate) weather: Weather,
+    pub(crate) host: Host,
+    pub(crate) is_down: bool,
+    pub(crate) clients: Vec<Client>,
+    pub(crate) records: Vec<Record>,
+    /// Datagrams and bytes sent toward the server, and toward callers.
+    pub(crate) sent: [(usize, usize); 2],
+    settings: Settings,
+    wire: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
+    transmit: Transmit,
+}
+
+fn address(node: usize) -> SocketAddr {
+    ([10, 0, 0, 1], node as u16).into()
+}
+
+/// A message that names its call. Each run of a read answers differently, so that a response put
+/// together from two runs would show.
+fn message(call: usize, run: usize, len: usize) -> Buffer {
+    let head = [call as u32, run as u32].map(u32::to_le_bytes).concat();
+    let body = (head.len()..len).map(|at| (at ^ at >> 8 ^ call ^ (run * 85)) as u8);
+    head.iter().copied().chain(body).collect::<Vec<_>>().into()
+}
+
+fn word(bytes: &[u8], index: usize) -> usize {
+    u32::from_le_bytes(bytes[4 * index..][..4].try_into().unwrap()) as usize
+}
+
+impl Host {
+    fn new(settings: Settings, random: &mut StdRng) -> Self {
+        let (workers, link) =
+            (Arc::<FakeWorkers>::default(), Arc::new(Downlink::new(&settings, LANES)));
+        let lane =
+            |lane| Server::new(settings, lane, workers.clone(), link.clone(), random.random());
+        Self { lanes: (0..LANES).map(lane).collect(), link, workers, running: Vec::new() }
+    }
+}
+
+impl World {
+    pub(crate) fn new(seed: u64, settings: Settings, clients: usize) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let client = |index| {
+            let origin = Arc::new(Origin::new(&settings, None, Downlink::new(&settings, 0).into()));
+            let route = Arc::new(Route::new(address(9999), 0, index as u8));
+            let replicas = Arc::new(Replicas::new(origin.clone(), [route]));
+            let caller = Caller::new(settings, 0, random.random());
+            Client { caller, origin, replicas, is_cut_off: false }
+        };
+        Self {
+            clients: (0..clients).map(client).collect(),
+            host: Host::new(settings, &mut random),
+            now: Time::from_nanos(1_000_000_000),
+            weather: Weather::default(),
+            is_down: false,
+            records: Vec::new(),
+            sent: Default::default(),
+            wire: BTreeMap::new(),
+            transmit: Transmit::default(),
+            random,
+            settings,
+        }
+    }
+
+    /// Sizes under eight bytes are raised to that, to hold the call's number.
+    pub(crate) fn call(&mut self, client: usize, method: MethodId, sizes: (usize, usize)) -> usize {
+        self.call_with(client, method, sizes, |call| call)
+    }
+
+    pub(crate) fn call_with(
+        &mut self,
+        client: usize,
+        method: MethodId,
+        (request_bytes, response_bytes): (usize, usize),
+        change: impl FnOnce(Call) -> Call,
+    ) -> usize {
+        let (id, is_write, started_at) = (self.records.len(), method == WRITE, self.now);
+        let (runs, ending) = (Vec::new(), None);
+        self.records.push(Record {
+            is_write,
+            started_at,
+            request_bytes,
+            response_bytes,
+            runs,
+            ending,
+        });
+        let call = Call {
+            replicas: self.clients[client].replicas.clone(),
+            first_replica: 0,
+            method,
+            is_write,
+            payload: message(id, 0, request_bytes),
+            deadline: self.now + TIMEOUT,
+            priority: u8::MAX,
+            may_hedge: true,
+            may_retry: true,
+            cancel_id: Some(id as u64),
+        };
+        self.clients[client].caller.start(self.now, change(call), id);
+        id
+    }
+
+    pub(crate) fn restart_server(&mut self) {
+        self.host = Host::new(self.settings, &mut self.random);
+    }
+
+    pub(crate) fn is_answered(&self, call: usize) -> bool {
+        matches!(self.records[call].ending, Some((_, Ending::Response(Status::Ok, _))))
+    }
+
+    pub(crate) fn counters(&self) -> Counters {
+        let callers = self.clients.iter().map(|client| client.caller.counters());
+        callers.chain(self.host.lanes.iter().map(Server::counters)).sum()
+    }
+
+    pub(crate) fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        loop {
+            let due = (self.clients.iter().map(|client| client.caller.due_at()))
+                .chain(self.host.lanes.iter().map(Server::due_at))
+                .chain(self.host.running.first().map(|(at, ..)| *at))
+                .chain(self.wire.keys().next().map(|(at, _)| *at));
+            self.now = due.fold(end, Time::min).max(self.now);
+            self.step();
+            if self.now == end {
+                return;
+            }
+        }
+    }
+
+    /// Runs until every record of a call has expired, and checks that nothing is left held.
+    pub(crate) fn assert_drains(&mut self) {
+        self.run_for(Duration::from_secs(1));
+        assert!(self.records.iter().all(|record| record.ending.is_some()));
+        for client in &self.clients {
+            assert_eq!((client.caller.open_calls(), client.origin.credit_held_bytes()), (0, 0));
+        }
+        assert_eq!((self.host.link.granted_bytes(), self.host.workers.open_claims()), (0, 0));
+        for lane in &self.host.lanes {
+            assert_eq!((lane.open_requests(), lane.held_bytes()), (0, 0));
+        }
+    }
+
+    fn step(&mut self) {
+        while let Some(entry) = self.wire.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            let (client, datagram) = entry.remove();
+            let arrival = Arrival { remote: address(client), local: None, at: self.now };
+            let Address { direction, lane } = address_of(&datagram).unwrap();
+            let machine: &mut dyn Machine = match direction {
+                _ if self.clients[client].is_cut_off => continue,
+                Direction::ToServer if self.is_down => continue,
+                Direction::ToServer => &mut self.host.lanes[lane % LANES],
+                Direction::ToCaller => &mut self.clients[client].caller,
+            };
+            machine.handle_datagram(self.now, arrival, &datagram);
+        }
+        self.step_server();
+        for client in 0..self.clients.len() {
+            self.clients[client].caller.handle_timers(self.now);
+            while self.clients[client].caller.poll_transmit(self.now, &mut self.transmit) {
+                self.put_on_wire(0, client);
+            }
+            while let Some((call, ending)) = self.clients[client].caller.poll_ending() {
+                self.end(call, ending);
+            }
+        }
+    }
+
+    fn step_server(&mut self) {
+        while self.host.running.first().is_some_and(|(at, ..)| *at <= self.now) {
+            let (_, lane, job) = self.host.running.remove(0);
+            let answer = self.handle(&job.payload);
+            self.host.lanes[lane].answer(job.handle, answer);
+            self.host.workers.release(job.claim);
+        }
+        for lane in 0..LANES {
+            self.host.lanes[lane].handle_timers(self.now);
+            while let Some(job) = self.host.lanes[lane].poll_job() {
+                self.host.running.push((self.now + HANDLER, lane, job));
+            }
+            while self.host.lanes[lane].poll_transmit(self.now, &mut self.transmit) {
+                self.put_on_wire(1, self.transmit.remote.port().into());
+            }
+        }
+    }
+
+    fn handle(&mut self, request: &[u8]) -> Answer {
+        let (call, declines) = (word(request, 0), self.random.random_bool(self.weather.decline));
+        let record = &mut self.records[call];
+        assert_eq!(request, &message(call, 0, record.request_bytes)[..]);
+        if declines {
+            return Answer::Busy;
+        }
+        record.runs.push(self.now);
+        Answer::Response(Status::Ok, message(call, record.runs.len(), record.response_bytes))
+    }
+
+    fn end(&mut self, call: usize, ending: Ending) {
+        let record = &mut self.records[call];
+        if let Ending::Response(_, body) = &ending {
+            assert!((1..=record.runs.len()).contains(&word(body, 1)));
+            assert_eq!(*body, message(call, word(body, 1), record.response_bytes));
+        }
+        assert!(record.ending.replace((self.now, ending)).is_none(), "a call ends once");
+    }
+
+    fn put_on_wire(&mut self, direction: usize, client: usize) {
+        for datagram in self.transmit.datagrams() {
+            assert!(datagram.len() + 28 <= self.settings.mtu);
+            let (count, bytes) = self.sent[direction];
+            self.sent[direction] = (count + 1, bytes + datagram.len());
+            let Weather { loss, duplicate, delay, .. } = self.weather;
+            for _ in 0..1 + usize::from(self.random.random_bool(duplicate)) {
+                let longest_us = if self.random.random_bool(0.1) { 200_000 } else { 2_000 };
+                let late_us = u64::from(self.random.random_bool(delay)) * longest_us;
+                let at = self.now + ONE_WAY + micros(self.random.random_range(0..=late_us));
+                let order =
+                    self.wire.range(..=(at, u64::MAX)).next_back().map_or(0, |(key, _)| key.1 + 1);
+                if !self.random.random_bool(loss) {
+                    self.wire.insert((at, order), (client, datagram.to_vec()));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Predictions and shares, with time supplied by hand.
+
+use std::time::Duration;
+
+use oncue_proto::{Commitment, MethodId, Target, Time, Workers};
+use oncue_sched::{Lending, MethodSpec, Picker, Reviewer, Scheduler, ServiceSpec};
+
+const COST: Duration = Duration::from_micros(100);
+
+/// Eight cores: six guaranteed to `big` and two to `small`, whose requests take 100 µs.
+fn scheduler(lending: Lending) -> (Scheduler, [Target; 2]) {
+    let spec = |name, guaranteed_cores| {
+        let methods = vec![MethodSpec { name: "run", is_write: false }];
+        ServiceSpec { name, guaranteed_cores, methods }
+    };
+    let scheduler = Scheduler::new(&[spec("big", 6.0), spec("small", 2.0)], 8, lending);
+    let targets = ["big", "small"].map(|name| scheduler.find(MethodId::new(name, "run")).unwrap());
+    for &target in targets.iter().cycle().take(1000) {
+        scheduler.settle(scheduler.claim(target, Commitment::Committed), COST);
+    }
+    (scheduler, targets)
+}
+
+fn cores_after_review(scheduler: &Scheduler, availability: [f64; 8]) -> Vec<f64> {
+    let mut reviewer = Reviewer::new(scheduler);
+    for second in [1, 2] {
+        reviewer.review(Time::ZERO + Duration::from_secs(second), scheduler, &availability);
+    }
+    scheduler.loads().map(|load| load.cores).collect()
+}
+
+fn queue(scheduler: &Scheduler, target: Target, commitment: Commitment, count: usize) {
+    (0..count).for_each(|_| drop(scheduler.claim(target, commitment)));
+}
+
+#[test]
+fn a_request_starts_when_one_core_is_free() {
+    let (scheduler, [_, small]) = scheduler(Lending::Lent);
+    let start_us = |behind| scheduler.start_in(small, behind).as_secs_f64() * 1e6;
+    queue(&scheduler, small, Commitment::Committed, 1);
+    assert_eq!(start_us(Commitment::Committed), 0.0);
+    queue(&scheduler, small, Commitment::Committed, 4);
+    queue(&scheduler, small, Commitment::Announced, 4);
+    assert_eq!(start_us(Commitment::Committed).round(), 200.0);
+    assert_eq!(start_us(Commitment::Announced).round(), 400.0);
+}
+
+#[test]
+fn idle_cores_are_counted_on_until_their_owner_has_work() {
+    let (scheduler, [big, _]) = scheduler(Lending::Lent);
+    assert_eq!(cores_after_review(&scheduler, [1.0; 8]), [8.0, 8.0]);
+    queue(&scheduler, big, Commitment::Committed, 100);
+    assert_eq!(cores_after_review(&scheduler, [1.0; 8]), [8.0, 2.0]);
+    assert_eq!(cores_after_review(&self::scheduler(Lending::Fixed).0, [1.0; 8]), [6.0, 2.0]);
+}
+
+#[test]
+fn cores_that_the_kernel_takes_away_put_the_start_back() {
+    let (scheduler, [big, _]) = scheduler(Lending::Lent);
+    queue(&scheduler, big, Commitment::Committed, 23);
+    let start_us = |availability| {
+        cores_after_review(&scheduler, availability);
+        (scheduler.start_in(big, Commitment::Committed).as_secs_f64() * 1e6).round()
+    };
+    assert_eq!([start_us([1.0; 8]), start_us([0.5; 8])], [200.0, 500.0]);
+}
+
+#[test]
+fn one_stall_does_not_poison_a_cost() {
+    let (scheduler, [big, _]) = scheduler(Lending::Lent);
+    scheduler.settle(scheduler.claim(big, Commitment::Committed), Duration::from_millis(27));
+    assert!(scheduler.cost(big) < COST * 5 / 4);
+}
+
+#[test]
+fn a_core_divides_its_time_by_the_shares_whatever_requests_cost() {
+    let mut picker = Picker::new(&scheduler(Lending::Lent).0, 0);
+    let costs = [Duration::from_micros(3), Duration::from_micros(300)];
+    // Having had the core to itself earns the other service no lasting claim on it.
+    (0..10_000).for_each(|_| picker.charge(1, costs[1]));
+    let mut used = [Duration::ZERO; 2];
+    for _ in 0..100_000 {
+        let service = picker.order().next().unwrap();
+        picker.charge(service, costs[service]);
+        used[service] += costs[service];
+    }
+    assert!((used[0].div_duration_f64(used[1]) - 3.0).abs() < 0.05, "{used:?}");
+}
