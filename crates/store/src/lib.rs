@@ -1,0 +1,40 @@
+//! The replicated store, with no I/O, clock, threads or randomness of its own.
+//!
+//! A [`Replica`] is one of the (usually three) copies of a shard. It takes the time and an input, and gives back
+//! [`Output`]s: messages to send, things to flush, and answers. Reads do not go through it: they use an immutable
+//! [`View`], which any thread may hold. A [`Writer`] is a client's half of the write protocol.
+//!
+//! `docs/store.md` states the promises and the restart rule.
+
+mod codec;
+mod replica;
+mod request;
+mod state;
+mod table;
+mod write;
+mod writer;
+
+pub use codec::{Malformed, decode, encode};
+pub use raft::eraftpb::Entry;
+pub use replica::{
+    Disk, Envelope, Limits, Output, Problem, Promises, Recovery, Replica, Room, Save, Settings,
+    Status, TrustError, Urgency,
+};
+pub use request::{Answer, Progress, Refusal, WriteRequest};
+pub use state::{Snapshot, SnapshotReader, View};
+pub use table::{ItemRef, Table, TableBuilder};
+pub use write::{
+    Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
+};
+pub use writer::{Attempt, Ending, Step, Writer};
+
+/// The most replicas that a shard can have.
+pub const REPLICAS_MAX: usize = 3;
+
+/// A reading of the caller's monotonic clock, from any origin. Readings of two machines are never compared.
+pub type Time = std::time::Duration;
+
+/// The shard, out of `shard_count`, that holds `key`. It is the same on every machine and in every release.
+pub fn shard_of(key: &[u8], shard_count: usize) -> usize {
+    ((u128::from(xxhash_rust::xxh3::xxh3_64(key)) * shard_count as u128) >> 64) as usize
+}

@@ -1,0 +1,176 @@
+//! Which messages are believed, and who is sent what.
+
+use raft::ProgressState;
+use raft::eraftpb::{Message, MessageType};
+
+use super::message::{Body, Kind, RaftMessage, Standing};
+use super::peer::Peer;
+use super::settings::{LOYALTY, PRESENCE};
+use super::{Disk, Envelope, Output, Replica, raft_id};
+use crate::Time;
+
+/// A body, bound to the incarnation that it was made for.
+pub(super) struct Letter {
+    to: usize,
+    addressee: Option<u128>,
+    body: Body,
+}
+
+impl Replica {
+    /// Takes an envelope from the replica of rank `from`.
+    pub fn handle_envelope(
+        &mut self,
+        from: usize,
+        Envelope { sender, addressee, body }: Envelope,
+        now: Time,
+    ) {
+        self.now = now;
+        if from >= self.settings.replicas || from == self.settings.rank {
+            return;
+        }
+        if sender.history > self.promises.history && sender.disk == Disk::Whole {
+            self.discard_for(sender.history);
+        }
+        self.note_standing(from, sender);
+        if addressee != Some(self.restart.incarnation) || sender.history != self.promises.history {
+            self.peers[from].needs_greeting = true;
+            return;
+        }
+        match body {
+            Body::Hello => {}
+            Body::Raft(message) => self.handle_raft(from, message, sender.commit),
+            Body::Reform { term, log_end } => self.handle_reform(from, term, log_end),
+            Body::ReformVote { term } => self.handle_reform_vote(from, term),
+            Body::Chunk(chunk) => self.handle_chunk(from, chunk),
+            Body::ChunkTaken { transfer, next } => self.handle_chunk_taken(from, transfer, next),
+        }
+    }
+
+    fn note_standing(&mut self, from: usize, standing: Standing) {
+        // Incarnations have no order, so a late message brings an old one back for a moment. That costs only time.
+        if self.peers[from].incarnation() != Some(standing.incarnation) {
+            self.forget(from);
+        }
+        let peer = &mut self.peers[from];
+        peer.heard_at = self.now;
+        if peer.standing.is_none_or(|known| known.number < standing.number) {
+            peer.standing = Some(standing);
+        }
+    }
+
+    /// Forgets what a peer's last incarnation acknowledged: the next may not have it.
+    fn forget(&mut self, rank: usize) {
+        self.peers[rank] = Peer::default();
+        let next_index = self.log_end().index + 1;
+        self.node.raft.msgs.retain(|message| message.to != raft_id(rank));
+        if self.node.raft.lead_transferee == Some(raft_id(rank)) {
+            self.node.raft.abort_leader_transfer();
+        }
+        let progress = self.progress_of(rank);
+        progress.become_probe();
+        (progress.matched, progress.next_idx, progress.recent_active) = (0, next_index, false);
+    }
+
+    fn handle_raft(&mut self, from: usize, message: RaftMessage, senders_commit: u64) {
+        let (kind, term) = (message.kind, message.term);
+        let believed = match kind {
+            Kind::Heartbeat => true,
+            Kind::Append => self.can_queue_flushes(),
+            Kind::AppendResponse | Kind::HeartbeatResponse => self.counts(from),
+            Kind::PreVote => self.restart.trusted && !self.is_led_within(LOYALTY),
+            Kind::Vote | Kind::PreVoteResponse | Kind::VoteResponse => self.restart.trusted,
+            Kind::TimeoutNow => self.may_campaign(),
+        };
+        // To the library, term 0 marks a message from itself.
+        if !believed || term == 0 {
+            return;
+        }
+        // Its errors only say that a message was of no use.
+        let _ = self.node.step(message.into_library(raft_id(from), raft_id(self.settings.rank)));
+        if term != self.term() {
+            return;
+        }
+        match kind {
+            Kind::Heartbeat | Kind::Append if !self.leads() => self.hear_leader(senders_commit),
+            Kind::AppendResponse | Kind::HeartbeatResponse if self.leads() => {
+                self.peers[from].followed_at = Some(self.now);
+                // A reordered rejection can pull this below what is matched (raft-rs 557, fixed after 0.7.0).
+                let progress = self.progress_of(from);
+                progress.next_idx = progress.next_idx.max(progress.matched + 1);
+            }
+            Kind::Vote | Kind::TimeoutNow => self.postpone_election(),
+            _ => {}
+        }
+    }
+
+    /// Turns one of the library's messages into a letter, unless it must not or need not be sent.
+    pub(super) fn letter_from_library(&mut self, message: Message) -> Option<Letter> {
+        let to = message.to as usize - 1;
+        let as_leader =
+            [MessageType::MsgAppend, MessageType::MsgHeartbeat, MessageType::MsgSnapshot];
+        if as_leader.contains(&message.msg_type) && !self.counts(to) {
+            return None;
+        }
+        if message.msg_type == MessageType::MsgSnapshot {
+            self.start_transfer(to);
+        }
+        RaftMessage::from_library(message).map(|message| self.letter(to, Body::Raft(message)))
+    }
+
+    pub(super) fn letter(&self, to: usize, body: Body) -> Letter {
+        Letter { to, addressee: self.peers[to].incarnation(), body }
+    }
+
+    pub(super) fn send(&mut self, to: usize, body: Body) {
+        self.post(self.letter(to, body));
+    }
+
+    pub(super) fn post(&mut self, Letter { to, addressee, body }: Letter) {
+        // Others discard their data when they hear of a new history, so it must be on our disk first.
+        if self.restart.history_is_saved {
+            self.envelopes_sent += 1;
+            self.outputs
+                .push_back(Output::Send(to, Envelope { sender: self.standing(), addressee, body }));
+        }
+    }
+
+    /// While all is well, heartbeats and their answers say everything, and two followers say nothing to each other.
+    pub(super) fn greet_peers(&mut self) {
+        let unsettled = !self.restart.trusted || !self.is_led_within(LOYALTY);
+        for rank in self.peer_ranks() {
+            let suspect =
+                self.peers[rank].present(self.now).is_some_and(|standing| !standing.trusted);
+            let unheard = self.leads() && !self.counts(rank);
+            if std::mem::take(&mut self.peers[rank].needs_greeting)
+                || unsettled
+                || suspect
+                || unheard
+            {
+                self.send(rank, Body::Hello);
+            }
+        }
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        Standing {
+            incarnation: self.restart.incarnation,
+            number: self.envelopes_sent,
+            history: self.promises.history,
+            trusted: self.restart.trusted,
+            led: self.is_led_within(PRESENCE),
+            disk: self.promises.disk,
+            room: self.own_room(),
+            term: self.term(),
+            log_end: self.log_end(),
+            commit: self.node.raft.raft_log.committed,
+        }
+    }
+
+    pub(super) fn progress_of(&mut self, rank: usize) -> &mut raft::Progress {
+        self.node.raft.mut_prs().get_mut(raft_id(rank)).expect("a shard's replicas never change")
+    }
+
+    pub(super) fn is_replicating_to(&mut self, rank: usize) -> bool {
+        self.progress_of(rank).state == ProgressState::Replicate
+    }
+}

@@ -1,0 +1,156 @@
+//! Heartbeats, elections, and handing over the lead.
+
+use std::time::Duration;
+
+use raft::StateRole;
+
+use super::settings::{ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FRESHNESS, LOYALTY, PRESENCE};
+use super::{Replica, raft_id};
+use crate::Time;
+
+/// Writes are refused during a handover, so one that is not over in this time is called off.
+const HANDOVER_TIME_MAX: Duration = Duration::from_millis(50);
+/// The least time from taking the lead, or from a failed handover, to a handover.
+const HANDOVER_INTERVAL: Duration = Duration::from_millis(500);
+/// An election that is lost doubles the wait, this many times at most, so that one succeeds on slow disks too.
+const ELECTION_DOUBLINGS_MAX: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Leading {
+    leader_heard_at: Option<Time>,
+    /// When the wait for the next election began.
+    quiet_since: Time,
+    elections_lost: u32,
+    /// The term that this replica leads, and since when.
+    tenure: Option<(u64, Time)>,
+    handover_at: Time,
+    /// A commit index of the leader's, and when it was heard. Applying it shows that we were up to date then.
+    target: Option<(u64, Time)>,
+}
+
+impl Replica {
+    /// Whether it leads, or heard from a leader within `span`.
+    pub(super) fn is_led_within(&self, span: Duration) -> bool {
+        self.leads()
+            || self.leading.leader_heard_at.is_some_and(|heard_at| self.now <= heard_at + span)
+    }
+
+    /// The rank of the leader, if it was heard from just now.
+    pub(super) fn leader(&self) -> Option<usize> {
+        (self.node.raft.leader_id as usize).checked_sub(1).filter(|_| self.is_led_within(LOYALTY))
+    }
+
+    pub(super) fn hear_leader(&mut self, commit: u64) {
+        self.leading.leader_heard_at = Some(self.now);
+        self.leading.elections_lost = 0;
+        self.postpone_election();
+        if self.leading.target.is_none_or(|(_, heard_at)| heard_at + FRESHNESS < self.now) {
+            self.leading.target = Some((commit, self.now));
+        }
+    }
+
+    pub(super) fn postpone_election(&mut self) {
+        self.leading.quiet_since = self.now;
+    }
+
+    pub(super) fn may_campaign(&self) -> bool {
+        // The library looks through its unapplied entries first, and panics if a snapshot is replacing them.
+        self.restart.trusted
+            && !self.leads()
+            && self.node.raft.raft_log.applied == self.state.summary.index
+    }
+
+    pub(super) fn election_due_at(&self) -> Option<Time> {
+        let wait = match self.node.raft.state {
+            // Asking again disturbs nobody.
+            StateRole::PreCandidate => BEAT,
+            _ => ELECTION,
+        } + ELECTION_STAGGER * self.settings.rank as u32;
+        let able = self.may_campaign() && self.is_flushed() && !self.is_reforming();
+        able.then_some(self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
+    }
+
+    pub(super) fn campaign_if_due(&mut self) {
+        if self.election_due_at().is_some_and(|due_at| due_at <= self.now) {
+            if self.node.raft.state == StateRole::Candidate {
+                self.leading.elections_lost =
+                    ELECTION_DOUBLINGS_MAX.min(self.leading.elections_lost + 1);
+            }
+            self.postpone_election();
+            self.node.campaign().expect("campaigning cannot fail");
+        }
+    }
+
+    /// Notices that the lead was won or lost.
+    pub(super) fn notice_role(&mut self) {
+        let term = self.leads().then(|| self.term());
+        if term != self.leading.tenure.map(|(term, _)| term) {
+            let tenure = term.map(|term| (term, self.now));
+            self.leading = Leading {
+                tenure,
+                quiet_since: self.now,
+                handover_at: self.now,
+                ..Leading::default()
+            };
+            self.abandon_waiting();
+            for peer in &mut self.peers {
+                (peer.followed_at, peer.transfer) = (None, None);
+            }
+        }
+    }
+
+    /// Whether, as leader, it has heard from a majority within `span`, or is too new to know.
+    pub(super) fn is_followed_within(&self, span: Duration) -> bool {
+        self.leading.tenure.is_none_or(|(_, since)| self.now <= since + span)
+            || self.majority_with(|peer| peer.followed_within(span, self.now))
+    }
+
+    /// A leader's work at each beat.
+    pub(super) fn lead(&mut self) {
+        if !self.is_followed_within(ABDICATION) {
+            return self.node.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
+        for rank in self.peer_ranks() {
+            if self.peers[rank].present(self.now).is_none() {
+                self.node.report_unreachable(raft_id(rank));
+                self.progress_of(rank).recent_active = false;
+            }
+        }
+        self.node.ping();
+        if self.now >= self.leading.handover_at + HANDOVER_TIME_MAX {
+            self.node.raft.abort_leader_transfer();
+        }
+        if self.now >= self.leading.handover_at + HANDOVER_INTERVAL
+            && let Some(rank) = self.peer_ranks().find(|&rank| self.should_hand_over_to(rank))
+        {
+            self.leading.handover_at = self.now;
+            self.node.transfer_leader(raft_id(rank));
+        }
+    }
+
+    /// The map spreads leaders by making each shard's first replica lead. And a leader needs a disk that works.
+    fn should_hand_over_to(&mut self, rank: usize) -> bool {
+        let peer = &self.peers[rank];
+        let able = peer.followed_within(LOYALTY, self.now)
+            && peer.standing.is_some_and(|standing| standing.trusted && standing.room.disk);
+        let near = self.progress_of(rank).matched + 16 >= self.node.raft.raft_log.committed;
+        able && near && self.is_replicating_to(rank) && (rank == 0 || !self.own_room().disk)
+    }
+
+    /// Extends the time for which reads are answered, if the replica has just shown itself to be up to date.
+    pub(super) fn refresh(&mut self) {
+        let applied = &self.state.summary;
+        let current_at = if !self.leads() {
+            self.leading
+                .target
+                .take_if(|(commit, _)| *commit <= applied.index)
+                .map(|(_, heard_at)| heard_at)
+        } else {
+            let followed = self.majority_with(|peer| peer.followed_within(PRESENCE, self.now));
+            (followed && applied.term == self.term()).then_some(self.now)
+        };
+        if let Some(current_at) = current_at.filter(|_| self.restart.trusted) {
+            self.serving.allow_reads_until(current_at + FRESHNESS);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! What replicas say to each other.
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::{Disk, Room};
+
+/// A message between two replicas of a shard. It may be lost, repeated or late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub(super) sender: Standing,
+    /// The incarnation that the body is meant for. Any other ignores it.
+    pub(super) addressee: Option<u128>,
+    pub(super) body: Body,
+}
+
+/// How soon an [`Envelope`] should go. Those of one urgency should stay in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Small, and must not wait behind bulk data, or leaders would be taken for dead.
+    Control,
+    /// Entries of the log.
+    Entries,
+    /// Part of a snapshot: it should be paced.
+    Snapshot,
+}
+
+impl Envelope {
+    /// How soon it should go.
+    pub fn urgency(&self) -> Urgency {
+        match &self.body {
+            Body::Raft(message) if message.kind == Kind::Append => Urgency::Entries,
+            Body::Chunk(_) => Urgency::Snapshot,
+            _ => Urgency::Control,
+        }
+    }
+}
+
+/// How the sender is doing; on every envelope.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Standing {
+    pub(super) incarnation: u128,
+    /// Orders the standings of one incarnation.
+    pub(super) number: u64,
+    pub(super) history: u64,
+    pub(super) trusted: bool,
+    /// It leads, or has just heard from a leader.
+    pub(super) led: bool,
+    pub(super) disk: Disk,
+    pub(super) room: Room,
+    pub(super) term: u64,
+    pub(super) log_end: LogEnd,
+    pub(super) commit: u64,
+}
+
+/// The last entry of a log. The greater of two is the more advanced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct LogEnd {
+    pub(super) term: u64,
+    pub(super) index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// Nothing but the standing.
+    Hello,
+    Raft(RaftMessage),
+    Reform {
+        term: u64,
+        log_end: LogEnd,
+    },
+    ReformVote {
+        term: u64,
+    },
+    Chunk(Chunk),
+    /// `next` is the chunk that is wanted, or `None` once the snapshot is installed.
+    ChunkTaken {
+        transfer: TransferId,
+        next: Option<u64>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct TransferId {
+    pub(super) term: u64,
+    pub(super) number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Chunk {
+    pub(super) transfer: TransferId,
+    pub(super) number: u64,
+    pub(super) bytes: Bytes,
+}
+
+/// The Raft messages that cross the network. Proposals and reads are never forwarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    TimeoutNow,
+}
+
+const KINDS: [(Kind, MessageType); 9] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::AppendResponse, MessageType::MsgAppendResponse),
+    (Kind::Heartbeat, MessageType::MsgHeartbeat),
+    (Kind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
+    (Kind::PreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
+    (Kind::Vote, MessageType::MsgRequestVote),
+    (Kind::VoteResponse, MessageType::MsgRequestVoteResponse),
+    (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
+];
+
+/// The library's message in our own encoding, so that bytes from the network never reach its protobuf parser.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct RaftMessage {
+    pub(super) kind: Kind,
+    pub(super) term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    reject: bool,
+    reject_hint: u64,
+    context: Bytes,
+    /// The term and data of the entries that follow `index`.
+    entries: Vec<(u64, Bytes)>,
+}
+
+impl RaftMessage {
+    pub(super) fn from_library(message: Message) -> Option<Self> {
+        let (kind, _) = KINDS.into_iter().find(|(_, library)| *library == message.msg_type)?;
+        let Message {
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            reject_hint,
+            context,
+            entries,
+            ..
+        } = message;
+        let entries = entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
+        Some(Self {
+            kind,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            reject_hint,
+            context,
+            entries,
+        })
+    }
+
+    pub(super) fn into_library(self, from: u64, to: u64) -> Message {
+        let Self {
+            kind,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            reject_hint,
+            context,
+            entries,
+        } = self;
+        let (_, msg_type) =
+            KINDS.into_iter().find(|(ours, _)| *ours == kind).expect("every kind is listed");
+        let entry = |((term, data), offset)| Entry {
+            term,
+            index: index.wrapping_add(offset),
+            data,
+            ..Entry::default()
+        };
+        let entries = entries.into_iter().zip(1..).map(entry).collect();
+        let header = Message { msg_type, from, to, term, log_term, index, ..Message::default() };
+        Message { commit, commit_term, reject, reject_hint, context, entries, ..header }
+    }
+}

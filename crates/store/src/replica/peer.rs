@@ -1,0 +1,37 @@
+//! What a replica knows of another.
+
+use super::message::Standing;
+use super::settings::PRESENCE;
+use super::transfer::Outgoing;
+use crate::Time;
+
+/// Everything here is about one incarnation of the peer, and is dropped when another appears.
+#[derive(Default)]
+pub(super) struct Peer {
+    pub(super) standing: Option<Standing>,
+    pub(super) heard_at: Time,
+    /// It does not know our incarnation yet.
+    pub(super) needs_greeting: bool,
+    /// When it last answered us as its leader.
+    pub(super) followed_at: Option<Time>,
+    /// The term in which we proposed to admit it.
+    pub(super) admission_term: Option<u64>,
+    /// The term in which it voted for our reform.
+    pub(super) reform_term: Option<u64>,
+    pub(super) transfer: Option<Outgoing>,
+}
+
+impl Peer {
+    pub(super) fn incarnation(&self) -> Option<u128> {
+        self.standing.map(|standing| standing.incarnation)
+    }
+
+    /// Its standing, if it is not away.
+    pub(super) fn present(&self, now: Time) -> Option<&Standing> {
+        self.standing.as_ref().filter(|_| now <= self.heard_at + PRESENCE)
+    }
+
+    pub(super) fn followed_within(&self, span: Time, now: Time) -> bool {
+        self.followed_at.is_some_and(|followed_at| now <= followed_at + span)
+    }
+}

@@ -1,0 +1,166 @@
+//! What a replica keeps on disk, and how it makes sense of whatever it finds there.
+
+use raft::eraftpb::{Entry, HardState};
+use serde::{Deserialize, Serialize};
+
+use super::Settings;
+use super::log::{Log, entry_bytes};
+use super::message::LogEnd;
+use crate::Snapshot;
+use crate::state::State;
+
+/// What a disk is known to be. An old copy cannot be told from a `Whole` one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disk {
+    /// It was found empty, and has not caught up since.
+    #[default]
+    Empty,
+    /// It was found corrupt, and has not caught up since.
+    Damaged,
+    /// Nothing is known to be missing.
+    Whole,
+}
+
+/// What a replica must remember besides its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promises {
+    pub(super) term: u64,
+    pub(super) vote: u64,
+    pub(super) commit: u64,
+    /// Rises when an operator chooses a replica to trust. Logs of different histories are never compared.
+    pub(super) history: u64,
+    /// The history for which this replica last discarded its data. Snapshots from before then are void.
+    pub(super) discarded_for: u64,
+    pub(super) disk: Disk,
+}
+
+/// A change to the log on disk. It must be atomic, and flushed after all earlier ones.
+#[derive(Clone, Debug)]
+pub struct Save {
+    /// For [`Replica::handle_saved`](crate::Replica::handle_saved).
+    pub number: u64,
+    /// First, remove every entry.
+    pub clear: bool,
+    /// Then add these, in place of any at or after the index of the first.
+    pub entries: Vec<Entry>,
+    /// Then remove the entries before this index.
+    pub compact_before: Option<u64>,
+    /// Replaces the last.
+    pub promises: Promises,
+}
+
+/// A replica's data, as it is read back from disk.
+pub struct Recovery {
+    pub(super) settings: Settings,
+    pub(super) promises: Promises,
+    pub(super) state: State,
+    pub(super) log: Log,
+    pub(super) bytes_since_snapshot: u64,
+    /// The log on disk does not continue the snapshot, and has to be cleared.
+    pub(super) log_is_void: bool,
+    /// The entries that are still to come continue the state.
+    joined: bool,
+    /// The last good entry after the snapshot.
+    last: Option<Entry>,
+    /// The log on disk goes on after `last`, but is of no use from there.
+    broken: bool,
+}
+
+impl Recovery {
+    /// Starts from what the disk holds, if anything. The log follows, through [`Recovery::push`].
+    pub fn new(settings: Settings, promises: Option<Promises>, snapshot: Option<Snapshot>) -> Self {
+        let mut promises = promises.unwrap_or_default();
+        let snapshot = snapshot.filter(|snapshot| snapshot.history >= promises.discarded_for);
+        let history = snapshot.as_ref().map_or(0, |snapshot| snapshot.history);
+        let log_is_void = history > promises.history;
+        if log_is_void {
+            promises = Promises { history, commit: 0, disk: Disk::Damaged, ..promises };
+        }
+        let state = snapshot
+            .map_or_else(|| State::new(settings.preloaded.clone()), |snapshot| snapshot.state);
+        let log = Log::new(settings.replicas, applied_end(&state));
+        Self {
+            settings,
+            promises,
+            state,
+            log,
+            bytes_since_snapshot: 0,
+            log_is_void,
+            joined: true,
+            last: None,
+            broken: false,
+        }
+    }
+
+    /// Records that something on the disk could not be read.
+    pub fn mark_damaged(&mut self) {
+        self.promises.disk = Disk::Damaged;
+    }
+
+    /// Records that the next entry could not be read, which makes the rest useless.
+    pub fn push_unreadable(&mut self) {
+        self.broken = true;
+        self.mark_damaged();
+    }
+
+    /// Takes the next entry of the log on disk.
+    pub fn push(&mut self, entry: Entry) {
+        if self.log_is_void || self.broken {
+            return;
+        }
+        let applied = self.log.applied;
+        if entry.index <= applied.index {
+            // A crash can leave a snapshot from the leader beside the shorter or different log that it was to replace.
+            self.joined = LogEnd { term: entry.term, index: entry.index } == applied;
+        } else if !self.joined {
+            self.log_is_void = true;
+        } else if entry.index != self.log.last() + 1 || !self.extend(entry) {
+            self.push_unreadable();
+        }
+    }
+
+    fn extend(&mut self, entry: Entry) -> bool {
+        let committed = entry.index <= self.promises.commit;
+        if committed && self.state.apply(&entry).is_err() {
+            return false;
+        }
+        self.bytes_since_snapshot += if committed { entry_bytes(&entry) } else { 0 };
+        self.last = Some(entry.clone());
+        self.log.append(entry);
+        self.log.applied = applied_end(&self.state);
+        self.log.trim(u64::MAX, self.settings.limits.log_tail_bytes);
+        true
+    }
+
+    /// Settles any disagreement between the promises, the snapshot and the log.
+    pub(super) fn finish(mut self) -> Self {
+        self.log_is_void |= !self.joined || self.broken && self.last.is_none();
+        if self.promises.commit > self.log.last() {
+            self.mark_damaged();
+        }
+        let applied = self.log.applied;
+        self.promises.commit = applied.index;
+        if applied.term > self.promises.term {
+            (self.promises.term, self.promises.vote) = (applied.term, raft::INVALID_ID);
+        }
+        let Promises { term, vote, commit, .. } = self.promises;
+        self.log.hard_state = HardState { term, vote, commit, ..HardState::default() };
+        self
+    }
+
+    /// Cuts a broken log back to its last good entry, by writing that entry again.
+    pub(super) fn repair(&mut self) -> Option<Save> {
+        let entries = vec![self.last.take().filter(|_| self.broken)?];
+        Some(Save {
+            number: 0,
+            clear: false,
+            entries,
+            compact_before: None,
+            promises: self.promises,
+        })
+    }
+}
+
+pub(super) fn applied_end(state: &State) -> LogEnd {
+    LogEnd { term: state.summary.term, index: state.summary.index }
+}

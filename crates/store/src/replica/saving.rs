@@ -1,0 +1,256 @@
+//! Flushes, what waits for them, and compaction.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::eraftpb::{Entry, MessageType};
+
+use super::exchange::Letter;
+use super::log::entry_bytes;
+use super::settings::FLUSH_STALL;
+use super::{Output, Replica, Room, Save};
+use crate::{Snapshot, Time};
+
+/// Once a flush has taken this long, no more entries are accepted, which bounds what waits for the disk.
+const FLUSH_BACKLOG_MAX: Duration = Duration::from_secs(1);
+const SNAPSHOT_RETRY: Duration = Duration::from_secs(1);
+
+/// Something that must wait until everything before it is on disk.
+pub(super) enum AfterFlush {
+    Post(Letter),
+    /// The library's `Ready` of this number.
+    Persisted(u64),
+    OwnVote(u64),
+    AnnounceHistory,
+    BecomeTrusted,
+}
+
+struct Flush {
+    number: u64,
+    started_at: Time,
+    then: Vec<AfterFlush>,
+}
+
+/// The snapshot that the host is writing. There is one at a time, so they reach the disk in order.
+pub(super) enum SnapshotJob {
+    Own { index: u64, log_bytes: u64 },
+    Received(Box<Snapshot>),
+    Void,
+}
+
+#[derive(Default)]
+pub(super) struct Saving {
+    last_number: u64,
+    flushes: VecDeque<Flush>,
+    /// A save is needed even if the library has nothing to save.
+    needed: bool,
+    pub(super) clear: bool,
+    compact_before: Option<u64>,
+    then: Vec<AfterFlush>,
+    pub(super) bytes_since_snapshot: u64,
+    pub(super) snapshot_job: Option<SnapshotJob>,
+    snapshot_after: Time,
+}
+
+impl Saving {
+    /// The first save records what recovery concluded.
+    pub(super) fn new(clear: bool, bytes_since_snapshot: u64) -> Self {
+        Self { needed: true, clear, bytes_since_snapshot, ..Self::default() }
+    }
+
+    /// Clears the log, and makes sure that nothing comes of the work that the host is still doing.
+    pub(super) fn start_over(self) -> Self {
+        let snapshot_job = self.snapshot_job.map(|_| SnapshotJob::Void);
+        Self { last_number: self.last_number, snapshot_job, ..Self::new(true, 0) }
+    }
+}
+
+impl Replica {
+    /// Takes the news that every [`Save`] up to this number is flushed.
+    pub fn handle_saved(&mut self, number: u64, now: Time) {
+        self.now = now;
+        // What the library did since must be handed over before it hears of the flush.
+        self.drain_library();
+        while let Some(flush) = self.saving.flushes.pop_front_if(|flush| flush.number <= number) {
+            flush.then.into_iter().for_each(|step| self.after_flush(step));
+        }
+    }
+
+    /// Takes the end of an [`Output::SaveSnapshot`]. If it failed, the snapshot before must still be on disk.
+    pub fn handle_snapshot_saved(&mut self, saved: bool, now: Time) {
+        self.now = now;
+        match self.saving.snapshot_job.take().expect("a snapshot was asked for") {
+            SnapshotJob::Void => {}
+            SnapshotJob::Received(snapshot) => self.install(saved.then_some(*snapshot)),
+            SnapshotJob::Own { .. } if !saved => self.saving.snapshot_after = now + SNAPSHOT_RETRY,
+            SnapshotJob::Own { index, log_bytes } => {
+                self.saving.bytes_since_snapshot -= log_bytes;
+                self.saving.compact_before = Some(index + 1);
+                self.saving.needed = true;
+            }
+        }
+    }
+
+    /// Saves the promises as they are now, and then takes `step`.
+    pub(super) fn save_then(&mut self, step: AfterFlush) {
+        self.saving.needed = true;
+        self.saving.then.push(step);
+    }
+
+    /// Carries out everything that the library has decided.
+    pub(super) fn drain_library(&mut self) {
+        self.notice_role();
+        while self.node.has_ready() || self.saving.needed {
+            let mut ready = self.node.ready();
+            let mut then = vec![AfterFlush::Persisted(ready.number())];
+            let immediate = ready.take_messages().into_iter().map(|message| (message, true));
+            // An answer to a heartbeat promises nothing about the disk, and must not wait for a slow one.
+            let heartbeat = MessageType::MsgHeartbeatResponse;
+            let held = ready
+                .take_persisted_messages()
+                .into_iter()
+                .map(|held| (held.msg_type == heartbeat, held));
+            for (message, at_once) in
+                immediate.chain(held.map(|(at_once, message)| (message, at_once)))
+            {
+                match self.letter_from_library(message) {
+                    Some(letter) if at_once => self.post(letter),
+                    Some(letter) => then.push(AfterFlush::Post(letter)),
+                    None => {}
+                }
+            }
+            then.append(&mut self.saving.then);
+            let (committed, barriers) = (ready.take_committed_entries(), ready.take_read_states());
+            if ready.must_sync() || self.saving.needed {
+                self.save(ready.take_entries());
+            }
+            self.node.advance_append_async(ready);
+            self.apply(&committed);
+            self.pass_barriers(barriers);
+            match self.saving.flushes.back_mut() {
+                Some(flush) => flush.wait_for(then),
+                None => then.into_iter().for_each(|step| self.after_flush(step)),
+            }
+            self.report_applied();
+            self.notice_role();
+        }
+    }
+
+    fn save(&mut self, entries: Vec<Entry>) {
+        entries.iter().for_each(|entry| self.node.mut_store().append(entry.clone()));
+        let hard_state = self.node.raft.hard_state();
+        let promises = &mut self.promises;
+        (promises.term, promises.vote, promises.commit) =
+            (hard_state.term, hard_state.vote, hard_state.commit);
+        let saving = &mut self.saving;
+        saving.needed = false;
+        saving.last_number += 1;
+        let number = saving.last_number;
+        saving.flushes.push_back(Flush { number, started_at: self.now, then: Vec::new() });
+        let (clear, compact_before) =
+            (std::mem::take(&mut saving.clear), saving.compact_before.take());
+        self.outputs.push_back(Output::Save(Save {
+            number,
+            clear,
+            entries,
+            compact_before,
+            promises: *promises,
+        }));
+    }
+
+    fn after_flush(&mut self, step: AfterFlush) {
+        match step {
+            AfterFlush::Post(letter) => self.post(letter),
+            AfterFlush::Persisted(number) => {
+                self.node.on_persist_ready(number);
+                self.report_applied();
+            }
+            AfterFlush::OwnVote(term) => self.handle_reform_vote(self.settings.rank, term),
+            AfterFlush::AnnounceHistory => self.restart.history_is_saved = true,
+            AfterFlush::BecomeTrusted => self.become_trusted(),
+        }
+    }
+
+    fn report_applied(&mut self) {
+        // Just after a snapshot the state is ahead of what the library knows to be flushed.
+        if self.state.summary.index <= self.node.raft.raft_log.persisted {
+            self.node.advance_apply_to(self.state.summary.index);
+        }
+    }
+
+    pub(super) fn is_flushed(&self) -> bool {
+        self.saving.flushes.is_empty()
+    }
+
+    fn flush_wait(&self) -> Duration {
+        self.saving
+            .flushes
+            .front()
+            .map_or(Duration::ZERO, |flush| self.now.saturating_sub(flush.started_at))
+    }
+
+    pub(super) fn can_queue_flushes(&self) -> bool {
+        self.flush_wait() < FLUSH_BACKLOG_MAX
+    }
+
+    pub(super) fn own_room(&self) -> Room {
+        Room { disk: self.room.disk && self.flush_wait() < FLUSH_STALL, ..self.room }
+    }
+
+    pub(super) fn count_applied(&mut self, entry: &Entry) {
+        self.saving.bytes_since_snapshot += entry_bytes(entry);
+    }
+
+    /// Keeps the log bounded, in memory and on disk.
+    pub(super) fn snapshot_if_due(&mut self) {
+        self.trim_log();
+        let log_bytes = self.saving.bytes_since_snapshot;
+        let limit_bytes =
+            self.settings.limits.log_on_disk_bytes.max(self.state.table.changed_bytes() / 2);
+        // The replicas of a shard take turns, so that a majority's disks are seldom busy at once.
+        let due = log_bytes > limit_bytes + limit_bytes / 8 * self.settings.rank as u64;
+        if due
+            && self.restart.trusted
+            && self.saving.snapshot_job.is_none()
+            && self.now >= self.saving.snapshot_after
+        {
+            self.saving.snapshot_job =
+                Some(SnapshotJob::Own { index: self.state.summary.index, log_bytes });
+            self.outputs.push_back(Output::SaveSnapshot(Box::new(self.snapshot())));
+        }
+    }
+
+    pub(super) fn snapshot(&self) -> Snapshot {
+        Snapshot { state: self.state.clone(), history: self.promises.history }
+    }
+
+    fn trim_log(&mut self) {
+        let limits = self.settings.limits;
+        let applied = self.node.raft.raft_log.applied;
+        let (mut unneeded, mut unneeded_by_present) = (applied, applied);
+        for rank in self.peer_ranks().filter(|_| self.leads()).collect::<Vec<_>>() {
+            let progress = self.progress_of(rank);
+            let has = progress.matched.max(progress.pending_snapshot);
+            unneeded = unneeded.min(has);
+            if self.peers[rank].present(self.now).is_some() {
+                unneeded_by_present = unneeded_by_present.min(has);
+            }
+        }
+        let log = self.node.mut_store();
+        log.trim(unneeded, limits.log_tail_bytes);
+        log.trim(unneeded_by_present, limits.log_for_absent_bytes);
+        log.trim(applied, limits.log_for_absent_bytes * 8);
+    }
+}
+
+impl Flush {
+    fn wait_for(&mut self, steps: Vec<AfterFlush>) {
+        for step in steps {
+            // A later number covers an earlier one, so heartbeats add nothing while a disk hangs.
+            if matches!(step, AfterFlush::Persisted(_)) {
+                self.then.pop_if(|last| matches!(last, AfterFlush::Persisted(_)));
+            }
+            self.then.push(step);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Writes, read barriers, log time, and applying what is committed.
+
+use std::collections::BTreeMap;
+
+use raft::ReadState;
+use raft::eraftpb::Entry;
+
+use super::recovery::applied_end;
+use super::settings::PRESENCE;
+use super::{Output, Replica};
+use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
+use crate::state::{Action, Applied, Command};
+use crate::{Answer, Progress, Refusal, Reply, Time, Write, WriteRequest, decode, encode};
+
+/// Log time stands still when it is this far past the last entry, so a client's idea of it stays good while idle.
+const IDLE_ADVANCE_MAX_MS: u64 = 1_000;
+/// While something is waiting to expire, entries come at least this often, so that log time keeps up with real time.
+const TICK_INTERVAL_MS: u64 = 500;
+/// A request must have this much life left, so that its retries are not refused as expired.
+const REQUEST_LIFE_MIN_MS: u64 = 500;
+const _: () = assert!(IDLE_ADVANCE_MAX_MS + REQUEST_LIFE_MIN_MS < REQUEST_LIFE_MS);
+
+pub(super) struct Serving {
+    /// A log time, and our clock's reading at that time.
+    anchor: (u64, Time),
+    readable_until: Time,
+    /// The tickets of the attempts at each request that this leader proposed, and the request's size.
+    writes: BTreeMap<(u128, u64), (Vec<u64>, usize)>,
+    write_tickets: usize,
+    write_bytes: usize,
+    barriers: BTreeMap<u64, u64>,
+    last_barrier: u64,
+}
+
+impl Serving {
+    pub(super) fn new(time_ms: u64, now: Time) -> Self {
+        Self {
+            anchor: (time_ms, now),
+            readable_until: Time::ZERO,
+            writes: BTreeMap::new(),
+            write_tickets: 0,
+            write_bytes: 0,
+            barriers: BTreeMap::new(),
+            last_barrier: 0,
+        }
+    }
+
+    pub(super) fn allow_reads_until(&mut self, until: Time) {
+        self.readable_until = self.readable_until.max(until);
+    }
+
+    pub(super) fn stop_reads(&mut self) {
+        self.readable_until = Time::ZERO;
+    }
+}
+
+impl Replica {
+    /// The [`Replica::view`] may answer reads before this time. It is zero while the replica is suspect.
+    pub fn readable_until(&self) -> Time {
+        self.serving.readable_until
+    }
+
+    /// Takes one attempt at a request. `ticket` comes back in exactly one [`Output::Answer`].
+    pub fn handle_write(&mut self, ticket: u64, request: WriteRequest, now: Time) {
+        self.now = now;
+        self.notice_role();
+        let id = (request.client, request.sequence);
+        if let Some(result) = self.state.settled(&request).filter(|_| self.restart.trusted) {
+            return self.answer(ticket, result);
+        }
+        if let Err(refusal) = self.check_leading() {
+            return self.answer(ticket, Err(refusal));
+        }
+        if !self.serving.writes.contains_key(&id) {
+            let proposed = self.check_write(&request);
+            match proposed
+                .and_then(|()| self.propose(Action::Write(request)).ok_or(Refusal::Overloaded))
+            {
+                Ok(bytes) => {
+                    self.serving.write_bytes += bytes;
+                    self.serving.writes.insert(id, (Vec::new(), bytes));
+                }
+                Err(refusal) => return self.answer(ticket, Err(refusal)),
+            }
+        }
+        self.serving.write_tickets += 1;
+        self.serving.writes.entry(id).or_default().0.push(ticket);
+    }
+
+    /// Asks for a position that covers every write saved so far. A read at that position is linearizable.
+    pub fn handle_barrier(&mut self, ticket: u64, now: Time) {
+        self.now = now;
+        self.notice_role();
+        match self.check_leading() {
+            Err(refusal) => self.answer(ticket, Err(refusal)),
+            Ok(()) if !self.node.raft.commit_to_current_term() => {
+                self.answer(ticket, Err(Refusal::Overloaded))
+            }
+            Ok(()) => {
+                // Each has a context of its own, or a late answer to an earlier heartbeat could confirm it.
+                self.serving.last_barrier += 1;
+                self.serving.barriers.insert(self.serving.last_barrier, ticket);
+                self.node.read_index(encode(&self.serving.last_barrier));
+            }
+        }
+    }
+
+    fn check_leading(&self) -> Result<(), Refusal> {
+        if !self.leads() {
+            Err(Refusal::NotLeader(self.leader()))
+        } else if !self.is_followed_within(PRESENCE) {
+            Err(Refusal::NotLeader(None))
+        } else if !self.restart.trusted
+            || self.serving.write_tickets + self.serving.barriers.len()
+                >= self.settings.limits.waiting
+        {
+            Err(Refusal::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_write(&mut self, request: &WriteRequest) -> Result<(), Refusal> {
+        let (limits, results) = (self.settings.limits, &self.state.results);
+        let clients_full = results.len() >= limits.clients && results.get(request.client).is_none();
+        if request.writes.len() > REQUEST_WRITES_MAX
+            || request.writes.iter().any(|write| write.check().is_err())
+        {
+            Err(Refusal::Invalid)
+        } else if !self.has_disk_room()
+            || !self.has_memory_room() && !request.writes.iter().all(Write::frees_memory)
+        {
+            Err(Refusal::NoRoom)
+        } else if clients_full || self.serving.write_bytes >= limits.waiting_bytes {
+            Err(Refusal::Overloaded)
+        } else if request.expires_ms < self.log_time_ms() + REQUEST_LIFE_MIN_MS {
+            Err(Refusal::Expired { time_ms: self.state.summary.time_ms })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A write needs the disks of a majority.
+    pub(super) fn has_disk_room(&self) -> bool {
+        self.own_room().disk
+            && self.majority_with(|peer| peer.present(self.now).is_some_and(|peer| peer.room.disk))
+    }
+
+    /// A write needs the memory of every replica.
+    pub(super) fn has_memory_room(&self) -> bool {
+        self.room.memory
+            && self
+                .peers
+                .iter()
+                .filter_map(|peer| peer.present(self.now))
+                .all(|peer| peer.room.memory)
+    }
+
+    /// Appends to the log as leader. Returns the entry's size, or `None` if it was not appended.
+    pub(super) fn propose(&mut self, action: Action) -> Option<usize> {
+        assert!(self.leads(), "a follower would forward it");
+        let data = encode(&Command { time_ms: self.log_time_ms(), action });
+        let bytes = data.len();
+        self.node.propose(Vec::new(), data).ok().map(|()| bytes)
+    }
+
+    /// The log time now: it runs at the rate of the leader's monotonic clock.
+    fn log_time_ms(&mut self) -> u64 {
+        let (anchor_ms, anchored_at) = self.serving.anchor;
+        let running_ms = anchor_ms + self.now.saturating_sub(anchored_at).as_millis() as u64;
+        let applied_ms = self.state.summary.time_ms;
+        let time_ms = running_ms.clamp(applied_ms, applied_ms + IDLE_ADVANCE_MAX_MS);
+        if time_ms != running_ms {
+            self.serving.anchor = (time_ms, self.now);
+        }
+        time_ms
+    }
+
+    /// As leader, moves log time on when something depends on it and no write has.
+    pub(super) fn tick_if_due(&mut self) {
+        let crowded = self.state.results.len() >= self.settings.limits.clients / 2;
+        let Some(due_ms) = self.state.next_due_ms().or(crowded.then_some(u64::MAX)) else { return };
+        let idle = self.leads() && self.log_end().index == self.state.summary.index;
+        if idle && self.log_time_ms() >= due_ms.min(self.state.summary.time_ms + TICK_INTERVAL_MS) {
+            self.propose(Action::Tick);
+        }
+    }
+
+    pub(super) fn apply(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            let time_before_ms = self.state.summary.time_ms;
+            let applied =
+                self.state.apply(entry).expect("a committed entry was encoded by a leader");
+            self.node.mut_store().applied = applied_end(&self.state);
+            self.count_applied(entry);
+            self.notice_admission();
+            if !self.leads() && self.state.summary.time_ms > time_before_ms {
+                self.serving.anchor = (self.state.summary.time_ms, self.now);
+            }
+            if let Some(Applied { client, sequence, result }) = applied
+                && let Some((tickets, bytes)) = self.serving.writes.remove(&(client, sequence))
+            {
+                self.serving.write_tickets -= tickets.len();
+                self.serving.write_bytes -= bytes;
+                tickets.into_iter().for_each(|ticket| self.answer(ticket, result.clone()));
+            }
+        }
+    }
+
+    pub(super) fn pass_barriers(&mut self, confirmed: Vec<ReadState>) {
+        for ReadState { index, request_ctx } in confirmed {
+            if let Some(ticket) =
+                decode(&request_ctx).ok().and_then(|number| self.serving.barriers.remove(&number))
+            {
+                let applied = self.progress();
+                let progress = Progress {
+                    position: applied.position - self.state.summary.index + index,
+                    ..applied
+                };
+                self.outputs.push_back(Output::Answer(ticket, Answer::Done(Vec::new(), progress)));
+            }
+        }
+    }
+
+    /// Answers everything that waits, since a replica that no longer leads may never learn how it ended.
+    pub(super) fn abandon_waiting(&mut self) {
+        let serving = &mut self.serving;
+        let writes =
+            std::mem::take(&mut serving.writes).into_values().flat_map(|(tickets, _)| tickets);
+        let tickets = writes.chain(std::mem::take(&mut serving.barriers).into_values());
+        self.outputs.extend(tickets.map(|ticket| Output::Answer(ticket, Answer::Unknown)));
+        (serving.write_tickets, serving.write_bytes) = (0, 0);
+    }
+
+    fn answer(&mut self, ticket: u64, result: Result<Vec<Reply>, Refusal>) {
+        let answer =
+            result.map_or_else(Answer::Refused, |replies| Answer::Done(replies, self.progress()));
+        self.outputs.push_back(Output::Answer(ticket, answer));
+    }
+}

@@ -1,0 +1,76 @@
+//! What a replica is told about itself, and the timers that all replicas share.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Table;
+
+/// Heartbeats fall on multiples of this, so that those of all the shards on a host leave together.
+pub(super) const BEAT: Duration = Duration::from_millis(25);
+/// A follower that heard its leader this recently helps nobody to replace it.
+pub(super) const LOYALTY: Duration = Duration::from_millis(50);
+/// The silence after which the first replica campaigns: longer than a beat and a stall of the machine together.
+pub(super) const ELECTION: Duration = Duration::from_millis(70);
+/// Each later replica waits this much longer, which avoids split votes without randomness.
+pub(super) const ELECTION_STAGGER: Duration = Duration::from_millis(15);
+/// A peer that has been silent for longer is taken to be away.
+pub(super) const PRESENCE: Duration = Duration::from_millis(150);
+/// A leader that no majority has answered for this long steps down.
+pub(super) const ABDICATION: Duration = Duration::from_millis(400);
+/// How long after it was last known to be up to date a replica answers reads. No promise depends on it.
+pub(super) const FRESHNESS: Duration = Duration::from_millis(500);
+/// A flush that takes longer counts as a disk without room.
+pub(super) const FLUSH_STALL: Duration = Duration::from_millis(150);
+
+/// What a replica is.
+#[derive(Clone)]
+pub struct Settings {
+    /// Its place among the shard's replicas. Replica 0 leads whenever it is healthy.
+    pub rank: usize,
+    /// How many replicas the shard has, up to [`REPLICAS_MAX`](crate::REPLICAS_MAX).
+    pub replicas: usize,
+    /// The keys that the shard started with.
+    pub preloaded: Table,
+    /// Its bounds.
+    pub limits: Limits,
+}
+
+/// The bounds on what one replica keeps.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Log kept in memory though no follower needs it, for whoever is behind after an election.
+    pub log_tail_bytes: u64,
+    /// Log kept in memory for a follower that is away. It is eight times this for one that is catching up.
+    pub log_for_absent_bytes: u64,
+    /// The log on disk is replaced by a snapshot once it exceeds both this and half of the snapshot.
+    pub log_on_disk_bytes: u64,
+    /// Clients that have written in the last few seconds. Further ones are refused.
+    pub clients: usize,
+    /// Attempts and barriers that wait for an answer.
+    pub waiting: usize,
+    /// The size of the requests that wait for an answer.
+    pub waiting_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            log_tail_bytes: 2 << 20,
+            log_for_absent_bytes: 16 << 20,
+            log_on_disk_bytes: 16 << 20,
+            clients: 1 << 16,
+            waiting: 4096,
+            waiting_bytes: 16 << 20,
+        }
+    }
+}
+
+/// Whether a replica's host can take more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// Its disk has space.
+    pub disk: bool,
+    /// It is under its memory limit.
+    pub memory: bool,
+}

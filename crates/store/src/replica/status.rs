@@ -1,0 +1,86 @@
+//! How a replica is doing, and what stands in its way.
+
+use super::{Disk, Replica};
+use crate::Time;
+
+/// How a replica is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// It is trusted and up to date, and answers reads.
+    pub ready: bool,
+    /// It is the shard's leader.
+    pub leads: bool,
+    /// What its disk is known to be.
+    pub disk: Disk,
+    /// The term of its last entry. With `last_index`, it tells an operator which log is the most advanced.
+    pub last_term: u64,
+    /// The index of its last entry.
+    pub last_index: u64,
+    /// The index of the last entry that it applied.
+    pub applied: u64,
+    /// How many keys it holds.
+    pub keys: u64,
+    /// What its keys and values take, overhead included.
+    pub memory_bytes: u64,
+    /// What keeps it from reads or writes.
+    pub problem: Option<Problem>,
+}
+
+/// What keeps a replica from reads or writes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Problem {
+    /// It has what it needs, and will soon be ready.
+    CatchingUp,
+    /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
+    WaitingFor(Vec<usize>),
+    /// The disks of the replicas of these ranks are empty or damaged, so saved writes may be gone.
+    DisksLost(Vec<usize>),
+    /// Writes are refused, because too many disks are full or hang.
+    DiskFull,
+    /// Writes are refused, because a replica's host is at its memory limit.
+    MemoryFull,
+}
+
+impl Replica {
+    /// What its keys and values take, overhead included.
+    pub fn memory_bytes(&self) -> u64 {
+        self.state.table.memory_bytes()
+    }
+
+    /// How it was doing at the last [`Replica::advance`].
+    pub fn status(&self, now: Time) -> Status {
+        let ready = now < self.readable_until();
+        Status {
+            ready,
+            leads: self.leads(),
+            disk: self.promises.disk,
+            last_term: self.log_end().term,
+            last_index: self.log_end().index,
+            applied: self.state.summary.index,
+            keys: self.state.table.keys(),
+            memory_bytes: self.memory_bytes(),
+            problem: self.problem(ready),
+        }
+    }
+
+    fn problem(&self, ready: bool) -> Option<Problem> {
+        let attendance = self.attendance();
+        let healthy = self.has_healthy_majority(&attendance);
+        if !self.own_room().disk {
+            Some(Problem::DiskFull)
+        } else if !healthy && self.has_lost_majority(&attendance) {
+            let lost = attendance.iter().filter(|(_, standing)| standing.disk != Disk::Whole);
+            Some(Problem::DisksLost(lost.map(|(rank, _)| *rank).collect()))
+        } else if !healthy && attendance.len() < self.settings.replicas {
+            let absent =
+                self.peer_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));
+            Some(Problem::WaitingFor(absent.collect()))
+        } else if !ready {
+            Some(Problem::CatchingUp)
+        } else if self.leads() && !self.has_disk_room() {
+            Some(Problem::DiskFull)
+        } else {
+            (!self.has_memory_room()).then_some(Problem::MemoryFull)
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Snapshots for replicas that are too far behind for the log.
+//!
+//! The leader sends one chunk at a time from a frozen copy of its state. The follower builds the state in memory, has
+//! it written to disk, and only then tells the library, so a flush of the shared log never waits for a snapshot.
+
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{ProgressState, SnapshotStatus};
+
+use super::log::Log;
+use super::message::{Body, Chunk, TransferId};
+use super::recovery::applied_end;
+use super::saving::SnapshotJob;
+use super::{Output, Replica, raft_id};
+use crate::{Snapshot, SnapshotReader, Time};
+
+const RESEND_AFTER: Duration = Duration::from_millis(200);
+const ABANDON_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) struct Outgoing {
+    chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    current: Chunk,
+    sent_at: Time,
+    answered_at: Time,
+}
+
+struct Incoming {
+    id: TransferId,
+    from: usize,
+    next: u64,
+    heard_at: Time,
+    stage: Stage,
+}
+
+enum Stage {
+    Reading(SnapshotReader),
+    /// It is whole, and waits for its turn at the disk.
+    Whole(Snapshot),
+    Saving,
+    Done,
+}
+
+#[derive(Default)]
+pub(super) struct Transfers {
+    started: u64,
+    incoming: Option<Incoming>,
+}
+
+impl Replica {
+    pub(super) fn start_transfer(&mut self, to: usize) {
+        if !self.leads() {
+            return;
+        }
+        self.transfers.started += 1;
+        let transfer = TransferId { term: self.term(), number: self.transfers.started };
+        let mut chunks = Box::new(self.snapshot().into_chunks());
+        let current = Chunk {
+            transfer,
+            number: 0,
+            bytes: chunks.next().expect("a snapshot has a chunk").into(),
+        };
+        self.send(to, Body::Chunk(current.clone()));
+        self.peers[to].transfer =
+            Some(Outgoing { chunks, current, sent_at: self.now, answered_at: self.now });
+    }
+
+    pub(super) fn handle_chunk_taken(&mut self, from: usize, id: TransferId, next: Option<u64>) {
+        let outgoing = self.peers[from].transfer.as_mut();
+        let Some(outgoing) = outgoing.filter(|outgoing| outgoing.current.transfer == id) else {
+            return;
+        };
+        outgoing.answered_at = self.now;
+        let Some(number) = next else {
+            self.peers[from].transfer = None;
+            return self.node.report_snapshot(raft_id(from), SnapshotStatus::Finish);
+        };
+        if number == outgoing.current.number + 1
+            && let Some(bytes) = outgoing.chunks.next()
+        {
+            outgoing.current = Chunk { transfer: id, number, bytes: bytes.into() };
+            outgoing.sent_at = self.now;
+            let chunk = outgoing.current.clone();
+            self.send(from, Body::Chunk(chunk));
+        }
+    }
+
+    /// Resends what was lost, and drops transfers that lead nowhere.
+    pub(super) fn tend_transfers(&mut self) {
+        let now = self.now;
+        for rank in self.peer_ranks() {
+            let wanted = self.leads() && self.progress_of(rank).state == ProgressState::Snapshot;
+            self.peers[rank]
+                .transfer
+                .take_if(|outgoing| !wanted || outgoing.answered_at + ABANDON_AFTER < now);
+            match &mut self.peers[rank].transfer {
+                None if wanted => self.node.report_snapshot(raft_id(rank), SnapshotStatus::Failure),
+                Some(outgoing) if outgoing.sent_at + RESEND_AFTER <= now => {
+                    outgoing.sent_at = now;
+                    let chunk = outgoing.current.clone();
+                    self.send(rank, Body::Chunk(chunk));
+                }
+                _ => {}
+            }
+        }
+        self.transfers.incoming.take_if(|incoming| incoming.heard_at + ABANDON_AFTER < now);
+        self.save_if_whole();
+    }
+
+    pub(super) fn handle_chunk(
+        &mut self,
+        from: usize,
+        Chunk { transfer: id, number, bytes }: Chunk,
+    ) {
+        if id.term != self.term() || self.leads() {
+            return;
+        }
+        if number == 0 && self.transfers.incoming.as_ref().is_none_or(|incoming| incoming.id < id) {
+            let stage = Stage::Reading(SnapshotReader::new(self.settings.preloaded.clone()));
+            self.transfers.incoming =
+                Some(Incoming { id, from, next: 0, heard_at: self.now, stage });
+        }
+        let Some(incoming) = self.transfers.incoming.as_mut().filter(|incoming| incoming.id == id)
+        else {
+            return;
+        };
+        incoming.heard_at = self.now;
+        if let Stage::Reading(reader) = &mut incoming.stage
+            && number == incoming.next
+        {
+            incoming.next += 1;
+            match reader.push(&bytes) {
+                Ok(None) => {}
+                Ok(Some(snapshot)) => incoming.stage = Stage::Whole(snapshot),
+                Err(_) => return self.transfers.incoming = None,
+            }
+        }
+        let next = (!matches!(incoming.stage, Stage::Done)).then_some(incoming.next);
+        self.send(from, Body::ChunkTaken { transfer: id, next });
+        self.save_if_whole();
+    }
+
+    fn save_if_whole(&mut self) {
+        let Some(incoming) = &mut self.transfers.incoming else { return };
+        let Stage::Whole(snapshot) = &incoming.stage else { return };
+        if snapshot.state.summary.index <= self.state.summary.index {
+            // It would take the place of a later snapshot, which the log on disk may depend on.
+            incoming.stage = Stage::Done;
+        } else if self.saving.snapshot_job.is_none() {
+            self.saving.snapshot_job = Some(SnapshotJob::Received(Box::new(snapshot.clone())));
+            self.outputs.push_back(Output::SaveSnapshot(Box::new(snapshot.clone())));
+            incoming.stage = Stage::Saving;
+        }
+    }
+
+    /// Takes a received snapshot that is now on disk, or `None` if it could not be written.
+    pub(super) fn install(&mut self, snapshot: Option<Snapshot>) {
+        let incoming =
+            self.transfers.incoming.take_if(|incoming| matches!(incoming.stage, Stage::Saving));
+        let (Some(incoming), Some(snapshot)) = (incoming, snapshot) else { return };
+        if incoming.id.term != self.term() || snapshot.history != self.promises.history {
+            return;
+        }
+        self.drain_library();
+        let end = applied_end(&snapshot.state);
+        let (from, to, term) = (raft_id(incoming.from), raft_id(self.settings.rank), self.term());
+        let mut message =
+            Message { msg_type: MessageType::MsgSnapshot, from, to, term, ..Message::default() };
+        message.set_snapshot(self.node.store().describe_snapshot(end));
+        self.node.step(message).expect("a follower takes a snapshot of its own term");
+        // The library declines a snapshot that its log already covers.
+        if self.node.snap().is_some() {
+            self.state = snapshot.state;
+            *self.node.mut_store() = Log::new(self.settings.replicas, end);
+            (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
+            self.notice_admission();
+        }
+        self.drain_library();
+        self.send(incoming.from, Body::ChunkTaken { transfer: incoming.id, next: None });
+        self.transfers.incoming = Some(Incoming { stage: Stage::Done, ..incoming });
+    }
+}

@@ -1,0 +1,62 @@
+//! What passes between a client's [`Writer`](crate::Writer) and a replica.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Reply, Write};
+
+/// The most writes in one request.
+pub(crate) const REQUEST_WRITES_MAX: usize = 128;
+/// How far past the last log time that it heard a client sets a request's expiry.
+pub(crate) const REQUEST_LIFE_MS: u64 = 3_000;
+
+/// Writes of one client to one shard, which run together, in order, at most once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteRequest {
+    /// Random, and never used by another client. With `sequence`, the request ID.
+    pub client: u128,
+    /// Rises with each request of the client, and may have gaps.
+    pub sequence: u64,
+    /// The log time after which the request never runs. The same in every retry, and never less than that of the
+    /// client's earlier requests: so the shard may forget the client once this time has passed.
+    pub expires_ms: u64,
+    /// The writes.
+    pub writes: Vec<Write>,
+}
+
+/// How far a shard's log has come. Both fields are of committed entries, so they never fall.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// A [`View`](crate::View) at or past this position shows everything that came before.
+    pub position: u64,
+    /// The log's clock.
+    pub time_ms: u64,
+}
+
+/// A replica's answer to one attempt at a request, or to a read barrier.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// It is saved on a majority; here is a reply for each write. A barrier has none.
+    Done(Vec<Reply>, Progress),
+    /// This attempt has not run and never will.
+    Refused(Refusal),
+    /// The replica lost the lead with this attempt in its log. It may yet run.
+    Unknown,
+}
+
+/// Why an attempt was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Ask another replica: this one, if it knows which.
+    NotLeader(Option<usize>),
+    /// The request's expiry has passed or is too near.
+    Expired {
+        /// The log time to count the next expiry from.
+        time_ms: u64,
+    },
+    /// Too much is waiting, or the lead is changing hands. Try again soon.
+    Overloaded,
+    /// A disk is full, or a memory limit is reached.
+    NoRoom,
+    /// The request breaks a limit, or a later one of the same client has run.
+    Invalid,
+}

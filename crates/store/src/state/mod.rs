@@ -1,0 +1,155 @@
+//! The replicated state: what a shard's log amounts to.
+
+mod operations;
+mod results;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+
+use raft::eraftpb::Entry;
+use results::{Record, Results};
+use serde::{Deserialize, Serialize};
+pub use snapshot::{Snapshot, SnapshotReader};
+
+use crate::table::{NEVER_MS, PRELOADED_CAS};
+use crate::{ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Table, WriteRequest, decode};
+
+/// More than one request can add, so that sweeping keeps up.
+const SWEPT_PER_ENTRY_MAX: usize = 256;
+
+/// An entry of the log. A new leader's first entry is empty instead.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Command {
+    /// The leader's log time. Expiry is judged by this alone, so every replica agrees on it.
+    pub(crate) time_ms: u64,
+    pub(crate) action: Action,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Action {
+    /// Only moves the log time on.
+    Tick,
+    /// Lets a restarted replica back in; see `replica::restart`.
+    Admit {
+        replica: usize,
+        incarnation: u128,
+    },
+    Write(WriteRequest),
+}
+
+/// What became of a request in the log.
+pub(crate) struct Applied {
+    pub(crate) client: u128,
+    pub(crate) sequence: u64,
+    pub(crate) result: Result<Vec<Reply>, Refusal>,
+}
+
+/// The part of the state that has a fixed size.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub(crate) index: u64,
+    pub(crate) term: u64,
+    pub(crate) time_ms: u64,
+    pub(crate) admitted: [Option<u128>; REPLICAS_MAX],
+    last_cas: u64,
+    flush_ms: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct State {
+    pub(crate) summary: Summary,
+    pub(crate) results: Results,
+    pub(crate) table: Table,
+}
+
+/// A shard as of one position in its log. It never changes, and any thread may read it.
+#[derive(Clone)]
+pub struct View {
+    table: Table,
+    position: u64,
+    time_ms: u64,
+}
+
+impl View {
+    /// Looks up a key, with no lock and no allocation.
+    pub fn get(&self, key: &[u8]) -> Option<ItemRef<'_>> {
+        self.table.get(key, self.time_ms).map(|item| item.as_ref())
+    }
+
+    /// It may answer clients that have seen no more than this.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+}
+
+impl State {
+    pub(crate) fn new(table: Table) -> Self {
+        let admitted = [None; REPLICAS_MAX];
+        let summary = Summary {
+            index: 0,
+            term: 0,
+            time_ms: 0,
+            admitted,
+            last_cas: PRELOADED_CAS,
+            flush_ms: NEVER_MS,
+        };
+        Self { summary, results: Results::default(), table }
+    }
+
+    pub(crate) fn view(&self, position: u64) -> View {
+        View { table: self.table.clone(), position, time_ms: self.summary.time_ms }
+    }
+
+    /// The log time at which something next expires or is flushed.
+    pub(crate) fn next_due_ms(&self) -> Option<u64> {
+        Some(self.table.earliest_expiry_ms().min(self.summary.flush_ms))
+            .filter(|&due_ms| due_ms != NEVER_MS)
+    }
+
+    /// Applies the next committed entry.
+    pub(crate) fn apply(&mut self, entry: &Entry) -> Result<Option<Applied>, Malformed> {
+        assert_eq!(entry.index, self.summary.index + 1, "entries are applied in order");
+        let command =
+            (!entry.data.is_empty()).then(|| decode::<Command>(&entry.data)).transpose()?;
+        (self.summary.index, self.summary.term) = (entry.index, entry.term);
+        let Some(Command { time_ms, action }) = command else { return Ok(None) };
+        self.summary.time_ms = self.summary.time_ms.max(time_ms);
+        self.flush_if_due();
+        self.results.forget_expired(self.summary.time_ms);
+        self.table.sweep(self.summary.time_ms, SWEPT_PER_ENTRY_MAX);
+        match action {
+            Action::Tick => {}
+            Action::Admit { replica, incarnation } => {
+                *self.summary.admitted.get_mut(replica).ok_or(Malformed)? = Some(incarnation);
+            }
+            Action::Write(request) => {
+                let result =
+                    self.settled(&request).unwrap_or_else(|| Ok(self.run_request(&request)));
+                return Ok(Some(Applied {
+                    client: request.client,
+                    sequence: request.sequence,
+                    result,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The result of a request that must not run (again), or `None` if it may.
+    pub(crate) fn settled(&self, request: &WriteRequest) -> Option<Result<Vec<Reply>, Refusal>> {
+        let time_ms = self.summary.time_ms;
+        match self.results.get(request.client) {
+            Some(last) if last.sequence == request.sequence => Some(Ok(last.replies.clone())),
+            Some(last) if last.sequence > request.sequence => Some(Err(Refusal::Invalid)),
+            _ if request.expires_ms < time_ms => Some(Err(Refusal::Expired { time_ms })),
+            _ => None,
+        }
+    }
+
+    fn run_request(&mut self, request: &WriteRequest) -> Vec<Reply> {
+        let replies: Vec<Reply> = request.writes.iter().map(|write| self.run(write)).collect();
+        let &WriteRequest { client, sequence, expires_ms, .. } = request;
+        self.results.insert(Record { client, sequence, expires_ms, replies: replies.clone() });
+        replies
+    }
+}

@@ -1,0 +1,92 @@
+//! What each write does to the table.
+
+use std::time::Duration;
+
+use super::State;
+use crate::table::{Item, NEVER_MS};
+use crate::{Change, ItemRef, Reply, VALUE_BYTES_MAX, Value, Write};
+
+impl State {
+    pub(super) fn run(&mut self, Write { key, change }: &Write) -> Reply {
+        let old = self.table.get(key, self.summary.time_ms).cloned();
+        match (change, old) {
+            (Change::FlushAll(delay), _) => {
+                self.summary.flush_ms = self.after(Some(*delay));
+                self.flush_if_due();
+                Reply::Flushed
+            }
+            (Change::Set(value), _)
+            | (Change::Add(value), None)
+            | (Change::Replace(value), Some(_)) => self.store(key, value),
+            (Change::Add(_), Some(_))
+            | (Change::Replace(_) | Change::Append(_) | Change::Prepend(_), None) => {
+                Reply::NotStored
+            }
+            (_, None) => Reply::NotFound,
+            (Change::Cas(value, cas), Some(old)) if old.header().cas == *cas => {
+                self.store(key, value)
+            }
+            (Change::Cas(..), Some(_)) => Reply::Exists,
+            (Change::Append(bytes), Some(old)) => {
+                self.rewrite(&old, &[old.as_ref().value, bytes].concat())
+            }
+            (Change::Prepend(bytes), Some(old)) => {
+                self.rewrite(&old, &[bytes, old.as_ref().value].concat())
+            }
+            (Change::Increment(step), Some(old)) => {
+                self.count(&old, |number| number.wrapping_add(*step))
+            }
+            (Change::Decrement(step), Some(old)) => {
+                self.count(&old, |number| number.saturating_sub(*step))
+            }
+            (Change::Delete, Some(_)) => {
+                self.table.remove(key);
+                Reply::Deleted
+            }
+            (Change::Touch(ttl), Some(old)) => {
+                self.table.put(&Item::new(key, old.as_ref(), self.after(*ttl)));
+                Reply::Touched
+            }
+        }
+    }
+
+    pub(super) fn flush_if_due(&mut self) {
+        if self.summary.flush_ms <= self.summary.time_ms {
+            self.summary.flush_ms = NEVER_MS;
+            self.table.flush();
+        }
+    }
+
+    fn after(&self, delay: Option<Duration>) -> u64 {
+        let delay_ms = delay.and_then(|delay| u64::try_from(delay.as_millis()).ok());
+        delay_ms.map_or(NEVER_MS, |delay_ms| self.summary.time_ms.saturating_add(delay_ms))
+    }
+
+    fn store(&mut self, key: &[u8], value: &Value) -> Reply {
+        self.put(key, &value.bytes, value.flags, self.after(value.ttl))
+    }
+
+    /// Changes a value, and keeps its flags and expiry.
+    fn rewrite(&mut self, old: &Item, value: &[u8]) -> Reply {
+        self.put(old.key(), value, old.header().flags, old.header().expires_ms)
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8], flags: u32, expires_ms: u64) -> Reply {
+        if value.len() > VALUE_BYTES_MAX {
+            return Reply::TooLarge;
+        }
+        self.summary.last_cas += 1;
+        let cas = self.summary.last_cas;
+        self.table.put(&Item::new(key, ItemRef { value, flags, cas }, expires_ms));
+        Reply::Stored { cas }
+    }
+
+    fn count(&mut self, old: &Item, step: impl Fn(u64) -> u64) -> Reply {
+        let digits = str::from_utf8(old.as_ref().value.trim_ascii());
+        let Some(number) = digits.ok().and_then(|digits| digits.parse().ok()).map(step) else {
+            return Reply::NotANumber;
+        };
+        self.rewrite(old, number.to_string().as_bytes());
+        Reply::Number(number)
+    }
+}

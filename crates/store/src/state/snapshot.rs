@@ -1,0 +1,98 @@
+//! The state as a series of small chunks, the same on disk and on the wire.
+
+use serde::{Deserialize, Serialize};
+
+use super::results::Record;
+use super::{State, Summary};
+use crate::table::{Header, Item};
+use crate::{Malformed, Table, encode};
+
+/// A chunk ends with the piece that takes it past this.
+const CHUNK_BYTES: usize = 48 << 10;
+
+/// A shard's state at one committed index. Taking one copies no keys.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(crate) state: State,
+    /// The history in which it was taken; see [`Promises`](crate::Promises).
+    pub(crate) history: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Piece<'a> {
+    Start { summary: Summary, history: u64, flushed: bool },
+    Record(Record),
+    Item(Header, #[serde(with = "serde_bytes")] &'a [u8]),
+    End { pieces: u64 },
+}
+
+impl Snapshot {
+    /// About how much its chunks hold.
+    pub fn size_bytes(&self) -> u64 {
+        self.state.table.changed_bytes()
+    }
+
+    /// Encodes the snapshot a chunk at a time, for a [`SnapshotReader`].
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
+        let State { summary, results, table } = self.state;
+        let start =
+            encode(&Piece::Start { summary, history: self.history, flushed: table.is_flushed() });
+        let records = results.into_records().map(|record| encode(&Piece::Record(record)));
+        let items = table.changes().map(|item| encode(&Piece::Item(*item.header(), item.body())));
+        let mut rest = Some(std::iter::once(start).chain(records).chain(items));
+        let mut pieces = 0;
+        std::iter::from_fn(move || {
+            let mut chunk = Vec::new();
+            while chunk.len() < CHUNK_BYTES {
+                let Some(piece) = rest.as_mut()?.next() else {
+                    rest = None;
+                    chunk.extend(encode(&Piece::End { pieces }));
+                    break;
+                };
+                pieces += 1;
+                chunk.extend(piece);
+            }
+            Some(chunk)
+        })
+    }
+}
+
+/// Rebuilds a [`Snapshot`] from its chunks.
+pub struct SnapshotReader {
+    snapshot: Snapshot,
+    pieces: u64,
+}
+
+impl SnapshotReader {
+    /// `preloaded` is the table that the shard started with.
+    pub fn new(preloaded: Table) -> Self {
+        Self { snapshot: Snapshot { state: State::new(preloaded), history: 0 }, pieces: 0 }
+    }
+
+    /// Takes the next chunk, and returns the snapshot if that was the last.
+    pub fn push(&mut self, mut chunk: &[u8]) -> Result<Option<Snapshot>, Malformed> {
+        while !chunk.is_empty() {
+            let piece;
+            (piece, chunk) = postcard::take_from_bytes(chunk).map_err(|_| Malformed)?;
+            let state = &mut self.snapshot.state;
+            match (piece, self.pieces) {
+                (Piece::Start { summary, history, flushed }, 0) => {
+                    (state.summary, self.snapshot.history) = (summary, history);
+                    if flushed {
+                        state.table.flush();
+                    }
+                }
+                (Piece::Record(record), 1..) => state.results.insert(record),
+                (Piece::Item(header, body), 1..) => {
+                    state.table.put(&Item::from_parts(header, body).ok_or(Malformed)?)
+                }
+                (Piece::End { pieces }, 1..) if pieces == self.pieces => {
+                    return Ok(Some(self.snapshot.clone()));
+                }
+                _ => return Err(Malformed),
+            }
+            self.pieces += 1;
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,115 @@
+use std::time::Duration;
+
+use super::*;
+use crate::{Change, TableBuilder, VALUE_BYTES_MAX, Value, Write, encode};
+
+fn preloaded() -> Table {
+    let mut builder = TableBuilder::new(1);
+    builder.put(b"old", b"41").unwrap();
+    builder.put(b"other", b"x").unwrap();
+    builder.build()
+}
+
+fn apply(state: &mut State, time_ms: u64, action: Action) -> Option<Result<Vec<Reply>, Refusal>> {
+    let data = encode(&Command { time_ms, action }).into();
+    let entry = Entry { index: state.summary.index + 1, term: 1, data, ..Entry::default() };
+    state.apply(&entry).unwrap().map(|applied| applied.result)
+}
+
+fn run(state: &mut State, key: &str, change: Change) -> Reply {
+    let writes = vec![Write::new(key, change)];
+    let request =
+        WriteRequest { client: 1, sequence: state.summary.index + 1, expires_ms: 1 << 40, writes };
+    apply(state, 0, Action::Write(request)).unwrap().unwrap()[0]
+}
+
+fn get(state: &State, key: &str) -> Option<String> {
+    state.view(0).get(key.as_bytes()).map(|item| String::from_utf8(item.value.to_vec()).unwrap())
+}
+
+fn value(text: &str, ttl_ms: Option<u64>) -> Value {
+    Value { bytes: text.into(), flags: 9, ttl: ttl_ms.map(Duration::from_millis) }
+}
+
+#[test]
+fn operations_mean_what_they_do_in_memcached() {
+    let state = &mut State::new(preloaded());
+    let steps = [
+        (Change::Replace(value("a", None)), Reply::NotStored, None),
+        (Change::Append("a".into()), Reply::NotStored, None),
+        (Change::Cas(value("a", None), 1), Reply::NotFound, None),
+        (Change::Increment(1), Reply::NotFound, None),
+        (Change::Touch(None), Reply::NotFound, None),
+        (Change::Add(value("b", None)), Reply::Stored { cas: 2 }, Some("b")),
+        (Change::Add(value("c", None)), Reply::NotStored, Some("b")),
+        (Change::Append("c".into()), Reply::Stored { cas: 3 }, Some("bc")),
+        (Change::Prepend("a".into()), Reply::Stored { cas: 4 }, Some("abc")),
+        (Change::Append(vec![0; VALUE_BYTES_MAX]), Reply::TooLarge, Some("abc")),
+        (Change::Increment(1), Reply::NotANumber, Some("abc")),
+        (Change::Touch(None), Reply::Touched, Some("abc")),
+        (Change::Cas(value("9", None), 3), Reply::Exists, Some("abc")),
+        (Change::Cas(value("9", None), 4), Reply::Stored { cas: 5 }, Some("9")),
+        (Change::Increment(u64::MAX), Reply::Number(8), Some("8")),
+        (Change::Decrement(20), Reply::Number(0), Some("0")),
+        (Change::Replace(value("z", None)), Reply::Stored { cas: 8 }, Some("z")),
+        (Change::Delete, Reply::Deleted, None),
+        (Change::Delete, Reply::NotFound, None),
+        (Change::Set(value("gone", Some(0))), Reply::Stored { cas: 9 }, None),
+    ];
+    for (step, (change, reply, after)) in steps.into_iter().enumerate() {
+        assert_eq!(run(state, "k", change), reply, "step {step}");
+        assert_eq!(get(state, "k").as_deref(), after, "step {step}");
+    }
+}
+
+#[test]
+fn expiry_and_delayed_flushes_follow_log_time() {
+    let state = &mut State::new(preloaded());
+    run(state, "k", Change::Set(value("1", Some(100))));
+    run(state, "k", Change::Increment(1));
+    run(state, "old", Change::Touch(Some(Duration::from_millis(100))));
+    run(state, "-", Change::FlushAll(Duration::from_millis(200)));
+    apply(state, 99, Action::Tick);
+    assert_eq!(
+        (get(state, "k"), state.next_due_ms(), state.table.keys()),
+        (Some("2".into()), Some(100), 3)
+    );
+    apply(state, 100, Action::Tick);
+    assert_eq!((get(state, "k"), get(state, "old"), state.table.keys()), (None, None, 1));
+    assert_eq!(state.next_due_ms(), Some(200));
+    apply(state, 200, Action::Tick);
+    assert_eq!((get(state, "other"), state.next_due_ms(), state.table.keys()), (None, None, 0));
+}
+
+#[test]
+fn a_request_runs_at_most_once_even_after_it_is_forgotten() {
+    let state = &mut State::new(preloaded());
+    let request = |sequence| {
+        let writes = vec![Write::new("old", Change::Increment(1))];
+        Action::Write(WriteRequest { client: 7, sequence, expires_ms: 50, writes })
+    };
+    assert_eq!(apply(state, 0, request(2)), Some(Ok(vec![Reply::Number(42)])));
+    assert_eq!(apply(state, 50, request(2)), Some(Ok(vec![Reply::Number(42)])));
+    assert_eq!(apply(state, 50, request(1)), Some(Err(Refusal::Invalid)));
+    assert_eq!(apply(state, 51, request(2)), Some(Err(Refusal::Expired { time_ms: 51 })));
+    assert_eq!((state.results.len(), get(state, "old")), (0, Some("42".into())));
+}
+
+#[test]
+fn a_snapshot_keeps_changes_tombstones_and_results_and_notices_a_missing_chunk() {
+    let mut state = State::new(preloaded());
+    run(&mut state, "old", Change::Delete);
+    for number in 0..3_000 {
+        run(&mut state, &format!("k{number}"), Change::Set(value(&"v".repeat(50), None)));
+    }
+    let chunks: Vec<_> = Snapshot { state, history: 3 }.into_chunks().collect();
+    let read = |skipped| {
+        let mut reader = SnapshotReader::new(preloaded());
+        let mut kept = chunks.iter().enumerate().filter(|(number, _)| Some(*number) != skipped);
+        kept.try_fold(None, |_, (_, chunk)| reader.push(chunk))
+    };
+    let Snapshot { state, history } = read(None).unwrap().unwrap();
+    assert_eq!((history, state.table.keys(), state.results.len()), (3, 3_001, 1));
+    assert_eq!((get(&state, "old"), get(&state, "other")), (None, Some("x".into())));
+    assert!(read(Some(1)).is_err());
+}

@@ -1,0 +1,286 @@
+//! A copy-on-write hash trie.
+//!
+//! A clone is one pointer and never changes, so readers and snapshots need no lock. A change copies only the nodes on
+//! its path that a clone still shares. The trie grows a leaf at a time, so there is never a pause to rehash.
+
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::item::{Item, NEVER_MS};
+
+const FAN_OUT_BITS: u32 = 3;
+const FAN_OUT: usize = 1 << FAN_OUT_BITS;
+/// Larger leaves cost less memory a key, and more time to copy.
+const LEAF_ITEMS_MAX: usize = 48;
+/// The path takes the low bits of a hash, and a leaf's tags the rest.
+const PATH_BITS: u32 = 48;
+
+type Link = Option<Arc<Node>>;
+
+#[derive(Clone)]
+struct Node {
+    /// The first expiry beneath this node, which makes the trie its own expiry index.
+    earliest_ms: u64,
+    kind: Kind,
+}
+
+#[derive(Clone)]
+enum Kind {
+    Branch([Link; FAN_OUT]),
+    Leaf(Leaf),
+}
+
+/// A look-up scans the tags, and touches an item only when its tag matches.
+#[derive(Clone, Default)]
+struct Leaf {
+    tags: Vec<u16>,
+    items: Vec<Item>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Trie {
+    root: Link,
+    seed: u64,
+    memory_bytes: u64,
+}
+
+/// A key on its way down the trie.
+#[derive(Clone, Copy)]
+struct Path {
+    hash: u64,
+    bits_used: u32,
+    seed: u64,
+}
+
+impl Path {
+    fn new(key: &[u8], seed: u64) -> Self {
+        Self { hash: xxh3_64_with_seed(key, seed), bits_used: 0, seed }
+    }
+
+    fn descend(&mut self) -> usize {
+        let child = (self.hash >> self.bits_used) as usize % FAN_OUT;
+        self.bits_used += FAN_OUT_BITS;
+        child
+    }
+
+    fn tag(self) -> u16 {
+        (self.hash >> PATH_BITS) as u16
+    }
+}
+
+impl Trie {
+    /// `seed` keeps clients from choosing keys that collide.
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { root: None, seed, memory_bytes: 0 }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        *self = Self::new(self.seed);
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Option<&Item> {
+        let mut node = self.root.as_deref()?;
+        let mut path = Path::new(key, self.seed);
+        loop {
+            match &node.kind {
+                Kind::Branch(children) => node = children[path.descend()].as_deref()?,
+                Kind::Leaf(leaf) => {
+                    return leaf.find(key, path.tag()).map(|slot| &leaf.items[slot]);
+                }
+            }
+        }
+    }
+
+    /// Puts `item` under `key`, or removes the key if there is none.
+    pub(crate) fn set(&mut self, key: &[u8], item: Option<Item>) {
+        self.memory_bytes += item.as_ref().map_or(0, Item::memory_bytes);
+        let old = set(&mut self.root, key, Path::new(key, self.seed), item);
+        self.memory_bytes -= old.as_ref().map_or(0, Item::memory_bytes);
+    }
+
+    pub(crate) fn earliest_expiry_ms(&self) -> u64 {
+        self.root.as_ref().map_or(NEVER_MS, |root| root.earliest_ms)
+    }
+
+    /// An item that expires at or before `time_ms`.
+    pub(crate) fn find_expired(&self, time_ms: u64) -> Option<&Item> {
+        let mut node = self.root.as_deref().filter(|root| root.earliest_ms <= time_ms)?;
+        loop {
+            match &node.kind {
+                Kind::Branch(children) => {
+                    node = children.iter().flatten().find(|child| child.earliest_ms <= time_ms)?
+                }
+                Kind::Leaf(leaf) => {
+                    return leaf.items.iter().find(|item| item.header().expires_ms <= time_ms);
+                }
+            }
+        }
+    }
+
+    /// Every item of the trie as it is now.
+    pub(crate) fn items(&self) -> Items {
+        Items { nodes: self.root.iter().cloned().collect(), leaf: Vec::new() }
+    }
+}
+
+fn set(link: &mut Link, key: &[u8], mut path: Path, item: Option<Item>) -> Option<Item> {
+    let empty = || Arc::new(Node { earliest_ms: NEVER_MS, kind: Kind::Leaf(Leaf::default()) });
+    let node = Arc::make_mut(link.get_or_insert_with(empty));
+    node.split_if_full(path);
+    node.earliest_ms =
+        node.earliest_ms.min(item.as_ref().map_or(NEVER_MS, |item| item.header().expires_ms));
+    let old = match &mut node.kind {
+        Kind::Branch(children) => set(&mut children[path.descend()], key, path, item),
+        Kind::Leaf(leaf) => leaf.set(key, path.tag(), item),
+    };
+    if node.earliest_ms != NEVER_MS
+        && old.as_ref().is_some_and(|old| old.header().expires_ms == node.earliest_ms)
+    {
+        node.earliest_ms = node.find_earliest_ms();
+    }
+    if node.is_empty() {
+        *link = None;
+    }
+    old
+}
+
+impl Node {
+    fn split_if_full(&mut self, Path { bits_used, seed, .. }: Path) {
+        let Kind::Leaf(leaf) = &mut self.kind else { return };
+        if leaf.items.len() < LEAF_ITEMS_MAX || bits_used == PATH_BITS {
+            return;
+        }
+        let mut children = <[Link; FAN_OUT]>::default();
+        for item in &leaf.items {
+            let mut path = Path { bits_used, ..Path::new(item.key(), seed) };
+            set(&mut children[path.descend()], item.key(), path, Some(item.clone()));
+        }
+        self.kind = Kind::Branch(children);
+    }
+
+    fn find_earliest_ms(&self) -> u64 {
+        let earliest = match &self.kind {
+            Kind::Branch(children) => {
+                children.iter().flatten().map(|child| child.earliest_ms).min()
+            }
+            Kind::Leaf(leaf) => leaf.items.iter().map(|item| item.header().expires_ms).min(),
+        };
+        earliest.unwrap_or(NEVER_MS)
+    }
+
+    fn is_empty(&self) -> bool {
+        match &self.kind {
+            Kind::Branch(children) => children.iter().all(Option::is_none),
+            Kind::Leaf(leaf) => leaf.items.is_empty(),
+        }
+    }
+}
+
+impl Leaf {
+    fn find(&self, key: &[u8], tag: u16) -> Option<usize> {
+        self.tags
+            .iter()
+            .zip(&self.items)
+            .position(|(&other, item)| other == tag && item.key() == key)
+    }
+
+    fn set(&mut self, key: &[u8], tag: u16, item: Option<Item>) -> Option<Item> {
+        match (self.find(key, tag), item) {
+            (Some(slot), Some(item)) => Some(std::mem::replace(&mut self.items[slot], item)),
+            (Some(slot), None) => {
+                self.tags.swap_remove(slot);
+                Some(self.items.swap_remove(slot))
+            }
+            (None, Some(item)) => {
+                if self.items.len() == self.items.capacity() {
+                    // Doubling would waste up to half of every leaf.
+                    self.tags.reserve_exact(4);
+                    self.items.reserve_exact(4);
+                }
+                self.tags.push(tag);
+                self.items.push(item);
+                None
+            }
+            (None, None) => None,
+        }
+    }
+}
+
+/// Owns what it has yet to visit, and lets go of the rest.
+pub(crate) struct Items {
+    nodes: Vec<Arc<Node>>,
+    leaf: Vec<Item>,
+}
+
+impl Iterator for Items {
+    type Item = Item;
+
+    fn next(&mut self) -> Option<Item> {
+        while self.leaf.is_empty() {
+            match &self.nodes.pop()?.kind {
+                Kind::Branch(children) => self.nodes.extend(children.iter().flatten().cloned()),
+                Kind::Leaf(leaf) => self.leaf.extend_from_slice(&leaf.items),
+            }
+        }
+        self.leaf.pop()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::ItemRef;
+
+    fn contents(trie: &Trie) -> BTreeMap<Vec<u8>, u64> {
+        trie.items().map(|item| (item.key().to_vec(), item.header().expires_ms)).collect()
+    }
+
+    #[test]
+    fn matches_a_map_and_clones_never_change() {
+        let mut random = StdRng::seed_from_u64(1);
+        let (mut trie, mut model) = (Trie::new(7), BTreeMap::new());
+        let mut clones = Vec::new();
+        for step in 0..60_000 {
+            let key = random.random_range(0..5_000u32).to_le_bytes().to_vec();
+            if random.random_bool(if step < 30_000 { 0.8 } else { 0.1 }) {
+                let expires_ms =
+                    if random.random() { NEVER_MS } else { random.random_range(0..2_000) };
+                trie.set(
+                    &key,
+                    Some(Item::new(&key, ItemRef { value: b"v", flags: 0, cas: 0 }, expires_ms)),
+                );
+                model.insert(key.clone(), expires_ms);
+            } else {
+                trie.set(&key, None);
+                model.remove(&key);
+            }
+            assert_eq!(
+                trie.get(&key).map(|item| item.header().expires_ms),
+                model.get(&key).copied()
+            );
+            if step % 500 == 0 {
+                assert_eq!(
+                    trie.earliest_expiry_ms(),
+                    model.values().copied().min().unwrap_or(NEVER_MS)
+                );
+                assert_eq!(
+                    trie.find_expired(3).is_some(),
+                    model.values().any(|&expires_ms| expires_ms <= 3)
+                );
+                clones.push((trie.clone(), model.clone()));
+            }
+        }
+        assert!(clones.iter().all(|(trie, model)| contents(trie) == *model));
+        model.keys().for_each(|key| trie.set(key, None));
+        assert!(trie.root.is_none() && trie.memory_bytes() == 0);
+    }
+}

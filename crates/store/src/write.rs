@@ -1,0 +1,149 @@
+//! What a client can ask to change, and what it hears back. The meanings are memcached's.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The longest key.
+pub const KEY_BYTES_MAX: usize = 250;
+/// The longest value.
+pub const VALUE_BYTES_MAX: usize = 1 << 20;
+
+/// One change to one key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// From 1 to [`KEY_BYTES_MAX`] bytes.
+    #[serde(with = "serde_bytes")]
+    pub key: Vec<u8>,
+    /// What to do with it.
+    pub change: Change,
+}
+
+/// What a [`Write`] does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Stores the value.
+    Set(Value),
+    /// Stores the value if the key is absent.
+    Add(Value),
+    /// Stores the value if the key is present.
+    Replace(Value),
+    /// Stores the value if the key's `cas` is still this one.
+    Cas(Value, u64),
+    /// Adds bytes after the value.
+    Append(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Adds bytes before the value.
+    Prepend(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Adds to a decimal value, wrapping at 2⁶⁴.
+    Increment(u64),
+    /// Subtracts from a decimal value, stopping at 0.
+    Decrement(u64),
+    /// Removes the key.
+    Delete,
+    /// Gives the key a new time to live, or none.
+    Touch(Option<Duration>),
+    /// Empties the whole shard after this delay, replacing any flush that is still to come. The key is ignored.
+    FlushAll(Duration),
+}
+
+/// A value to store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Value {
+    /// At most [`VALUE_BYTES_MAX`].
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+    /// The client's own; stored and returned.
+    pub flags: u32,
+    /// The time to live. `None` is for ever, and zero has already expired.
+    pub ttl: Option<Duration>,
+}
+
+/// The result of a write that ran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The value is stored.
+    Stored {
+        /// The value's version. It rises with every value stored in the shard.
+        cas: u64,
+    },
+    /// `Add` found the key, or `Replace`, `Append` or `Prepend` did not.
+    NotStored,
+    /// `Cas` found another version.
+    Exists,
+    /// There is no such key.
+    NotFound,
+    /// The key is removed.
+    Deleted,
+    /// The key has its new time to live.
+    Touched,
+    /// The value after `Increment` or `Decrement`.
+    Number(u64),
+    /// The value is not a decimal number under 2⁶⁴.
+    NotANumber,
+    /// The value would grow past [`VALUE_BYTES_MAX`].
+    TooLarge,
+    /// The shard is empty, or will be after the delay.
+    Flushed,
+}
+
+/// A key or value that the store cannot hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidWrite {
+    /// The key is empty or too long.
+    #[error("the key has {0} bytes; use from 1 to {KEY_BYTES_MAX}")]
+    Key(usize),
+    /// The value is too long.
+    #[error("the value has {0} bytes; split it into values of at most {VALUE_BYTES_MAX}")]
+    Value(usize),
+}
+
+/// Checks a key's length.
+pub fn check_key(key: &[u8]) -> Result<(), InvalidWrite> {
+    if (1..=KEY_BYTES_MAX).contains(&key.len()) {
+        Ok(())
+    } else {
+        Err(InvalidWrite::Key(key.len()))
+    }
+}
+
+impl Write {
+    /// Any change to `key`.
+    pub fn new(key: impl Into<Vec<u8>>, change: Change) -> Self {
+        Self { key: key.into(), change }
+    }
+
+    /// Stores `value`, with no flags and no expiry.
+    pub fn set(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Self {
+        Self::new(key, Change::Set(Value { bytes: value.into(), ..Value::default() }))
+    }
+
+    /// Removes `key`.
+    pub fn delete(key: impl Into<Vec<u8>>) -> Self {
+        Self::new(key, Change::Delete)
+    }
+
+    /// Checks the lengths of the key and the value.
+    pub fn check(&self) -> Result<(), InvalidWrite> {
+        check_key(&self.key)?;
+        match self.value_bytes() {
+            bytes if bytes > VALUE_BYTES_MAX => Err(InvalidWrite::Value(bytes)),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn value_bytes(&self) -> usize {
+        match &self.change {
+            Change::Set(value)
+            | Change::Add(value)
+            | Change::Replace(value)
+            | Change::Cas(value, _) => value.bytes.len(),
+            Change::Append(bytes) | Change::Prepend(bytes) => bytes.len(),
+            _ => 0,
+        }
+    }
+
+    /// Whether it is a way out of a reached memory limit, and so is accepted there.
+    pub(crate) fn frees_memory(&self) -> bool {
+        matches!(self.change, Change::Delete | Change::Touch(_) | Change::FlushAll(_))
+    }
+}

@@ -1,0 +1,78 @@
+//! Real replicas and writers on a simulated network, clock and disk, held against the promises.
+//!
+//! `ONCUE_SEEDS=17..18 cargo test -p oncue-store --test simulation random_faults` replays a failure, and a longer range
+//! searches further.
+
+mod clients;
+mod disk;
+mod faults;
+mod network;
+mod scenarios;
+mod server;
+mod world;
+
+use std::ops::Range;
+
+use faults::Faults;
+use rand::Rng;
+use world::World;
+
+/// Writes saved, reads, linearizable reads, snapshots installed, disks harmed, and packets.
+type Totals = [u64; 6];
+
+fn run(seed: u64) -> Totals {
+    let mut world = World::unformed(seed, [3, 3, 3, 3, 3, 3, 2, 1][seed as usize % 8]);
+    let mut faults = Faults::default();
+    let gap_ms_max = [20, 100, 400][seed as usize % 3];
+    while world.now.as_secs() < 10 {
+        faults.strike(&mut world);
+        let gap_ms = world.random.random_range(0..gap_ms_max);
+        world.run_ms(gap_ms);
+    }
+    faults::heal(&mut world);
+    let saved = world.saved_since(0) as u64;
+    world.run_ms(1_500);
+    faults::operate_if_never_formed(&mut world);
+    world.check();
+    let snapshots = world.servers.iter().map(|server| server.snapshots_installed).sum();
+    [
+        saved,
+        world.clients.reads,
+        world.clients.linearizable_reads,
+        snapshots,
+        faults.disks_harmed,
+        world.network.sent,
+    ]
+}
+
+fn seeds() -> Range<u64> {
+    let text = std::env::var("ONCUE_SEEDS").unwrap_or_else(|_| "0..400".into());
+    let (first, end) = text.split_once("..").expect("set ONCUE_SEEDS to a range, such as 17..18");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_faults_break_no_promise_and_progress_resumes() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let run_or_name = |seed| {
+        std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
+    };
+    let runs: Vec<Totals> = std::thread::scope(|scope| {
+        let share = |thread| {
+            scope.spawn(move || seeds().skip(thread).step_by(threads).map(run_or_name).collect())
+        };
+        let shares: Vec<_> = (0..threads).map(share).collect();
+        shares.into_iter().flat_map(|share| -> Vec<_> { share.join().unwrap() }).collect()
+    });
+    let totals: Totals = std::array::from_fn(|column| runs.iter().map(|run| run[column]).sum());
+    println!("saved, reads, linearizable reads, snapshots, bad disks, packets: {totals:?}");
+    assert!(
+        runs.len() < 100 || totals.iter().all(|&total| total > runs.len() as u64),
+        "the runs test too little"
+    );
+}
+
+#[test]
+fn a_seed_repeats_its_run() {
+    assert_eq!(run(2), run(2));
+}

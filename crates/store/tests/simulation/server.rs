@@ -1,0 +1,154 @@
+//! One replica's host: its clock, its disk, and the work that it has not done yet.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use oncue_store::{
+    Limits, Output, Replica, Save, Settings, Snapshot, TableBuilder, Time, View, decode, encode,
+};
+use rand::prelude::*;
+
+use crate::disk::Disk;
+use crate::network::{CLIENTS, Network, Packet};
+
+/// Small, so that every run compacts its logs and sends snapshots.
+const LIMITS: Limits = Limits {
+    log_tail_bytes: 2_000,
+    log_for_absent_bytes: 10_000,
+    log_on_disk_bytes: 30_000,
+    clients: 64,
+    waiting: 64,
+    waiting_bytes: 1 << 20,
+};
+
+pub(crate) struct Process {
+    pub(crate) replica: Replica,
+    inbox: VecDeque<Packet>,
+    unflushed: VecDeque<Save>,
+    unsaved_snapshot: Option<Box<Snapshot>>,
+}
+
+pub(crate) struct Server {
+    rank: usize,
+    replicas: usize,
+    pub(crate) process: Option<Process>,
+    pub(crate) disk: Disk,
+    pub(crate) clock_offset: Duration,
+    pub(crate) paused_until: Time,
+    pub(crate) disk_hangs_until: Time,
+    pub(crate) snapshots_installed: u64,
+}
+
+impl Server {
+    pub(crate) fn new(rank: usize, replicas: usize) -> Self {
+        let (disk, clock_offset, paused_until, disk_hangs_until) = Default::default();
+        Self {
+            rank,
+            replicas,
+            process: None,
+            disk,
+            clock_offset,
+            paused_until,
+            disk_hangs_until,
+            snapshots_installed: 0,
+        }
+    }
+
+    pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
+        self.clock_offset = Duration::from_micros(random.random_range(0..1 << 40));
+        let mut table = TableBuilder::new(random.random());
+        (0..crate::clients::KEYS).for_each(|key| table.put(&[key as u8], b"").unwrap());
+        let settings = Settings {
+            rank: self.rank,
+            replicas: self.replicas,
+            preloaded: table.build(),
+            limits: LIMITS,
+        };
+        let replica =
+            Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
+        let (inbox, unflushed) = Default::default();
+        self.process = Some(Process { replica, inbox, unflushed, unsaved_snapshot: None });
+    }
+
+    /// A power cut. Some of what was written may have reached the disk unannounced.
+    pub(crate) fn crash(&mut self, random: &mut StdRng) {
+        let Some(process) = self.process.take() else { return };
+        let reached = random.random_range(0..=process.unflushed.len());
+        process.unflushed.into_iter().take(reached).for_each(|save| self.disk.flush(save));
+        if let Some(snapshot) = process.unsaved_snapshot.filter(|_| random.random()) {
+            self.disk.snapshot = Some(snapshot.into_chunks().collect());
+        }
+    }
+
+    pub(crate) fn deliver(&mut self, packet: Packet) {
+        self.process.iter_mut().for_each(|process| process.inbox.push_back(packet.clone()));
+    }
+
+    /// The view that a read would be answered from. A paused server answers too: that only makes it staler.
+    pub(crate) fn readable_view(&self, now: Time) -> Option<View> {
+        let replica = &self.process.as_ref()?.replica;
+        replica.view().filter(|_| now + self.clock_offset < replica.readable_until())
+    }
+
+    pub(crate) fn step(&mut self, now: Time, network: &mut Network, random: &mut StdRng) {
+        let Some(process) = self.process.as_mut().filter(|_| now >= self.paused_until) else {
+            return;
+        };
+        let (replica, clock) = (&mut process.replica, now + self.clock_offset);
+        let mut stirred = !process.inbox.is_empty();
+        for packet in process.inbox.drain(..) {
+            match packet {
+                Packet::Envelope { from, bytes } => {
+                    replica.handle_envelope(from, decode(&bytes).unwrap(), clock)
+                }
+                Packet::Write { ticket, request } => replica.handle_write(ticket, request, clock),
+                Packet::Barrier { ticket } => replica.handle_barrier(ticket, clock),
+                Packet::Answer { .. } => unreachable!("answers go to clients"),
+            }
+        }
+        let disk_works = now >= self.disk_hangs_until;
+        while let Some(save) =
+            process.unflushed.pop_front_if(|_| disk_works && random.random_bool(0.7))
+        {
+            replica.handle_saved(save.number, clock);
+            self.snapshots_installed += u64::from(save.clear && save.number > 1);
+            self.disk.flush(save);
+            stirred = true;
+        }
+        if let Some(snapshot) =
+            process.unsaved_snapshot.take_if(|_| disk_works && random.random_bool(0.05))
+        {
+            let saved = !random.random_bool(network.harm);
+            if saved {
+                self.disk.snapshot = Some(snapshot.into_chunks().collect());
+            }
+            replica.handle_snapshot_saved(saved, clock);
+            stirred = true;
+        }
+        if stirred || clock >= replica.wake_at() {
+            replica.advance(clock);
+            assert!(replica.wake_at() > clock, "the host would spin");
+        }
+        while let Some(output) = replica.poll_output() {
+            let from = self.rank;
+            match output {
+                Output::Send(to, envelope) => {
+                    network.send(
+                        from,
+                        to,
+                        Packet::Envelope { from, bytes: encode(&envelope) },
+                        now,
+                        random,
+                    );
+                }
+                Output::Answer(ticket, answer) => {
+                    network.send(from, CLIENTS, Packet::Answer { ticket, answer }, now, random);
+                }
+                Output::Save(save) => process.unflushed.push_back(save),
+                Output::SaveSnapshot(snapshot) => {
+                    assert!(process.unsaved_snapshot.replace(snapshot).is_none())
+                }
+            }
+        }
+    }
+}

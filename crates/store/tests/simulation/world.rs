@@ -1,0 +1,123 @@
+//! One shard and its clients, a millisecond at a time. The seed decides everything.
+
+use std::time::Duration;
+
+use oncue_store::{Ending, Replica, Status, Time};
+use rand::prelude::*;
+
+use crate::clients::Clients;
+use crate::network::{Network, Packet};
+use crate::server::Server;
+
+pub(crate) struct World {
+    pub(crate) now: Time,
+    pub(crate) random: StdRng,
+    pub(crate) network: Network,
+    pub(crate) servers: Vec<Server>,
+    pub(crate) clients: Clients,
+}
+
+impl World {
+    /// A new shard that has formed and taken some writes.
+    pub(crate) fn new(seed: u64, replicas: usize) -> Self {
+        let mut world = Self::unformed(seed, replicas);
+        world.settle();
+        world.run_ms(300);
+        world
+    }
+
+    pub(crate) fn unformed(seed: u64, replicas: usize) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let servers = (0..replicas).map(|rank| Server::new(rank, replicas)).collect();
+        let clients = Clients::new(replicas, &mut random);
+        let mut world =
+            Self { now: Time::ZERO, random, network: Network::default(), servers, clients };
+        (0..replicas).for_each(|rank| world.start(rank));
+        world
+    }
+
+    pub(crate) fn start(&mut self, rank: usize) {
+        if self.servers[rank].process.is_none() {
+            self.servers[rank].start(self.now, &mut self.random);
+        }
+    }
+
+    pub(crate) fn crash(&mut self, rank: usize) {
+        self.servers[rank].crash(&mut self.random);
+    }
+
+    pub(crate) fn replica(&mut self, rank: usize) -> &mut Replica {
+        &mut self.servers[rank].process.as_mut().expect("it runs").replica
+    }
+
+    pub(crate) fn clock(&self, rank: usize) -> Time {
+        self.now + self.servers[rank].clock_offset
+    }
+
+    pub(crate) fn status(&self, rank: usize) -> Option<Status> {
+        self.servers[rank].process.as_ref().map(|process| process.replica.status(self.clock(rank)))
+    }
+
+    pub(crate) fn run_ms(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now += Duration::from_millis(1);
+            while let Some((to, packet)) = self.network.receive(self.now) {
+                match packet {
+                    Packet::Answer { ticket, answer } => self.clients.deliver(ticket, answer),
+                    packet => self.servers[to].deliver(packet),
+                }
+            }
+            for server in &mut self.servers {
+                server.step(self.now, &mut self.network, &mut self.random);
+            }
+            self.clients.step(self.now, &self.servers, &mut self.network, &mut self.random);
+        }
+    }
+
+    /// Runs until `done`, and says how long that took.
+    pub(crate) fn run_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now;
+        while !done(self) {
+            if self.now > start + Duration::from_secs(15) {
+                let statuses: Vec<_> =
+                    (0..self.servers.len()).map(|rank| self.status(rank)).collect();
+                panic!("never happened: {what}\n{statuses:?}");
+            }
+            self.run_ms(1);
+        }
+        self.now - start
+    }
+
+    /// Runs until a write that is sent from now on is saved.
+    pub(crate) fn await_write(&mut self) -> Duration {
+        let first = self.clients.sent.len();
+        self.run_until("a write is saved", |world| world.saved_since(first) > 0)
+    }
+
+    pub(crate) fn saved_since(&self, first: usize) -> usize {
+        self.clients.sent[first..]
+            .iter()
+            .filter(|sent| matches!(sent.ending, Some((Ending::Saved(_), _))))
+            .count()
+    }
+
+    /// Runs until every replica that runs is ready.
+    pub(crate) fn settle(&mut self) -> Duration {
+        self.run_until("all are ready", |world| {
+            (0..world.servers.len())
+                .filter_map(|rank| world.status(rank))
+                .all(|status| status.ready)
+        })
+    }
+
+    /// Demands progress, lets stragglers arrive, and checks every write against every replica.
+    pub(crate) fn check(&mut self) {
+        self.settle();
+        self.await_write();
+        self.clients.writing = false;
+        self.run_ms(5_100);
+        for server in self.servers.iter().filter(|server| server.process.is_some()) {
+            self.clients.check_endings(&server.readable_view(self.now).expect("it is still ready"));
+        }
+    }
+}
