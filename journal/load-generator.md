@@ -39,3 +39,14 @@ That is a quarter of one core at 600,000 calls a second, and about 0.1 ms for a 
 
 A handler that spins until a time on the clock does less work when another process takes its core, which would flatter `busy_cores`.
 So it adds up the steps between clock readings, and counts no step as more than 1 µs.
+
+## A mistake: taking over every stream
+
+At first a core carried on all overdue streams in one turn, 8 calls from each. At full `peak` all 13 were overdue, so a turn made about 100 sends
+before it read a socket, and the builders counted 70% of their time as stalled. Now a turn carries on only the stream that is furthest behind, and 4 calls of it.
+
+## The demo on two cores
+
+With four processes on two cores and the shipped limit of 1 ms on waiting for a core, 21% of calls were refused and 13% of pages were whole in time.
+The wait was the kernel's, and no other replica was better off. So nodes on shared cores wait up to 10 ms, the screen says so, and the report still holds them to 1 ms.
+In the same 4 s run no call was then refused, 96% of pages were whole in time, and 65% of calls took under 2 ms. The demo calls that a miss.

@@ -27,6 +27,9 @@ use crate::workload::ServiceKind;
 use caches::Caches;
 use compute::{Worker, compute_service};
 
+/// On shared cores the kernel alone makes a request wait for milliseconds. To refuse it for that
+/// would lose pages and help nobody. The report still holds the wait against 1 ms.
+pub(crate) const SHARED_CORE_WAIT_MAX: Duration = Duration::from_millis(10);
 const STATUS_PERIOD: Duration = Duration::from_millis(50);
 
 /// Takes a node's orders from standard input, and carries them out until it is killed.
@@ -131,6 +134,9 @@ fn config(spec: &NodeSpec) -> Result<Config> {
         CoreSpec::Pinned(cores) => Cores::Pinned(cores),
         CoreSpec::Floating(count) => Cores::Floating(count),
     };
+    if matches!(spec.cores, CoreSpec::Floating(_)) {
+        config.core_wait_max = SHARED_CORE_WAIT_MAX;
+    }
     config.grants = spec.policies.grants.parse().map_err(|error| anyhow!("{error}"))?;
     config.prefix = spec.policies.prefix.parse().map_err(|error| anyhow!("{error}"))?;
     config.lending = spec.policies.lending.parse().map_err(|error| anyhow!("{error}"))?;

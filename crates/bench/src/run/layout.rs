@@ -1,6 +1,6 @@
 //! Which process gets which of this machine's cores.
 
-use crate::node::CoreSpec;
+use crate::node::{CoreSpec, SHARED_CORE_WAIT_MAX};
 use crate::plan::{REPLICAS, Size};
 use crate::workload::{Effect, Workload};
 
@@ -130,8 +130,8 @@ impl Layout {
     ) -> Self {
         if allotter.0.is_none() {
             notes.push(format!(
-                "all processes share this machine's {} cores, so calls wait for the kernel's scheduler",
-                usable.len()
+                "all processes share {} cores, so a request may wait {SHARED_CORE_WAIT_MAX:?} for one",
+usable.len()
             ));
         }
         Self { size, seats, spare_cores: allotter.0.unwrap_or_else(|| usable.to_vec()), notes }
