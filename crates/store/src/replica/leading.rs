@@ -36,7 +36,7 @@ impl Replica {
     }
 
     /// The rank of the leader, if it was heard from just now.
-    pub(super) fn leader(&self) -> Option<usize> {
+    pub fn leader(&self) -> Option<usize> {
         (self.node.raft.leader_id as usize).checked_sub(1).filter(|_| self.is_led_within(LOYALTY))
     }
 

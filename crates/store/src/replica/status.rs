@@ -4,7 +4,7 @@ use super::{Disk, Replica};
 use crate::Time;
 
 /// How a replica is doing.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     /// It is trusted and up to date, and answers reads.
     pub ready: bool,

@@ -1,0 +1,82 @@
+//! What an operator can ask of a server.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
+use oncue_store::{Disk, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{STATUS, TRUST, call_error, undecodable};
+
+/// How one replica is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Its cache.
+    pub cache: String,
+    /// Its shard.
+    pub shard: usize,
+    /// Its server.
+    pub server: String,
+    /// It is trusted and up to date, and answers reads.
+    pub ready: bool,
+    /// It is the shard's leader.
+    pub leads: bool,
+    /// What its disk is known to be.
+    pub disk: Disk,
+    /// The term and index of its last entry. The greatest marks the most advanced log.
+    pub log_end: (u64, u64),
+    /// The index of the last entry that it applied.
+    pub applied: u64,
+    /// How many keys it holds.
+    pub keys: u64,
+    /// What its keys and values take, overhead included.
+    pub memory_bytes: u64,
+    /// What keeps it from reads or writes, and what to do about that.
+    pub problem: Option<String>,
+}
+
+impl fmt::Display for ReplicaStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { cache, shard, server, keys, log_end: (term, index), .. } = self;
+        let role = match (self.ready, self.leads) {
+            (false, _) => "not ready",
+            (true, true) => "leader",
+            (true, false) => "follower",
+        };
+        let disk = match self.disk {
+            Disk::Whole => "",
+            Disk::Empty => ", disk was empty",
+            Disk::Damaged => ", disk was damaged",
+        };
+        write!(formatter, "{cache}/{shard} on {server}: {role}, {keys} keys")?;
+        write!(formatter, ", log ends at term {term} index {index}{disk}")?;
+        self.problem.iter().try_for_each(|problem| write!(formatter, "; {problem}"))
+    }
+}
+
+/// The status of every replica on a server.
+pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaStatus>> {
+    let outcome = call(client, server, STATUS, &[]).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// Makes a server's replica the truth for a shard that cannot go on. The shard's other replicas
+/// discard their data, now or when they return, so **writes that only they had are lost**.
+///
+/// It is declined if the shard can go on without it.
+pub async fn trust(client: &Client, server: SocketAddr, cache: &str, shard: usize) -> Outcome<()> {
+    call(client, server, TRUST, &encode(&(cache, shard))).await.and_then(|_| Ok(()))
+}
+
+async fn call(
+    client: &Client,
+    server: SocketAddr,
+    method: RawMethod,
+    request: &[u8],
+) -> Outcome<Buffer> {
+    match client.shard(&[server]) {
+        Ok(shard) => client.call(&shard, method, request.into()).await,
+        Err(error) => Outcome::Response(Err(call_error(ErrorKind::Service, error))),
+    }
+}

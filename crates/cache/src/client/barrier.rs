@@ -1,0 +1,83 @@
+//! A linearizable read: ask the leader how far the shard has come, then read from there.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use oncue::{Buffer, Outcome, Time};
+use oncue_store::{Answer, Refusal, decode};
+use zerocopy::IntoBytes;
+
+use super::pause;
+use super::read::{ReadSink, Reader};
+use super::routes::Routes;
+use crate::wire::Addressed;
+
+/// Leaves time to find the new leader when the old one is dead. Each silence adds as much again.
+const ATTEMPT_TIME: Duration = Duration::from_millis(10);
+const ATTEMPTS_WITHOUT_PAUSE: u32 = 3;
+
+pub(super) struct Barrier {
+    routes: Arc<Routes>,
+    shard: usize,
+    key: Vec<u8>,
+    sink: Arc<dyn ReadSink>,
+    deadline: Time,
+    attempts: u32,
+    silences: u32,
+}
+
+impl Barrier {
+    pub(super) fn start(routes: Arc<Routes>, key: &[u8], sink: Arc<dyn ReadSink>) {
+        let (shard, deadline) =
+            (routes.cache.shard_of(key), oncue::now() + routes.cache.write_timeout);
+        let leader = routes.place(shard).leader_hint.load(Relaxed);
+        Self { routes, shard, key: key.into(), sink, deadline, attempts: 0, silences: 0 }
+            .ask(leader);
+    }
+
+    fn ask(mut self, rank: usize) {
+        let now = oncue::now();
+        if now >= self.deadline {
+            return self
+                .sink
+                .finish(0, if self.silences > 0 { Outcome::Timeout } else { Outcome::Busy });
+        }
+        self.attempts += 1;
+        let routes = Arc::clone(&self.routes);
+        let header = Addressed { shard_id: routes.place(self.shard).id.into(), staged: 0.into() };
+        let call = (routes.cache.methods.barrier, header.as_bytes().into());
+        let deadline = self.deadline.min(now + ATTEMPT_TIME * (1 + self.silences));
+        routes.attempt((self.shard, rank), call, deadline, move |outcome| self.hear(rank, outcome));
+    }
+
+    fn hear(mut self, rank: usize, outcome: Outcome<Buffer>) {
+        let place = self.routes.place(self.shard);
+        let answer = match outcome {
+            Outcome::Response(Ok(bytes)) => decode(&bytes).unwrap_or(Answer::Unknown),
+            Outcome::Response(Err(error)) => {
+                return self.sink.finish(0, Outcome::Response(Err(error)));
+            }
+            Outcome::Busy => Answer::Refused(Refusal::NotLeader(None)),
+            Outcome::Timeout => Answer::Unknown,
+        };
+        self.silences += u32::from(answer == Answer::Unknown);
+        let next = match answer {
+            Answer::Done(_, progress) => {
+                self.routes.advance(self.shard, progress.position);
+                let client = self.routes.client.with_deadline(self.deadline);
+                let reader = Reader::new(Arc::clone(&self.routes), self.sink, Some(self.deadline));
+                return reader.start(&mut client.batch(), self.shard, &self.key, 0, 0);
+            }
+            Answer::Refused(Refusal::NotLeader(Some(leader))) => leader,
+            Answer::Refused(Refusal::Overloaded) => rank,
+            _ => rank + 1,
+        } % place.replicas.len();
+        place.leader_hint.store(next, Relaxed);
+        if self.attempts < ATTEMPTS_WITHOUT_PAUSE {
+            self.ask(next);
+        } else {
+            pause::then(move || self.ask(next));
+        }
+    }
+}

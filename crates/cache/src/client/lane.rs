@@ -1,0 +1,140 @@
+//! One session's writes to one shard: a [`Writer`], put on the transport.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
+use oncue_store::{Answer, Ending, Refusal, Step, Writer, decode, encode};
+use parking_lot::Mutex;
+use zerocopy::IntoBytes;
+
+use super::pause;
+use super::routes::Routes;
+use crate::wire::{Addressed, PART_BYTES_MAX, join};
+use crate::{Reply, Write};
+
+pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
+
+/// An attempt that did not reach the replica's log.
+const UNDELIVERED: Answer = Answer::Refused(Refusal::NotLeader(None));
+
+pub(super) struct Lane {
+    routes: Arc<Routes>,
+    shard: usize,
+    writer: Mutex<Writer<Done>>,
+}
+
+enum Input {
+    Write(Write, Done),
+    Answer(Answer),
+    /// The server declined the call itself, so asking again will not help.
+    Error(CallError),
+    Resume,
+}
+
+enum Next {
+    Send { rank: usize, request: Vec<u8>, deadline: Time },
+    Pause,
+    Wait,
+}
+
+impl Lane {
+    pub(super) fn new(routes: Arc<Routes>, shard: usize) -> Arc<Self> {
+        let writer = Mutex::new(Writer::new(rand::random(), routes.place(shard).replicas.len()));
+        Arc::new(Self { routes, shard, writer })
+    }
+
+    pub(super) fn write(self: &Arc<Self>, write: Write, done: Done) {
+        self.handle(Input::Write(write, done));
+    }
+
+    fn handle(self: &Arc<Self>, input: Input) {
+        let error = if let Input::Error(error) = &input { Some(error.clone()) } else { None };
+        let (next, ended) = self.decide(input);
+        // The lock is released by now: a call may end, and come back here, before it has started.
+        match next {
+            Next::Send { rank, request, deadline } => self.send(rank, request, deadline),
+            Next::Pause => {
+                let lane = Arc::clone(self);
+                pause::then(move || lane.handle(Input::Resume));
+            }
+            Next::Wait => {}
+        }
+        for (done, ending) in ended {
+            done(match (ending, &error) {
+                (Ending::Saved(reply), _) => Outcome::Response(Ok(reply)),
+                (Ending::Busy, Some(error)) => Outcome::Response(Err(error.clone())),
+                (Ending::Busy, None) => Outcome::Busy,
+                (Ending::Timeout, _) => Outcome::Timeout,
+            });
+        }
+    }
+
+    fn decide(&self, input: Input) -> (Next, Vec<(Done, Ending)>) {
+        let place = self.routes.place(self.shard);
+        let mut writer = self.writer.lock();
+        let now = crate::now();
+        match input {
+            Input::Write(write, done) => {
+                writer.learn(place.leader_hint.load(Relaxed), place.time_hint_ms.load(Relaxed));
+                writer.push(write, now + self.routes.cache.write_timeout, done);
+            }
+            Input::Answer(answer) => {
+                writer.handle_answer(answer);
+                self.routes.advance(self.shard, writer.progress().position);
+                place.leader_hint.store(writer.leader(), Relaxed);
+                place.time_hint_ms.fetch_max(writer.progress().time_ms, Relaxed);
+            }
+            Input::Error(_) => writer.handle_answer(Answer::Refused(Refusal::Invalid)),
+            Input::Resume => writer.resume(),
+        }
+        let next = match writer.poll(now) {
+            Step::Send(attempt) => Next::Send {
+                rank: attempt.replica,
+                request: encode(attempt.request),
+                deadline: Time::from_nanos(attempt.deadline.as_nanos() as u64),
+            },
+            Step::Pause => Next::Pause,
+            Step::Wait => Next::Wait,
+        };
+        (next, writer.take_ended())
+    }
+
+    fn send(self: &Arc<Self>, rank: usize, request: Vec<u8>, deadline: Time) {
+        let shard_id = self.routes.place(self.shard).id.into();
+        if request.len() <= PART_BYTES_MAX {
+            let header = Addressed { shard_id, staged: 0.into() };
+            return self.send_write(rank, join(&[header.as_bytes(), &request]), deadline);
+        }
+        let header = Addressed { shard_id, staged: (rand::random::<u64>() | 1).into() };
+        let (start, end) = request.split_at(PART_BYTES_MAX);
+        let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
+        let (lane, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
+        self.routes.attempt(
+            (self.shard, rank),
+            (stage, end),
+            deadline,
+            move |outcome| match outcome {
+                Outcome::Response(Ok(_)) => lane.send_write(rank, start, deadline),
+                Outcome::Response(Err(error)) => lane.handle(Input::Error(error)),
+                Outcome::Busy | Outcome::Timeout => lane.handle(Input::Answer(UNDELIVERED)),
+            },
+        );
+    }
+
+    fn send_write(self: &Arc<Self>, rank: usize, payload: Buffer, deadline: Time) {
+        let (lane, write) = (Arc::clone(self), self.routes.cache.methods.write);
+        self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
+            lane.handle(match outcome {
+                Outcome::Response(Ok(bytes)) => {
+                    Input::Answer(decode(&bytes).unwrap_or(Answer::Unknown))
+                }
+                Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
+                    Input::Error(error)
+                }
+                Outcome::Busy => Input::Answer(UNDELIVERED),
+                Outcome::Response(Err(_)) | Outcome::Timeout => Input::Answer(Answer::Unknown),
+            });
+        });
+    }
+}

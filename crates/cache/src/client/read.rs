@@ -1,0 +1,185 @@
+//! Reads. The usual one is a single call that allocates nothing and remembers nothing: when a
+//! second call is needed, the response says what the first one asked.
+
+use std::sync::Arc;
+
+use oncue::{Batch, Buffer, CallError, ErrorKind, Outcome, Sink, Time};
+use oncue_store::check_key;
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::pause;
+use super::routes::{Routes, Target};
+use crate::ItemRef;
+use crate::wire::{
+    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_LEADER, call_error,
+    join, undecodable,
+};
+
+/// Two further calls reach the leader, which is never behind. Later ones wait for an election.
+const CALLS_WITHOUT_PAUSE: u32 = 3;
+const CALLS_MAX: u32 = 8;
+
+/// A stored value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item {
+    /// The bytes.
+    pub value: Vec<u8>,
+    /// The flags that were stored with them.
+    pub flags: u32,
+    /// Their version.
+    pub cas: u64,
+}
+
+impl From<ItemRef<'_>> for Item {
+    fn from(ItemRef { value, flags, cas }: ItemRef<'_>) -> Self {
+        Self { value: value.into(), flags, cas }
+    }
+}
+
+/// Hears how reads end, without a future for each.
+pub trait ReadSink: Send + Sync {
+    /// Called exactly once for each read, usually on a polling core, so it must not block.
+    fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>);
+}
+
+/// Starts a session's reads without allocating. Made by [`Session::reader`](crate::Session::reader).
+#[derive(Clone)]
+pub struct Reader(Arc<Call>);
+
+/// What is needed to go on when a call ends. All of a reader's first calls share one.
+struct Call {
+    routes: Arc<Routes>,
+    sink: Arc<dyn ReadSink>,
+    deadline: Option<Time>,
+    number: u32,
+    /// The start of the value whose rest this call fetches.
+    start: Option<Item>,
+}
+
+impl Reader {
+    pub(super) fn new(
+        routes: Arc<Routes>,
+        sink: Arc<dyn ReadSink>,
+        deadline: Option<Time>,
+    ) -> Self {
+        Self(Arc::new(Call { routes, sink, deadline, number: 1, start: None }))
+    }
+
+    /// Adds a read to a batch of the session's client. `work` goes to the server's read hook.
+    ///
+    /// # Panics
+    /// If the cache has no such shard.
+    pub fn start(&self, batch: &mut Batch<'_>, shard: usize, key: &[u8], work: u64, token: u64) {
+        let routes = &self.0.routes;
+        let request = GetRequest {
+            shard_id: routes.place(shard).id.into(),
+            position: routes.position(shard).into(),
+            work: work.into(),
+            shard: (shard as u32).into(),
+            wants_rest: 0,
+        };
+        match check_key(key) {
+            Ok(()) => {
+                self.0.send(batch, (shard, Target::Any), join(&[request.as_bytes(), key]), token)
+            }
+            Err(error) => self.0.end(token, Err(call_error(ErrorKind::Service, error))),
+        }
+    }
+}
+
+impl Sink for Call {
+    fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
+        match outcome {
+            Outcome::Response(Ok(response)) => {
+                if self.hear(token, &response).is_none() {
+                    self.end(token, Err(undecodable()));
+                }
+            }
+            failed => self.sink.finish(token, failed.and_then(|_| Ok(None))),
+        }
+    }
+}
+
+impl Call {
+    fn send(
+        self: &Arc<Self>,
+        batch: &mut Batch<'_>,
+        to: (usize, Target),
+        request: Buffer,
+        token: u64,
+    ) {
+        match self.routes.to_read(to.0, to.1) {
+            Ok(route) => {
+                batch.start(route, self.routes.cache.methods.get, request, self.clone(), token)
+            }
+            Err(error) => self.end(token, Err(error)),
+        }
+    }
+
+    fn end(&self, token: u64, result: Result<Option<ItemRef<'_>>, CallError>) {
+        self.sink.finish(token, Outcome::Response(result));
+    }
+
+    /// Returns `None` if the response is malformed.
+    fn hear(&self, token: u64, response: &[u8]) -> Option<()> {
+        let (header, rest) = GetResponse::read_from_prefix(response).ok()?;
+        let shard = header.shard.get() as usize;
+        self.routes.cache.shards.get(shard)?;
+        self.routes.advance(shard, header.position.get());
+        let item = |value| ItemRef { value, flags: header.flags.get(), cas: header.cas.get() };
+        match header.verdict {
+            MISSING => self.end(token, Ok(None)),
+            FOUND => self.end(token, Ok(Some(item(rest)))),
+            _ => {
+                let (again, rest) = Again::read_from_prefix(rest).ok()?;
+                let (key, part) = rest.split_at_checked(again.key_bytes.into())?;
+                let here = Target::Only(again.rank.into());
+                let (target, start) = match (header.verdict, &self.start) {
+                    (ELSEWHERE, _) => (self.elsewhere(&again), None),
+                    (FOUND_START, _) => (here, Some(item(part).into())),
+                    (_, Some(start)) if start.cas == header.cas.get() => {
+                        self.end(token, Ok(Some(item(&[&start.value, part].concat()))));
+                        return Some(());
+                    }
+                    // The value changed between its two parts.
+                    _ => (here, None),
+                };
+                self.ask_again((shard, target), (again.request, key), start, token);
+            }
+        }
+        Some(())
+    }
+
+    /// The others are tried first, since the transport knows which of them is alive.
+    fn elsewhere(&self, again: &Again) -> Target {
+        if self.number > 1 && again.leader != NO_LEADER && again.leader != again.rank {
+            Target::Only(again.leader.into())
+        } else {
+            Target::AllBut(again.rank.into())
+        }
+    }
+
+    fn ask_again(
+        &self,
+        to: (usize, Target),
+        (mut request, key): (GetRequest, &[u8]),
+        start: Option<Item>,
+        token: u64,
+    ) {
+        if self.number == CALLS_MAX {
+            return self.sink.finish(token, Outcome::Busy);
+        }
+        request.wants_rest = start.is_some().into();
+        let request = join(&[request.as_bytes(), key]);
+        let deadline =
+            self.deadline.unwrap_or_else(|| oncue::now() + self.routes.cache.read_timeout);
+        let (routes, sink, number) = (self.routes.clone(), self.sink.clone(), self.number + 1);
+        let at_once = number <= CALLS_WITHOUT_PAUSE || start.is_some();
+        let call = Arc::new(Self { routes, sink, deadline: Some(deadline), number, start });
+        let send = move || {
+            let client = call.routes.client.with_deadline(deadline);
+            call.send(&mut client.batch(), to, request, token);
+        };
+        if at_once { send() } else { pause::then(send) }
+    }
+}

@@ -1,0 +1,57 @@
+//! What a server is told.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::ShardMap;
+
+/// Called with a cache's name, a shard and a function to put in each key and value.
+///
+/// The keys go neither through the log nor to disk, so it must give exactly the same ones on every
+/// replica and at every start. It runs on a thread for each shard.
+pub type Preload = Arc<dyn Fn(&str, usize, &mut dyn FnMut(&[u8], &[u8])) + Send + Sync>;
+
+/// Runs in the handler of each read that is answered, with the request's `work`.
+pub type ReadHook = Arc<dyn Fn(u64) + Send + Sync>;
+
+/// What a [`Server`](crate::Server) is told. [`ServerConfig::new`] gives the shipped defaults.
+#[derive(Clone)]
+pub struct ServerConfig {
+    /// The whole cluster's map.
+    pub map: ShardMap,
+    /// Which of the map's servers this is.
+    pub name: String,
+    /// A folder of its own, made if it is missing.
+    pub data_dir: PathBuf,
+    /// Once its keys and values take this much, its shards accept only writes that free memory.
+    pub memory_limit_bytes: u64,
+    /// With less free disk than this it counts as full. The rest is for elections and expiry.
+    pub disk_reserve_bytes: u64,
+    /// By service: each cache's name, and `store` for replication.
+    pub guaranteed_cores: BTreeMap<String, f64>,
+    /// Where its own threads may run; best not on the host's polling cores. Empty: wherever the
+    /// thread that starts it may.
+    pub background_cpus: Vec<usize>,
+    /// The keys that each shard starts with.
+    pub preload: Option<Preload>,
+    /// Extra work for each read.
+    pub read_hook: Option<ReadHook>,
+}
+
+impl ServerConfig {
+    /// A memory limit of 4 GiB and a disk reserve of 64 MiB.
+    pub fn new(map: ShardMap, name: &str, data_dir: impl Into<PathBuf>) -> Self {
+        Self {
+            map,
+            name: name.into(),
+            data_dir: data_dir.into(),
+            memory_limit_bytes: 4 << 30,
+            disk_reserve_bytes: 64 << 20,
+            guaranteed_cores: BTreeMap::new(),
+            background_cpus: Vec::new(),
+            preload: None,
+            read_hook: None,
+        }
+    }
+}

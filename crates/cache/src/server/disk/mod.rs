@@ -1,0 +1,153 @@
+//! A server's data folder.
+//!
+//! ```text
+//! log/         one log for all the shards, so that they share its flushes
+//! snapshots/   one file for each shard
+//! damaged/     the last log and snapshots that were found corrupt; nothing reads them
+//! ```
+//!
+//! Corruption is never an error here. What cannot be read is set aside, and the replica is told, so
+//! that it is repaired from the others and does not count as a witness meanwhile.
+
+mod identity;
+mod log;
+mod snapshots;
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use oncue_store::{Recovery, Settings, Snapshot};
+
+use self::identity::Identity;
+use self::log::Log;
+use super::ServerConfig;
+use super::shared::Slot;
+use crate::Error;
+
+/// A server that was just killed may take a moment to let go of its folder.
+const LOCK_WAIT: Duration = Duration::from_secs(3);
+
+pub(super) struct Disk {
+    pub(super) log: Log,
+    folder: PathBuf,
+    reserve_bytes: u64,
+    log_was_damaged: bool,
+    /// The folder itself, locked. It is the last field, so it is held until the log is closed.
+    lock: File,
+}
+
+impl Disk {
+    pub(super) fn open(config: &ServerConfig, slots: &[Slot]) -> Result<Self, Error> {
+        let folder = config.data_dir.clone();
+        fs::create_dir_all(folder.join("snapshots")).map_err(Error::at(&folder))?;
+        let lock = lock(&folder)?;
+        let log_folder = folder.join("log");
+        let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
+        let (log, log_was_damaged) = match open() {
+            Err(Error::File { cause, .. }) if is_corruption(&cause) => {
+                set_aside(&folder, &log_folder, &cause)?;
+                (open()?, true)
+            }
+            log => (log?, false),
+        };
+        let identity = Identity::new(config, slots);
+        identity.check(log.identity().as_deref(), &folder)?;
+        log.set_identity(identity.to_bytes()).map_err(Error::at(&log_folder))?;
+        // The new folders must survive a power cut along with what goes into them.
+        let parent = folder.join("..");
+        lock.sync_all().map_err(Error::at(&folder))?;
+        File::open(&parent)
+            .map_or(Ok(()), |parent| parent.sync_all())
+            .map_err(Error::at(&parent))?;
+        Ok(Self { log, folder, reserve_bytes: config.disk_reserve_bytes, log_was_damaged, lock })
+    }
+
+    fn snapshot_path(&self, shard_id: u64) -> PathBuf {
+        self.folder.join("snapshots").join(format!("{shard_id:016x}"))
+    }
+
+    /// Reads back whatever there is of one shard.
+    pub(super) fn recover(&self, shard_id: u64, settings: Settings) -> Result<Recovery, Error> {
+        let path = self.snapshot_path(shard_id);
+        let (snapshot, damaged) = match snapshots::read(&path, settings.preloaded.clone()) {
+            Err(cause) if is_corruption(&cause) => {
+                set_aside(&self.folder, &path, &cause).map(|()| (None, true))?
+            }
+            snapshot => (snapshot.map_err(Error::at(&path))?, self.log_was_damaged),
+        };
+        let mut recovery = Recovery::new(settings, self.log.promises(shard_id), snapshot);
+        if damaged {
+            recovery.mark_damaged();
+        }
+        match self.log.replay(shard_id, |entry| recovery.push(entry)) {
+            Err(cause) if is_corruption(&cause) => {
+                tracing::warn!("the log in {} is damaged: {cause}", self.folder.display());
+                recovery.push_unreadable();
+            }
+            result => result.map_err(Error::at(&self.folder))?,
+        }
+        Ok(recovery)
+    }
+
+    pub(super) fn save_snapshot(
+        &self,
+        shard_id: u64,
+        snapshot: Snapshot,
+        is_called_off: impl Fn() -> bool,
+    ) -> io::Result<()> {
+        // It must not take the space that the log needs. Half the reserve is open to it, because a
+        // snapshot is what lets the log shrink.
+        if self.free_bytes() < snapshot.size_bytes() + self.reserve_bytes / 2 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        snapshots::write(&self.snapshot_path(shard_id), snapshot, is_called_off)
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.free_bytes() >= self.reserve_bytes
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let space = nix::sys::statvfs::fstatvfs(&self.lock);
+        // If the system cannot say, a write that fails will.
+        space.map_or(u64::MAX, |space| {
+            space.blocks_available().saturating_mul(space.fragment_size())
+        })
+    }
+}
+
+fn lock(folder: &Path) -> Result<File, Error> {
+    let (file, started) = (File::open(folder).map_err(Error::at(folder))?, Instant::now());
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(cause)) => return Err(Error::at(folder)(cause)),
+            Err(TryLockError::WouldBlock) if started.elapsed() < LOCK_WAIT => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            Err(TryLockError::WouldBlock) => {
+                let advice = "stop that one, or give this one a folder of its own";
+                return Err(Error::Invalid(format!(
+                    "another server is using {}; {advice}",
+                    folder.display()
+                )));
+            }
+        }
+    }
+}
+
+/// Other errors, such as a missing permission, are for the operator: the data may be fine.
+fn is_corruption(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+}
+
+fn set_aside(folder: &Path, path: &Path, cause: &io::Error) -> Result<(), Error> {
+    let damaged = folder.join("damaged");
+    let aside = damaged.join(path.file_name().expect("it is inside the folder"));
+    tracing::warn!("{} is damaged ({cause}), and is moved to {}", path.display(), aside.display());
+    // There may be no earlier one to remove; if there is and it stays, the move says so.
+    let _ = fs::remove_dir_all(&aside);
+    fs::create_dir_all(&damaged).and_then(|()| fs::rename(path, aside)).map_err(Error::at(path))
+}

@@ -1,0 +1,166 @@
+//! The store on a real host.
+//!
+//! ```text
+//! polling cores ── reads ──▶ each replica's published view
+//!      │ ▲                          ▲
+//!  writes, replication              │ publishes
+//!      ▼ │                          │
+//!     engine: every replica ────────┘
+//!      │ ▲           │ ▲            │ old views
+//!      ▼ │           ▼ │            ▼
+//!   log thread   snapshot thread   tidying thread
+//! ```
+
+mod config;
+mod disk;
+mod engine;
+mod frames;
+mod links;
+mod services;
+mod shared;
+mod status;
+mod workers;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+pub use config::{Preload, ReadHook, ServerConfig};
+use nix::sched::{CpuSet, sched_setaffinity};
+use nix::unistd::Pid;
+use oncue::{Client, Service};
+use oncue_store::{Limits, Replica, Settings, TableBuilder};
+
+use self::disk::Disk;
+use self::engine::{Engine, Queues};
+use self::links::Links;
+use self::shared::{Shared, Slot};
+use self::workers::Worker;
+use crate::wire::STORE_SERVICE;
+use crate::{Error, ReplicaStatus};
+
+/// The replicas that a map gives to one server. Its threads stop when it is dropped.
+///
+/// ```no_run
+/// # fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// use oncue_cache::{Server, ServerConfig, ShardMap};
+///
+/// let map = ShardMap::load("map.toml".as_ref())?;
+/// let binding = oncue::Host::bind(oncue::Config::new(map.servers[0].address))?;
+/// let server = Server::start(ServerConfig::new(map, "s0", "data"), binding.client())?;
+/// let host = server.services().into_iter().fold(binding, oncue::Binding::service).start()?;
+/// # Ok(()) }
+/// ```
+pub struct Server {
+    shared: Arc<Shared>,
+    config: ServerConfig,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Server {
+    /// Loads the data folder and starts the server's threads. `client` is that of the host that
+    /// will run [`Server::services`].
+    pub fn start(config: ServerConfig, client: Client) -> Result<Self, Error> {
+        config.map.check()?;
+        let shared = Shared::new(&config.map, config.map.server_index(&config.name)?);
+        let disk = Arc::new(Disk::open(&config, &shared.slots)?);
+        let replicas = thread::scope(|scope| {
+            let loading =
+                shared.slots.iter().map(|slot| scope.spawn(|| load(&config, &disk, slot)));
+            let loading: Vec<_> = loading.collect();
+            let join = |thread: thread::ScopedJoinHandle<_>| {
+                thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            };
+            loading.into_iter().map(join).collect::<Result<Vec<_>, Error>>()
+        })?;
+
+        let (saves, save_queue) = mpsc::channel();
+        let (snapshots, snapshot_queue) = mpsc::channel();
+        let (retired, retired_queue) = mpsc::channel();
+        let (finisher, finished) = mpsc::channel();
+        let ends = (Links::new(&client, &shared), Queues { saves, snapshots, retired, finished });
+        let engine = Engine::new(Arc::clone(&shared), replicas, ends, config.memory_limit_bytes)?;
+        let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
+        let [flusher, snapshotter, tidier] = [worker.clone(), worker.clone(), worker];
+
+        let mut server = Self { shared, config, threads: Vec::new() };
+        server.spawn("store-engine", move || engine.run())?;
+        server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
+        server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
+        server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
+        Ok(server)
+    }
+
+    fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+        let cpus = self.config.background_cpus.clone();
+        let (placed, placement) = mpsc::channel();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            let _ = placed.send(keep_to(&cpus));
+            work();
+        });
+        let unstarted = |error| {
+            Error::Invalid(format!("cannot start a thread ({error}); raise the limit on them"))
+        };
+        self.threads.push(thread.map_err(unstarted)?);
+        placement.recv().expect("the thread reports first").map_err(|error| {
+            let cpus = &self.config.background_cpus;
+            Error::Invalid(format!("cannot run on CPUs {cpus:?} ({error}); change background_cpus"))
+        })
+    }
+
+    /// A service for each of its caches, and one for replication. Add them all to the host.
+    pub fn services(&self) -> Vec<Service> {
+        let caches: BTreeSet<_> =
+            self.shared.slots.iter().map(|slot| slot.cache.as_str()).collect();
+        let hook = &self.config.read_hook;
+        let cache = |name| (name, services::cache_service(&self.shared, name, hook.clone()));
+        let store = (STORE_SERVICE, services::store_service(&self.shared));
+        let guarantee = |(name, service): (&str, Service)| {
+            service.guaranteed_cores(self.config.guaranteed_cores.get(name).copied().unwrap_or(0.0))
+        };
+        caches.into_iter().map(cache).chain([store]).map(guarantee).collect()
+    }
+
+    /// Whether every replica on it has caught up, and answers reads.
+    pub fn is_ready(&self) -> bool {
+        self.shared.slots.iter().all(Slot::is_readable)
+    }
+
+    /// How each replica on it is doing.
+    pub fn status(&self) -> Vec<ReplicaStatus> {
+        status::describe_all(&self.shared)
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::SeqCst);
+        for thread in self.threads.drain(..) {
+            thread.thread().unpark();
+            // A thread that panicked has said so already.
+            let _ = thread.join();
+        }
+        while self.shared.take_input().is_some() {}
+    }
+}
+
+fn load(config: &ServerConfig, disk: &Disk, slot: &Slot) -> Result<Replica, Error> {
+    let (mut table, mut result) = (TableBuilder::new(rand::random()), Ok(()));
+    if let Some(preload) = &config.preload {
+        preload(&slot.cache, slot.shard, &mut |key, value| {
+            result = result.and(table.put(key, value))
+        });
+    }
+    result.map_err(|error| Error::Invalid(format!("cannot preload {}: {error}", slot.cache)))?;
+    let (rank, replicas) = (slot.rank, slot.servers.len());
+    let settings = Settings { rank, replicas, preloaded: table.build(), limits: Limits::default() };
+    Ok(Replica::new(disk.recover(slot.id, settings)?, rand::random(), crate::now()))
+}
+
+/// Confines the calling thread to `cpus`, if any are given.
+fn keep_to(cpus: &[usize]) -> nix::Result<()> {
+    let mut set = CpuSet::new();
+    cpus.iter().try_for_each(|&cpu| set.set(cpu))?;
+    if cpus.is_empty() { Ok(()) } else { sched_setaffinity(Pid::from_raw(0), &set) }
+}

@@ -1,0 +1,121 @@
+//! The handlers. They run on polling cores, so all but a read only hand their request to the engine.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures_channel::oneshot;
+use oncue::{Buffer, Failure, Service};
+use oncue_store::{Answer, Malformed, decode, encode};
+use zerocopy::{FromBytes, FromZeros, IntoBytes};
+
+use super::shared::{Input, Shared};
+use super::{ReadHook, status};
+use crate::wire::{
+    Addressed, Again, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest, GetResponse, MISSING,
+    Methods, PART_BYTES_MAX, REPLICATE, STATUS, STORE_SERVICE, TRUST, join,
+};
+
+/// More than the end of the largest request.
+const STAGED_BYTES_MAX: usize = 4096;
+
+pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<ReadHook>) -> Service {
+    let methods = Methods::of(cache);
+    let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
+    Service::new(methods.service)
+        .handle(methods.get, move |_, request| get(&for_get, hook.as_ref(), &request))
+        .handle_async(methods.write, move |_, payload| {
+            ask_engine(&for_write, payload, |slot, payload, answer| Input::Write {
+                slot,
+                payload,
+                answer,
+            })
+        })
+        .handle(methods.stage, move |_, payload| match payload.len() {
+            ..=STAGED_BYTES_MAX => for_stage.submit(Input::Stage(payload)).map(|()| Buffer::new()),
+            _ => Err(malformed(())),
+        })
+        .handle_async(methods.barrier, move |_, payload| {
+            ask_engine(&for_barrier, payload, |slot, _, answer| Input::Barrier { slot, answer })
+        })
+}
+
+pub(super) fn store_service(shared: &Arc<Shared>) -> Service {
+    let [for_frames, for_status, for_trust] = [(); 3].map(|()| Arc::clone(shared));
+    Service::new(STORE_SERVICE)
+        .handle(REPLICATE, move |_, frame| {
+            for_frames.submit(Input::Frame(frame)).map(|()| Buffer::new())
+        })
+        .handle(STATUS, move |_, _| Ok(encode(&status::describe_all(&for_status)).into()))
+        .handle_async(TRUST, move |_, request| trust(Arc::clone(&for_trust), request))
+}
+
+/// The read path: no lock, no allocation, and no write to memory that another core reads.
+fn get(shared: &Shared, hook: Option<&ReadHook>, request: &[u8]) -> Result<Buffer, Failure> {
+    let (request, key) = GetRequest::read_from_prefix(request).map_err(malformed)?;
+    let key_bytes = u8::try_from(key.len()).map_err(malformed)?;
+    let slot = &shared.slots[shared.find(request.shard_id.get()).ok_or_else(not_here)?];
+    let mut header = GetResponse { shard: request.shard, ..GetResponse::new_zeroed() };
+    let with_again = |header: GetResponse, part| {
+        let leader = slot.leader.load(Ordering::Relaxed);
+        let again = Again { request, rank: slot.rank as u8, leader, key_bytes };
+        Ok(join(&[header.as_bytes(), again.as_bytes(), key, part]))
+    };
+
+    // In this order: a view is published before the time that allows it to be read.
+    let (readable, view) = (slot.is_readable(), slot.view.load());
+    let Some(view) =
+        view.as_ref().filter(|view| readable && view.position() >= request.position.get())
+    else {
+        return with_again(GetResponse { verdict: ELSEWHERE, ..header }, &[]);
+    };
+    if let Some(hook) = hook {
+        hook(request.work.get());
+    }
+    header.position = view.position().into();
+    let Some(item) = view.get(key) else {
+        return Ok(GetResponse { verdict: MISSING, ..header }.as_bytes().into());
+    };
+    (header.cas, header.flags) = (item.cas.into(), item.flags.into());
+    match item.value.split_at_checked(PART_BYTES_MAX) {
+        None => Ok(join(&[GetResponse { verdict: FOUND, ..header }.as_bytes(), item.value])),
+        Some((start, _)) if request.wants_rest == 0 => {
+            with_again(GetResponse { verdict: FOUND_START, ..header }, start)
+        }
+        Some((_, rest)) => with_again(GetResponse { verdict: FOUND_REST, ..header }, rest),
+    }
+}
+
+/// It fails only before the engine has the input, so a failure means that nothing was done.
+fn ask_engine(
+    shared: &Shared,
+    payload: Buffer,
+    input: fn(usize, Buffer, oneshot::Sender<Answer>) -> Input,
+) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
+    let (sender, receiver) = oneshot::channel();
+    let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
+    let slot = header.and_then(|header| shared.find(header.shard_id.get()).ok_or_else(not_here));
+    let submitted = slot.and_then(|slot| shared.submit(input(slot, payload, sender)));
+    async {
+        submitted?;
+        Ok(encode(&receiver.await.unwrap_or(Answer::Unknown)).into())
+    }
+}
+
+async fn trust(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {
+    let (cache, shard): (&str, usize) = decode(&request).map_err(malformed)?;
+    let slot = shared.slots.iter().position(|slot| slot.cache == cache && slot.shard == shard);
+    let (answer, receiver) = oneshot::channel();
+    shared.submit(Input::Trust { slot: slot.ok_or_else(not_here)?, answer })?;
+    let result = receiver.await.map_err(|_| Failure::Error(status::STOPPED.into()))?;
+    result.map(|()| Buffer::new()).map_err(|error| Failure::Error(error.to_string()))
+}
+
+fn malformed<Cause>(_: Cause) -> Failure {
+    Failure::Error(Malformed.to_string())
+}
+
+fn not_here() -> Failure {
+    Failure::Error(
+        "the server holds no such shard; give it and the caller the same shard map".into(),
+    )
+}

@@ -1,0 +1,114 @@
+//! The threads that may block: one flushes the log, one writes snapshots, and one tidies up.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::Duration;
+
+use oncue_store::{Save, Snapshot, View};
+
+use super::disk::Disk;
+use super::shared::Shared;
+
+const WRITE_RETRY: Duration = Duration::from_millis(100);
+const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+const TIDY_INTERVAL: Duration = Duration::from_millis(100);
+/// Saves are gathered into one flush up to about this much.
+const FLUSH_BYTES_MAX: usize = 8 << 20;
+
+/// Work that is done, by slot.
+pub(super) enum Finished {
+    Save { slot: usize, number: u64 },
+    Snapshot { slot: usize, saved: bool },
+}
+
+#[derive(Clone)]
+pub(super) struct Worker {
+    pub(super) shared: Arc<Shared>,
+    pub(super) disk: Arc<Disk>,
+    pub(super) finished: Sender<Finished>,
+}
+
+impl Worker {
+    fn report(&self, finished: impl IntoIterator<Item = Finished>) {
+        // The engine is gone only when the server is stopping.
+        finished.into_iter().for_each(|finished| drop(self.finished.send(finished)));
+        self.shared.wake_engine();
+    }
+
+    /// One flush covers the saves of every shard that came during the last.
+    pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>) {
+        let entry_bytes = |saves: &[(usize, Save)]| -> usize {
+            saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
+        };
+        while let Ok(mut saves) = queue.recv() {
+            let mut bytes = entry_bytes(&saves);
+            while bytes < FLUSH_BYTES_MAX
+                && let Ok(more) = queue.try_recv()
+            {
+                bytes += entry_bytes(&more);
+                saves.extend(more);
+            }
+            if !self.write_until_flushed(&saves) {
+                return;
+            }
+            self.report(
+                saves
+                    .into_iter()
+                    .map(|(slot, Save { number, .. })| Finished::Save { slot, number }),
+            );
+        }
+    }
+
+    /// A save cannot be skipped, so a full disk is waited out. The replicas notice the wait, and
+    /// refuse writes or hand over the lead. Returns false if the server stops first.
+    fn write_until_flushed(&self, saves: &[(usize, Save)]) -> bool {
+        let mut warned = false;
+        loop {
+            let by_id = saves.iter().map(|(slot, save)| (self.shared.slots[*slot].id, save));
+            let Err(error) = self.disk.log.write(by_id) else { return true };
+            if !std::mem::replace(&mut warned, true) {
+                tracing::warn!("cannot write the log, and will keep trying: {error}");
+            }
+            if self.shared.is_stopping() {
+                return false;
+            }
+            thread::sleep(WRITE_RETRY);
+        }
+    }
+
+    /// Writes snapshots, and between them deletes the log files that those have made useless.
+    pub(super) fn write_snapshots(self, queue: &Receiver<(usize, Box<Snapshot>)>) {
+        loop {
+            match queue.recv_timeout(PURGE_INTERVAL) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Timeout) => {}
+                Ok((slot, snapshot)) => {
+                    let id = self.shared.slots[slot].id;
+                    let result =
+                        self.disk.save_snapshot(id, *snapshot, || self.shared.is_stopping());
+                    let saved = result
+                        .inspect_err(|error| tracing::warn!("cannot write a snapshot: {error}"))
+                        .is_ok();
+                    self.report([Finished::Snapshot { slot, saved }]);
+                }
+            }
+            if let Err(error) = self.disk.log.purge() {
+                tracing::warn!("cannot delete old log files: {error}");
+            }
+        }
+    }
+
+    /// Watches the free space, and frees old views: the last reader of one could otherwise be left
+    /// to free a whole table, on a polling core.
+    pub(super) fn tidy(self, queue: &Receiver<Arc<View>>) {
+        let mut retired = Vec::new();
+        while !self.shared.is_stopping() {
+            self.shared.disk_has_room.store(self.disk.has_room(), Ordering::Relaxed);
+            retired.extend(queue.try_iter());
+            retired.retain(|view| Arc::strong_count(view) > 1);
+            thread::park_timeout(TIDY_INTERVAL);
+        }
+    }
+}

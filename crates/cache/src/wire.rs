@@ -1,0 +1,118 @@
+//! The methods of a server, and the layout of their messages.
+
+use std::collections::BTreeSet;
+
+use oncue::{Buffer, CallError, ErrorKind, MESSAGE_BYTES_MAX, Method, RawMethod};
+use parking_lot::Mutex;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// The service that carries replication and the operator's calls.
+pub(crate) const STORE_SERVICE: &str = "store";
+pub(crate) const REPLICATE: RawMethod = Method::raw_read(STORE_SERVICE, "replicate");
+pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
+pub(crate) const TRUST: RawMethod = Method::raw_write(STORE_SERVICE, "trust");
+
+/// The most of a value or a request in one message. The largest are a little more, and take two.
+pub(crate) const PART_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 1024;
+
+/// The methods of one cache's service.
+#[derive(Clone, Copy)]
+pub(crate) struct Methods {
+    pub(crate) service: &'static str,
+    /// [`GetRequest`] and a key; [`GetResponse`].
+    pub(crate) get: RawMethod,
+    /// [`Addressed`] and a `WriteRequest`; an `Answer`.
+    pub(crate) write: RawMethod,
+    /// [`Addressed`] and the end of a request that is too large for `write` alone; nothing.
+    pub(crate) stage: RawMethod,
+    /// [`Addressed`]; an `Answer`.
+    pub(crate) barrier: RawMethod,
+}
+
+impl Methods {
+    pub(crate) fn of(cache: &str) -> Self {
+        // A service's name lives for ever, so each is leaked, once.
+        static NAMES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+        let mut names = NAMES.lock();
+        let service = names.get(cache).copied().unwrap_or_else(|| cache.to_owned().leak());
+        names.insert(service);
+        Self {
+            service,
+            get: Method::raw_read(service, "get"),
+            write: Method::raw_write(service, "write"),
+            stage: Method::raw_read(service, "stage"),
+            barrier: Method::raw_read(service, "barrier"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub(crate) struct GetRequest {
+    pub(crate) shard_id: U64,
+    /// The replica must have come this far.
+    pub(crate) position: U64,
+    /// For the server's read hook.
+    pub(crate) work: U64,
+    /// Comes back in the response, so that the caller need remember nothing.
+    pub(crate) shard: U32,
+    /// Asks for what did not fit in [`FOUND_START`].
+    pub(crate) wants_rest: u8,
+}
+
+/// What follows it depends on `verdict`.
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub(crate) struct GetResponse {
+    pub(crate) position: U64,
+    pub(crate) cas: U64,
+    pub(crate) flags: U32,
+    pub(crate) shard: U32,
+    pub(crate) verdict: u8,
+}
+
+pub(crate) const MISSING: u8 = 0;
+pub(crate) const FOUND: u8 = 1;
+/// The first [`PART_BYTES_MAX`] of the value, after an [`Again`].
+pub(crate) const FOUND_START: u8 = 2;
+/// The rest of such a value, after an [`Again`].
+pub(crate) const FOUND_REST: u8 = 3;
+/// This replica is suspect, or behind the caller. An [`Again`] follows.
+pub(crate) const ELSEWHERE: u8 = 4;
+
+/// What a caller needs in order to ask again. The key follows.
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub(crate) struct Again {
+    pub(crate) request: GetRequest,
+    /// The rank of the replica that answers.
+    pub(crate) rank: u8,
+    /// The rank of its leader, or [`NO_LEADER`].
+    pub(crate) leader: u8,
+    pub(crate) key_bytes: u8,
+}
+
+pub(crate) const NO_LEADER: u8 = u8::MAX;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub(crate) struct Addressed {
+    pub(crate) shard_id: U64,
+    /// Random, and the same in a `stage` and its `write`. Zero if nothing is staged.
+    pub(crate) staged: U64,
+}
+
+pub(crate) fn join(parts: &[&[u8]]) -> Buffer {
+    let mut buffer = Buffer::with_capacity(parts.iter().map(|part| part.len()).sum());
+    parts.iter().for_each(|part| buffer.extend_from_slice(part));
+    buffer
+}
+
+pub(crate) fn call_error(kind: ErrorKind, message: impl ToString) -> CallError {
+    CallError { kind, message: message.to_string() }
+}
+
+pub(crate) fn undecodable() -> CallError {
+    call_error(ErrorKind::Undecodable, oncue_store::Malformed)
+}

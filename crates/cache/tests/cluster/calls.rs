@@ -1,0 +1,145 @@
+//! What a session can do on a healthy cluster.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use futures_lite::future::block_on;
+use oncue::Outcome;
+use oncue_cache::{Cache, Change, Item, ItemRef, ReadSink, Reply, VALUE_BYTES_MAX, Value, Write};
+use oncue_testing::wait_until;
+
+use crate::harness::{Cluster, get, insist, write};
+
+#[test]
+fn one_two_or_more_servers_read_their_own_writes() {
+    for servers in [1, 2, 3, 5] {
+        let cluster = Cluster::new(servers, servers);
+        let session = cluster.session();
+        let keys: Vec<_> = (0..40).map(|number| format!("k{number}")).collect();
+        for key in &keys {
+            write(&session, Write::set(key.as_str(), key.as_str()));
+            assert_eq!(get(&session, key), Some(key.clone().into()));
+        }
+        for (key, outcome) in keys.iter().zip(block_on(session.get_many(&keys))) {
+            assert!(
+                outcome == Outcome::Busy
+                    || outcome.into_result().unwrap().unwrap().value == key.as_bytes()
+            );
+        }
+        assert_eq!(block_on(session.get_many(&keys[..0])), []);
+        let stranger = cluster.session();
+        assert_eq!(insist(|| stranger.get_linearizable(b"k39")).unwrap().value, b"k39");
+        assert_eq!(
+            get(&cluster.session_of(Cache::new(&cluster.map, "other").unwrap()), "k0"),
+            None
+        );
+    }
+}
+
+#[test]
+fn pipelined_writes_keep_their_order() {
+    let cluster = Cluster::new(3, 1);
+    let session = cluster.session();
+    write(&session, Write::set("k", ""));
+    let append = |byte| session.write(Write::new("k", Change::Append(vec![byte])));
+    let pending: Vec<_> = (0..=255).map(|byte| (byte, append(byte))).collect();
+    let saved =
+        |(byte, pending)| matches!(block_on(pending), Outcome::Response(Ok(_))).then_some(byte);
+    let saved: Vec<u8> = pending.into_iter().filter_map(saved).collect();
+    assert_eq!(get(&session, "k"), Some(saved));
+}
+
+#[test]
+fn the_largest_value_goes_in_and_comes_out_of_every_replica() {
+    let cluster = Cluster::new(3, 1);
+    let session = cluster.session();
+    let key = "k".repeat(250);
+    for length in [VALUE_BYTES_MAX, VALUE_BYTES_MAX - 1024, VALUE_BYTES_MAX - 1025] {
+        let value: Vec<u8> = (0..length).map(|n| (n % 251) as u8).collect();
+        write(&session, Write::set(key.as_str(), value.clone()));
+        for server in 0..3 {
+            assert!(get(&cluster.session_at(server, &session), &key) == Some(value.clone()));
+        }
+    }
+}
+
+#[test]
+fn mistakes_get_errors_that_say_what_to_change() {
+    let cluster = Cluster::new(1, 1);
+    let session = cluster.session();
+    let error = |write| block_on(session.write(write)).into_result().unwrap_err().to_string();
+    assert!(error(Write::set("k", vec![0; VALUE_BYTES_MAX + 1])).contains("split it"));
+    assert!(error(Write::set("", "v")).contains("from 1 to 250"));
+    assert!(session.observe(&"other@0:5".parse().unwrap()).is_err());
+
+    let mut other_map = cluster.map.clone();
+    other_map.caches[0].shards.push(vec![0]);
+    let misled = cluster.session_of(Cache::new(&other_map, "test").unwrap());
+    assert!(
+        block_on(misled.get(b"k"))
+            .into_result()
+            .unwrap_err()
+            .to_string()
+            .contains("same shard map")
+    );
+    assert!(
+        block_on(misled.write(Write::delete("k")))
+            .into_result()
+            .unwrap_err()
+            .to_string()
+            .contains("same shard map")
+    );
+}
+
+#[test]
+fn values_expire_and_delayed_flushes_happen_without_further_writes() {
+    let cluster = Cluster::new(3, 2);
+    let session = cluster.session();
+    let ttl = Some(Duration::from_millis(200));
+    write(&session, Write::new("brief", Change::Set(Value { ttl, ..Value::default() })));
+    write(&session, Write::set("lasting", "v"));
+    wait_until("it expires", || get(&session, "brief").is_none());
+    assert!(get(&session, "lasting").is_some());
+    insist(|| session.flush_all(Duration::from_millis(200)));
+    wait_until("it is flushed", || get(&session, "lasting").is_none());
+}
+
+#[test]
+fn a_reader_gets_preloaded_keys_and_runs_the_hook() {
+    static WORK: AtomicU64 = AtomicU64::new(0);
+    struct Forward(mpsc::Sender<(u64, Outcome<Option<Item>>)>);
+    impl ReadSink for Forward {
+        fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
+            self.0.send((token, outcome.and_then(|item| Ok(item.map(Item::from))))).unwrap();
+        }
+    }
+
+    let cluster = Cluster::configured(3, 2, |config| {
+        config.preload =
+            Some(Arc::new(|cache, shard, put| put(b"k", format!("{cache}{shard}").as_bytes())));
+        config.read_hook = Some(Arc::new(|work| WORK.store(work, Ordering::Relaxed)));
+    });
+    let (sender, receiver) = mpsc::channel();
+    let (client, reader) = (cluster.client(), cluster.session().reader(Arc::new(Forward(sender))));
+    let item = insist(|| {
+        reader.start(&mut client.batch(), 1, b"k", 77, 5);
+        let (token, outcome) = receiver.recv().unwrap();
+        assert_eq!(token, 5);
+        std::future::ready(outcome)
+    });
+    assert_eq!(item, Some(Item { value: b"test1".into(), flags: 0, cas: 1 }));
+    assert_eq!(WORK.load(Ordering::Relaxed), 77);
+}
+
+#[test]
+fn at_the_memory_limit_only_writes_that_free_memory_run() {
+    let cluster = Cluster::configured(3, 1, |config| config.memory_limit_bytes = 10_000);
+    let session = cluster.session();
+    write(&session, Write::set("large", vec![1; 10_000]));
+    cluster.await_problem(0, "memory limit");
+    assert_eq!(block_on(session.write(Write::set("more", "v"))), Outcome::Busy);
+    assert_eq!((get(&session, "large").is_some(), get(&session, "more")), (true, None));
+    assert_eq!(write(&session, Write::delete("large")), Reply::Deleted);
+    write(&session, Write::set("more", "v"));
+}

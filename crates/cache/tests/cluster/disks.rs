@@ -1,0 +1,184 @@
+//! Restarts with each kind of disk.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use futures_lite::future::block_on;
+use oncue::Outcome;
+use oncue_cache::{Session, Write, admin};
+use oncue_testing::{Need, require, wait_until};
+
+use crate::harness::{Cluster, get, insist, write};
+
+const KEYS: u8 = 30;
+
+/// With large values, one round is enough to make every replica take a snapshot.
+fn write_round(session: &Session, round: u8, value_bytes: usize) {
+    for key in 0..KEYS {
+        write(session, Write::set(format!("k{key}"), vec![round ^ key; value_bytes]));
+    }
+}
+
+fn check_round(cluster: &Cluster, session: &Session, round: u8) {
+    for reader in (0..3).map(|server| cluster.session_at(server, session)) {
+        for key in 0..KEYS {
+            let value = get(&reader, &format!("k{key}")).expect("no key is lost");
+            assert!(value.iter().all(|&byte| byte == round ^ key));
+        }
+    }
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn has_snapshot(cluster: &Cluster, server: usize) -> bool {
+    files(&cluster.folder(server).join("snapshots")).iter().any(|path| path.extension().is_none())
+}
+
+fn run(command: &mut Command) {
+    assert!(command.status().unwrap().success(), "{command:?}");
+}
+
+#[test]
+fn an_old_or_empty_disk_catches_up_by_log_or_by_snapshot() {
+    let mut cluster = Cluster::new(3, 1);
+    let session = cluster.session();
+    write_round(&session, 1, 10);
+    cluster.stop(0);
+    let (folder, backup) = (cluster.folder(0), cluster.folder(9));
+    run(Command::new("cp").arg("-r").args([&folder, &backup]));
+    write_round(&session, 2, 10);
+    cluster.start_all();
+    check_round(&cluster, &session, 2);
+
+    write_round(&session, 3, 800_000);
+    cluster.empty(0);
+    fs::rename(backup, folder).unwrap();
+    cluster.start_all();
+    check_round(&cluster, &session, 3);
+
+    wait_until("all have snapshots", || (0..3).all(|server| has_snapshot(&cluster, server)));
+    write_round(&session, 4, 10);
+    cluster.stop_all();
+    cluster.empty(1);
+    cluster.start_all();
+    check_round(&cluster, &session, 4);
+}
+
+#[test]
+fn corruption_anywhere_is_repaired_from_the_others() {
+    let mut cluster = Cluster::new(3, 1);
+    let session = cluster.session();
+    write_round(&session, 0, 800_000);
+    let harms: [fn(&mut Vec<u8>); 4] = [
+        |bytes| bytes.iter_mut().skip(5_000).step_by(100_003).for_each(|byte| *byte ^= 1),
+        |bytes| bytes.iter_mut().take(64).for_each(|byte| *byte ^= 0x55),
+        |bytes| bytes.truncate(bytes.len() / 2),
+        |bytes| bytes.clear(),
+    ];
+    let cases = ["log", "snapshots"].into_iter().flat_map(|part| harms.map(|harm| (part, harm)));
+    for (round, (part, harm)) in (1..).zip(cases) {
+        let server = usize::from(round) % 3;
+        wait_until("it has a snapshot", || has_snapshot(&cluster, server));
+        write_round(&session, round, 1_000);
+        cluster.stop_all();
+        for path in files(&cluster.folder(server).join(part)) {
+            let mut bytes = fs::read(&path).unwrap();
+            harm(&mut bytes);
+            fs::write(path, bytes).unwrap();
+        }
+        cluster.start_all();
+        check_round(&cluster, &session, round);
+    }
+}
+
+#[test]
+fn two_empty_disks_wait_for_an_operator() {
+    let mut cluster = Cluster::new(3, 1);
+    let (session, client) = (cluster.session(), cluster.client());
+    let address = cluster.map.servers[2].address;
+    write_round(&session, 1, 10);
+    check_round(&cluster, &session, 1);
+    (0..2).for_each(|server| cluster.empty(server));
+    cluster.await_problem(2, "without s0 and s1");
+    assert!(block_on(admin::trust(&client, address, "test", 0)).into_result().is_err());
+    cluster.start_stopped();
+    cluster.await_problem(2, "the disks of s0 and s1");
+    assert_eq!(block_on(cluster.session_at(0, &cluster.session()).get(b"k0")), Outcome::Busy);
+    for cache in ["test", "other"] {
+        wait_until("it is trusted", || {
+            block_on(admin::trust(&client, address, cache, 0)).into_result().is_ok()
+        });
+    }
+    cluster.await_ready();
+    check_round(&cluster, &session, 1);
+    assert!(
+        insist(|| admin::status(&client, address)).iter().any(|status| status.keys == KEYS.into())
+    );
+}
+
+#[test]
+fn a_folder_refuses_another_server_or_another_placement() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.stop_all();
+    cluster.map.caches[0].shards[0].reverse();
+    assert!(cluster.try_start(0).unwrap_err().to_string().contains("shards cannot move"));
+    cluster.empty(1);
+    fs::rename(cluster.folder(0), cluster.folder(1)).unwrap();
+    assert!(cluster.try_start(1).unwrap_err().to_string().contains("belongs to the server s0"));
+}
+
+/// A small file system, unmounted when this is dropped.
+struct Mount(PathBuf);
+
+impl Mount {
+    fn new(path: PathBuf) -> Self {
+        fs::create_dir_all(&path).unwrap();
+        run(Command::new("mount").args(["-t", "tmpfs", "-o", "size=48m", "none"]).arg(&path));
+        Self(path)
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        run(Command::new("umount").arg("--lazy").arg(&self.0));
+    }
+}
+
+#[test]
+fn full_disks_refuse_writes_and_lose_nothing() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    // With no reserve, the log itself runs into the end of the disk.
+    let reserves: [fn(&mut oncue_cache::ServerConfig); 2] =
+        [|config| config.disk_reserve_bytes = 4 << 20, |config| config.disk_reserve_bytes = 0];
+    for reserve in reserves {
+        let mut cluster = Cluster::stopped(3, 1, reserve);
+        let mounts = [0, 1, 2].map(|server| Mount::new(cluster.folder(server)));
+        let ballast = mounts.each_ref().map(|mount| mount.0.join("ballast"));
+        ballast.iter().for_each(|path| fs::write(path, vec![0; 38 << 20]).unwrap());
+        cluster.start_all();
+        let session = cluster.session();
+        write_round(&session, 1, 10);
+        let timeout = std::time::Duration::from_millis(500);
+        let cache = oncue_cache::Cache::new(&cluster.map, "test").unwrap();
+        let filler = cache.with_timeouts(timeout, timeout).session(cluster.client());
+        wait_until("a write is refused for want of space", || {
+            block_on(filler.write(Write::set("filler", vec![0; 300_000]))) == Outcome::Busy
+                && cluster
+                    .server(0)
+                    .status()
+                    .iter()
+                    .any(|status| status.to_string().contains("disk is full"))
+        });
+        assert!(get(&session, "k0").is_some());
+        ballast.iter().for_each(|path| fs::remove_file(path).unwrap());
+        write_round(&session, 2, 10);
+        cluster.stop_all();
+        cluster.start_all();
+        check_round(&cluster, &session, 2);
+    }
+}

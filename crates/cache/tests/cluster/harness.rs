@@ -1,0 +1,163 @@
+//! Servers in this process, on real sockets and disks.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use futures_lite::future::block_on;
+use oncue::{Binding, Client, Config, Cores, Host, Outcome};
+use oncue_cache::{
+    Cache, Error, Item, Reply, Server, ServerConfig, ServerEntry, Session, ShardMap, Write,
+};
+use oncue_testing::wait_until;
+use tempfile::TempDir;
+
+/// Long enough for any call on a loaded machine.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
+
+pub(crate) struct Cluster {
+    pub(crate) map: ShardMap,
+    pub(crate) configure: fn(&mut ServerConfig),
+    nodes: Vec<Option<(Host, Server)>>,
+    caller: Host,
+    folder: TempDir,
+}
+
+/// On an address of its own, so that no other test can take its port while it is down.
+fn bind(listen: std::net::SocketAddr) -> Binding {
+    let config =
+        Config { cores: Cores::Floating(1), core_wait_max: PATIENCE, ..Config::new(listen) };
+    // A child process of another test holds every socket between its fork and its exec.
+    let mut binding = None;
+    wait_until("the port is free", || {
+        binding = Host::bind(config.clone()).ok();
+        binding.is_some()
+    });
+    binding.unwrap()
+}
+
+impl Cluster {
+    pub(crate) fn new(servers: usize, shards: usize) -> Self {
+        Self::configured(servers, shards, |_| {})
+    }
+
+    pub(crate) fn configured(
+        servers: usize,
+        shards: usize,
+        configure: fn(&mut ServerConfig),
+    ) -> Self {
+        let mut cluster = Self::stopped(servers, shards, configure);
+        cluster.start_all();
+        cluster
+    }
+
+    pub(crate) fn stopped(servers: usize, shards: usize, configure: fn(&mut ServerConfig)) -> Self {
+        let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
+        let bindings: Vec<_> = (0..servers).map(|_| bind((ip, 0).into())).collect();
+        let entry = |(n, binding): (usize, &Binding)| ServerEntry {
+            name: format!("s{n}"),
+            address: binding.address(),
+        };
+        let map = ShardMap::spread(
+            bindings.iter().enumerate().map(entry).collect(),
+            &["test", "other"],
+            shards,
+        );
+        let caller = bind(([127, 0, 0, 1], 0).into()).start().unwrap();
+        let nodes = (0..servers).map(|_| None).collect();
+        Self { map, configure, nodes, caller, folder: tempfile::tempdir().unwrap() }
+    }
+
+    pub(crate) fn folder(&self, server: usize) -> PathBuf {
+        self.folder.path().join(format!("s{server}"))
+    }
+
+    pub(crate) fn try_start(&mut self, server: usize) -> Result<(), Error> {
+        let ServerEntry { name, address } = &self.map.servers[server];
+        let mut config = ServerConfig::new(self.map.clone(), name, self.folder(server));
+        (self.configure)(&mut config);
+        let binding = bind(*address);
+        let started = Server::start(config, binding.client())?;
+        let host = started.services().into_iter().fold(binding, Binding::service).start()?;
+        self.nodes[server] = Some((host, started));
+        Ok(())
+    }
+
+    pub(crate) fn start_stopped(&mut self) {
+        for server in 0..self.nodes.len() {
+            if self.nodes[server].is_none() {
+                self.try_start(server).unwrap();
+            }
+        }
+    }
+
+    pub(crate) fn start_all(&mut self) {
+        self.start_stopped();
+        self.await_ready();
+    }
+
+    pub(crate) fn await_ready(&self) {
+        wait_until("all are ready", || {
+            self.nodes.iter().flatten().all(|(_, server)| server.is_ready())
+        });
+    }
+
+    pub(crate) fn stop(&mut self, server: usize) {
+        self.nodes[server] = None;
+    }
+
+    pub(crate) fn stop_all(&mut self) {
+        self.nodes.fill_with(|| None);
+    }
+
+    pub(crate) fn empty(&mut self, server: usize) {
+        self.stop(server);
+        std::fs::remove_dir_all(self.folder(server)).unwrap();
+    }
+
+    pub(crate) fn server(&self, server: usize) -> &Server {
+        &self.nodes[server].as_ref().expect("it runs").1
+    }
+
+    pub(crate) fn await_problem(&self, server: usize, words: &str) {
+        let problems =
+            || self.server(server).status().into_iter().filter_map(|status| status.problem);
+        wait_until(words, || problems().any(|problem| problem.contains(words)));
+    }
+
+    pub(crate) fn client(&self) -> Client {
+        self.caller.client().with_timeout(PATIENCE)
+    }
+
+    pub(crate) fn session(&self) -> Session {
+        self.session_of(Cache::new(&self.map, "test").unwrap())
+    }
+
+    /// A session that reads from one server only, and has seen all that `writer` has.
+    pub(crate) fn session_at(&self, server: usize, writer: &Session) -> Session {
+        let session = self.session_of(Cache::reading_from(&self.map, "test", server).unwrap());
+        session.observe(&writer.position().to_string().parse().unwrap()).unwrap();
+        session
+    }
+
+    pub(crate) fn session_of(&self, cache: Cache) -> Session {
+        cache.with_timeouts(PATIENCE, PATIENCE).session(self.client())
+    }
+}
+
+/// Repeats a call for as long as it is `Busy`, which it may be at any time on a loaded machine.
+pub(crate) fn insist<T, Call: Future<Output = Outcome<T>>>(mut call: impl FnMut() -> Call) -> T {
+    let mut outcome = Outcome::Busy;
+    wait_until("a call is not refused", || {
+        outcome = block_on(call());
+        !matches!(outcome, Outcome::Busy)
+    });
+    outcome.into_result().unwrap()
+}
+
+pub(crate) fn write(session: &Session, write: Write) -> Reply {
+    insist(|| session.write(write.clone()))
+}
+
+pub(crate) fn get(session: &Session, key: &str) -> Option<Vec<u8>> {
+    insist(|| session.get(key.as_bytes())).map(|item: Item| item.value)
+}
