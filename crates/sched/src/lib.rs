@@ -7,10 +7,13 @@
 
 mod capacity;
 mod picker;
+mod presence;
+pub mod rhythm;
 mod scheduler;
 mod shares;
 
 pub use capacity::Reviewer;
 pub use picker::Picker;
+pub use presence::Presence;
 pub use scheduler::{MethodSpec, Scheduler, ServiceLoad, ServiceSpec};
 pub use shares::Lending;

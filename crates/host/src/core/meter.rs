@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use oncue_proto::Time;
+use oncue_sched::Presence;
+use oncue_sched::rhythm::SAMPLE_EVERY;
 
-use super::review::Presence;
 use crate::os;
 use crate::stats::CoreFigures;
 
 /// Nothing that a core does outside a handler takes this long, unless it was not running.
 const STALL: Duration = Duration::from_millis(1);
-
-/// Asking for a thread's CPU time is a system call, so it is done only after this long awake.
-const SAMPLE_EVERY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub(super) enum Spent {
@@ -59,12 +57,12 @@ impl<'a> Meter<'a> {
 
     /// Says when the next lap should be. A core that is much later than that counts as gone.
     pub(super) fn expect_back_in(&self, time: Duration) {
-        self.presence.set_missed_at(self.now + time + STALL / 2);
+        self.presence.expect_back_at(self.now + time);
     }
 
     /// Runs `sleep`, whose time counts as nothing.
     pub(super) fn asleep<T>(&mut self, sleep: impl FnOnce() -> T) -> T {
-        self.presence.set_missed_at(Time::NEVER);
+        self.presence.expect_back_at(Time::NEVER);
         let result = sleep();
         self.now = os::now();
         result

@@ -71,7 +71,7 @@ impl<'a> Core<'a> {
             index,
             home: index % shared.lanes.len(),
             figures,
-            meter: Meter::new(figures, &shared.presences[index]),
+            meter: Meter::new(figures, &shared.presences[index].time),
             network: Network::new(),
             transmit: Transmit::default(),
             picker: Picker::new(&shared.scheduler, index),

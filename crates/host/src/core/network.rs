@@ -3,17 +3,11 @@
 use std::time::Duration;
 
 use oncue_proto::{Direction, Ending, Job, Time, address_of};
+use oncue_sched::rhythm::{READS_A_VISIT, SCAN_EVERY, SENDS_A_VISIT};
 
 use super::{Core, lanes_in};
 use crate::lane::{Completion, Half, Station};
 use crate::os::{self, Inbox};
-
-/// How often a core looks for lanes that have been left. Looking costs a cache miss for each.
-const SCAN_EVERY: Duration = Duration::from_micros(10);
-
-/// Limits on one visit to one lane, so that handlers get their turn too.
-const READS_A_VISIT: usize = 4;
-const SENDS_A_VISIT: usize = 8;
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
 

@@ -7,16 +7,12 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::Time;
+use oncue_sched::rhythm::REVIEW_EVERY;
 use oncue_sched::{Reviewer, Scheduler};
 use parking_lot::Mutex;
 
 use super::Core;
 use crate::stats::Figure;
-
-const REVIEW_EVERY: Duration = Duration::from_micros(200);
-
-/// How far back the kernel's view of a core is remembered: a few of its time slices.
-const AVAILABILITY_MEMORY: Duration = Duration::from_millis(10);
 
 /// A host polls from 5,000 calls a second, which is above a quiet fleet's heartbeats, and goes on
 /// for a while after.
@@ -25,40 +21,11 @@ const LOADED_CALLS_A_SECOND: f64 = 5_000.0;
 const LOADED_FOR: Duration = Duration::from_millis(200);
 
 /// What one core tells the reviewer.
+#[derive(Default)]
 pub(super) struct Presence {
-    missed_at_ns: Figure,
-    /// The bits of an `f64` from 0 to 1.
-    availability: Figure,
+    pub(super) time: oncue_sched::Presence,
     /// Requests started and calls ended.
     pub(super) calls: Figure,
-}
-
-impl Presence {
-    pub(super) fn new() -> Self {
-        let (missed_at_ns, availability, calls) = Default::default();
-        let presence = Self { missed_at_ns, availability, calls };
-        presence.set_missed_at(Time::NEVER);
-        presence.availability.set(1.0_f64.to_bits());
-        presence
-    }
-
-    pub(super) fn set_missed_at(&self, at: Time) {
-        self.missed_at_ns.set(at.as_nanos());
-    }
-
-    pub(super) fn note_sample(&self, ran: Duration, awake: Duration) {
-        let before = f64::from_bits(self.availability.get());
-        let sample = ran.div_duration_f64(awake).min(1.0);
-        // A long stall is over by the time it is sampled, so it weighs no more than a slice.
-        let weight = awake.div_duration_f64(AVAILABILITY_MEMORY).min(0.4);
-        self.availability.set((before + weight * (sample - before)).to_bits());
-    }
-
-    /// A core that has stalled cannot say so, but it can be missed.
-    fn availability(&self, now: Time) -> f64 {
-        let is_missed = now.as_nanos() > self.missed_at_ns.get();
-        if is_missed { 0.0 } else { f64::from_bits(self.availability.get()) }
-    }
 }
 
 struct Desk {
@@ -101,7 +68,7 @@ impl Core<'_> {
         if let Some(mut desk) = shared.review.desks.iter().find_map(Mutex::try_lock) {
             let desk = &mut *desk;
             for (available, presence) in desk.availability.iter_mut().zip(&shared.presences) {
-                *available = presence.availability(now);
+                *available = presence.time.availability(now);
             }
             desk.reviewer.review(now, &shared.scheduler, &desk.availability);
             self.count_load(now, desk);

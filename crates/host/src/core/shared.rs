@@ -42,7 +42,7 @@ impl Shared {
             handlers: handlers.into_iter().flatten().collect(),
             pollers: pollers.into(),
             review: Review::new(&scheduler, cores),
-            presences: (0..cores).map(|_| Presence::new().into()).collect(),
+            presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
             config,
             dialer,

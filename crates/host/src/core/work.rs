@@ -3,10 +3,10 @@
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
 
 use async_task::Runnable;
 use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Workers};
+use oncue_sched::rhythm::MERGE_WINDOW;
 
 use super::meter::Spent;
 use super::task::{self, Finished};
@@ -16,9 +16,6 @@ use crate::{Request, Started};
 
 /// Admission keeps queues far shorter. This only bounds the harm of a bad prediction.
 const QUEUED_MAX: usize = 1 << 14;
-
-/// How long an answer may wait for others to the same caller. A send costs about a third of this.
-const MERGE_WINDOW: Duration = Duration::from_micros(30);
 
 pub(super) enum Work {
     Start { lane: usize, job: Job },

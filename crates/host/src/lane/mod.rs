@@ -5,18 +5,14 @@ mod station;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Server, Time};
+use oncue_sched::rhythm::TAKEOVER_AFTER;
 use socket2::Socket;
 
 pub(crate) use self::halves::{Command, Completion, HostCaller};
 pub(crate) use self::station::{Half, Station};
-
-/// A lane that nobody has looked at for this long is anybody's. It is far shorter than a stall,
-/// because the usual reason is that the lane's own core is in a handler.
-const TAKEOVER_AFTER: Duration = Duration::from_micros(30);
 
 /// The serving half of a lane. Its calling half is in the `Dialer`, which clients keep alive.
 pub(crate) struct Lane {

@@ -12,7 +12,7 @@ use oncue_proto::{Arrival, Time, Transmit};
 use socket2::{SockAddr, Socket};
 
 /// A core that stalls holds what it has read, so it reads little at a time.
-const BATCH: usize = 8;
+const BATCH: usize = oncue_sched::rhythm::RECEIVES_A_READ;
 const SLOT_BYTES: usize = 64 << 10;
 
 /// Room for a timestamp, a drop count, a segment size and an address, aligned for `cmsghdr`.
