@@ -1,11 +1,12 @@
 //! The `oncue` command.
 
 mod commands;
+mod node;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{bench, demo};
+use commands::{bench, demo, gateway, keys, serve, up};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
@@ -24,6 +25,16 @@ enum Command {
     /// One of the processes that `bench` and `demo` start.
     #[command(hide = true)]
     BenchNode,
+    /// Starts a cluster of servers and memcached gateways on this machine.
+    Up(up::Arguments),
+    /// Runs one server of the store.
+    Serve(serve::Arguments),
+    /// Runs a gateway that speaks the memcached text protocol.
+    Gateway(gateway::Arguments),
+    /// Prints a key's value.
+    Get(keys::GetArguments),
+    /// Saves a value under a key.
+    Set(keys::SetArguments),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -31,6 +42,11 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::BenchNode => oncue_bench::node::main(),
+        Command::Up(arguments) => up::run(arguments),
+        Command::Serve(arguments) => serve::run(arguments),
+        Command::Gateway(arguments) => gateway::run(arguments),
+        Command::Get(arguments) => keys::get(arguments),
+        Command::Set(arguments) => keys::set(arguments),
     }
 }
 

@@ -2,3 +2,7 @@
 
 pub(crate) mod bench;
 pub(crate) mod demo;
+pub(crate) mod gateway;
+pub(crate) mod keys;
+pub(crate) mod serve;
+pub(crate) mod up;

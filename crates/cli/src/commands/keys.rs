@@ -1,0 +1,103 @@
+//! `oncue get` and `oncue set`.
+
+use std::ffi::OsString;
+use std::io::{IsTerminal, Read, Write as _};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use oncue::{Config, Host, Outcome};
+use oncue_cache::{Change, Position, Reply, Session, VALUE_BYTES_MAX, Value, Write};
+
+use crate::node::{self, CacheFlags};
+
+#[derive(clap::Args)]
+struct Target {
+    /// 1 to 250 bytes.
+    key: OsString,
+    #[command(flatten)]
+    cache: CacheFlags,
+    /// How long to wait for the answer.
+    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = node::milliseconds())]
+    timeout_ms: u64,
+}
+
+impl Target {
+    fn connect(&self) -> Result<(Host, Session)> {
+        self.cache.connect((self.timeout_ms, self.timeout_ms), Config::new)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct GetArguments {
+    #[command(flatten)]
+    target: Target,
+    /// Reads from any replica that has reached this token, which `oncue set` printed.
+    /// Without it the read is linearizable.
+    #[arg(long, value_name = "TOKEN")]
+    after: Option<Position>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct SetArguments {
+    #[command(flatten)]
+    target: Target,
+    /// At most 1 MiB [default: standard input].
+    value: Option<OsString>,
+    /// Expires after this long [default: never].
+    #[arg(long, value_name = "SECONDS")]
+    ttl_seconds: Option<u32>,
+}
+
+pub(crate) fn get(GetArguments { target, after }: GetArguments) -> Result<()> {
+    let (_host, session) = target.connect()?;
+    let (runtime, key) = (node::runtime(1)?, target.key.as_bytes());
+    let outcome = match after {
+        Some(position) => {
+            session.observe(&position).context("change --after")?;
+            runtime.block_on(session.get(key))
+        }
+        None => runtime.block_on(session.get_linearizable(key)),
+    };
+    let item = answer(outcome, "no answer in time")?;
+    let item = item.with_context(|| format!("{} has no value", target.key.display()))?;
+    // A pipe gets the value exactly.
+    let mut output = std::io::stdout();
+    output.write_all(&item.value)?;
+    if output.is_terminal() {
+        writeln!(output)?;
+    }
+    Ok(output.flush()?)
+}
+
+pub(crate) fn set(SetArguments { target, value, ttl_seconds }: SetArguments) -> Result<()> {
+    let bytes = value.map_or_else(read_input, |value| Ok(value.into_vec()))?;
+    let ttl = ttl_seconds.map(|seconds| Duration::from_secs(seconds.into()));
+    let (_host, session) = target.connect()?;
+    let write =
+        Write { key: target.key.into_vec(), change: Change::Set(Value { bytes, flags: 0, ttl }) };
+    let outcome = node::runtime(1)?.block_on(session.write(write));
+    let reply = answer(outcome, "no answer in time, so the value may or may not be saved")?;
+    ensure!(matches!(reply, Reply::Stored { .. }), "the value was not saved: {reply:?}");
+    Ok(writeln!(std::io::stdout(), "{}", session.position())?)
+}
+
+fn read_input() -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    std::io::stdin().take(VALUE_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)?;
+    ensure!(
+        bytes.len() <= VALUE_BYTES_MAX,
+        "the value is over {VALUE_BYTES_MAX} bytes; split it over several keys"
+    );
+    Ok(bytes)
+}
+
+fn answer<T>(outcome: Outcome<T>, on_timeout: &str) -> Result<T> {
+    const ADVICE: &str = "check that the servers are up, and what `/ready` says on each";
+    match outcome {
+        Outcome::Response(Ok(value)) => Ok(value),
+        Outcome::Response(Err(error)) => bail!("{}", error.message),
+        Outcome::Busy => bail!("busy, so nothing was done; try again, or {ADVICE}"),
+        Outcome::Timeout => bail!("{on_timeout}; {ADVICE}"),
+    }
+}

@@ -1,0 +1,79 @@
+//! `oncue serve`: one server of the store.
+
+mod http;
+mod metrics;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use oncue::Host;
+use oncue_cache::{Server, ServerConfig};
+
+use crate::node::{self, HostFlags, MapFlag};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    map: MapFlag,
+    /// Which of the map's servers this is. It takes calls on the map's address for it.
+    #[arg(long)]
+    name: String,
+    /// Where it keeps its data.
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where it serves /ready and /metrics.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
+    http: SocketAddr,
+    /// Writes are refused beyond this much data [default: 4096].
+    #[arg(long, value_name = "MIB")]
+    memory_limit_mib: Option<u32>,
+    /// A request that has waited this long for a core is refused [default: 1].
+    #[arg(long, value_name = "MS", value_parser = node::milliseconds())]
+    core_wait_max_ms: Option<u64>,
+    #[command(flatten)]
+    host: HostFlags,
+}
+
+/// A server that has loaded its disk and takes calls.
+struct Running {
+    host: Host,
+    server: Server,
+}
+
+/// Runs until it is killed. Whatever it has confirmed is on disk, so it needs no farewell.
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    node::start_logging();
+    let runtime = node::runtime(1)?;
+    // First, so that `/ready` says "not yet" while a large disk loads.
+    let listener = runtime.block_on(node::listen(arguments.http, "--http"))?;
+    let running = http::Shared::default();
+    let serving = runtime.spawn(http::serve(listener, running.clone()));
+    let started = start(arguments)?;
+    running.get_or_init(|| started);
+    runtime.block_on(serving)?.context("cannot serve HTTP")
+}
+
+fn start(arguments: Arguments) -> Result<Running> {
+    let (map, name) = (arguments.map.load()?, &arguments.name);
+    let entry = map.servers.iter().find(|server| server.name == *name).with_context(|| {
+        let names: Vec<_> = map.servers.iter().map(|server| &*server.name).collect();
+        format!("the map has no server {name}; give --name one of {}", names.join(", "))
+    })?;
+
+    let mut config = arguments.host.config(entry.address);
+    config.core_wait_max =
+        arguments.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
+    let binding = Host::bind(config)
+        .with_context(|| format!("cannot start {name} at its address in the map"))?;
+
+    let mut config = ServerConfig::new(map, name, arguments.data_dir);
+    if let Some(mebibytes) = arguments.memory_limit_mib {
+        config.memory_limit_bytes = u64::from(mebibytes) << 20;
+    }
+    let server = Server::start(config, binding.client())?;
+    let binding =
+        server.services().into_iter().fold(binding, |binding, service| binding.service(service));
+    Ok(Running { host: binding.start()?, server })
+}

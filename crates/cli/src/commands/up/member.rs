@@ -1,0 +1,126 @@
+//! One process of the cluster: how it is started, and how it says that it is ready.
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::ExitStatus;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use oncue_rig::{Disk, GatewayEntry, Launch, Node, Process, ServerEntry};
+
+use super::folder::Folder;
+
+// Every node has an address to itself, so these never clash.
+const CALL_PORT: u16 = 7400;
+const HTTP_PORT: u16 = 7480;
+/// Not 11211: on loopback that would clash with a memcached that listens on every address.
+const MEMCACHED_PORT: u16 = 7411;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A question that makes the node hang up once it has answered, and how a good answer starts.
+struct Probe {
+    address: SocketAddr,
+    question: &'static str,
+    answer: &'static str,
+}
+
+pub(super) struct Member<'a> {
+    pub(super) name: String,
+    node: &'a Node,
+    process: Process,
+    probe: Probe,
+}
+
+pub(super) fn server_name(index: usize) -> String {
+    format!("s{index}")
+}
+
+pub(super) fn server_address(node: &Node) -> SocketAddr {
+    (node.ip(), CALL_PORT).into()
+}
+
+fn launch(subcommand: &str, folder: &Folder, node: &Node) -> Result<Launch> {
+    let program = std::env::current_exe().context("cannot find this program's own file")?;
+    let arguments: [OsString; 3] = [subcommand.into(), "--map".into(), folder.map_file().into()];
+    Ok(Launch::new(program).args(arguments).on(node))
+}
+
+impl<'a> Member<'a> {
+    pub(super) fn server(
+        folder: &Folder,
+        index: usize,
+        node: &'a Node,
+        timeout_ms: Option<u64>,
+    ) -> Result<(Member<'a>, ServerEntry)> {
+        let (name, http) = (server_name(index), SocketAddr::new(node.ip(), HTTP_PORT));
+        let disk = Disk::create(folder.data_dir(&name))?;
+        let launch = launch("serve", folder, node)?
+            .args(["--name", &name, "--http", &http.to_string(), "--data-dir"])
+            .args([disk.path()])
+            .args(timeout_ms.map(|ms| format!("--core-wait-max-ms={ms}")));
+        let process = launch.spawn()?;
+        let entry = ServerEntry {
+            name: name.clone(),
+            pid: process.pid(),
+            data_dir: disk.path().into(),
+            netns: node.namespace().map(String::from),
+            udp: server_address(node),
+            http,
+            command: launch.argv(),
+        };
+        let probe = Probe {
+            address: http,
+            question: "GET /ready HTTP/1.0\r\n\r\n",
+            answer: "HTTP/1.0 200",
+        };
+        Ok((Member { name, node, process, probe }, entry))
+    }
+
+    pub(super) fn gateway(
+        folder: &Folder,
+        index: usize,
+        node: &'a Node,
+        timeout_ms: Option<u64>,
+    ) -> Result<(Member<'a>, GatewayEntry)> {
+        let (name, memcached) = (format!("g{index}"), SocketAddr::new(node.ip(), MEMCACHED_PORT));
+        let launch = launch("gateway", folder, node)?
+            .args(["--listen", &memcached.to_string()])
+            .args(timeout_ms.map(|ms| format!("--timeout-ms={ms}")));
+        let process = launch.spawn()?;
+        let entry = GatewayEntry {
+            name: name.clone(),
+            pid: process.pid(),
+            netns: node.namespace().map(String::from),
+            memcached,
+            command: launch.argv(),
+        };
+        let probe =
+            Probe { address: memcached, question: "version\r\nquit\r\n", answer: "VERSION" };
+        Ok((Member { name, node, process, probe }, entry))
+    }
+
+    pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.process.exit_status()
+    }
+
+    pub(super) fn why_not_ready(&self) -> Option<String> {
+        let answer = self.node.enter(|| self.probe.ask()).map_err(io::Error::other).flatten();
+        let reason = match answer {
+            Ok(answer) if answer.starts_with(self.probe.answer) => return None,
+            Ok(answer) => answer.rsplit("\r\n\r\n").next().unwrap_or_default().trim().into(),
+            Err(error) => error.to_string(),
+        };
+        Some(format!("{}: {reason}", self.name))
+    }
+}
+
+impl Probe {
+    fn ask(&self) -> io::Result<String> {
+        let mut stream = TcpStream::connect_timeout(&self.address, PROBE_TIMEOUT)?;
+        stream.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        stream.write_all(self.question.as_bytes())?;
+        io::read_to_string(stream)
+    }
+}

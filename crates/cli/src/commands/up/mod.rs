@@ -1,0 +1,150 @@
+//! `oncue up`: a whole cluster on this machine.
+
+mod folder;
+mod member;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use oncue_rig::{ClusterFile, Link, Network, Role};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use folder::Folder;
+use member::Member;
+
+const GATEWAYS: usize = 2;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// How many servers. Each shard has three replicas, if there are that many.
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
+    servers: u8,
+    /// Holds each server's data, map.toml and cluster.json. Use it again to get the data back.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Gives each node a network namespace and a 10 Gbit/s port. Needs root.
+    #[arg(long)]
+    shaped: bool,
+    /// For a slow or loaded machine: requests may take, and wait for a core, this long
+    /// [default: reads take 20, writes 40, and either waits 1].
+    #[arg(long, value_name = "MS", value_parser = crate::node::milliseconds())]
+    timeout_ms: Option<u64>,
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    let stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, stop.clone()).context("cannot catch signals")?;
+    }
+    let folder = Folder::claim(&arguments.dir)?;
+    let network = build_network(&arguments)?;
+    let (servers, gateways) = network.nodes().split_at(arguments.servers.into());
+    folder.write_map(servers)?;
+
+    let mut file = ClusterFile::default();
+    let mut members = Vec::new();
+    for (index, node) in servers.iter().enumerate() {
+        let (member, entry) = Member::server(&folder, index, node, arguments.timeout_ms)?;
+        members.push(member);
+        file.servers.push(entry);
+    }
+    for (index, node) in gateways.iter().enumerate() {
+        let (member, entry) = Member::gateway(&folder, index, node, arguments.timeout_ms)?;
+        members.push(member);
+        file.gateways.push(entry);
+    }
+    file.write(folder.cluster_file())?;
+
+    if wait_until_ready(&mut members, &stop)? {
+        announce(&file, &folder)?;
+        watch(&mut members, &stop);
+    }
+    Ok(())
+}
+
+fn build_network(arguments: &Arguments) -> Result<Network> {
+    let roles = vec![Role::Host; usize::from(arguments.servers) + GATEWAYS];
+    if !arguments.shaped {
+        return Ok(Network::loopback(&roles)?);
+    }
+    let network = Network::shaped_or_loopback(&Link::default(), &roles)?;
+    if let Some(reason) = network.fallback_reason() {
+        eprintln!("running on loopback, not shaped: {reason}");
+    }
+    Ok(network)
+}
+
+/// Returns false if a signal came first. There is no time limit: a large disk loads slowly, and a
+/// shard may be waiting for an operator.
+fn wait_until_ready(members: &mut [Member], stop: &AtomicBool) -> Result<bool> {
+    let mut last_progress = Instant::now();
+    while !stop.load(Relaxed) {
+        for member in members.iter_mut() {
+            if let Some(status) = member.exit_status() {
+                bail!("{} ended while starting ({status}); its own message is above", member.name);
+            }
+        }
+        let Some(delay) = members.iter().find_map(Member::why_not_ready) else { return Ok(true) };
+        if last_progress.elapsed() >= PROGRESS_INTERVAL {
+            eprintln!("waiting for {delay}");
+            last_progress = Instant::now();
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(false)
+}
+
+fn announce(file: &ClusterFile, folder: &Folder) -> std::io::Result<()> {
+    let inside = |netns: &Option<String>| {
+        netns.as_ref().map(|name| format!("  in {name}")).unwrap_or_default()
+    };
+    let mut output = std::io::stdout().lock();
+    for server in &file.servers {
+        writeln!(
+            output,
+            "{:3} http://{}/metrics{}",
+            server.name,
+            server.http,
+            inside(&server.netns)
+        )?;
+    }
+    for gateway in &file.gateways {
+        writeln!(
+            output,
+            "{:3} memcached {}{}",
+            gateway.name,
+            gateway.memcached,
+            inside(&gateway.netns)
+        )?;
+    }
+    let enter = file.gateways[0].netns.as_ref().map(|name| format!("ip netns exec {name} "));
+    let map = folder.map_file();
+    writeln!(
+        output,
+        "try: {}oncue set greeting hello --map {}",
+        enter.unwrap_or_default(),
+        map.display()
+    )?;
+    writeln!(output, "ready")
+}
+
+/// Nodes that die stay dead, so that whoever killed one decides how it comes back.
+fn watch(members: &mut Vec<Member>, stop: &AtomicBool) {
+    while !stop.load(Relaxed) {
+        members.retain_mut(|member| {
+            let Some(status) = member.exit_status() else { return true };
+            eprintln!(
+                "{} ended ({status}); its command in cluster.json starts it again",
+                member.name
+            );
+            false
+        });
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

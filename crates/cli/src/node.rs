@@ -1,0 +1,131 @@
+//! What the commands that join a cluster have in common.
+
+use std::io::{ErrorKind, IsTerminal};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use oncue::{Config, Cores, Host};
+use oncue_cache::{Cache, Session, ShardMap};
+use tokio::net::TcpListener;
+use tracing_subscriber::EnvFilter;
+
+/// The one cache that `oncue up` makes.
+pub(crate) const DEFAULT_CACHE: &str = "default";
+
+/// Where a cluster's shards are.
+#[derive(clap::Args)]
+pub(crate) struct MapFlag {
+    /// The shard map. `oncue up` writes one to DIR/map.toml.
+    #[arg(long, value_name = "FILE")]
+    map: PathBuf,
+}
+
+impl MapFlag {
+    pub(crate) fn load(&self) -> Result<ShardMap> {
+        ShardMap::load(&self.map)
+            .context("point --map at a shard map, such as DIR/map.toml of `oncue up`")
+    }
+}
+
+/// How a process uses its cores and its link.
+#[derive(clap::Args)]
+pub(crate) struct HostFlags {
+    /// How many threads carry calls. They sleep when idle, which suits a shared machine.
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    threads: usize,
+    /// Pins a polling thread to each of these cores instead, for the lowest latency.
+    #[arg(long, value_name = "0,1,..", value_delimiter = ',', conflicts_with = "threads")]
+    pin: Vec<usize>,
+    /// The network's largest IP packet [default: 1500].
+    #[arg(long, value_name = "BYTES")]
+    mtu: Option<usize>,
+    /// The rate of this host's link [default: 10].
+    #[arg(long, value_name = "GBIT")]
+    link_gbit: Option<f64>,
+}
+
+impl HostFlags {
+    pub(crate) fn config(&self, listen: SocketAddr) -> Config {
+        let mut config = Config::new(listen);
+        config.cores = if self.pin.is_empty() {
+            Cores::Floating(self.threads)
+        } else {
+            Cores::Pinned(self.pin.clone())
+        };
+        config.mtu = self.mtu.unwrap_or(config.mtu);
+        config.link_gbit = self.link_gbit.unwrap_or(config.link_gbit);
+        config
+    }
+}
+
+/// Which cache a client uses.
+#[derive(clap::Args)]
+pub(crate) struct CacheFlags {
+    #[command(flatten)]
+    map: MapFlag,
+    /// The cache, of those in the map.
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_CACHE)]
+    cache: String,
+}
+
+impl CacheFlags {
+    /// The session works for as long as the host is kept.
+    pub(crate) fn connect(
+        &self,
+        (read_timeout_ms, write_timeout_ms): (u64, u64),
+        config: impl FnOnce(SocketAddr) -> Config,
+    ) -> Result<(Host, Session)> {
+        let map = self.map.load()?;
+        let cache = Cache::new(&map, &self.cache).context("change --cache")?;
+        let [read, write] = [read_timeout_ms, write_timeout_ms].map(Duration::from_millis);
+        let server = map.servers.first().context("the map has no servers; change --map")?;
+        let host = Host::bind(config((address_facing(server.address)?, 0).into()))?.start()?;
+        let session = cache.with_timeouts(read, write).session(host.client());
+        Ok((host, session))
+    }
+}
+
+/// The range that a flag in milliseconds may have.
+pub(crate) fn milliseconds() -> clap::builder::RangedU64ValueParser {
+    clap::value_parser!(u64).range(1..=5000)
+}
+
+/// Listening there, and not everywhere, keeps a client of a loopback cluster off the network.
+fn address_facing(server: SocketAddr) -> Result<IpAddr> {
+    let any = if server.is_ipv4() {
+        IpAddr::from(Ipv4Addr::UNSPECIFIED)
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    };
+    let probe = UdpSocket::bind((any, 0))?;
+    probe.connect(server).with_context(|| {
+        format!("no route to {server}; for a shaped cluster, run this under `ip netns exec NETNS`")
+    })?;
+    Ok(probe.local_addr()?.ip())
+}
+
+/// Listens on the address that `flag` gave.
+pub(crate) async fn listen(address: SocketAddr, flag: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).await.map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => {
+            anyhow!("{address} is in use; stop what has it, or give {flag} another port")
+        }
+        _ => anyhow!("cannot listen on {address}: {error}; change {flag}"),
+    })
+}
+
+/// Warnings go to standard error. `RUST_LOG=info` shows more.
+pub(crate) fn start_logging() {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn".into());
+    let format = tracing_subscriber::fmt().with_ansi(std::io::stderr().is_terminal());
+    format.with_env_filter(filter).with_writer(std::io::stderr).init();
+}
+
+/// A tokio runtime for TCP. Calls have threads of their own.
+pub(crate) fn runtime(threads: usize) -> Result<tokio::runtime::Runtime> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+    runtime.context("cannot start threads")
+}

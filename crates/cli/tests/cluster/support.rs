@@ -1,0 +1,126 @@
+//! A cluster under `oncue up`, and plain clients for it.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Command, ExitStatus, Output};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use oncue_rig::{ClusterFile, Launch, Process};
+
+pub(crate) const ONCUE: &str = env!("CARGO_BIN_EXE_oncue");
+
+pub(crate) fn oncue(arguments: &[&str]) -> Output {
+    Command::new(ONCUE).args(arguments).output().unwrap()
+}
+
+/// What a command that must succeed printed.
+#[track_caller]
+pub(crate) fn printed(output: Output) -> String {
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(output.status.success(), "{}\n{stdout}{stderr}", output.status);
+    stdout
+}
+
+pub(crate) fn signal(pid: u32, signal: Signal) {
+    kill(Pid::from_raw(pid.cast_signed()), signal).unwrap();
+}
+
+/// A zombie counts as gone: reaping an orphan is up to the machine.
+pub(crate) fn is_gone(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
+}
+
+pub(crate) fn respawn(command: &[String]) -> Process {
+    Launch::new(&command[0]).args(&command[1..]).spawn().unwrap()
+}
+
+pub(crate) struct Cluster {
+    up: Process,
+    pub(crate) nodes: ClusterFile,
+    pub(crate) map: String,
+}
+
+impl Cluster {
+    /// Three servers, with the patience that a loaded machine needs.
+    pub(crate) fn start(folder: &Path, flags: &[&str]) -> Cluster {
+        let launch =
+            Launch::new(ONCUE).args(["up", "--servers", "3", "--timeout-ms", "5000", "--dir"]);
+        let mut up = launch.args([folder]).args(flags).piped().spawn().unwrap();
+        let mut lines = BufReader::new(up.take_stdout().unwrap()).lines();
+        let (report, ready) = std::sync::mpsc::sync_channel(1);
+        std::thread::spawn(move || report.send(lines.any(|line| line.unwrap() == "ready")));
+        assert_eq!(ready.recv_timeout(Duration::from_secs(120)), Ok(true), "it never said ready");
+        let nodes = ClusterFile::read(folder.join("cluster.json")).unwrap();
+        Cluster { up, nodes, map: folder.join("map.toml").display().to_string() }
+    }
+
+    pub(crate) fn pids(&self) -> Vec<u32> {
+        let servers = self.nodes.servers.iter().map(|server| server.pid);
+        servers.chain(self.nodes.gateways.iter().map(|gateway| gateway.pid)).collect()
+    }
+
+    pub(crate) fn stop(&mut self, with: Signal) -> ExitStatus {
+        signal(self.up.pid(), with);
+        self.up.wait()
+    }
+
+    pub(crate) fn connect(&self, gateway: usize) -> Memcached {
+        let address = self.nodes.gateways[gateway].memcached;
+        let mut stream = None;
+        oncue_testing::wait_until("the gateway listens", || {
+            stream = TcpStream::connect(address).ok();
+            stream.is_some()
+        });
+        let stream = stream.unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        Memcached(BufReader::new(stream))
+    }
+
+    /// The whole response, or nothing if the server does not listen.
+    pub(crate) fn http(&self, server: usize, path: &str) -> String {
+        let Ok(mut stream) = TcpStream::connect(self.nodes.servers[server].http) else {
+            return String::new();
+        };
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        std::io::read_to_string(stream).unwrap()
+    }
+}
+
+pub(crate) struct Memcached(BufReader<TcpStream>);
+
+impl Memcached {
+    pub(crate) fn first_line(&mut self, requests: &str) -> String {
+        let mut line = String::new();
+        self.0.get_ref().write_all(requests.as_bytes()).unwrap();
+        self.0.read_line(&mut line).unwrap();
+        line
+    }
+
+    /// Sends `requests` in one pipeline, and holds the replies to `expected` byte for byte.
+    #[track_caller]
+    pub(crate) fn expect(&mut self, requests: &str, expected: &str) {
+        let mut writer = self.0.get_ref().try_clone().unwrap();
+        let requests = requests.to_string();
+        std::thread::spawn(move || writer.write_all(requests.as_bytes()));
+        for (number, expected) in (1..).zip(expected.split_inclusive('\n')) {
+            let mut line = String::new();
+            self.0.by_ref().read_line(&mut line).unwrap();
+            assert!(line == expected, "line {number} is {line:.80}, not {expected:.80}");
+        }
+    }
+
+    /// Saves `count` keys, and returns the request and the reply that read them all back.
+    pub(crate) fn fill(&mut self, count: usize) -> (String, String) {
+        let each = |text: &dyn Fn(usize) -> String| (0..count).map(text).collect::<String>();
+        self.expect(
+            &each(&|key| format!("set k{key} 0 0 5\r\n{key:05}\r\n")),
+            &"STORED\r\n".repeat(count),
+        );
+        let values = each(&|key| format!("VALUE k{key} 0 5\r\n{key:05}\r\n"));
+        (format!("get{}\r\n", each(&|key| format!(" k{key}"))), values + "END\r\n")
+    }
+}

@@ -1,0 +1,92 @@
+//! `oncue up`, `get` and `set`.
+
+use std::path::Path;
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use oncue_rig::{Disk, DiskState, Scratch};
+use oncue_testing::{Need, require, wait_until};
+
+use crate::support::{Cluster, ONCUE, is_gone, oncue, printed, respawn, signal};
+
+#[test]
+fn data_outlasts_a_run_and_no_process_does() {
+    let folder = Scratch::new().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &[]);
+    let token = printed(oncue(&["set", "greeting", "hello", "--map", &cluster.map]));
+    let get = ["get", "greeting", "--map", &cluster.map, "--after", token.trim()];
+    assert_eq!(printed(oncue(&get)), "hello");
+    assert!(!oncue(&["get", "nothing", "--map", &cluster.map]).status.success());
+    assert!(cluster.stop(Signal::SIGINT).success());
+    assert!(cluster.pids().into_iter().all(is_gone));
+
+    let mut cluster = Cluster::start(folder.path(), &[]);
+    assert_eq!(printed(oncue(&["get", "greeting", "--map", &cluster.map])), "hello");
+    cluster.stop(Signal::SIGKILL);
+    wait_until("its nodes die with it", || cluster.pids().into_iter().all(is_gone));
+}
+
+#[test]
+fn a_shaped_cluster_works_inside_its_namespaces_and_removes_them() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let folder = Scratch::new().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &["--shaped"]);
+    let namespaces: Vec<_> =
+        cluster.nodes.servers.iter().map(|server| server.netns.clone().unwrap()).collect();
+    let inside = |command: &[&str]| {
+        printed(
+            Command::new("ip")
+                .args(["netns", "exec", &namespaces[0]])
+                .args(command)
+                .output()
+                .unwrap(),
+        )
+    };
+    assert!(inside(&["tc", "qdisc", "show", "dev", "eth0"]).contains("rate 10Gbit"));
+    inside(&[ONCUE, "set", "greeting", "hello", "--map", &cluster.map]);
+    assert_eq!(inside(&[ONCUE, "get", "greeting", "--map", &cluster.map]), "hello");
+
+    assert!(cluster.stop(Signal::SIGTERM).success());
+    assert!(cluster.pids().into_iter().all(is_gone));
+    assert!(!namespaces.iter().any(|name| Path::new("/var/run/netns").join(name).exists()));
+}
+
+#[test]
+fn the_recorded_commands_bring_back_a_killed_cluster_with_one_empty_disk() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let (get_all, values) = cluster.connect(0).fill(200);
+    cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::SIGKILL));
+    wait_until("all are dead", || {
+        cluster.pids().into_iter().all(|pid| !Path::new(&format!("/proc/{pid}")).exists())
+    });
+    let servers = &cluster.nodes.servers;
+    Disk::create(&servers[0].data_dir).unwrap().restore(DiskState::Empty).unwrap();
+
+    let _emptied = respawn(&servers[0].command);
+    wait_until("it listens", || !cluster.http(0, "/ready").is_empty());
+    assert!(cluster.http(0, "/ready").starts_with("HTTP/1.0 503"), "it cannot catch up alone");
+
+    let _others = [&servers[1].command, &servers[2].command, &cluster.nodes.gateways[1].command]
+        .map(|command| respawn(command));
+    wait_until("all are ready", || {
+        (0..3).all(|server| cluster.http(server, "/ready").starts_with("HTTP/1.0 200"))
+    });
+    cluster.connect(1).expect(&get_all, &values);
+}
+
+#[test]
+fn metrics_count_the_keys_and_the_calls() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    cluster.connect(0).fill(50);
+    let total = |name: &str| -> f64 {
+        let page = cluster.http(0, "/metrics");
+        let samples = page.lines().filter(|line| line.starts_with(name));
+        samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+    };
+    wait_until("every replica has every key", || total("oncue_replica_keys") == 50.0);
+    assert!(total("oncue_calls_answered_total") > 0.0);
+}

@@ -1,0 +1,183 @@
+//! Bytes in, requests out, with no I/O and no clock.
+//!
+//! Any bytes are safe to feed it, split anywhere. When it asks for more it has left at most
+//! [`BUFFERED_BYTES_MAX`] in the buffer.
+
+mod line;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use oncue_cache::{VALUE_BYTES_MAX, Write};
+
+use line::{Line, Storage};
+
+/// The longest command line: a `get` of some 4,000 of the longest keys.
+pub const LINE_BYTES_MAX: usize = 1024 * 1024;
+
+/// The most that an unfinished request can hold.
+pub const BUFFERED_BYTES_MAX: usize = VALUE_BYTES_MAX + END.len();
+const _: () = assert!(LINE_BYTES_MAX <= BUFFERED_BYTES_MAX);
+
+const END: &[u8] = b"\r\n";
+
+/// One command from a client.
+#[derive(Debug, PartialEq)]
+pub struct Request {
+    /// What it asks for.
+    pub command: Command,
+    /// The client will not read a reply, not even an error.
+    pub noreply: bool,
+}
+
+/// What a request asks for.
+#[derive(Debug, PartialEq)]
+pub enum Command {
+    /// `get` or `gets`.
+    Get {
+        /// At least one.
+        keys: Vec<Bytes>,
+        /// Whether to show each value's version.
+        with_cas: bool,
+    },
+    /// Any command that changes one key.
+    Write(Write),
+    /// `flush_all`, after this long.
+    FlushAll(Duration),
+    /// `stats`.
+    Stats,
+    /// `version`.
+    Version,
+    /// `verbosity`.
+    Verbosity,
+    /// `quit`.
+    Quit,
+    /// Something that will not be run.
+    Rejected(Rejection),
+}
+
+/// Why a request will not be run. Parsing goes on with the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// No command has this name and this many words.
+    Unknown,
+    /// A key is too long, or a number is not one.
+    BadFormat,
+    /// `incr` or `decr` by something other than a 64-bit number.
+    BadDelta,
+    /// The value did not end where its length said.
+    BadChunk,
+    /// The line is over [`LINE_BYTES_MAX`].
+    LineTooLong,
+    /// The value is more than the store takes.
+    TooLarge,
+}
+
+impl From<Rejection> for Request {
+    fn from(rejection: Rejection) -> Request {
+        Request { command: Command::Rejected(rejection), noreply: false }
+    }
+}
+
+/// The state of one connection's input.
+#[derive(Debug, Default)]
+pub struct Parser {
+    expecting: Expecting,
+    /// How much of the buffer is known to have no line end, so that no byte is searched twice.
+    searched_bytes: usize,
+}
+
+#[derive(Debug, Default)]
+enum Expecting {
+    #[default]
+    Line,
+    Value(Storage),
+    /// What is left of a rejected request, which must not be mistaken for commands.
+    UnwantedBytes(u64),
+    UnwantedLine,
+}
+
+impl Parser {
+    /// Takes the next whole request off `input`, or returns `None` if that needs more bytes.
+    /// `unix_time` turns absolute expiry times into durations.
+    pub fn next(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Request> {
+        loop {
+            let request = match std::mem::take(&mut self.expecting) {
+                Expecting::Line => self.take_line(input, unix_time)?,
+                Expecting::Value(storage) => Some(self.take_value(input, storage)?),
+                Expecting::UnwantedBytes(count) => self.drop_bytes(input, count).map(|()| None)?,
+                Expecting::UnwantedLine => self.drop_line(input).map(|()| None)?,
+            };
+            if request.is_some() {
+                return request;
+            }
+        }
+    }
+
+    /// `Some(None)` when the line was taken but its value is still to come.
+    fn take_line(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Option<Request>> {
+        let allowed = &input[..input.len().min(LINE_BYTES_MAX)];
+        let searched = std::mem::take(&mut self.searched_bytes);
+        let Some(length) = line_length(&allowed[searched..]) else {
+            if allowed.len() == LINE_BYTES_MAX {
+                self.expecting = Expecting::UnwantedLine;
+                return Some(Some(Rejection::LineTooLong.into()));
+            }
+            self.searched_bytes = allowed.len();
+            return None;
+        };
+        Some(match line::parse(&input.split_to(searched + length).freeze(), unix_time) {
+            Line::Whole(request) => Some(request),
+            Line::BeforeValue(storage) => {
+                self.expecting = Expecting::Value(storage);
+                None
+            }
+            Line::BeforeUnwantedValue(request, length) => {
+                self.expecting = Expecting::UnwantedBytes(length.saturating_add(END.len() as u64));
+                Some(request)
+            }
+        })
+    }
+
+    fn take_value(&mut self, input: &mut BytesMut, storage: Storage) -> Option<Request> {
+        if input.len() < storage.length + END.len() {
+            self.expecting = Expecting::Value(storage);
+            return None;
+        }
+        let (value, noreply) = (input.split_to(storage.length), storage.noreply);
+        // Either way the rest of this line, if only its end, is no command.
+        self.expecting = Expecting::UnwantedLine;
+        let command = if input.starts_with(END) {
+            Command::Write(storage.into_write(value.to_vec()))
+        } else {
+            Command::Rejected(Rejection::BadChunk)
+        };
+        Some(Request { command, noreply })
+    }
+
+    fn drop_bytes(&mut self, input: &mut BytesMut, count: u64) -> Option<()> {
+        let dropped = count.min(input.len() as u64);
+        input.advance(dropped as usize);
+        if dropped < count {
+            self.expecting = Expecting::UnwantedBytes(count - dropped);
+            return None;
+        }
+        Some(())
+    }
+
+    fn drop_line(&mut self, input: &mut BytesMut) -> Option<()> {
+        let Some(length) = line_length(input) else {
+            input.clear();
+            self.expecting = Expecting::UnwantedLine;
+            return None;
+        };
+        input.advance(length);
+        Some(())
+    }
+}
+
+fn line_length(bytes: &[u8]) -> Option<usize> {
+    bytes.iter().position(|&byte| byte == b'\n').map(|position| position + 1)
+}

@@ -1,0 +1,94 @@
+use oncue_cache::{Change, Value};
+use proptest::prelude::*;
+
+use super::*;
+
+const NOW: Duration = Duration::from_secs(1_800_000_000);
+
+fn parse_in_pieces(bytes: &[u8], piece_bytes: usize) -> Vec<Request> {
+    let (mut parser, mut input, mut requests) = (Parser::default(), BytesMut::new(), Vec::new());
+    for piece in bytes.chunks(piece_bytes) {
+        input.extend_from_slice(piece);
+        requests.extend(std::iter::from_fn(|| parser.next(&mut input, NOW)));
+        assert!(input.len() <= BUFFERED_BYTES_MAX);
+    }
+    requests
+}
+
+fn commands(text: &str) -> Vec<Command> {
+    parse_in_pieces(text.as_bytes(), 4096).into_iter().map(|request| request.command).collect()
+}
+
+fn write(key: &str, change: Change) -> Command {
+    Command::Write(Write { key: key.into(), change })
+}
+
+#[test]
+fn a_value_may_hold_line_ends() {
+    let value = Value { bytes: b"a\r\nb".into(), flags: 7, ttl: Some(Duration::from_secs(60)) };
+    let command = write("k", Change::Cas(value, 99));
+    let requests = parse_in_pieces(b"cas k 7 60 4 99 noreply\r\na\r\nb\r\n", 1);
+    assert_eq!(requests, [Request { command, noreply: true }]);
+}
+
+#[test]
+fn noreply_is_also_a_key() {
+    let requests = parse_in_pieces(b"get noreply\r\ndelete noreply\n", 1);
+    assert_eq!(requests[0].command, Command::Get { keys: vec!["noreply".into()], with_cas: false });
+    assert_eq!(requests[1], Request { command: write("noreply", Change::Delete), noreply: false });
+}
+
+#[test]
+fn expiry_is_never_relative_absolute_or_past() {
+    let cases = [
+        (0, None),
+        (2_592_000, Some(2_592_000)),
+        (2_592_001, Some(0)),
+        (1_800_000_005, Some(5)),
+        (-1, Some(0)),
+    ];
+    for (expiry, seconds) in cases {
+        let expected = write("k", Change::Touch(seconds.map(Duration::from_secs)));
+        assert_eq!(commands(&format!("touch k {expiry}\r\n")), [expected]);
+    }
+}
+
+#[test]
+fn no_part_of_a_rejected_request_runs_and_the_next_one_does() {
+    let huge = "flush_all\r\n".repeat(300_000);
+    let cases = [
+        (format!("set k 0 0 {}\r\n{huge}\r\n", huge.len()), Rejection::TooLarge),
+        (format!("set {} 0 0 9\r\nflush_all\r\n", "k".repeat(251)), Rejection::BadFormat),
+        ("set k -1 0 9\r\nflush_all\r\n".into(), Rejection::BadFormat),
+        ("set k 0 0 1\r\nx  flush_all\r\n".into(), Rejection::BadChunk),
+        (format!("get{}flush_all\r\n", " ".repeat(3 * LINE_BYTES_MAX)), Rejection::LineTooLong),
+        ("set k 0 0 -1\r\n".into(), Rejection::BadFormat),
+        ("incr k 18446744073709551616\r\n".into(), Rejection::BadDelta),
+        ("get\r\n".into(), Rejection::Unknown),
+        ("\r\n".into(), Rejection::Unknown),
+    ];
+    for (text, why) in cases {
+        assert_eq!(commands(&(text + "version\r\n")), [Command::Rejected(why), Command::Version]);
+    }
+}
+
+#[test]
+fn the_largest_value_is_taken() {
+    let bytes = "v".repeat(VALUE_BYTES_MAX);
+    let parsed = commands(&format!("append k 0 0 {VALUE_BYTES_MAX}\r\n{bytes}\r\n"));
+    assert!(parsed == [write("k", Change::Append(bytes.into()))]);
+}
+
+fn nearly_commands() -> impl Strategy<Value = Vec<u8>> {
+    let name = "get|gets|set|append|cas|incr|delete|touch|flush_all|verbosity|quit";
+    let word = "k|0|1|2|-1|noreply|18446744073709551615";
+    let pattern = format!("(({name})( ({word})){{0,6}}\r?\n|(?s-u:.){{0,3}}(\r\n)?){{0,20}}");
+    proptest::string::bytes_regex(&pattern).unwrap()
+}
+
+proptest! {
+    #[test]
+    fn how_the_bytes_are_split_changes_nothing(bytes in nearly_commands(), piece_bytes in 1..9usize) {
+        prop_assert_eq!(parse_in_pieces(&bytes, piece_bytes), parse_in_pieces(&bytes, usize::MAX));
+    }
+}

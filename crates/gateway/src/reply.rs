@@ -1,0 +1,89 @@
+//! The store's outcomes, in memcached's words.
+
+use oncue::Outcome;
+use oncue_cache::{Item, Reply};
+
+use crate::parser::Rejection;
+
+/// Clients choose commands by this number, and 1.4 is the protocol that the gateway speaks.
+pub(crate) const VERSION: &str = concat!("1.4.39-oncue-", env!("CARGO_PKG_VERSION"));
+
+/// A call that brought no answer.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Failure {
+    Busy,
+    Timeout,
+    Error(String),
+}
+
+pub(crate) fn answer<T>(outcome: Outcome<T>) -> Result<T, Failure> {
+    match outcome {
+        Outcome::Response(result) => result.map_err(|error| Failure::Error(error.message)),
+        Outcome::Busy => Err(Failure::Busy),
+        Outcome::Timeout => Err(Failure::Timeout),
+    }
+}
+
+pub(crate) fn failure(failure: &Failure) -> String {
+    let reason = match failure {
+        Failure::Busy => "busy",
+        Failure::Timeout => "timeout",
+        Failure::Error(message) => &message.replace(['\r', '\n'], " "),
+    };
+    format!("SERVER_ERROR {reason}")
+}
+
+pub(crate) fn rejection(rejection: Rejection) -> &'static str {
+    match rejection {
+        Rejection::Unknown => "ERROR",
+        Rejection::BadFormat => "CLIENT_ERROR bad command line format",
+        Rejection::BadDelta => "CLIENT_ERROR invalid numeric delta argument",
+        Rejection::BadChunk => "CLIENT_ERROR bad data chunk",
+        Rejection::LineTooLong => "CLIENT_ERROR line too long; ask for fewer keys at once",
+        Rejection::TooLarge => "SERVER_ERROR object too large for cache",
+    }
+}
+
+pub(crate) fn written(reply: Reply) -> String {
+    let word = match reply {
+        Reply::Stored { .. } => "STORED",
+        Reply::NotStored => "NOT_STORED",
+        Reply::Exists => "EXISTS",
+        Reply::NotFound => "NOT_FOUND",
+        Reply::Deleted => "DELETED",
+        Reply::Touched => "TOUCHED",
+        Reply::Flushed => "OK",
+        Reply::Number(number) => return number.to_string(),
+        Reply::NotANumber => "CLIENT_ERROR cannot increment or decrement non-numeric value",
+        Reply::TooLarge => rejection(Rejection::TooLarge),
+    };
+    word.into()
+}
+
+pub(crate) fn put_line(output: &mut Vec<u8>, line: impl AsRef<[u8]>) {
+    output.extend_from_slice(line.as_ref());
+    output.extend_from_slice(b"\r\n");
+}
+
+pub(crate) fn put_value(output: &mut Vec<u8>, key: &[u8], item: &Item, with_cas: bool) {
+    output.extend_from_slice(b"VALUE ");
+    output.extend_from_slice(key);
+    let (flags, length, cas) = (item.flags, item.value.len(), item.cas);
+    let rest =
+        if with_cas { format!(" {flags} {length} {cas}") } else { format!(" {flags} {length}") };
+    put_line(output, rest);
+    put_line(output, &item.value);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_failure_is_one_line() {
+        let line = |outcome: Outcome<()>| failure(&answer(outcome).unwrap_err());
+        assert_eq!(line(Outcome::Busy), "SERVER_ERROR busy");
+        assert_eq!(line(Outcome::Timeout), "SERVER_ERROR timeout");
+        assert_eq!(failure(&Failure::Error("no\nEND".into())), "SERVER_ERROR no END");
+    }
+}
