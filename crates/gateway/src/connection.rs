@@ -3,14 +3,16 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
 use indexmap::IndexSet;
 use oncue::Outcome;
-use oncue_cache::{Change, Item, Reply, Session, Write};
+use oncue_cache::{Item, Reply, Session, Write};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::fan_out;
 use crate::parser::{Command, Parser, Request};
 use crate::reply::{self, Failure};
 use crate::stats::{Counter, Stats, unix_time};
@@ -86,7 +88,8 @@ impl Connection {
         let answer = match command {
             Command::FlushAll(delay) => {
                 self.stats.add(Counter::Flushes, 1);
-                reply::answer(self.session.flush_all(delay).await).map(|()| "OK".into())
+                let call = Box::pin(self.session.flush_all(delay));
+                reply::answer(self.wait_for(call).await?).map(|()| "OK".into())
             }
             Command::Stats => Ok(self.stats.report()),
             Command::Version => Ok(format!("VERSION {}", reply::VERSION)),
@@ -118,13 +121,18 @@ impl Connection {
 
     fn start_read(&self, keys: &[Bytes], with_cas: bool) -> Read {
         let distinct_keys: IndexSet<Bytes> = keys.iter().cloned().collect();
-        let call = Box::pin(self.session.get_many(distinct_keys.clone()));
+        let session = self.session.clone();
+        let call = Box::pin(fan_out::read_until(
+            Instant::now() + fan_out::PATIENCE,
+            distinct_keys.iter().cloned().collect(),
+            move |keys| session.get_many(keys),
+        ));
         Read { keys: keys.to_vec(), distinct_keys, with_cas, call }
     }
 
     async fn write(&mut self, write: Write, noreply: bool) -> io::Result<()> {
         self.stats.add(Counter::Writes, 1);
-        let bytes = value_bytes(&write.change);
+        let bytes = write.value_bytes();
         if !self.window.admits_write(bytes) {
             self.finish_started().await?;
         }
@@ -139,7 +147,7 @@ impl Connection {
             let (answer, noreply) = match started {
                 Started::Read(read) => (self.put_values(read).await?.map(|()| "END".into()), false),
                 Started::Write { call, noreply } => {
-                    (reply::answer(call.await).map(reply::written), noreply)
+                    (reply::answer(self.wait_for(call).await?).map(reply::written), noreply)
                 }
             };
             self.end_reply(answer, noreply).await?;
@@ -149,7 +157,8 @@ impl Connection {
 
     /// All of a fan-out's values or none: the protocol can show one key's failure only as a miss.
     async fn put_values(&mut self, read: Read) -> io::Result<Result<(), Failure>> {
-        let items: Vec<_> = match read.call.await.into_iter().map(reply::answer).collect() {
+        let outcomes = self.wait_for(read.call).await?;
+        let items: Vec<_> = match outcomes.into_iter().map(reply::answer).collect() {
             Ok(items) => items,
             Err(failure) => return Ok(Err(failure)),
         };
@@ -186,6 +195,15 @@ impl Connection {
         self.send_output_if_full().await
     }
 
+    /// Replies that are ready go out first, so that none waits for a later request.
+    async fn wait_for<T>(&mut self, mut call: Call<T>) -> io::Result<T> {
+        if let Some(outcome) = futures_lite::future::poll_once(&mut call).await {
+            return Ok(outcome);
+        }
+        self.send_output().await?;
+        Ok(call.await)
+    }
+
     async fn send_output_if_full(&mut self) -> io::Result<()> {
         if self.output.len() >= BUFFER_BYTES { self.send_output().await } else { Ok(()) }
     }
@@ -202,16 +220,5 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.stats.connection_closed();
-    }
-}
-
-fn value_bytes(change: &Change) -> usize {
-    match change {
-        Change::Set(value)
-        | Change::Add(value)
-        | Change::Replace(value)
-        | Change::Cas(value, _) => value.bytes.len(),
-        Change::Append(bytes) | Change::Prepend(bytes) => bytes.len(),
-        _ => 0,
     }
 }

@@ -5,6 +5,7 @@
 //! says what a client can count on.
 
 mod connection;
+mod fan_out;
 pub mod parser;
 mod reply;
 mod stats;

@@ -131,7 +131,8 @@ impl Write {
         }
     }
 
-    pub(crate) fn value_bytes(&self) -> usize {
+    /// The size of the value that it carries, if any.
+    pub fn value_bytes(&self) -> usize {
         match &self.change {
             Change::Set(value)
             | Change::Add(value)

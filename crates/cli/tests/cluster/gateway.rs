@@ -96,3 +96,17 @@ fn a_dead_shard_is_an_error_and_never_a_miss() {
         assert!(client.first_line("version\r\n").starts_with("VERSION "));
     });
 }
+
+#[test]
+fn a_reply_does_not_wait_for_a_later_request() {
+    with_cluster(|cluster| {
+        let signal_servers =
+            |with| cluster.nodes.servers.iter().for_each(|server| signal(server.pid, with));
+        let mut client = cluster.connect(0);
+        signal_servers(Signal::SIGSTOP);
+        // Were the first reply held, it would come only with the second's timeout.
+        assert!(client.first_line("version\r\nget k\r\n").starts_with("VERSION "));
+        signal_servers(Signal::SIGCONT);
+        client.expect("", "END\r\n");
+    });
+}
