@@ -1,19 +1,17 @@
 //! Seeds, node processes and client threads.
 
+use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use oncue_rig::{Launch, Process, Scratch};
 use oncue_testing::wait_until;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-
-/// Longer than any timer by which the store notices that a peer is away.
-pub const LONG_OUTAGE: Duration = Duration::from_millis(700);
 
 const LOG_LINES_SHOWN: usize = 20;
 
@@ -59,7 +57,7 @@ impl Nodes {
 
     /// Starts the next node.
     pub fn add(&mut self, launch: Launch) {
-        self.processes.push(launch.log_to(self.log(self.processes.len())).spawn().unwrap());
+        self.processes.push(launch.piped().log_to(self.log(self.processes.len())).spawn().unwrap());
         self.killed.push(false);
     }
 
@@ -79,6 +77,19 @@ impl Nodes {
     pub fn restart(&mut self, node: usize) {
         assert!(std::mem::take(&mut self.killed[node]), "node {node} was not killed");
         self.processes[node].restart().unwrap();
+    }
+
+    /// A way to set a node's wall clock this many seconds from the right time. One for each life.
+    pub fn take_clock(&mut self, node: usize) -> impl FnMut(i64) + use<> {
+        let process = &mut self.processes[node];
+        let mut orders = process.take_stdin().unwrap();
+        let mut readings = BufReader::new(process.take_stdout().unwrap()).lines();
+        move |offset_seconds| {
+            writeln!(orders, "{offset_seconds}").unwrap();
+            let reading: i64 = readings.next().unwrap().unwrap().parse().unwrap();
+            let right = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
+            assert!((reading - right - offset_seconds).abs() < 600, "the clock did not jump");
+        }
     }
 
     /// Waits for `condition`, and fails at once if a node crashes meanwhile.

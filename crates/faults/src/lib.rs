@@ -10,9 +10,11 @@
 //!
 //! The seed fixes the faults and what each client sends. It cannot fix how real processes interleave.
 
+mod disks;
 pub mod errand;
 mod harness;
 mod relay;
 
-pub use harness::{Crew, LONG_OUTAGE, Nodes, Stop, now_ns, pattern, random};
+pub use disks::{Rot, Volume, files_in};
+pub use harness::{Crew, Nodes, Stop, now_ns, pattern, random};
 pub use relay::Relay;

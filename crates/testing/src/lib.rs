@@ -57,6 +57,8 @@ pub enum Need {
     Ipv6,
     /// Network namespaces, shaped links and network faults.
     Shaping,
+    /// Mounting an ext4 file system from a file.
+    LoopDevice,
     /// The `memccapable` program.
     Memccapable,
     /// The `pymemcache` module, for [`PYTHON`].
@@ -71,6 +73,10 @@ impl Need {
                 return Some("root, with the right to make namespaces");
             }
             Need::Shaping => &[IPROUTE, NFTABLES],
+            Need::LoopDevice => {
+                let probe = "unshare --mount true && mkfs.ext4 -V && test -b \"$(losetup -f)\"";
+                return (!succeeds(&["sh", "-c", probe])).then_some("root and a loop device");
+            }
             Need::Memccapable => &[MEMCACHED_TOOLS],
             Need::Pymemcache => &[PYMEMCACHE],
         };

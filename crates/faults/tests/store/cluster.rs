@@ -1,0 +1,180 @@
+//! Three servers and two gateways, as real processes.
+
+use std::io::BufReader;
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures_lite::future::block_on;
+use oncue::{Config, Host};
+use oncue_cache::{Cache, ReplicaStatus, ServerEntry, ShardMap, admin};
+use oncue_faults::{Nodes, Volume, now_ns};
+use oncue_rig::{Disk, DiskState, Launch, Link, Network, Role};
+
+use crate::doors::Door;
+
+pub(crate) const SERVERS: usize = 3;
+/// Each server leads one while it is well, so every fault strikes a leader and two followers.
+pub(crate) const SHARDS: usize = 3;
+/// The node of the network that holds the clients and the gateways.
+pub(crate) const CLIENTS: usize = SERVERS;
+
+/// Long enough that a write is still being retried when there is a new leader, or a restarted one.
+pub(crate) const PATIENT_TIMEOUT: Duration = Duration::from_millis(1000);
+
+const CACHE: &str = "default";
+const SERVER_PORT: u16 = 7000;
+/// The first has the default timeouts, and the second is patient.
+const GATEWAY_PORTS: [u16; 2] = [11211, 11212];
+
+#[derive(Default)]
+pub(crate) struct Setup {
+    pub(crate) is_shaped: bool,
+    pub(crate) has_ballast: bool,
+    pub(crate) memory_limit_bytes: Option<u64>,
+    pub(crate) volume: Option<fn(std::path::PathBuf) -> Volume>,
+}
+
+pub(crate) struct Cluster {
+    pub(crate) host: Host,
+    pub(crate) volumes: Vec<Volume>,
+    /// The servers, and then the gateways.
+    pub(crate) nodes: Nodes,
+    pub(crate) network: Network,
+    pub(crate) disks: Vec<Disk>,
+    /// A time before each server's present life, and after its last.
+    pub(crate) started_ns: Arc<[AtomicU64; SERVERS]>,
+    map: ShardMap,
+}
+
+impl Cluster {
+    pub(crate) fn start(setup: &Setup) -> Self {
+        let roles = [Role::Host; SERVERS + 1];
+        let network = if setup.is_shaped {
+            Network::shaped(&Link::default(), &roles)
+        } else {
+            Network::loopback(&roles)
+        };
+        let (network, mut nodes) = (network.unwrap(), Nodes::default());
+        let (places, home) = (&network.nodes()[..SERVERS], &network.nodes()[CLIENTS]);
+        let entry = |index: usize| ServerEntry {
+            name: format!("s{index}"),
+            address: (places[index].ip(), SERVER_PORT).into(),
+        };
+        let map = ShardMap::spread((0..SERVERS).map(entry).collect(), &[CACHE], SHARDS);
+        let map_path = nodes.path("map.toml");
+        map.save(&map_path).unwrap();
+        let launch = |role| {
+            Launch::new(env!("CARGO_BIN_EXE_oncue-fault-node")).args([role]).args([&map_path])
+        };
+
+        let (mut volumes, mut disks) = (Vec::new(), Vec::new());
+        for (index, place) in places.iter().enumerate() {
+            let folder = nodes.path(&format!("disk{index}"));
+            volumes.extend(setup.volume.map(|mount| mount(folder.clone())));
+            disks.push(Disk::create(folder.join("data")).unwrap());
+            let memory_limit = setup.memory_limit_bytes.unwrap_or(u64::MAX).to_string();
+            let server = launch("store").args([index.to_string()]).args([disks[index].path()]);
+            nodes.add(server.args([memory_limit]).on(place));
+        }
+        for (port, timeout) in GATEWAY_PORTS.into_iter().zip([None, Some(PATIENT_TIMEOUT)]) {
+            let gateway = launch("gateway").args([SocketAddr::new(home.ip(), port).to_string()]);
+            nodes
+                .add(gateway.args(timeout.map(|timeout| timeout.as_millis().to_string())).on(home));
+        }
+        let binding = home.enter(|| Host::bind(Config::new((home.ip(), 0).into()))).unwrap();
+        let host = binding.unwrap().start().unwrap();
+        let mut cluster =
+            Self { host, volumes, nodes, network, disks, started_ns: Arc::default(), map };
+        cluster.await_ready();
+        cluster
+    }
+
+    /// The cache, with its reads confined to `server` if there is one.
+    pub(crate) fn cache(&self, server: Option<usize>, is_patient: bool) -> Cache {
+        let cache = match server {
+            Some(server) => Cache::reading_from(&self.map, CACHE, server).unwrap(),
+            None => Cache::new(&self.map, CACHE).unwrap(),
+        };
+        if is_patient { cache.with_timeouts(PATIENT_TIMEOUT, PATIENT_TIMEOUT) } else { cache }
+    }
+
+    pub(crate) fn session(&self, server: Option<usize>, is_patient: bool) -> Door {
+        Door::Session(self.cache(server, is_patient).session(self.host.client()))
+    }
+
+    pub(crate) fn connect(&mut self, is_patient: bool) -> Door {
+        let (home, mut stream) = (&self.network.nodes()[CLIENTS], None);
+        self.nodes.wait_until("a gateway listens", || {
+            let address = (home.ip(), GATEWAY_PORTS[usize::from(is_patient)]);
+            stream = home.enter(|| TcpStream::connect(address)).unwrap().ok();
+            stream.is_some()
+        });
+        let stream = stream.unwrap();
+        stream.set_nodelay(true).unwrap();
+        Door::Gateway(BufReader::new(stream))
+    }
+
+    /// Waits until what these servers say of their replicas passes `test`.
+    #[track_caller]
+    pub(crate) fn await_status(
+        &mut self,
+        what: &str,
+        servers: &[usize],
+        test: impl Fn(&[ReplicaStatus]) -> bool,
+    ) {
+        let client = self.host.client();
+        let ask = |&server: &usize| {
+            block_on(admin::status(&client, self.map.servers[server].address)).into_result()
+        };
+        let mut last_heard = LastHeard(Vec::new());
+        self.nodes.wait_until(what, || {
+            let answers: Vec<_> = servers.iter().map(ask).collect();
+            last_heard.0 = answers.iter().flatten().flatten().cloned().collect();
+            answers.iter().all(Result::is_ok) && test(&last_heard.0)
+        });
+    }
+
+    pub(crate) fn await_ready(&mut self) {
+        self.await_status(
+            "every replica is ready, and each server leads its own shard",
+            &[0, 1, 2],
+            |replicas| {
+                let is_first =
+                    |replica: &ReplicaStatus| replica.server == format!("s{}", replica.shard);
+                replicas.iter().all(|replica| replica.ready && replica.leads == is_first(replica))
+            },
+        );
+    }
+
+    pub(crate) fn restart(&mut self, server: usize, disk: DiskState) {
+        println!("s{server} restarts, with its disk {disk:?}");
+        self.disks[server].restore(disk).unwrap();
+        self.started_ns[server].store(now_ns(), SeqCst);
+        self.nodes.restart(server);
+    }
+
+    /// Freezes all first, so that none outlives the others.
+    pub(crate) fn kill_all(&mut self) {
+        (0..SERVERS).for_each(|server| self.nodes.process(server).pause());
+        (0..SERVERS).for_each(|server| self.nodes.kill(server));
+    }
+}
+
+/// Shows what the servers last said, if a wait for them fails.
+struct LastHeard(Vec<ReplicaStatus>);
+
+impl Drop for LastHeard {
+    fn drop(&mut self) {
+        self.0
+            .iter()
+            .filter(|_| std::thread::panicking())
+            .for_each(|replica| println!("{replica}"));
+    }
+}
+
+pub(crate) fn all_but(server: usize) -> [usize; 2] {
+    [(server + 1) % SERVERS, (server + 2) % SERVERS]
+}

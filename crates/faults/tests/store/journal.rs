@@ -1,0 +1,193 @@
+//! What the clients sent and got back, and the verdict on it.
+//!
+//! There are three kinds of key. A *list* is only appended to, with each write's ID, so its value
+//! is evidence of what ran, how often and in which order. A *register* is overwritten with values of
+//! all sizes. A *number* takes every other operation, and goes to the linearizability checker.
+
+use std::collections::{BTreeMap, HashMap};
+
+use oncue::Outcome;
+use oncue_cache::{Item, Reply, shard_of};
+use oncue_faults::pattern;
+use oncue_history::linearizability::{self, Operation};
+use oncue_history::{Ending, Event, Findings, Promise, Record, check, check_runs};
+
+use crate::cluster::SHARDS;
+
+pub(crate) const LISTS: std::ops::Range<u64> = 0..24;
+pub(crate) const REGISTERS: std::ops::Range<u64> = 24..48;
+
+pub(crate) fn name(key: u64) -> String {
+    format!("key{key}")
+}
+
+pub(crate) fn shard(key: u64) -> usize {
+    shard_of(name(key).as_bytes(), SHARDS)
+}
+
+/// A register's value, which like a list's ends with the ID of its last write.
+pub(crate) fn register_value(id: u32, bytes: usize) -> Vec<u8> {
+    [&pattern(id, bytes - 4), &id.to_le_bytes()[..]].concat()
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tally {
+    pub(crate) saved: [u64; SHARDS],
+    pub(crate) read: [u64; SHARDS],
+    pub(crate) writes_refused: u64,
+    pub(crate) writes_timed_out: u64,
+    pub(crate) reads_failed: u64,
+    pub(crate) saved_by_gateways: u64,
+    pub(crate) linearizable_reads: u64,
+    pub(crate) tokens: u64,
+    pub(crate) number_operations: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Journal {
+    pub(crate) tally: Tally,
+    pub(crate) findings: Findings,
+    pub(crate) records: Vec<Record>,
+    pub(crate) numbers: BTreeMap<u64, Vec<Operation>>,
+    /// Of the calls with the default timeouts.
+    pub(crate) longest_outcome_ns: u64,
+    /// The longest value that anyone has read of each list.
+    lists: BTreeMap<u64, Vec<u8>>,
+}
+
+/// Who called, about which key, and when.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Occasion {
+    pub(crate) client: u32,
+    pub(crate) key: u64,
+    pub(crate) start_ns: u64,
+    pub(crate) end_ns: u64,
+}
+
+impl Journal {
+    pub(crate) fn add(
+        &mut self,
+        Occasion { client, key, start_ns, end_ns }: Occasion,
+        event: Event,
+    ) {
+        self.records.push(Record {
+            client,
+            shard: shard(key) as u32,
+            key,
+            start_ns,
+            end_ns,
+            event,
+        });
+    }
+
+    pub(crate) fn add_write(&mut self, occasion: Occasion, id: u32, outcome: &Outcome<Reply>) {
+        let (ending, count) = match *outcome {
+            Outcome::Response(Ok(Reply::Stored { cas })) => {
+                (Ending::Saved { version: cas }, &mut self.tally.saved[shard(occasion.key)])
+            }
+            Outcome::Busy => (Ending::Busy, &mut self.tally.writes_refused),
+            Outcome::Timeout => (Ending::Timeout, &mut self.tally.writes_timed_out),
+            Outcome::Response(_) => {
+                return self
+                    .findings
+                    .report(Promise::RightAnswer, format_args!("{occasion:?} got {outcome:?}"));
+            }
+        };
+        *count += 1;
+        self.add(occasion, Event::Write { id, ending });
+    }
+
+    pub(crate) fn add_read(
+        &mut self,
+        occasion: Occasion,
+        outcome: &Outcome<Option<Item>>,
+        is_linearizable: bool,
+    ) {
+        let (value, version) = match outcome {
+            Outcome::Response(Ok(Some(item))) => (&item.value[..], item.cas),
+            Outcome::Response(Ok(None)) => (&[][..], 0),
+            Outcome::Busy | Outcome::Timeout => return self.tally.reads_failed += 1,
+            Outcome::Response(Err(error)) => {
+                return self
+                    .findings
+                    .report(Promise::RightAnswer, format_args!("{occasion:?} got {error}"));
+            }
+        };
+        let saw = value.last_chunk().copied().map_or(0, u32::from_le_bytes);
+        if LISTS.contains(&occasion.key) {
+            let longest = self.lists.entry(occasion.key).or_default();
+            if let Some(more) = value.strip_prefix(&longest[..]) {
+                longest.extend(more);
+            } else if !longest.starts_with(value) {
+                self.findings.report(
+                    Promise::SavedWritesSurvive,
+                    format_args!("{occasion:?} saw another past"),
+                );
+            }
+        } else if !value.is_empty() && value != register_value(saw, value.len().max(4)) {
+            self.findings
+                .report(Promise::RightAnswer, format_args!("{occasion:?} got garbled bytes"));
+        }
+        self.tally.read[shard(occasion.key)] += 1;
+        self.tally.linearizable_reads += u64::from(is_linearizable);
+        let event = if is_linearizable {
+            Event::LinearizableRead { saw, version }
+        } else {
+            Event::Read { saw, version }
+        };
+        self.add(occasion, event);
+    }
+
+    /// The longest time for which a shard saved nothing, between its first saved write and its last.
+    pub(crate) fn longest_write_gap_ns(&self) -> u64 {
+        let is_saved = |record: &&Record| {
+            matches!(record.event, Event::Write { ending: Ending::Saved { .. }, .. })
+        };
+        let mut saved: Vec<_> = self
+            .records
+            .iter()
+            .filter(is_saved)
+            .map(|record| (record.shard, record.end_ns))
+            .collect();
+        saved.sort_unstable();
+        let gaps = saved
+            .windows(2)
+            .filter(|pair| pair[0].0 == pair[1].0)
+            .map(|pair| pair[1].1 - pair[0].1);
+        gaps.max().unwrap_or(0)
+    }
+
+    /// Every key must have had a linearizable read since the last write ended.
+    pub(crate) fn verdict(self) -> Findings {
+        let Self { mut findings, records, numbers, lists, .. } = self;
+        let mut places = HashMap::new();
+        for (&key, list) in &lists {
+            let ran: Vec<_> = list.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+            let of_key: Vec<_> =
+                records.iter().filter(|record| record.key == key).copied().collect();
+            findings.merge(check_runs(&of_key, &ran, true));
+            places.extend(ran.into_iter().zip(1..));
+        }
+        findings.merge(check(
+            records.iter().filter_map(|&record| by_place_in_list(record, &places)).collect(),
+        ));
+        findings.merge(check(records));
+        numbers.values().for_each(|operations| findings.merge(linearizability::check(operations)));
+        findings
+    }
+}
+
+/// Puts each write's place in its list in place of the store's version. That checks the versions
+/// too, and covers the writes of which a gateway tells no version.
+fn by_place_in_list(mut record: Record, places: &HashMap<u32, u64>) -> Option<Record> {
+    match &mut record.event {
+        Event::Token { .. } => return Some(record),
+        Event::Read { saw: id, version }
+        | Event::LinearizableRead { saw: id, version }
+        | Event::Write { id, ending: Ending::Saved { version } } => {
+            *version = places.get(id).copied().unwrap_or(0)
+        }
+        Event::Write { .. } => {}
+    }
+    LISTS.contains(&record.key).then_some(Record { shard: record.key as u32, ..record })
+}

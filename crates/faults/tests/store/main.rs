@@ -1,0 +1,17 @@
+//! The replicated store, through the Rust client and through gateways.
+//!
+//! Every test runs the same load and ends with the same verdict, in [`trial::Trial::finish`]. They
+//! differ in what they break.
+
+mod clients;
+mod cluster;
+mod doors;
+mod journal;
+mod trial;
+
+mod faults {
+    mod disks;
+    mod limits;
+    mod networks;
+    mod processes;
+}
