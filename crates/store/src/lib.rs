@@ -7,6 +7,7 @@
 //! `docs/store.md` states the promises and the restart rule.
 
 mod codec;
+pub mod link;
 mod replica;
 mod request;
 mod state;

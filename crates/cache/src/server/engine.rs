@@ -11,11 +11,9 @@ use futures_channel::oneshot;
 use oncue::Buffer;
 use oncue_store::{
     Answer, Output, Refusal, Replica, Room, Save, Snapshot, Time, View, WriteRequest, decode,
-    encode,
 };
 use zerocopy::FromBytes;
 
-use super::frames;
 use super::links::Links;
 use super::shared::{Input, Shared, Slot};
 use super::workers::Finished;
@@ -183,17 +181,15 @@ impl Engine {
     }
 
     fn handle_frame(&mut self, frame: &[u8], now: Time) {
-        for piece in frames::pieces(frame) {
+        for piece in oncue_store::link::pieces(frame) {
             let Some(member) = self.shared.find(piece.shard_id).map(|slot| &mut self.members[slot])
             else {
                 continue;
             };
             let Some(&link) = member.links.get(piece.from) else { continue };
-            self.links.get(link).assembler.push(&piece, |bytes| {
-                if let Ok(envelope) = decode(bytes) {
-                    member.run(|replica| replica.handle_envelope(piece.from, envelope, now));
-                }
-            });
+            if let Some(envelope) = self.links.get(link).assemble(&piece) {
+                member.run(|replica| replica.handle_envelope(piece.from, envelope, now));
+            }
         }
     }
 
@@ -241,8 +237,7 @@ impl Engine {
         while let Some(output) = member.replica.as_mut().and_then(Replica::poll_output) {
             match output {
                 Output::Send(to, envelope) => {
-                    let outbox = &mut self.links.get(member.links[to]).outbox;
-                    outbox.push(envelope.urgency(), (slot.id, slot.rank), encode(&envelope));
+                    self.links.get(member.links[to]).push((slot.id, slot.rank), &envelope);
                 }
                 Output::Save(save) => saves.push((index, save)),
                 Output::SaveSnapshot(snapshot) => {

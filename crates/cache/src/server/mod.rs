@@ -14,7 +14,6 @@
 mod config;
 mod disk;
 mod engine;
-mod frames;
 mod links;
 mod services;
 mod shared;

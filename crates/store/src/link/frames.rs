@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use oncue_store::{Urgency, decode, encode};
 use serde::{Deserialize, Serialize};
+
+use crate::{Urgency, decode, encode};
 
 /// Small enough that a heartbeat never waits long behind one.
 const FRAME_BYTES_MAX: usize = 64 << 10;
@@ -17,10 +18,11 @@ pub(super) const URGENCIES: usize = 3;
 
 /// An envelope, or some of one.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Piece<'a> {
-    pub(super) shard_id: u64,
+pub struct Piece<'a> {
+    /// The shard that it is for.
+    pub shard_id: u64,
     /// The sender's rank in that shard.
-    pub(super) from: usize,
+    pub from: usize,
     urgency: usize,
     /// Tells the envelopes of a sender apart, also across its restarts.
     number: u64,
@@ -30,7 +32,8 @@ pub(super) struct Piece<'a> {
     bytes: &'a [u8],
 }
 
-pub(super) fn pieces(frame: &[u8]) -> Vec<Piece<'_>> {
+/// What a frame holds; nothing, if it is malformed.
+pub fn pieces(frame: &[u8]) -> Vec<Piece<'_>> {
     decode(frame).unwrap_or_default()
 }
 
@@ -54,18 +57,13 @@ impl Outbox {
         &mut self,
         urgency: Urgency,
         (shard_id, from): (u64, usize),
+        number: u64,
         bytes: Vec<u8>,
     ) {
         let urgency = urgency as usize;
         if self.queued_bytes[urgency] + bytes.len() <= QUEUE_BYTES_MAX {
             self.queued_bytes[urgency] += bytes.len();
-            self.queues[urgency].push_back(Parcel {
-                shard_id,
-                from,
-                number: rand::random(),
-                bytes,
-                packed: 0,
-            });
+            self.queues[urgency].push_back(Parcel { shard_id, from, number, bytes, packed: 0 });
         }
     }
 
@@ -132,9 +130,9 @@ mod tests {
     /// The envelopes that come out when a large one and then a heartbeat go in.
     fn deliver(copies_of_frame: impl Fn(usize) -> usize) -> Vec<Vec<u8>> {
         let mut outbox = Outbox::default();
-        outbox.push(Urgency::Entries, (1, 0), (0..200_000).map(|n| (n % 251) as u8).collect());
+        outbox.push(Urgency::Entries, (1, 0), 1, (0..200_000).map(|n| (n % 251) as u8).collect());
         let mut frames = vec![outbox.pack([true; URGENCIES]).0];
-        outbox.push(Urgency::Control, (1, 0), b"beat".into());
+        outbox.push(Urgency::Control, (1, 0), 2, b"beat".into());
         while (0..URGENCIES).any(|urgency| outbox.holds(urgency)) {
             frames.push(outbox.pack([true; URGENCIES]).0);
         }
