@@ -62,7 +62,8 @@ impl Runtime {
         let scheduler = Arc::new(Scheduler::new(&specs, config.cores.count(), config.lending));
         let lanes = self.sockets.drain(..).enumerate().map(|(lane, socket)| {
             let (workers, link) = (Arc::clone(&scheduler), Arc::clone(link));
-            Lane::new(socket, Server::new(config.settings(), lane, workers, link, fresh_seed()))
+            let server = Server::new(config.settings(), lane, workers, link, fresh_seed());
+            Lane::new(socket, server, specs.len())
         });
         let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));
         let shared =

@@ -105,6 +105,8 @@ stats! {
         refused_whole,
         /// Requests, calls and peers turned away because a table was full.
         turned_away,
+        /// Calls refused by their own caller, because their servers have been overloaded for a while.
+        shed,
         /// Probes sent for calls that made no progress.
         probes,
         /// Ranges of bytes asked for again.

@@ -8,7 +8,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
 
 /// Long enough to outlast a holder that is running, which needs some tens of nanoseconds.
-const SPINS: usize = 32;
+pub(crate) const QUEUE_SPINS: usize = 32;
 
 /// Tries for a lock `spins` times and then gives up, since its holder may have stalled.
 pub(crate) fn lock_briefly<T>(mutex: &Mutex<T>, spins: usize) -> Option<MutexGuard<'_, T>> {
@@ -48,14 +48,18 @@ impl<T> Stripes<T> {
 
     /// Adds to stripe `first` or a later one. Gives `item` back if all are full or stuck.
     pub(crate) fn push(&self, first: usize, item: T) -> Result<(), T> {
-        self.push_within(self.stripe_len_max, first, item)
-    }
-
-    /// Adds an item that may not be lost. The caller must have its own bound on these.
-    pub(crate) fn force(&self, first: usize, mut item: T) {
-        while let Err(back) = self.push_within(usize::MAX, first, item) {
-            item = back;
+        for index in self.from(first) {
+            let stripe = lock_briefly(&self.stripes[index], QUEUE_SPINS);
+            let has_room =
+                |stripe: &MutexGuard<'_, VecDeque<T>>| stripe.len() < self.stripe_len_max;
+            let Some(mut stripe) = stripe.filter(has_room) else { continue };
+            stripe.push_back(item);
+            if stripe.len() == 1 {
+                self.occupied.fetch_or(1 << index, SeqCst);
+            }
+            return Ok(());
         }
+        Err(item)
     }
 
     /// Takes from stripe `first` or a later one.
@@ -72,19 +76,6 @@ impl<T> Stripes<T> {
             }
             Some(item)
         })
-    }
-
-    fn push_within(&self, len_max: usize, first: usize, item: T) -> Result<(), T> {
-        for index in self.from(first) {
-            let stripe = lock_briefly(&self.stripes[index], SPINS);
-            let Some(mut stripe) = stripe.filter(|stripe| stripe.len() < len_max) else { continue };
-            stripe.push_back(item);
-            if stripe.len() == 1 {
-                self.occupied.fetch_or(1 << index, SeqCst);
-            }
-            return Ok(());
-        }
-        Err(item)
     }
 
     fn from(&self, first: usize) -> impl Iterator<Item = usize> {
@@ -115,11 +106,11 @@ mod tests {
     #[test]
     fn every_item_comes_out_once() {
         const EACH: usize = 20_000;
-        let stripes = Stripes::new(4, 64);
+        let stripes = Stripes::new(4, 4 * EACH);
         let work = |thread: usize| {
             let mut taken = Vec::new();
             for item in thread * EACH..(thread + 1) * EACH {
-                stripes.force(item, item);
+                while stripes.push(item, item).is_err() {}
                 taken.extend(stripes.pop(thread));
             }
             taken

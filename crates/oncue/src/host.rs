@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use oncue_host::Runtime;
 
@@ -13,14 +15,19 @@ use crate::{Client, Config, Error, Poller, Service, Stats};
 pub struct Host {
     runtime: Runtime,
     client: Client,
+    identities: AtomicUsize,
 }
 
 impl Host {
     /// Takes the port. Add services to the result, and then start it.
     pub fn bind(config: impl Into<Config>) -> Result<Binding, Error> {
         let runtime = Runtime::bind(config.into())?;
-        let client = Client::new(runtime.dialer(), None);
-        Ok(Binding { host: Self { runtime, client }, services: Vec::new(), pollers: Vec::new() })
+        let client = Client::new(runtime.dialer(), None, 0);
+        Ok(Binding {
+            host: Self { runtime, client, identities: AtomicUsize::new(0) },
+            services: Vec::new(),
+            pollers: Vec::new(),
+        })
     }
 
     /// Where it listens, with the port that it really got.
@@ -36,8 +43,11 @@ impl Host {
     /// A client with an identity of its own, as if it were on another machine: its own address,
     /// sessions, budgets and estimates. `source` must be a local address, and the host must listen
     /// on all of them. This lets a load generator play thousands of machines.
+    ///
+    /// Such clients are dealt to the cores in turn, from core 0. A call to a client's first server
+    /// is cheapest to start on that core.
     pub fn client_from(&self, source: IpAddr) -> Client {
-        Client::new(self.runtime.dialer(), Some(source))
+        Client::new(self.runtime.dialer(), Some(source), self.identities.fetch_add(1, Relaxed))
     }
 
     /// What it has done so far.

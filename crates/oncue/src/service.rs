@@ -1,5 +1,8 @@
 //! Services and their handlers.
 
+use std::cell::OnceCell;
+use std::sync::Arc;
+
 use oncue_host::{Handler, Hosted, Request as RawRequest, Started};
 use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
@@ -27,8 +30,9 @@ impl From<Unanswered> for Failure {
 /// What a handler knows of its call.
 #[derive(Clone)]
 pub struct Context {
-    client: Client,
+    client: Arc<Client>,
     deadline: Time,
+    priority: u8,
 }
 
 impl Context {
@@ -39,7 +43,7 @@ impl Context {
 
     /// A client whose calls have this one's deadline and page.
     pub fn client(&self) -> Client {
-        self.client.clone()
+        self.client.nested(self.deadline, self.priority)
     }
 
     /// Lets other requests have this core. A handler that computes for long should do this every
@@ -47,6 +51,11 @@ impl Context {
     pub async fn yield_now(&self) {
         futures_lite::future::yield_now().await;
     }
+}
+
+thread_local! {
+    /// Each core counts its own references to its host's client, instead of all fighting over one.
+    static CORE_CLIENT: OnceCell<Arc<Client>> = const { OnceCell::new() };
 }
 
 type Unbound = Box<dyn Fn(Context, crate::Buffer) -> Started + Send + Sync>;
@@ -132,7 +141,9 @@ impl Service {
         let bind = |handler: Unbound| -> Handler {
             let client = client.clone();
             Box::new(move |RawRequest { payload, deadline, priority }| {
-                handler(Context { client: client.nested(deadline, priority), deadline }, payload)
+                let client =
+                    CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
+                handler(Context { client, deadline, priority }, payload)
             })
         };
         Ok(Hosted { spec: self.spec, handlers: self.handlers.into_iter().map(bind).collect() })
@@ -142,7 +153,7 @@ impl Service {
 fn answer<T>(result: Result<T, Failure>, codec: Codec<T>) -> Answer {
     match result {
         Ok(response) => Answer::Response(Status::Ok, (codec.encode)(response)),
-        Err(Failure::Busy) => Answer::Busy,
+        Err(Failure::Busy) => Answer::Declined,
         Err(Failure::Error(text)) => Answer::Response(Status::Failed, text.into_bytes().into()),
     }
 }

@@ -36,6 +36,8 @@ counters! {
     refused_whole,
     /// Requests, calls and peers turned away because a table was full.
     turned_away,
+    /// Calls refused by their own caller, because their servers have been overloaded for a while.
+    shed,
     /// Probes sent for attempts that made no progress.
     probes,
     /// Ranges of bytes asked for again.

@@ -1,9 +1,8 @@
 //! How many cores each service can count on, given what the others want and the kernel gives.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use oncue_proto::Time;
+use oncue_proto::{Commitment, Time};
 
 use crate::{Lending, Scheduler};
 
@@ -12,9 +11,6 @@ const USAGE_MEMORY: Duration = Duration::from_millis(2);
 
 /// A service is taken to want its backlog gone within this.
 const BACKLOG_HORIZON_NS: f64 = 500_000.0;
-
-/// A prediction divides by the cores, so they never reach zero.
-const CORES_MIN: f64 = 0.01;
 
 #[derive(Clone, Default)]
 struct Usage {
@@ -37,10 +33,12 @@ impl Reviewer {
         Self { reviewed_at: Time::ZERO, usage, demands: vec![0.0; services] }
     }
 
-    /// `availability` says what share of the time each core is really ours, from 0 to 1.
+    /// `availability` says what share of the time each core has for requests' turns, from 0 to 1: what
+    /// the kernel really gives, less what reading the network takes.
     pub fn review(&mut self, now: Time, scheduler: &Scheduler, availability: &[f64]) {
         self.measure(now, scheduler);
-        for (service, account) in scheduler.accounts.iter().enumerate() {
+        scheduler.capacity.set(availability.iter().sum());
+        for service in 0..scheduler.shares.len() {
             let cores = match scheduler.lending {
                 Lending::Lent => self.lent(scheduler, service, availability.iter().sum()),
                 Lending::Fixed => (scheduler.pools.iter().zip(availability))
@@ -48,7 +46,7 @@ impl Reviewer {
                     .map(|(pool, available)| available / pool.len() as f64)
                     .sum(),
             };
-            account.set_cores(cores.max(CORES_MIN));
+            scheduler.cores[service].set(cores);
         }
     }
 
@@ -56,11 +54,11 @@ impl Reviewer {
         let elapsed = (now - self.reviewed_at).max(Duration::from_micros(1));
         self.reviewed_at = now;
         let weight = elapsed.div_duration_f64(USAGE_MEMORY).min(1.0);
-        for (service, account) in scheduler.accounts.iter().enumerate() {
-            let (usage, used_ns) = (&mut self.usage[service], account.used_ns.load(Relaxed));
+        for service in 0..scheduler.shares.len() {
+            let (usage, used_ns) = (&mut self.usage[service], scheduler.ledger.used_ns(service));
             let cores = (used_ns - usage.used_ns) as f64 / elapsed.as_nanos() as f64;
             *usage = Usage { used_ns, cores: usage.cores + weight * (cores - usage.cores) };
-            let backlog_ns = account.committed_ns.load(Relaxed) as f64;
+            let backlog_ns = f64::from(scheduler.ledger.backlog_ns(service, Commitment::Committed));
             self.demands[service] = usage.cores.max(backlog_ns / BACKLOG_HORIZON_NS);
         }
     }

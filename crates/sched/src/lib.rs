@@ -6,6 +6,8 @@
 //! holds nobody up.
 
 mod capacity;
+mod cost;
+mod ledger;
 mod picker;
 mod presence;
 pub mod rhythm;

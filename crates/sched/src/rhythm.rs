@@ -2,12 +2,27 @@
 
 use std::time::Duration;
 
-/// A lane that nobody has looked at for this long is anybody's. It is far shorter than a stall,
-/// because the usual reason is that the lane's own core is in a handler.
-pub const TAKEOVER_AFTER: Duration = Duration::from_micros(30);
+/// When a core looks at the other lanes, which costs a cache miss for each, and what it takes over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Watch {
+    /// How often it looks.
+    pub every: Duration,
+    /// It stands in at a lane that nobody has visited for this long.
+    pub left_for: Duration,
+}
 
-/// How often a core looks for lanes that have been left. Looking costs a cache miss for each.
-pub const SCAN_EVERY: Duration = Duration::from_micros(10);
+/// An idle core steps in long before a stall would show, since the usual reason that a lane has
+/// been left is that its core is in a handler.
+pub const IDLE_WATCH: Watch =
+    Watch { every: Duration::from_micros(10), left_for: Duration::from_micros(30) };
+
+/// A core with work of its own leaves that to idle ones for longer.
+pub const BUSY_WATCH: Watch =
+    Watch { every: Duration::from_micros(50), left_for: Duration::from_micros(100) };
+
+/// Moving a request to another core costs a few microseconds of cache misses, so idle cores help
+/// with a queue only once it has not been empty for this long.
+pub const SHARE_QUEUE_AFTER: Duration = Duration::from_micros(15);
 
 /// The most sends of its peers that a core takes from a socket at once.
 pub const RECEIVES_A_READ: usize = 8;

@@ -1,20 +1,19 @@
 //! The ledger: work promised to each service, and what its methods cost.
 
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
 
 use crate::Lending;
+use crate::cost::Cost;
+use crate::ledger::Ledger;
 use crate::shares::{fixed_pools, shares};
 
-const FIRST_COST_NS: u64 = 10_000;
-
-/// A run counts for at most this, or eight times the mean: a longer one is more likely a stalled
-/// core than the handler. A method that really is slower is still learned within a dozen runs.
-const TRUSTED_COST_NS: u64 = 400_000;
+/// A prediction divides by the cores, so they never reach zero.
+const CORES_MIN: f64 = 0.01;
 
 /// A service to schedule.
 #[derive(Clone, Debug)]
@@ -49,29 +48,20 @@ pub struct ServiceLoad {
     pub used: Duration,
 }
 
-#[derive(Default)]
-pub(crate) struct Account {
-    pub(crate) committed_ns: AtomicU64,
-    announced_ns: AtomicU64,
-    pub(crate) used_ns: AtomicU64,
-    /// The bits of an `f32`.
-    cores: AtomicU32,
-}
+/// A number of cores that one core writes now and then, and all read.
+pub(crate) struct Cores(AtomicU32);
 
-impl Account {
-    fn total(&self, commitment: Commitment) -> &AtomicU64 {
-        match commitment {
-            Commitment::Announced => &self.announced_ns,
-            Commitment::Committed => &self.committed_ns,
-        }
+impl Cores {
+    fn new(cores: f64) -> Self {
+        Self(AtomicU32::new((cores as f32).to_bits()))
     }
 
-    fn cores(&self) -> f32 {
-        f32::from_bits(self.cores.load(Relaxed))
+    fn get(&self) -> f32 {
+        f32::from_bits(self.0.load(Relaxed))
     }
 
-    pub(crate) fn set_cores(&self, cores: f64) {
-        self.cores.store((cores as f32).to_bits(), Relaxed);
+    pub(crate) fn set(&self, cores: f64) {
+        self.0.store((cores.max(CORES_MIN) as f32).to_bits(), Relaxed);
     }
 }
 
@@ -81,10 +71,13 @@ pub struct Scheduler {
     pub(crate) shares: Vec<f64>,
     /// For each core, the services that it may run.
     pub(crate) pools: Vec<Vec<usize>>,
-    pub(crate) accounts: Vec<CachePadded<Account>>,
+    pub(crate) ledger: Ledger,
+    /// What each service can count on, and what they have between them.
+    pub(crate) cores: Vec<Cores>,
+    pub(crate) capacity: Cores,
     names: Vec<&'static str>,
     methods: Vec<(MethodId, Target)>,
-    costs_ns: Vec<CachePadded<AtomicU64>>,
+    costs: Vec<CachePadded<Cost>>,
     catalogue: String,
 }
 
@@ -104,40 +97,56 @@ impl Scheduler {
             Lending::Lent => vec![(0..services.len()).collect(); cores],
             Lending::Fixed => fixed_pools(&shares, cores),
         };
-        let accounts: Vec<CachePadded<Account>> = shares.iter().map(|_| <_>::default()).collect();
-        accounts.iter().zip(&shares).for_each(|(account, &share)| account.set_cores(share));
-        let costs_ns = methods.iter().map(|_| AtomicU64::new(FIRST_COST_NS).into()).collect();
+        let (ledger, capacity) = (Ledger::new(services.len(), cores), Cores::new(cores as f64));
+        let cores = shares.iter().copied().map(Cores::new).collect();
+        let costs = methods.iter().map(|_| Cost::new().into()).collect();
         methods.sort_by_key(|(id, _)| (id.service, id.method));
         let names = services.iter().map(|spec| spec.name).collect();
         let catalogue = catalogue(services);
-        Self { lending, shares, pools, accounts, names, methods, costs_ns, catalogue }
+        Self { lending, shares, pools, ledger, cores, capacity, names, methods, costs, catalogue }
     }
 
     /// What one turn of `target` is expected to take.
     pub fn cost(&self, target: Target) -> Duration {
-        Duration::from_nanos(self.costs_ns[target.method].load(Relaxed))
+        Duration::from_nanos(self.costs[target.method].mean_ns())
+    }
+
+    /// A core that may run `service`. Different `spread`s give different ones.
+    pub fn core_for(&self, service: usize, spread: usize) -> usize {
+        let cores = (0..self.pools.len()).filter(|&core| self.pools[core].contains(&service));
+        cores.cycle().nth(spread % self.pools.len()).expect("every service has a core")
     }
 
     /// Releases a claim whose turn on a core took `took`, and learns from that.
     pub fn settle(&self, claim: Claim, took: Duration) {
         let took_ns = took.as_nanos() as u64;
-        let cost_ns = &self.costs_ns[claim.target.method];
-        let mean_ns = cost_ns.load(Relaxed);
-        let sample_ns = took_ns.min(TRUSTED_COST_NS.max(8 * mean_ns));
-        // Racing updates lose a sample, which is harmless.
-        cost_ns.store((mean_ns * 31 + sample_ns) / 32, Relaxed);
-        self.accounts[claim.target.service].used_ns.fetch_add(took_ns, Relaxed);
+        let used_before_ns = self.ledger.add_used(claim.lane, claim.target.service, took_ns);
+        self.costs[claim.target.method].learn(took_ns, used_before_ns);
         self.release(claim);
     }
 
     /// How each service is doing, in the order given.
     pub fn loads(&self) -> impl Iterator<Item = ServiceLoad> {
-        self.names.iter().zip(&self.accounts).map(|(&name, account)| ServiceLoad {
+        self.names.iter().enumerate().map(|(service, &name)| ServiceLoad {
             name,
-            cores: account.cores().into(),
-            backlog: Duration::from_nanos(account.committed_ns.load(Relaxed)),
-            used: Duration::from_nanos(account.used_ns.load(Relaxed)),
+            cores: self.cores[service].get().into(),
+            backlog: Duration::from_nanos(
+                self.ledger.backlog_ns(service, Commitment::Committed) as u64
+            ),
+            used: Duration::from_nanos(self.ledger.used_ns(service)),
         })
+    }
+
+    /// The neighbours' committed work that fair sharing will run before `service` has worked off
+    /// `backlog_ns`. A page brings work for every service at once, faster than any review.
+    fn interleaved_ns(&self, service: usize, backlog_ns: f32) -> f32 {
+        let for_each_share = backlog_ns / self.shares[service] as f32;
+        let others = (0..self.shares.len()).filter(|&other| other != service);
+        let interleaved = |other: usize| {
+            let committed_ns = self.ledger.backlog_ns(other, Commitment::Committed);
+            committed_ns.min(for_each_share * self.shares[other] as f32)
+        };
+        others.map(interleaved).sum()
     }
 }
 
@@ -153,27 +162,35 @@ impl Workers for Scheduler {
     }
 
     fn start_in(&self, target: Target, behind: Commitment) -> Duration {
-        let account = &self.accounts[target.service];
-        let mut backlog_ns = account.committed_ns.load(Relaxed);
+        let mut backlog_ns = self.ledger.backlog_ns(target.service, Commitment::Committed);
         if behind == Commitment::Announced {
-            backlog_ns += account.announced_ns.load(Relaxed);
+            backlog_ns += self.ledger.backlog_ns(target.service, Commitment::Announced);
         }
         // A request starts when one core is free, not when all are.
-        let cores = account.cores();
-        let beside_ns = (cores.ceil() - 1.0) * self.costs_ns[target.method].load(Relaxed) as f32;
-        Duration::from_nanos(((backlog_ns as f32 - beside_ns) / cores) as u64)
+        let cost_ns = self.costs[target.method].mean_ns() as f32;
+        let start_ns =
+            |work_ns: f32, cores: f32| (work_ns - (cores.ceil() - 1.0) * cost_ns) / cores;
+        let mut latest_ns = start_ns(backlog_ns, self.cores[target.service].get());
+        if self.lending == Lending::Lent && latest_ns > 0.0 {
+            let work_ns = backlog_ns + self.interleaved_ns(target.service, backlog_ns);
+            latest_ns = latest_ns.max(start_ns(work_ns, self.capacity.get()));
+        }
+        Duration::from_nanos(latest_ns as u64)
     }
 
-    fn claim(&self, target: Target, commitment: Commitment) -> Claim {
-        let cost_ns = self.costs_ns[target.method].load(Relaxed);
-        self.accounts[target.service].total(commitment).fetch_add(cost_ns, Relaxed);
-        Claim { target, commitment, cost_ns }
+    fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
+        let cost_ns = self.costs[target.method].mean_ns();
+        self.ledger.add(lane, target.service, commitment, cost_ns as i64);
+        Claim { lane, target, commitment, cost_ns }
     }
 
     fn release(&self, claim: Claim) {
-        let total = self.accounts[claim.target.service].total(claim.commitment);
-        let before_ns = total.fetch_sub(claim.cost_ns, Relaxed);
-        debug_assert!(before_ns >= claim.cost_ns, "a claim is released once");
+        self.ledger.add(
+            claim.lane,
+            claim.target.service,
+            claim.commitment,
+            -(claim.cost_ns as i64),
+        );
     }
 }
 

@@ -16,7 +16,7 @@ fn scheduler(lending: Lending) -> (Scheduler, [Target; 2]) {
     let scheduler = Scheduler::new(&[spec("big", 6.0), spec("small", 2.0)], 8, lending);
     let targets = ["big", "small"].map(|name| scheduler.find(MethodId::new(name, "run")).unwrap());
     for &target in targets.iter().cycle().take(1000) {
-        scheduler.settle(scheduler.claim(target, Commitment::Committed), COST);
+        scheduler.settle(scheduler.claim(0, target, Commitment::Committed), COST);
     }
     (scheduler, targets)
 }
@@ -30,7 +30,7 @@ fn cores_after_review(scheduler: &Scheduler, availability: [f64; 8]) -> Vec<f64>
 }
 
 fn queue(scheduler: &Scheduler, target: Target, commitment: Commitment, count: usize) {
-    (0..count).for_each(|_| drop(scheduler.claim(target, commitment)));
+    (0..count).for_each(|_| drop(scheduler.claim(0, target, commitment)));
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn cores_that_the_kernel_takes_away_put_the_start_back() {
 #[test]
 fn one_stall_does_not_poison_a_cost() {
     let (scheduler, [big, _]) = scheduler(Lending::Lent);
-    scheduler.settle(scheduler.claim(big, Commitment::Committed), Duration::from_millis(27));
+    scheduler.settle(scheduler.claim(0, big, Commitment::Committed), Duration::from_millis(27));
     assert!(scheduler.cost(big) < COST * 5 / 4);
 }
 

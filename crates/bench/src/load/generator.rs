@@ -40,6 +40,8 @@ pub(crate) struct Generator {
 
 struct Stream {
     arrivals: Arrivals,
+    /// Those whose calls leave from this stream's core. Over all streams, the draw is still even.
+    builders: Vec<usize>,
     /// The next arrival. The core that moves this on makes that arrival's calls.
     due_ns: CachePadded<AtomicU64>,
     next_scan_ns: CachePadded<AtomicU64>,
@@ -68,7 +70,7 @@ impl Generator {
             clients.push(binding.client());
         }
         let builders = clients.into_iter().map(|client| Caller::new(client, &reach, &ledger));
-        let builders = builders.collect::<Result<_>>()?;
+        let builders: Vec<_> = builders.collect::<Result<_>>()?;
 
         let streams = (0..cores as u64).map(|core| {
             let stream = u64::from(spec.number) << 32 | core;
@@ -76,6 +78,7 @@ impl Generator {
             let first_ns = if spec.page_share > 0.0 { arrivals.first_ns(&plan) } else { u64::MAX };
             Stream {
                 arrivals,
+                builders: (core as usize % builders.len()..builders.len()).step_by(cores).collect(),
                 due_ns: AtomicU64::new(first_ns).into(),
                 next_scan_ns: <_>::default(),
             }
@@ -128,15 +131,17 @@ impl Generator {
             }
             let (next_ns, random) = stream.arrivals.advance(&self.plan, due_ns);
             if stream.due_ns.compare_exchange(due_ns, next_ns, Relaxed, Relaxed).is_ok() {
-                started += self.arrive(&stream.arrivals, due_ns, random).max(1);
+                started += self.arrive(stream, due_ns, random).max(1);
             }
         }
     }
 
     /// Returns how many calls it started.
-    fn arrive(&self, arrivals: &Arrivals, due_ns: u64, mut random: SmallRng) -> usize {
+    fn arrive(&self, stream: &Stream, due_ns: u64, mut random: SmallRng) -> usize {
         thread_local!(static PAGE: RefCell<Vec<Call>> = const { RefCell::new(Vec::new()) });
-        let builder = &self.builders[random.random_range(0..self.builders.len())];
+        let arrivals = &stream.arrivals;
+        let builder =
+            &self.builders[stream.builders[random.random_range(0..stream.builders.len())]];
         let page_id = random.random();
         if !self.plan.size.whole_pages {
             let call = arrivals.single_call(&self.plan, due_ns, &mut random);

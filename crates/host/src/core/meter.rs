@@ -15,7 +15,10 @@ const STALL: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy)]
 pub(super) enum Spent {
     Handlers,
+    /// Transport work within a request's turn, which is part of its cost.
     Transport,
+    /// The rest of the transport's work, which no request is charged for.
+    Network,
     Polling,
 }
 
@@ -25,13 +28,21 @@ pub(super) struct Meter<'a> {
     now: Time,
     /// Since the last sample.
     awake: Duration,
+    network: Duration,
     sampled_cpu_time: Duration,
 }
 
 impl<'a> Meter<'a> {
     pub(super) fn new(figures: &'a CoreFigures, presence: &'a Presence) -> Self {
         let sampled_cpu_time = os::thread_cpu_time();
-        Self { figures, presence, now: os::now(), awake: Duration::ZERO, sampled_cpu_time }
+        Self {
+            figures,
+            presence,
+            now: os::now(),
+            awake: Duration::ZERO,
+            network: Duration::ZERO,
+            sampled_cpu_time,
+        }
     }
 
     /// The clock at the last lap.
@@ -47,6 +58,10 @@ impl<'a> Meter<'a> {
             Spent::Handlers => &self.figures.handlers_ns,
             _ if elapsed > STALL => &self.figures.stalled_ns,
             Spent::Transport => &self.figures.transport_ns,
+            Spent::Network => {
+                self.network += elapsed;
+                &self.figures.transport_ns
+            }
             Spent::Polling => &self.figures.polling_ns,
         };
         figure.add(elapsed.as_nanos() as u64);
@@ -68,12 +83,13 @@ impl<'a> Meter<'a> {
         result
     }
 
-    /// Publishes the share of its time awake that this thread really ran.
+    /// Publishes the share of its time awake that this thread really ran, and had for requests.
     pub(super) fn sample(&mut self) {
         if self.awake >= SAMPLE_EVERY {
             let cpu_time = os::thread_cpu_time();
             let ran = cpu_time - std::mem::replace(&mut self.sampled_cpu_time, cpu_time);
-            self.presence.note_sample(ran, std::mem::take(&mut self.awake));
+            let left = ran.saturating_sub(std::mem::take(&mut self.network));
+            self.presence.note_sample(left, std::mem::take(&mut self.awake));
         }
     }
 }

@@ -17,7 +17,6 @@ use oncue_sched::Picker;
 use self::meter::{Meter, Spent};
 use self::network::Network;
 pub(crate) use self::shared::Shared;
-use self::work::Work;
 use crate::os;
 use crate::stats::CoreFigures;
 
@@ -31,10 +30,9 @@ struct Core<'a> {
     network: Network,
     transmit: Transmit,
     picker: Picker,
-    /// A request that this core has received and will run next, without queueing it.
-    in_hand: Option<Work>,
+    /// A lane whose core needs help with its queue.
+    helping: Option<usize>,
     last_service: Option<usize>,
-    turns_taken: usize,
     /// Lanes to look at on the next turn, whoever's they are.
     urgent_lanes: u64,
     /// Lanes with answers that are being held a moment, to share a send with others.
@@ -75,9 +73,8 @@ impl<'a> Core<'a> {
             network: Network::new(),
             transmit: Transmit::default(),
             picker: Picker::new(&shared.scheduler, index),
-            in_hand: None,
+            helping: None,
             last_service: None,
-            turns_taken: index,
             urgent_lanes: 0,
             unflushed_lanes: 0,
             pollers_due_at: Time::NEVER,
@@ -87,7 +84,7 @@ impl<'a> Core<'a> {
     fn turn(&mut self) {
         self.run_pollers();
         let moved_datagrams = self.attend_lanes();
-        self.meter.lap(if moved_datagrams { Spent::Transport } else { Spent::Polling });
+        self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
         let ran_handler = self.run_next();
         self.review();
         if !moved_datagrams && !ran_handler {

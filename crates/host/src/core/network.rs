@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use oncue_proto::{Direction, Ending, Job, Time, address_of};
-use oncue_sched::rhythm::{READS_A_VISIT, SCAN_EVERY, SENDS_A_VISIT};
+use oncue_sched::rhythm::{BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, SENDS_A_VISIT, Watch};
 
 use super::{Core, lanes_in};
 use crate::lane::{Completion, Half, Station};
@@ -15,14 +15,14 @@ pub(super) struct Network {
     inbox: Inbox,
     jobs: Vec<Job>,
     endings: Vec<(Completion, Ending)>,
-    scan_at: Time,
+    scanned_at: Time,
     warn_at: Time,
 }
 
 impl Network {
     pub(super) fn new() -> Self {
         let (jobs, endings) = (Vec::new(), Vec::new());
-        Self { inbox: Inbox::new(), jobs, endings, scan_at: Time::ZERO, warn_at: Time::ZERO }
+        Self { inbox: Inbox::new(), jobs, endings, scanned_at: Time::ZERO, warn_at: Time::ZERO }
     }
 }
 
@@ -34,19 +34,30 @@ impl Core<'_> {
         for lane in lanes_in(std::mem::take(&mut self.urgent_lanes)) {
             had_work |= self.attend(lane);
         }
-        // A core with a request of its own to run leaves the others' lanes to idle ones.
-        if now >= self.network.scan_at && self.in_hand.is_none() {
-            self.network.scan_at = now + SCAN_EVERY;
-            let lanes = &self.shared.lanes;
-            for lane in (self.home + 1..lanes.len()).chain(0..self.home) {
-                if lanes[lane].take_over(now) && self.attend(lane) {
-                    self.figures.takeovers.add(1);
-                    self.urgent_lanes |= 1 << lane;
-                    return true;
-                }
-            }
+        let is_busy = had_work || !self.shared.lanes[self.home].queue.is_empty();
+        let watch = if is_busy { BUSY_WATCH } else { IDLE_WATCH };
+        if now - self.network.scanned_at >= watch.every {
+            self.network.scanned_at = now;
+            had_work |= self.look_round(now, watch);
         }
         had_work
+    }
+
+    /// Finds another lane that needs help, with its queue or with its socket and timers.
+    fn look_round(&mut self, now: Time, watch: Watch) -> bool {
+        let lanes = &self.shared.lanes;
+        for index in (self.home + 1..lanes.len()).chain(0..self.home) {
+            let is_left = lanes[index].take_over(now, watch.left_for);
+            let may_help = (is_left || watch == IDLE_WATCH) && self.helping.is_none();
+            if may_help && lanes[index].queue.shared_at() <= now {
+                self.helping = Some(index);
+            }
+            if is_left && self.attend(index) {
+                self.figures.takeovers.add(1);
+                return true;
+            }
+        }
+        false
     }
 
     fn attend(&mut self, lane: usize) -> bool {
@@ -103,7 +114,7 @@ impl Core<'_> {
         let shared = self.shared;
         self.unflushed_lanes &= !(1 << lane);
         let mut jobs = std::mem::take(&mut self.network.jobs);
-        let queue = |core: &mut Self, job, is_sending| core.queue_job(lane, job, is_sending);
+        let queue = |core: &mut Self, job| core.queue_job(lane, job);
         let had_work = self.drive_station(lane, &shared.lanes[lane].server, &mut jobs, queue);
         self.network.jobs = jobs;
         had_work
@@ -112,7 +123,7 @@ impl Core<'_> {
     fn drive_caller(&mut self, lane: usize) -> bool {
         let shared = self.shared;
         let mut endings = std::mem::take(&mut self.network.endings);
-        let end = |core: &mut Self, (mut completion, ending): (Completion, Ending), _| {
+        let end = |core: &mut Self, (mut completion, ending): (Completion, Ending)| {
             shared.presences[core.index].calls.add(1);
             completion.end(ending);
         };
@@ -127,14 +138,14 @@ impl Core<'_> {
         lane: usize,
         station: &Station<M>,
         outputs: &mut Vec<M::Output>,
-        mut take: impl FnMut(&mut Self, M::Output, bool),
+        mut take: impl FnMut(&mut Self, M::Output),
     ) -> bool {
         let mut had_work = false;
         for _ in 0..SENDS_A_VISIT {
             let now = os::now();
             let Some(is_sending) = station.step(now, outputs, &mut self.transmit) else { break };
             had_work |= is_sending || !outputs.is_empty();
-            outputs.drain(..).for_each(|output| take(self, output, is_sending));
+            outputs.drain(..).for_each(|output| take(self, output));
             if is_sending {
                 self.send(now, lane);
             }

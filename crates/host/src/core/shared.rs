@@ -1,14 +1,14 @@
 //! All that a host's cores have in common.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::Time;
 use oncue_sched::Scheduler;
 
 use super::review::{Presence, Review};
-use super::work::Queue;
-use crate::lane::Lane;
+use crate::lane::{Lane, Work};
 use crate::stats::CoreFigures;
 use crate::{Config, Dialer, Handler, Poller, Stats};
 
@@ -17,8 +17,8 @@ pub(crate) struct Shared {
     pub(super) dialer: Arc<Dialer>,
     pub(super) lanes: Box<[Lane]>,
     pub(super) scheduler: Arc<Scheduler>,
-    /// One for each service.
-    pub(super) queues: Box<[Queue]>,
+    /// For each service, the handlers that have started and are waiting for something.
+    pub(super) tasks: Box<[CachePadded<AtomicUsize>]>,
     /// One for each method, numbered as the scheduler numbers them.
     pub(super) handlers: Box<[Handler]>,
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
@@ -38,7 +38,7 @@ impl Shared {
     ) -> Self {
         let cores = config.cores.count();
         Self {
-            queues: handlers.iter().map(|_| Queue::new(lanes.len())).collect(),
+            tasks: handlers.iter().map(|_| CachePadded::default()).collect(),
             handlers: handlers.into_iter().flatten().collect(),
             pollers: pollers.into(),
             review: Review::new(&scheduler, cores),
@@ -56,7 +56,13 @@ impl Shared {
     }
 
     pub(super) fn has_queued_work(&self) -> bool {
-        self.queues.iter().any(|queue| !queue.is_empty())
+        self.lanes.iter().any(|lane| !lane.queue.is_empty())
+    }
+
+    /// Queues `work` on `first`, or on the next lane that can take it. Gives it back if none can.
+    pub(super) fn enqueue(&self, now: Time, first: usize, work: Work) -> Option<Work> {
+        let mut lanes = self.lanes[first..].iter().chain(&self.lanes[..first]);
+        lanes.try_fold(work, |work, lane| lane.queue.push(now, work).err())
     }
 
     pub(crate) fn stats(&self) -> Stats {

@@ -11,8 +11,8 @@ use futures_lite::FutureExt;
 use oncue_proto::{Answer, Commitment, RequestHandle, Target, Workers};
 
 use super::Shared;
-use super::work::{Work, panicked};
-use crate::dialer::thread_stripe;
+use super::work::panicked;
+use crate::lane::Work;
 
 const TASKS_A_SERVICE_MAX: usize = 1 << 16;
 
@@ -25,7 +25,7 @@ struct Place {
 impl Drop for Place {
     fn drop(&mut self) {
         if let Some(shared) = self.shared.upgrade() {
-            shared.queues[self.service].tasks.fetch_sub(1, Relaxed);
+            shared.tasks[self.service].fetch_sub(1, Relaxed);
         }
     }
 }
@@ -33,7 +33,7 @@ impl Drop for Place {
 impl Shared {
     /// Whether `service` may start a handler that could turn out to wait.
     pub(super) fn has_room_for_task(&self, service: usize) -> bool {
-        self.queues[service].tasks.load(Relaxed) < TASKS_A_SERVICE_MAX
+        self.tasks[service].load(Relaxed) < TASKS_A_SERVICE_MAX
     }
 }
 
@@ -61,7 +61,7 @@ pub(super) fn spawn(
     target: Target,
     future: Pin<Box<dyn Future<Output = Answer> + Send>>,
 ) -> Runnable {
-    shared.queues[target.service].tasks.fetch_add(1, Relaxed);
+    shared.tasks[target.service].fetch_add(1, Relaxed);
     let place = Place { shared: Arc::downgrade(shared), service: target.service };
     let finish = async move {
         let _place = place;
@@ -70,15 +70,20 @@ pub(super) fn spawn(
         FINISHED.set(Some(Finished { lane, handle, answer }));
     };
     let shared = Arc::downgrade(shared);
-    let (task, join) = async_task::spawn(finish, move |task| resume(&shared, target, task));
+    let (task, join) = async_task::spawn(finish, move |task| resume(&shared, lane, target, task));
     join.detach();
     task
 }
 
 /// A woken task queues behind its service's other work, and counts toward its predicted start.
-fn resume(shared: &Weak<Shared>, target: Target, task: Runnable) {
+fn resume(shared: &Weak<Shared>, lane: usize, target: Target, task: Runnable) {
     let Some(shared) = shared.upgrade() else { return };
-    let claim = shared.scheduler.claim(target, Commitment::Committed);
-    shared.queues[target.service].ready.force(thread_stripe(), Work::Resume { task, claim });
+    let claim = shared.scheduler.claim(lane, target, Commitment::Committed);
+    let mut work = Work::Resume { task, claim };
+    while let Some(back) = shared.enqueue(crate::now(), lane, work) {
+        // Every queue's lock is taken. This work may not be lost, so for once we wait.
+        std::thread::yield_now();
+        work = back;
+    }
     shared.dialer.sleep.wake_one();
 }

@@ -2,51 +2,15 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::AtomicUsize;
 
-use async_task::Runnable;
 use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Workers};
 use oncue_sched::rhythm::MERGE_WINDOW;
 
 use super::meter::Spent;
 use super::task::{self, Finished};
 use super::{Core, Shared, lanes_in};
-use crate::stripes::Stripes;
+use crate::lane::Work;
 use crate::{Request, Started};
-
-/// Admission keeps queues far shorter. This only bounds the harm of a bad prediction.
-const QUEUED_MAX: usize = 1 << 14;
-
-pub(super) enum Work {
-    Start { lane: usize, job: Job },
-    Resume { task: Runnable, claim: Claim },
-}
-
-impl Work {
-    fn claim(&self) -> &Claim {
-        match self {
-            Self::Start { job, .. } => &job.claim,
-            Self::Resume { claim, .. } => claim,
-        }
-    }
-}
-
-/// One service's work.
-pub(super) struct Queue {
-    pub(super) ready: Stripes<Work>,
-    /// Handlers that have started and are waiting for something.
-    pub(super) tasks: AtomicUsize,
-}
-
-impl Queue {
-    pub(super) fn new(lanes: usize) -> Self {
-        Self { ready: Stripes::new(lanes, QUEUED_MAX), tasks: AtomicUsize::new(0) }
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.ready.is_empty()
-    }
-}
 
 impl Shared {
     /// Leaves an answer for the lane's next step. If there is no room, the caller times out.
@@ -57,14 +21,18 @@ impl Shared {
 }
 
 impl Core<'_> {
-    pub(super) fn queue_job(&mut self, lane: usize, job: Job, is_sending: bool) {
-        let (shared, service) = (self.shared, job.claim.target.service);
-        let work = Work::Start { lane, job };
-        // With nothing ahead of it, a request runs where its bytes are already in the cache.
-        let is_next = !is_sending && self.in_hand.is_none() && !shared.has_queued_work();
-        if is_next && self.picker.order().any(|allowed| allowed == service) {
-            self.in_hand = Some(work);
-        } else if let Err(Work::Start { job, .. }) = shared.queues[service].ready.push(lane, work) {
+    /// A request is queued where its bytes are already in the cache, if it may run there.
+    pub(super) fn queue_job(&mut self, lane: usize, job: Job) {
+        let (shared, service, now) = (self.shared, job.claim.target.service, self.meter.now());
+        let first = match self.picker.order().any(|allowed| allowed == service) {
+            true => self.home,
+            false => {
+                shared.scheduler.core_for(service, now.as_nanos() as usize / 64)
+                    % shared.lanes.len()
+            }
+        };
+        if let Some(Work::Start { job, .. }) = shared.enqueue(now, first, Work::Start { lane, job })
+        {
             self.figures.refused_after_admission.add(1);
             shared.scheduler.release(job.claim);
             shared.post_answer(lane, job.handle, Answer::Busy);
@@ -74,13 +42,14 @@ impl Core<'_> {
     /// Gives one request a turn on this core. Returns whether there was one.
     pub(super) fn run_next(&mut self) -> bool {
         let shared = self.shared;
-        let Some(work) = self.in_hand.take().or_else(|| self.pick()) else { return self.flush() };
+        let Some(work) = self.pick() else { return self.flush() };
         let target = work.claim().target;
         let cost = shared.scheduler.cost(target);
         if cost > MERGE_WINDOW {
             self.flush();
         }
-        if shared.has_queued_work() || self.urgent_lanes != 0 {
+        let has_more = !shared.lanes[self.home].queue.is_empty() || self.helping.is_some();
+        if has_more || self.urgent_lanes != 0 {
             shared.dialer.sleep.wake_one();
         }
         if self.last_service.replace(target.service).is_some_and(|last| last != target.service) {
@@ -107,11 +76,13 @@ impl Core<'_> {
     }
 
     fn pick(&mut self) -> Option<Work> {
-        // Starting at a different stripe each time keeps one lane's requests from starving another's.
-        self.turns_taken = self.turns_taken.wrapping_add(1);
-        self.picker
-            .order()
-            .find_map(|service| self.shared.queues[service].ready.pop(self.turns_taken))
+        let (lanes, own) = (&self.shared.lanes, &self.shared.lanes[self.home].queue);
+        let helped = self.helping.take().and_then(|lane| {
+            let work = lanes[lane].queue.pop(self.picker.order())?;
+            self.helping = Some(lane).filter(|_| own.is_empty() && !lanes[lane].queue.is_empty());
+            Some(work)
+        });
+        helped.or_else(|| own.pop(self.picker.order()))
     }
 
     /// Runs a request's handler, unless it has waited too long. Says whether it ran.
@@ -172,7 +143,7 @@ impl Core<'_> {
         let sent =
             lanes_in(self.unflushed_lanes).fold(false, |sent, lane| self.drive_server(lane) | sent);
         if sent {
-            self.meter.lap(Spent::Transport);
+            self.meter.lap(Spent::Network);
         }
         sent
     }

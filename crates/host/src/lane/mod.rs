@@ -1,44 +1,54 @@
-//! A lane: a socket, and the protocol state for the sessions that the kernel steers to it.
+//! A lane: a socket, the protocol state of the sessions that are steered to it, and a queue.
 
 mod halves;
+mod queue;
 mod station;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Server, Time};
-use oncue_sched::rhythm::TAKEOVER_AFTER;
+use oncue_sched::rhythm::IDLE_WATCH;
 use socket2::Socket;
 
 pub(crate) use self::halves::{Command, Completion, HostCaller};
+pub(crate) use self::queue::{Queue, Work};
 pub(crate) use self::station::{Half, Station};
 
 /// The serving half of a lane. Its calling half is in the `Dialer`, which clients keep alive.
 pub(crate) struct Lane {
     pub(crate) socket: Socket,
     pub(crate) server: Station<Server>,
+    pub(crate) queue: Queue,
     attended_at_ns: CachePadded<AtomicU64>,
     drops: AtomicU32,
 }
 
 impl Lane {
-    pub(crate) fn new(socket: Socket, server: Server) -> Self {
+    pub(crate) fn new(socket: Socket, server: Server, services: usize) -> Self {
         let (attended_at_ns, drops) = Default::default();
-        Self { socket, server: Station::new(server), attended_at_ns, drops }
+        Self {
+            socket,
+            server: Station::new(server),
+            queue: Queue::new(services),
+            attended_at_ns,
+            drops,
+        }
     }
 
     /// Says that the lane is being looked after. Every other core reads this, so it is not
     /// written on every turn.
     pub(crate) fn note_attended(&self, now: Time) {
-        if now - Time::from_nanos(self.attended_at_ns.load(Relaxed)) > TAKEOVER_AFTER / 4 {
+        if now - Time::from_nanos(self.attended_at_ns.load(Relaxed)) > IDLE_WATCH.left_for / 4 {
             self.attended_at_ns.store(now.as_nanos(), Relaxed);
         }
     }
 
-    /// Claims one turn at a lane that has been left. True for one core at a time.
-    pub(crate) fn take_over(&self, now: Time) -> bool {
-        let claim = |at| (now - Time::from_nanos(at) > TAKEOVER_AFTER).then_some(now.as_nanos());
+    /// Claims one turn at a lane that has been left for `after`. True for one core at a time.
+    pub(crate) fn take_over(&self, now: Time, after: Duration) -> bool {
+        let claim = |at| (now - Time::from_nanos(at) > after).then_some(now.as_nanos());
         self.attended_at_ns.fetch_update(Relaxed, Relaxed, claim).is_ok()
     }
 

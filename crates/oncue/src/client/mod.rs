@@ -33,9 +33,9 @@ pub struct Client {
 }
 
 impl Client {
-    pub(crate) fn new(dialer: &Arc<Dialer>, source: Option<IpAddr>) -> Self {
+    pub(crate) fn new(dialer: &Arc<Dialer>, source: Option<IpAddr>, first_lane: usize) -> Self {
         Self {
-            identity: Arc::new(Identity::new(dialer, source)),
+            identity: Arc::new(Identity::new(dialer, source, first_lane)),
             timeout: DEFAULT_TIMEOUT,
             deadline: Time::NEVER,
             priority: u8::MAX,

@@ -34,12 +34,12 @@ pub(super) struct Identity {
 struct Routes {
     by_address: HashMap<SocketAddr, Weak<Route>>,
     /// Lanes are dealt in turn, so that even a few servers keep all cores equally busy.
-    next_lane: u8,
+    next_lane: usize,
 }
 
 impl Identity {
-    pub(super) fn new(dialer: &Arc<Dialer>, source: Option<IpAddr>) -> Self {
-        let routes = Mutex::new(Routes { by_address: HashMap::new(), next_lane: rand::random() });
+    pub(super) fn new(dialer: &Arc<Dialer>, source: Option<IpAddr>, first_lane: usize) -> Self {
+        let routes = Mutex::new(Routes { by_address: HashMap::new(), next_lane: first_lane });
         Self { dialer: Arc::clone(dialer), origin: Arc::new(dialer.origin(source)), routes }
     }
 
@@ -65,8 +65,8 @@ impl Routes {
         if self.by_address.len() == self.by_address.capacity() {
             self.by_address.retain(|_, route| route.strong_count() > 0);
         }
-        self.next_lane = self.next_lane.wrapping_add(1);
         let route = Arc::new(Route::new(address, self.next_lane, rand::random()));
+        self.next_lane += 1;
         self.by_address.insert(address, Arc::downgrade(&route));
         route
     }

@@ -32,13 +32,17 @@ pub(super) struct Attempt {
     pub(super) patience: Duration,
     pub(super) progress_at: Time,
     pub(super) probe_at: Time,
-    /// Since the last progress.
-    pub(super) probes: u32,
+    pub(super) has_progressed: bool,
+    /// Whether a probe may have repaired a loss, so that the wait says nothing of the server.
+    pub(super) may_be_repaired: bool,
+    /// How often it has been overdue since the last progress.
+    rounds: u32,
 }
 
 impl Attempt {
     pub(super) fn note_progress(&mut self, now: Time) {
-        (self.progress_at, self.probe_at, self.probes) = (now, now + self.patience, 0);
+        (self.progress_at, self.probe_at) = (now, now + self.patience);
+        (self.has_progressed, self.rounds) = (true, 0);
     }
 }
 
@@ -57,7 +61,7 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[session_key];
 
         let (prefix_bytes, first_grant) = unscheduled(&self.settings, now, call, route);
-        let patience = origin.patience(call.method);
+        let patience = origin.patience(call.method, call.deadline - now);
         let key = self.attempts.insert(Attempt {
             call: call_key,
             replica,
@@ -75,7 +79,9 @@ impl<T> Caller<T> {
             patience,
             progress_at: now,
             probe_at: now + patience,
-            probes: 0,
+            has_progressed: false,
+            may_be_repaired: false,
+            rounds: 0,
         });
         session.attempts.insert(session.next_attempt, key);
         session.next_attempt += 1;
@@ -115,15 +121,21 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Asks the server for whatever has been lost, in either direction.
-    pub(super) fn probe(&mut self, now: Time, key: usize) {
+    /// Backs off, and notes if the whole server is silent. Returns which round this is, from 1.
+    pub(super) fn note_overdue(&mut self, now: Time, key: usize) -> u32 {
         let attempt = &mut self.attempts[key];
-        attempt.probes += 1;
-        attempt.probe_at = now + attempt.patience * BACKOFF_MAX.min(1 << attempt.probes.min(16));
+        attempt.rounds += 1;
+        attempt.probe_at = now + attempt.patience * BACKOFF_MAX.min(1 << attempt.rounds.min(16));
         let session = &self.sessions[attempt.session];
         if session.heard_at + attempt.patience <= now {
             session.route.note_silence(now);
         }
+        attempt.rounds
+    }
+
+    /// Asks the server for whatever has been lost, in either direction.
+    pub(super) fn probe(&mut self, now: Time, key: usize) {
+        let attempt = &mut self.attempts[key];
         self.counters.probes += 1;
         match &mut attempt.response {
             Some((_, inbound)) => {
@@ -134,7 +146,7 @@ impl<T> Caller<T> {
                 self.join_line(now, key);
             }
             None => {
-                attempt.owes_announce = true;
+                (attempt.owes_announce, attempt.may_be_repaired) = (true, true);
                 let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
                 attempt.request.resend(0..bytes);
                 self.send(key);

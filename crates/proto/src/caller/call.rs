@@ -19,6 +19,9 @@ const ATTEMPTS_MAX: u32 = 6;
 /// A second copy of a larger request costs the link more than waiting costs the call.
 const HEDGED_BYTES_MAX: usize = 128 << 10;
 
+/// By the round after these, 3.5 ms by default, even an overloaded server would have refused.
+const BUDGETED_ROUNDS: u32 = 2;
+
 const RETRY_AFTER_MIN: Duration = Duration::from_micros(50);
 
 pub(super) struct OpenCall<T> {
@@ -42,8 +45,12 @@ impl<T> Caller<T> {
             self.counters.turned_away += 1;
             return self.endings.push_back((token, Ending::Busy));
         }
+        if call.replicas.origin.shedding(call.method).sheds(now, call.priority) {
+            self.counters.shed += 1;
+            return self.endings.push_back((token, Ending::Busy));
+        }
         self.ping_silent_replicas(now, &call);
-        call.replicas.origin.earn_extra_attempts();
+        call.replicas.origin.earn_extras(call.method);
         let Call { first_replica, cancel_id, .. } = call;
         let (attempts, retry_at) = (ArrayVec::new(), Time::NEVER);
         let open = OpenCall { call, token, attempts, attempts_made: 0, tried: 0, retry_at };
@@ -94,27 +101,47 @@ impl<T> Caller<T> {
         }
         for attempt in open.attempts.clone() {
             if self.attempts[attempt].probe_at <= now {
-                self.probe(now, attempt);
-                self.hedge(now, key, attempt);
+                self.on_overdue(now, key, attempt);
             }
         }
         self.set_timer(key);
     }
 
+    /// An attempt has made no progress for too long. The likeliest cause is an overloaded server,
+    /// to which more datagrams are fuel, so one that has heard nothing spends budget at first.
+    fn on_overdue(&mut self, now: Time, key: usize, attempt: usize) {
+        let rounds = self.note_overdue(now, attempt);
+        let is_long_overdue = rounds > BUDGETED_ROUNDS;
+        let was_hedged = self.hedge(now, key, attempt, is_long_overdue);
+        let is_free = is_long_overdue || self.attempts[attempt].has_progressed;
+        if is_free || (!was_hedged && self.take_extra(key)) {
+            self.probe(now, attempt);
+        }
+    }
+
     /// Starts a read again beside its `slow` attempt. A probe repairs losses, but it cannot help
     /// a request that is in the hands of a stalled core or a dead server.
-    fn hedge(&mut self, now: Time, key: usize, slow: usize) {
+    fn hedge(&mut self, now: Time, key: usize, slow: usize, is_long_overdue: bool) -> bool {
         let open = &self.calls[key];
         let is_useful = !open.call.is_write
             && open.call.may_hedge
             && open.attempts.last() == Some(&slow)
             && !open.attempts.is_full()
-            && (open.call.payload.len() <= HEDGED_BYTES_MAX || self.attempts[slow].probes > 2);
-        if is_useful && self.take_extra_attempt(key) {
+            && open.attempts_made < ATTEMPTS_MAX
+            && (open.call.payload.len() <= HEDGED_BYTES_MAX || is_long_overdue);
+        if !is_useful {
+            return false;
+        }
+        let replica = self.next_replica(now, key);
+        let is_silent = |replica: usize| self.calls[key].call.replicas.routes[replica].is_silent();
+        // Leaving a dead server moves load. It does not add any.
+        let is_failover = is_silent(self.attempts[slow].replica) && !is_silent(replica);
+        let is_allowed = (is_long_overdue && is_failover) || self.take_extra(key);
+        if is_allowed {
             self.counters.hedges += 1;
-            let replica = self.next_replica(now, key);
             self.open_attempt(now, key, replica);
         }
+        is_allowed
     }
 
     pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, after: Duration) {
@@ -128,14 +155,20 @@ impl<T> Caller<T> {
         }
         let replica = self.next_replica(now, key);
         let open = &self.calls[key];
-        let retry_at = if open.tried & (1 << replica) == 0 {
+        let is_untried = open.tried & (1 << replica) == 0;
+        let retry_at = if is_untried {
             now
         } else {
             // Callers that were refused together must not come back together.
             let wait = after.max(RETRY_AFTER_MIN * (1 << (open.attempts_made - 1)));
             now + wait.mul_f32(self.random.random_range(0.5..1.5))
         };
-        if !(open.call.may_retry && retry_at < open.call.deadline && self.take_extra_attempt(key)) {
+        let is_useful = open.call.may_retry
+            && retry_at < open.call.deadline
+            && open.attempts_made < ATTEMPTS_MAX;
+        // A handler that declines is not overloaded, and may do so for as long as it catches up.
+        let is_free = why == Reason::Declined && is_untried;
+        if !(is_useful && (is_free || self.take_extra(key))) {
             return self.end(key, Ending::Busy);
         }
         self.counters.retries += 1;
@@ -165,9 +198,9 @@ impl<T> Caller<T> {
         }
     }
 
-    fn take_extra_attempt(&self, key: usize) -> bool {
-        let open = &self.calls[key];
-        open.attempts_made < ATTEMPTS_MAX && open.call.replicas.origin.take_extra_attempt()
+    fn take_extra(&self, key: usize) -> bool {
+        let call = &self.calls[key].call;
+        call.replicas.origin.take_extra(call.method)
     }
 
     fn next_replica(&mut self, now: Time, key: usize) -> usize {

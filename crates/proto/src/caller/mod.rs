@@ -13,6 +13,7 @@ mod receive;
 mod replicas;
 mod route;
 mod session;
+mod shedding;
 mod table;
 mod transmit;
 

@@ -2,17 +2,19 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicU32};
 use std::time::Duration;
 
+use super::shedding::Shedding;
 use super::table::Table;
 use crate::{Downlink, MethodId, Settings};
 
-/// Each call earns one unit, so a retry or hedge that costs twenty keeps them to 5% of calls.
-const EXTRA_ATTEMPT_UNITS: u32 = 20;
-/// Enough to move a whole page's calls off a replica that has just died.
-const EXTRA_UNITS_MAX: u32 = 300 * EXTRA_ATTEMPT_UNITS;
+/// Each call earns one unit, so a retry, hedge or probe that costs twenty keeps them to 5% of calls.
+const EXTRA_UNITS: i32 = 20;
+/// The most that can be saved is enough to move a whole page off a replica that has just died.
+const EXTRAS_SAVED_MAX: i32 = 300;
+const EXTRAS_AT_FIRST: i32 = 64;
 
 /// The least first grant: an error message or a small value never waits for another.
 const FIRST_GRANT_BYTES_MIN: u32 = 512;
@@ -26,6 +28,9 @@ struct Estimate {
     response_bytes: AtomicU32,
     /// How long a healthy server can stay quiet about one call: about the 99.5th percentile.
     patience_ns: AtomicU32,
+    /// Earned less spent. Each method has its own, so that a flood of one leaves the others theirs.
+    extra_units: AtomicI32,
+    shedding: Shedding,
 }
 
 /// A response's first grant, and what it counts for in the budget.
@@ -42,7 +47,6 @@ pub struct Origin {
     unscheduled_bytes_max: u32,
     /// What the first grants of open calls are expected to bring.
     unscheduled_bytes: AtomicU32,
-    spent_units: AtomicU32,
     estimates: Table<Estimate, 32>,
 }
 
@@ -55,7 +59,6 @@ impl Origin {
             link,
             unscheduled_bytes_max: settings.unscheduled_bytes_max(),
             unscheduled_bytes: AtomicU32::new(0),
-            spent_units: AtomicU32::new(0),
             estimates: Table::default(),
         }
     }
@@ -84,21 +87,26 @@ impl Origin {
         }
     }
 
-    pub(super) fn patience(&self, method: MethodId) -> Duration {
-        let patience_ns = self.estimate(method).patience_ns.load(Relaxed);
-        Duration::from_nanos(patience_ns.max(PATIENCE_MIN_NS).into())
+    /// However slow the method is, a call with `time_left` has time for three rounds of probes.
+    pub(super) fn patience(&self, method: MethodId, time_left: Duration) -> Duration {
+        let learned = Duration::from_nanos(self.estimate(method).patience_ns.load(Relaxed).into());
+        learned.min(time_left / 8).max(Duration::from_nanos(PATIENCE_MIN_NS.into()))
     }
 
-    /// Learns from a response of `size` that came `waited` after the last sign of progress, on an
-    /// attempt that was given `patience`. Racing updates lose a sample, which is harmless.
-    pub(super) fn learn(&self, method: MethodId, size: u32, waited: Duration, patience: Duration) {
-        let estimate = self.estimate(method);
-        let mean = match estimate.response_bytes.load(Relaxed) {
+    /// Racing updates lose a sample, which is harmless.
+    pub(super) fn learn_size(&self, method: MethodId, size: u32) {
+        let mean_bytes = &self.estimate(method).response_bytes;
+        let mean = match mean_bytes.load(Relaxed) {
             0 => size,
             mean => (mean * 15 + size) / 16,
         };
-        estimate.response_bytes.store(mean.max(1), Relaxed);
+        mean_bytes.store(mean.max(1), Relaxed);
+    }
 
+    /// Learns from a response that came `waited` after the last sign of progress, on an attempt
+    /// that was given `patience`.
+    pub(super) fn learn_wait(&self, method: MethodId, waited: Duration, patience: Duration) {
+        let estimate = self.estimate(method);
         // The step up starts from the attempt's own patience, so that one stall that delays a
         // whole page is one step, not 300.
         let current = estimate.patience_ns.load(Relaxed);
@@ -110,13 +118,20 @@ impl Origin {
         }
     }
 
-    pub(super) fn earn_extra_attempts(&self) {
-        let _ = self.spent_units.fetch_update(Relaxed, Relaxed, |spent| spent.checked_sub(1));
+    pub(super) fn earn_extras(&self, method: MethodId) {
+        let most = (EXTRAS_SAVED_MAX - EXTRAS_AT_FIRST) * EXTRA_UNITS;
+        let earn = |units| (units < most).then_some(units + 1);
+        let _ = self.estimate(method).extra_units.fetch_update(Relaxed, Relaxed, earn);
     }
 
-    pub(super) fn take_extra_attempt(&self) -> bool {
-        let spend = |spent| Some(spent + EXTRA_ATTEMPT_UNITS).filter(|&it| it <= EXTRA_UNITS_MAX);
-        self.spent_units.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    pub(super) fn take_extra(&self, method: MethodId) -> bool {
+        let least = -EXTRAS_AT_FIRST * EXTRA_UNITS;
+        let spend = |units| Some(units - EXTRA_UNITS).filter(|&left| left >= least);
+        self.estimate(method).extra_units.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    }
+
+    pub(super) fn shedding(&self, method: MethodId) -> &Shedding {
+        &self.estimate(method).shedding
     }
 
     fn estimate(&self, method: MethodId) -> &Estimate {

@@ -1,8 +1,10 @@
 //! What each of a server's frames does.
 
+use std::time::Duration;
+
 use super::{Caller, Ending};
 use crate::message::Inbound;
-use crate::wire::{self, Direction, Frame, Report};
+use crate::wire::{self, Direction, Frame, Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
 
 /// A refusal counts against its replica at least as much as a queue this long.
@@ -54,6 +56,8 @@ impl<T> Caller<T> {
                 attempt.note_progress(now);
                 self.send(key);
             }
+            // The request was there before the probe was.
+            Frame::Running { .. } => attempt.may_be_repaired = false,
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
                 self.send(key);
@@ -61,7 +65,7 @@ impl<T> Caller<T> {
             Frame::Reply { status, size, report, .. }
                 if attempt.response.is_none() && size as usize <= MESSAGE_BYTES_MAX =>
             {
-                self.note_report(now, key, report);
+                self.note_report(now, key, report, None);
                 self.on_reply(now, key, status, size);
             }
             Frame::Data { offset, .. } => {
@@ -73,25 +77,34 @@ impl<T> Caller<T> {
                 }
             }
             Frame::Refuse { reason, retry_after, report, .. } => {
-                let start_us = report.start_us.max(REFUSAL_START_US);
-                self.note_report(now, key, Report { start_us, ..report });
+                self.note_report(now, key, report, Some(reason));
                 self.on_refusal(now, key, reason, retry_after);
             }
             _ => {}
         }
     }
 
-    fn note_report(&self, now: Time, key: usize, report: Report) {
+    fn note_report(&self, now: Time, key: usize, mut report: Report, refusal: Option<Reason>) {
         let attempt = &self.attempts[key];
-        let service = self.calls[attempt.call].call.method.service;
-        self.sessions[attempt.session].route.note_report(now, service, report);
+        let call = &self.calls[attempt.call].call;
+        let start = Duration::from_micros(report.start_us.into());
+        let wait_share = start.div_duration_f32(self.settings.core_wait_max);
+        let unless_busy = (refusal != Some(Reason::Busy)).then_some(wait_share);
+        call.replicas.origin.shedding(call.method).note(now, unless_busy);
+        if refusal.is_some() {
+            report.start_us = report.start_us.max(REFUSAL_START_US);
+        }
+        self.sessions[attempt.session].route.note_report(now, call.method.service, report);
     }
 
     fn on_reply(&mut self, now: Time, key: usize, status: Status, size: u32) {
         let attempt = &mut self.attempts[key];
         let call = &self.calls[attempt.call].call;
         let origin = &call.replicas.origin;
-        origin.learn(call.method, size, now - attempt.progress_at, attempt.patience);
+        origin.learn_size(call.method, size);
+        if !attempt.may_be_repaired {
+            origin.learn_wait(call.method, now - attempt.progress_at, attempt.patience);
+        }
         origin.release_first_grant(&mut attempt.first_grant);
         attempt.response = Some((status, Inbound::new(size, attempt.first_grant.bytes)));
         self.on_response_progress(now, key);

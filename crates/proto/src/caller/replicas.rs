@@ -38,7 +38,7 @@ impl Replicas {
 
     /// The lane that should make a call to `replica`, modulo however many the host has.
     pub fn lane(&self, replica: usize) -> usize {
-        self.routes[replica].lane.into()
+        self.routes[replica].lane
     }
 
     /// The better of two, at random, among the best class: those that answer and have not been

@@ -18,7 +18,7 @@ const PING_EVERY: Duration = Duration::from_millis(5);
 pub struct Route {
     pub(super) address: SocketAddr,
     /// Our lane for calls to this server. Keeping them on one lets them share sends.
-    pub(super) lane: u8,
+    pub(super) lane: usize,
     pub(super) server_lane: u8,
     /// Zero while the server answers. Once it has gone silent, when to ping it next.
     ping_at_ns: AtomicU64,
@@ -29,7 +29,7 @@ pub struct Route {
 impl Route {
     /// A server of which nothing is known yet. Calls to it leave from `lane` and arrive on
     /// `server_lane`, each modulo the number of lanes there. Vary both to spread the load.
-    pub fn new(address: SocketAddr, lane: u8, server_lane: u8) -> Self {
+    pub fn new(address: SocketAddr, lane: usize, server_lane: u8) -> Self {
         let (ping_at_ns, reports) = Default::default();
         Self { address, lane, server_lane, ping_at_ns, reports }
     }
@@ -55,7 +55,7 @@ impl Route {
     }
 
     pub(super) fn note_report(&self, now: Time, service: u32, report: Report) {
-        let packed = u64::from(micros(now)) << 32
+        let packed = u64::from(now.wrapping_micros()) << 32
             | u64::from(report.start_us) << 16
             | u64::from(report.prefix_bytes);
         self.reports.get(service).store(packed, Relaxed);
@@ -75,14 +75,8 @@ impl Route {
 
     fn report(&self, now: Time, service: u32) -> Option<(Report, u32)> {
         let packed = self.reports.get(service).load(Relaxed);
-        // Another lane's clock reading can be a little ahead of ours.
-        let age_us = (micros(now).wrapping_sub((packed >> 32) as u32) as i32).unsigned_abs();
+        let age_us = now.micros_from((packed >> 32) as u32);
         let report = Report { start_us: (packed >> 16) as u16, prefix_bytes: packed as u16 };
         (packed != 0 && age_us < REPORT_LIFETIME_US).then_some((report, age_us))
     }
-}
-
-/// Wraps every 71 minutes. A report that old is believed again for 8 ms, which does no harm.
-fn micros(time: Time) -> u32 {
-    (time.as_nanos() / 1000) as u32
 }

@@ -70,7 +70,7 @@ impl Server {
             self.counters.refused_whole += 1;
             return self.refuse(key);
         }
-        let claim = self.workers.claim(target, Commitment::Committed);
+        let claim = self.workers.claim(self.lane, target, Commitment::Committed);
         let handle = RequestHandle { key, serial };
         self.jobs.push_back(Job { handle, claim, payload, arrived_at, deadline, priority });
     }

@@ -62,7 +62,8 @@ impl Server {
         }
         arriving.is_in_line = true;
         if arriving.claim.is_none() {
-            arriving.claim = Some(self.workers.claim(arriving.target, Commitment::Announced));
+            arriving.claim =
+                Some(self.workers.claim(self.lane, arriving.target, Commitment::Announced));
         }
         if !arriving.was_granted {
             // An announcement is held only briefly, or the line would be a hidden backlog.
@@ -113,7 +114,7 @@ impl Server {
             arriving.timed_grant = Some(now);
         }
         if !is_committed(arriving) {
-            let committed = self.workers.claim(arriving.target, Commitment::Committed);
+            let committed = self.workers.claim(self.lane, arriving.target, Commitment::Committed);
             let announced = arriving.claim.replace(committed);
             self.workers.release(announced.expect("a request in line has a claim"));
         }

@@ -24,6 +24,7 @@ use self::request::{Request, Stage};
 use self::session::Sessions;
 pub use self::workers::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
 use crate::support::Timers;
+use crate::wire::Reason;
 use crate::{Arrival, Counters, Downlink, Machine, Settings, Time, Transmit};
 
 /// Receives requests, admits or refuses them, and sends their responses.
@@ -88,6 +89,10 @@ impl Server {
         match answer {
             Answer::Response(status, body) => self.respond(handle.key, status, body),
             Answer::Busy => self.refuse(handle.key),
+            Answer::Declined => {
+                self.discard(handle.key, Reason::Declined);
+                self.send(handle.key);
+            }
         }
         self.sessions[session].running > 0
     }

@@ -74,23 +74,22 @@ impl Server {
 
     /// A repeated announcement asks for whatever its caller has missed.
     fn on_probe(&mut self, now: Time, key: usize) {
-        self.pong(self.requests[key].session);
         match &mut self.requests[key].stage {
             Stage::Arriving(arriving) => {
                 arriving.inbound.ask_again();
                 if arriving.inbound.holds_credit() {
                     self.send(key);
                 } else {
+                    self.pong(self.requests[key].session);
                     self.join_line(now, key);
                 }
             }
-            Stage::Running => {}
             Stage::Answered(answered) => {
                 answered.owes_reply = true;
                 answered.outbound.resend(0..u32::MAX);
                 self.send(key);
             }
-            Stage::Refused(_) => self.send(key),
+            Stage::Running | Stage::Refused(_) => self.send(key),
         }
     }
 

@@ -88,7 +88,7 @@ fn pack_request(
     let Request { attempt, target, .. } = *request;
     match &mut request.stage {
         Stage::Arriving(arriving) => *resends += arriving.inbound.pack(packer, attempt),
-        Stage::Running => {}
+        Stage::Running => packer.frame(Frame::Running { attempt }),
         Stage::Refused(reason) => packer.frame(reporter.refusal(attempt, *reason, target)),
         Stage::Answered(answered) => {
             if std::mem::take(&mut answered.owes_reply) {

@@ -30,6 +30,8 @@ pub enum Commitment {
 pub struct Claim {
     /// What is to run.
     pub target: Target,
+    /// Whose book it is in.
+    pub lane: usize,
     /// Which total it was added to.
     pub commitment: Commitment,
     /// How much was added.
@@ -48,7 +50,7 @@ pub trait Workers: Send + Sync {
     fn start_in(&self, target: Target, behind: Commitment) -> Duration;
 
     /// Sets aside the time that a request is expected to take.
-    fn claim(&self, target: Target, commitment: Commitment) -> Claim;
+    fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim;
 
     /// Gives that time back.
     fn release(&self, claim: Claim);
@@ -83,6 +85,8 @@ pub struct Job {
 pub enum Answer {
     /// It ran, and this is the result.
     Response(Status, Buffer),
-    /// It did not run, or did nothing.
+    /// It could not start in time.
     Busy,
+    /// Its handler did nothing, and another replica may do better.
+    Declined,
 }

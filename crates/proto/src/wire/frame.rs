@@ -26,10 +26,12 @@ code! {
 code! {
     /// Why an attempt gets no response.
     pub(crate) enum Reason {
-        /// It has not run, and never will.
+        /// The server is overloaded. It has not run, and never will.
         Busy = 0,
         /// It will not run from now on, but the server no longer knows whether it did.
         Forgotten = 1,
+        /// Its handler did nothing, and another replica may do better.
+        Declined = 2,
     }
 }
 
@@ -109,6 +111,7 @@ frames! {
     9 => Ping {},
     10 => Pong {},
     11 => Reset {},
+    12 => Running { attempt: u64 },
 }
 
 impl Frame {
@@ -120,6 +123,7 @@ impl Frame {
             | Self::Grant { attempt, .. }
             | Self::Resend { attempt, .. }
             | Self::Refuse { attempt, .. }
+            | Self::Running { attempt }
             | Self::Cancel { attempt } => Some(attempt),
             _ => None,
         }

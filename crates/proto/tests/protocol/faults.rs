@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::workers::{OTHER_READ, READ, WRITE};
-use crate::world::{TIMEOUT, Weather, World, micros};
+use crate::world::{Record, TIMEOUT, Weather, World, micros};
 
 const CLIENTS: usize = 3;
 
@@ -52,6 +52,20 @@ fn loss_duplication_and_reordering_fail_no_call() {
         assert_promises(&mut world);
         assert!((0..100).all(|call| world.is_answered(call)));
     }
+}
+
+#[test]
+fn lasting_loss_is_not_mistaken_for_a_slow_server() {
+    let mut world = world(0);
+    world.weather.loss = 0.015;
+    for call in 0..20_000 {
+        world.call(0, [READ, WRITE][call % 2], (50, 50));
+        world.run_for(micros(100));
+    }
+    assert_promises(&mut world);
+    let is_slow = |it: &&Record| it.ending.as_ref().unwrap().0 - it.started_at > micros(2000);
+    assert!((0..20_000).all(|call| world.is_answered(call)));
+    assert!(world.records.iter().filter(is_slow).count() < 40);
 }
 
 #[test]

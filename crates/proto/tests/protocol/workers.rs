@@ -40,9 +40,9 @@ impl Workers for FakeWorkers {
         Duration::from_micros(self.start_in_us[target.service].load(Relaxed))
     }
 
-    fn claim(&self, target: Target, commitment: Commitment) -> Claim {
+    fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         self.claims.fetch_add(1, Relaxed);
-        Claim { target, commitment, cost_ns: 0 }
+        Claim { lane, target, commitment, cost_ns: 0 }
     }
 
     fn release(&self, _: Claim) {

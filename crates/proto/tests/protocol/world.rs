@@ -247,7 +247,7 @@ impl World {
         let record = &mut self.records[call];
         assert_eq!(request, &message(call, 0, record.request_bytes)[..]);
         if declines {
-            return Answer::Busy;
+            return if call % 2 == 0 { Answer::Busy } else { Answer::Declined };
         }
         record.runs.push(self.now);
         Answer::Response(Status::Ok, message(call, record.runs.len(), record.response_bytes))

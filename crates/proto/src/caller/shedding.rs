@@ -1,0 +1,57 @@
+//! Which pages a caller refuses by itself while a method's servers stay overloaded.
+//!
+//! A refusal costs a server nearly as much as an answer, so refusals alone cannot end an overload.
+//! Every caller hears the same reports and ranks pages alike, so they all give up the same pages.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::Time;
+
+/// Pressure builds while reported starts are over this share of the longest wait, and falls under it.
+const TARGET_WAIT_SHARE: f32 = 0.35;
+
+/// How fast it moves when starts are at zero or twice the target. A refusal pushes twice as hard.
+const PRESSURE_A_SECOND: f32 = 5.0;
+
+/// One report speaks for at most this long.
+const REPORT_SPAN_MAX: Duration = Duration::from_millis(10);
+
+/// Pressure up to this sheds nothing: it is a burst or a stall, not an overload.
+const TOLERATED: f32 = 0.15;
+
+/// Some pages always go, to bring back news. If none has come for this long, all go.
+const SHED_MAX: f32 = 0.9;
+const MEMORY: Duration = Duration::from_millis(200);
+
+/// The pressure and the time of its last change, in one word. Racing updates lose a report.
+#[derive(Default)]
+pub(super) struct Shedding(AtomicU64);
+
+impl Shedding {
+    /// Takes a report whose start is `wait_share` of the longest wait, or `None` for a refusal.
+    pub(super) fn note(&self, now: Time, wait_share: Option<f32>) {
+        let push = wait_share.map_or(2.0, |share| (share / TARGET_WAIT_SHARE - 1.0).min(1.0));
+        let (pressure, age) = self.read(now);
+        // While all is well nothing is written, so that cores share this without cost.
+        if pressure > 0.0 || push > 0.0 {
+            let change = push * PRESSURE_A_SECOND * age.min(REPORT_SPAN_MAX).as_secs_f32();
+            let pressure = (pressure + change).clamp(0.0, TOLERATED + SHED_MAX);
+            self.0.store(
+                u64::from(now.wrapping_micros()) << 32 | u64::from(pressure.to_bits()),
+                Relaxed,
+            );
+        }
+    }
+
+    pub(super) fn sheds(&self, now: Time, priority: u8) -> bool {
+        f32::from(priority) < (self.read(now).0 - TOLERATED) * f32::from(u8::MAX)
+    }
+
+    fn read(&self, now: Time) -> (f32, Duration) {
+        let packed = self.0.load(Relaxed);
+        let age = Duration::from_micros(now.micros_from((packed >> 32) as u32).into());
+        (if age < MEMORY { f32::from_bits(packed as u32) } else { 0.0 }, age)
+    }
+}

@@ -1,0 +1,44 @@
+//! What one turn of a method costs, learned from its runs and never declared by a sender.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+const FIRST_GUESS_NS: u64 = 10_000;
+const MEAN_MIN_NS: u64 = 500;
+
+/// A run counts for at most this, or eight times the mean: a longer one is more likely a stalled
+/// core than the handler. A method that really is slower is still learned, step by step.
+const TRUSTED_NS: u64 = 400_000;
+
+/// Each of a method's first runs is learned from. After that one is, in about this much of its
+/// work, so that a cheap method's mean stays in every core's cache.
+const FIRST_RUNS: u32 = 256;
+const SAMPLE_EVERY_NS: u64 = 1 << 18;
+
+pub(crate) struct Cost {
+    mean_ns: AtomicU64,
+    first_runs: AtomicU32,
+}
+
+impl Cost {
+    pub(crate) fn new() -> Self {
+        Self { mean_ns: AtomicU64::new(FIRST_GUESS_NS), first_runs: AtomicU32::new(0) }
+    }
+
+    pub(crate) fn mean_ns(&self) -> u64 {
+        self.mean_ns.load(Relaxed)
+    }
+
+    /// `used_before_ns` is the work that its lane had done before this run. Sampling by that, and
+    /// not by the run's own length, keeps long runs from counting more often.
+    pub(crate) fn learn(&self, took_ns: u64, used_before_ns: u64) {
+        let count = |runs| (runs < FIRST_RUNS).then_some(runs + 1);
+        let is_early = self.first_runs.fetch_update(Relaxed, Relaxed, count).is_ok();
+        let mean_ns = self.mean_ns();
+        if is_early || used_before_ns % SAMPLE_EVERY_NS < mean_ns {
+            let sample_ns = took_ns.min(TRUSTED_NS.max(8 * mean_ns));
+            // Racing updates lose a sample, which is harmless.
+            self.mean_ns.store(MEAN_MIN_NS.max((mean_ns * 31 + sample_ns) / 32), Relaxed);
+        }
+    }
+}
