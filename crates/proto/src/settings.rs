@@ -62,14 +62,14 @@ impl Settings {
         Duration::from_nanos((f64::from(bytes) * 8.0 / self.link_gbit) as u64)
     }
 
-    /// The part of the port's buffer for granted bytes: two round trips' worth by default.
-    pub(crate) fn granted_bytes_max(&self) -> u32 {
-        (self.port_buffer_bytes / 4).clamp(16 << 10, 1 << 30) as u32
+    /// The part of the port's buffer for granted bytes: how far grants may run ahead of the link.
+    pub(crate) fn granted_burst_bytes(&self) -> u32 {
+        (self.port_buffer_bytes / 4).clamp(16 << 10, 1 << 28) as u32
     }
 
     /// The rest of the port's buffer, for bytes that come without a grant of their own.
     pub(crate) fn unscheduled_bytes_max(&self) -> u32 {
-        3 * self.granted_bytes_max()
+        3 * self.granted_burst_bytes()
     }
 
     /// The prefix that any sender may use toward a service with no queue.

@@ -14,15 +14,15 @@ pub struct Watch {
 /// An idle core steps in long before a stall would show, since the usual reason that a lane has
 /// been left is that its core is in a handler.
 pub const IDLE_WATCH: Watch =
-    Watch { every: Duration::from_micros(10), left_for: Duration::from_micros(30) };
+    Watch { every: Duration::from_micros(20), left_for: Duration::from_micros(100) };
 
 /// A core with work of its own leaves that to idle ones for longer.
 pub const BUSY_WATCH: Watch =
-    Watch { every: Duration::from_micros(50), left_for: Duration::from_micros(100) };
+    Watch { every: Duration::from_micros(100), left_for: Duration::from_micros(200) };
 
 /// Moving a request to another core costs a few microseconds of cache misses, so idle cores help
 /// with a queue only once it has not been empty for this long.
-pub const SHARE_QUEUE_AFTER: Duration = Duration::from_micros(15);
+pub const SHARE_QUEUE_AFTER: Duration = Duration::from_micros(50);
 
 /// The most sends of its peers that a core takes from a socket at once.
 pub const RECEIVES_A_READ: usize = 8;

@@ -131,14 +131,16 @@ fn address(name: &sockaddr_in6) -> SocketAddr {
 
 /// Sends all of `transmit` in one call, or one by one where the device cannot segment it.
 pub(crate) fn send(socket: &Socket, transmit: &Transmit) -> io::Result<()> {
-    if transmit.bytes().len() <= transmit.datagram_bytes {
-        return send_bytes(socket, transmit, transmit.bytes());
+    let Err(error) = send_bytes(socket, transmit, transmit.bytes()) else { return Ok(()) };
+    if !matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE)) {
+        return Err(error);
     }
-    send_bytes(socket, transmit, transmit.bytes()).or_else(|error| match error.raw_os_error() {
-        Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE) => {
-            transmit.datagrams().try_for_each(|datagram| send_bytes(socket, transmit, datagram))
+    transmit.datagrams().try_for_each(|datagram| match send_bytes(socket, transmit, datagram) {
+        Err(error) if error.raw_os_error() == Some(libc::EMSGSIZE) => {
+            super::socket::allow_fragments(socket)?;
+            send_bytes(socket, transmit, datagram)
         }
-        _ => Err(error),
+        result => result,
     })
 }
 

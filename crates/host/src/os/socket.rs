@@ -59,10 +59,20 @@ fn open(listen: SocketAddr) -> io::Result<Socket> {
             .or_else(|_| set_option(&socket, libc::SOL_SOCKET, plain, BUFFER_BYTES))?;
     }
     set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, ON)?;
+    // Whole datagrams need no IP identifier, whose counter all cores would otherwise fight over.
+    let _ = set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO);
     // A kernel without these still works, only slower and with less to report.
     let _ = set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, ON);
     let _ = set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, ON);
     Ok(socket)
+}
+
+/// For a network whose MTU is less than was configured: slow, but better than nothing.
+pub(super) fn allow_fragments(socket: &Socket) -> io::Result<()> {
+    static WARNING: std::sync::Once = std::sync::Once::new();
+    WARNING
+        .call_once(|| tracing::warn!("datagrams are being fragmented; lower the configured mtu"));
+    set_option(socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_WANT)
 }
 
 /// Has the kernel put each datagram on the socket of the lane that its header names.

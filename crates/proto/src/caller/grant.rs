@@ -44,10 +44,10 @@ impl<T> Caller<T> {
             // The wait is ours, so it is no reason to probe or hedge.
             attempt.probe_at = attempt.probe_at.max(now + attempt.patience);
         }
-        if !link.has_room(inbound.credit_wanted(link)) {
+        if !link.has_room(now, inbound.credit_wanted(link)) {
             return false;
         }
-        inbound.grant(link);
+        inbound.grant(now, link);
         attempt.is_in_line = false;
         self.counters.grants += 1;
         self.send(key);

@@ -114,7 +114,7 @@ impl Origin {
             let raised = (patience * 5 / 4).as_nanos().min(PATIENCE_MAX_NS.into()) as u32;
             estimate.patience_ns.store(current.max(raised), Relaxed);
         } else if current > PATIENCE_MIN_NS {
-            estimate.patience_ns.store(current - current / 1024, Relaxed);
+            estimate.patience_ns.store(current - current / 4096, Relaxed);
         }
     }
 

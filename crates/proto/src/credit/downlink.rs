@@ -15,6 +15,16 @@ const BID_LIFETIME: Duration = Duration::from_micros(200);
 /// How long prefixes stay bare after the kernel dropped a datagram for want of room.
 const DROP_MEMORY: Duration = Duration::from_millis(2);
 
+/// The cap, in bursts. Even if all of it came at once, it would fit the port's buffer.
+const BURSTS_ON_THEIR_WAY_MAX: u32 = 3;
+
+#[derive(Default)]
+struct Granted {
+    bytes: AtomicU32,
+    /// When the link would have carried all grants so far, had each been answered at once.
+    carried_at_ns: AtomicU64,
+}
+
 /// The best request that a lane could not grant for lack of room.
 #[derive(Default)]
 struct Bid {
@@ -23,14 +33,17 @@ struct Bid {
     expires_at_ns: AtomicU64,
 }
 
-/// Counts the bytes that a host has granted and not yet received.
+/// Paces a host's grants to the speed of its link, and caps the bytes that are on their way.
+///
+/// A cap alone would have to be a round trip's worth, and would idle the link whenever senders
+/// are slow to answer. Pacing keeps the port's queue short, so the cap can be generous.
 ///
 /// Each lane ranks only its own requests. While the link is full they post bids here and leave
 /// room for better ones, which makes the order host-wide. Races can overcommit the link by a
 /// window for each lane; they never lose credit.
 pub struct Downlink {
-    granted_bytes_max: u32,
-    granted_bytes: CachePadded<AtomicU32>,
+    settings: Settings,
+    granted: CachePadded<Granted>,
     /// One bit for each lane that has a bid.
     bidders: AtomicU64,
     bids: Box<[CachePadded<Bid>]>,
@@ -45,8 +58,8 @@ impl Downlink {
     pub fn new(settings: &Settings, lanes: usize) -> Self {
         assert!(lanes <= Self::LANES_MAX);
         Self {
-            granted_bytes_max: settings.granted_bytes_max(),
-            granted_bytes: CachePadded::default(),
+            settings: *settings,
+            granted: CachePadded::default(),
             bidders: AtomicU64::new(0),
             bids: (0..lanes).map(|_| CachePadded::default()).collect(),
             dropping_until_ns: AtomicU64::new(0),
@@ -55,7 +68,7 @@ impl Downlink {
 
     /// Bytes granted and still on their way.
     pub fn granted_bytes(&self) -> u32 {
-        self.granted_bytes.load(Relaxed)
+        self.granted.bytes.load(Relaxed)
     }
 
     /// Tells the link that the kernel has dropped datagrams from a full socket.
@@ -69,17 +82,28 @@ impl Downlink {
 
     /// The most that one message may hold, so that a silent sender cannot idle the link.
     pub(crate) fn window_bytes(&self) -> u32 {
-        self.granted_bytes_max / 2
+        self.settings.granted_burst_bytes() / 2
     }
 
-    pub(crate) fn has_room(&self, bytes: u32) -> bool {
-        self.granted_bytes() + bytes <= self.granted_bytes_max
+    pub(crate) fn has_room(&self, now: Time, bytes: u32) -> bool {
+        let burst = self.settings.granted_burst_bytes();
+        let ahead = Time::from_nanos(self.granted.carried_at_ns.load(Relaxed)) - now;
+        self.granted_bytes() + bytes <= BURSTS_ON_THEIR_WAY_MAX * burst
+            && bytes <= burst
+            && ahead <= self.settings.transfer_time(burst - bytes)
+    }
+
+    /// Books the link for `bytes` that have just been granted.
+    pub(crate) fn book(&self, now: Time, bytes: u32) {
+        let time = self.settings.transfer_time(bytes);
+        let extend = |at| Some((now.max(Time::from_nanos(at)) + time).as_nanos());
+        let _ = self.granted.carried_at_ns.fetch_update(Relaxed, Relaxed, extend);
     }
 
     /// Changes one message's holding from `before` to `after`.
     pub(crate) fn exchange(&self, before: u32, after: u32) {
         if before != after {
-            self.granted_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+            self.granted.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
         }
     }
 
@@ -90,7 +114,7 @@ impl Downlink {
             .filter(|&(rival, _)| rivals & (1 << rival) != 0)
             .filter(|(_, bid)| now.as_nanos() < bid.expires_at_ns.load(Relaxed))
             .filter(|&(rival, bid)| (bid.rank.load(Relaxed), rival) < (rank, lane));
-        if self.has_room(bytes + ahead.map(|(_, bid)| bid.bytes.load(Relaxed)).sum::<u32>()) {
+        if self.has_room(now, bytes + ahead.map(|(_, bid)| bid.bytes.load(Relaxed)).sum::<u32>()) {
             return true;
         }
         let bid = &self.bids[lane];
@@ -113,10 +137,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn grants_run_no_more_than_a_burst_ahead_of_the_link() {
+        let link = Downlink::new(&Settings::default(), 1);
+        link.book(Time::ZERO, 128 << 10);
+        let has_room_at =
+            |micros| link.has_room(Time::ZERO + Duration::from_micros(micros), 12_500);
+        assert_eq!([0, 9, 11].map(has_room_at), [false, false, true]);
+    }
+
+    #[test]
     fn room_goes_to_the_best_bid_unless_its_lane_stalls() {
         let link = Downlink::new(&Settings::default(), 2);
         let (now, window) = (Time::ZERO, link.window_bytes());
-        link.exchange(0, 2 * window);
+        link.exchange(0, 6 * window);
         assert!(!link.bid(now, 0, 20, window));
         assert!(!link.bid(now, 1, 10, window));
         link.exchange(window, 0);

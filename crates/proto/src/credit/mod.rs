@@ -14,4 +14,4 @@ pub(crate) use prefix::prefix_budget;
 
 /// How soon a lane looks again at messages that it could not grant. What they wait for, a core or
 /// room on the link, is freed on other lanes without a word.
-pub(crate) const RECONSIDER_AFTER: Duration = Duration::from_micros(10);
+pub(crate) const RECONSIDER_AFTER: Duration = Duration::from_micros(20);

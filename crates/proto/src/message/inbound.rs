@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use super::RESENDS_MAX;
-use crate::Buffer;
 use crate::credit::Downlink;
 use crate::wire::{Frame, Packer};
+use crate::{Buffer, Time};
 
 /// Pieces that would leave more gaps than this are dropped, and asked for again later.
 const ISLANDS_MAX: usize = 128;
@@ -91,7 +91,8 @@ impl Inbound {
     }
 
     /// Grants a full window.
-    pub(crate) fn grant(&mut self, link: &Downlink) {
+    pub(crate) fn grant(&mut self, now: Time, link: &Downlink) {
+        link.book(now, self.credit_wanted(link));
         let received = self.size - self.missing_bytes();
         self.granted = self.granted.max(self.size.min(received + link.window_bytes()));
         self.owes_grant = true;
@@ -173,7 +174,7 @@ mod tests {
             let link = Downlink::new(&Settings::default(), 1);
             let message: Vec<u8> = (0..=255).cycle().take(400).collect();
             let (mut inbound, mut arrived) = (Inbound::new(SIZE as u32, 0), [false; SIZE]);
-            inbound.grant(&link);
+            inbound.grant(Time::ZERO, &link);
             for (start, length) in pieces {
                 let range = start..start + length;
                 let is_news = arrived.get(range.clone()).is_some_and(|flags| flags.contains(&false));

@@ -47,6 +47,7 @@ impl Server {
             claim: None,
             is_in_line: false,
             was_granted: false,
+            held: Duration::ZERO,
             timed_grant: None,
         });
         if needs_grant {
@@ -60,11 +61,12 @@ impl Server {
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
         let serial = self.requests[key].serial;
         let arriving = self.requests[key].arriving();
-        let Arriving { target, priority, deadline, .. } = *arriving;
+        let Arriving { target, priority, deadline, held, .. } = *arriving;
         let payload = arriving.inbound.take_bytes();
         self.enter(key, Stage::Running);
 
         let start = now + self.workers.start_in(target, Commitment::Committed);
+        self.requests[key].start_in = (start - arrived_at).max(held);
         let latest = arrived_at + self.patience(priority).mul_f32(WHOLE_WAIT_SHARE);
         if start > latest.min(deadline) {
             self.counters.refused_whole += 1;
@@ -104,6 +106,7 @@ impl Server {
             attempt,
             serial: self.next_serial,
             target: self.workers.find(announce.method),
+            start_in: Duration::ZERO,
             response_grant: announce.response_grant,
             forget_at,
             held_bytes: 0,

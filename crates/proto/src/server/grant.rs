@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::request::{Arriving, Stage};
-use super::{Commitment, Server};
+use super::{Commitment, Server, Target};
 use crate::Time;
 use crate::credit::{Candidate, RECONSIDER_AFTER, Rank};
 
@@ -79,8 +79,9 @@ impl Server {
             return;
         }
         loop {
-            let ranked = self.line.keys.iter().filter_map(|&key| Some((self.rank(now, key)?, key)));
-            let Some((rank, key)) = ranked.min() else { break self.link.withdraw(self.lane) };
+            let Some((rank, key)) = self.best_in_line(now) else {
+                break self.link.withdraw(self.lane);
+            };
             let wanted = self.requests[key].arriving().inbound.credit_wanted(&self.link);
             if !self.link.bid(now, self.lane, rank, wanted) {
                 break;
@@ -91,13 +92,24 @@ impl Server {
         self.line.reconsider_at = if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
     }
 
-    fn rank(&self, now: Time, key: usize) -> Option<Rank> {
-        let Stage::Arriving(arriving) = &self.requests[key].stage else { return None };
-        let missing_bytes = arriving.inbound.missing_bytes();
-        let start_in = match is_committed(arriving) {
-            true => Duration::ZERO,
-            false => self.workers.start_in(arriving.target, Commitment::Committed),
+    fn best_in_line(&self, now: Time) -> Option<(Rank, usize)> {
+        // A long line is mostly of one or two methods, and each prediction reads shared memory.
+        let mut known: [Option<(Target, Duration)>; 4] = Default::default();
+        let mut start_in = |target: Target| match &mut known[target.method % 4] {
+            Some((other, start_in)) if *other == target => *start_in,
+            slot => slot.insert((target, self.workers.start_in(target, Commitment::Committed))).1,
         };
+        let rank = |&key: &usize| {
+            let Stage::Arriving(arriving) = &self.requests[key].stage else { return None };
+            let start_in =
+                if is_committed(arriving) { Duration::ZERO } else { start_in(arriving.target) };
+            Some((self.rank(now, arriving, start_in)?, key))
+        };
+        self.line.keys.iter().filter_map(rank).min()
+    }
+
+    fn rank(&self, now: Time, arriving: &Arriving, start_in: Duration) -> Option<Rank> {
+        let missing_bytes = arriving.inbound.missing_bytes();
         let whole_in = self.line.round_trip + self.settings.transfer_time(missing_bytes) + EARLY_BY;
         let announced_at = arriving.announced_at;
         let candidate = Candidate { announced_at, missing_bytes, start_in, whole_in };
@@ -109,9 +121,9 @@ impl Server {
         self.line.leave(key);
         let arriving = self.requests[key].arriving();
         arriving.is_in_line = false;
-        arriving.inbound.grant(&self.link);
+        arriving.inbound.grant(now, &self.link);
         if !std::mem::replace(&mut arriving.was_granted, true) {
-            arriving.timed_grant = Some(now);
+            (arriving.timed_grant, arriving.held) = (Some(now), now - arriving.announced_at);
         }
         if !is_committed(arriving) {
             let committed = self.workers.claim(self.lane, arriving.target, Commitment::Committed);

@@ -5,6 +5,8 @@
 //!     └───────────┴───────────┴──► Refused        any stage ──► forgotten
 //! ```
 
+use std::time::Duration;
+
 use super::{Claim, Server, Target};
 use crate::message::{Inbound, Outbound};
 use crate::wire::Reason;
@@ -17,6 +19,9 @@ pub(super) struct Request {
     pub(super) serial: u64,
     /// `None` if the host has no such method.
     pub(super) target: Option<Target>,
+    /// Its wait for a grant or, if longer, the wait for a core that was predicted for it. Its
+    /// response reports that, which saves a second look at what all cores share.
+    pub(super) start_in: Duration,
     pub(super) response_grant: u32,
     pub(super) forget_at: Time,
     pub(super) held_bytes: usize,
@@ -43,6 +48,8 @@ pub(super) struct Arriving {
     pub(super) claim: Option<Claim>,
     pub(super) is_in_line: bool,
     pub(super) was_granted: bool,
+    /// How long it waited for its first grant.
+    pub(super) held: Duration,
     /// When the first grant was given, until the first byte answers it.
     pub(super) timed_grant: Option<Time>,
 }

@@ -16,9 +16,7 @@ struct Reporter<'a> {
 }
 
 impl Reporter<'_> {
-    fn report(&self, target: Option<Target>) -> Report {
-        let start_in = target
-            .map_or(Duration::ZERO, |target| self.workers.start_in(target, Commitment::Announced));
+    fn report(&self, start_in: Duration) -> Report {
         let pressure = if self.is_dropping { self.settings.core_wait_max } else { start_in };
         Report {
             start_us: start_in.as_micros().try_into().unwrap_or(u16::MAX),
@@ -27,9 +25,9 @@ impl Reporter<'_> {
     }
 
     fn refusal(&self, attempt: u64, reason: Reason, target: Option<Target>) -> Frame {
-        let report = self.report(target);
-        let retry_after = Duration::from_micros(report.start_us.into());
-        Frame::Refuse { attempt, reason, retry_after, report }
+        let start_in = |target| self.workers.start_in(target, Commitment::Announced);
+        let retry_after = target.map(start_in).unwrap_or_default();
+        Frame::Refuse { attempt, reason, retry_after, report: self.report(retry_after) }
     }
 }
 
@@ -85,7 +83,7 @@ fn pack_request(
     reporter: &Reporter<'_>,
     resends: &mut u64,
 ) -> bool {
-    let Request { attempt, target, .. } = *request;
+    let Request { attempt, target, start_in, .. } = *request;
     match &mut request.stage {
         Stage::Arriving(arriving) => *resends += arriving.inbound.pack(packer, attempt),
         Stage::Running => packer.frame(Frame::Running { attempt }),
@@ -93,7 +91,7 @@ fn pack_request(
         Stage::Answered(answered) => {
             if std::mem::take(&mut answered.owes_reply) {
                 let (status, size) = (answered.status, answered.body.len() as u32);
-                let report = reporter.report(target);
+                let report = reporter.report(start_in);
                 packer.head(Frame::Reply { attempt, status, size, report }, size);
             }
             return answered.outbound.pack(packer, attempt, &answered.body);

@@ -147,21 +147,21 @@ fn granted_bytes_stay_within_the_budget_in_both_directions() {
         (0..9).map(|at| world.call(at % 3, READ, (300_000, MESSAGE_BYTES_MAX))).collect();
     for _ in 0..2000 {
         world.run_for(micros(5));
-        assert!(world.host.link.granted_bytes() <= 128 << 10);
-        assert!(world.clients[0].origin.credit_held_bytes() <= 512 << 10);
+        assert!(world.host.link.granted_bytes() <= 384 << 10);
+        assert!(world.clients[0].origin.credit_held_bytes() <= 768 << 10);
     }
     assert!(calls.iter().all(|&call| world.is_answered(call)));
 }
 
 #[test]
 fn the_credit_of_a_sender_that_dies_expires() {
-    let mut world = world(Grants::Cpu, 3);
-    world.call(0, READ, (MESSAGE_BYTES_MAX, 8));
-    world.call(1, READ, (MESSAGE_BYTES_MAX, 8));
+    let mut world = world(Grants::Cpu, 7);
+    (0..6).for_each(|client| _ = world.call(client, READ, (MESSAGE_BYTES_MAX, 8)));
     world.run_for(micros(30));
-    assert_eq!(world.host.link.granted_bytes(), 128 << 10);
-    (world.clients[0].is_cut_off, world.clients[1].is_cut_off) = (true, true);
-    let call = world.call(2, READ, (10_000, 8));
+    world.clients[..6].iter_mut().for_each(|client| client.is_cut_off = true);
+    world.run_for(micros(300));
+    assert_eq!(world.host.link.granted_bytes(), 384 << 10);
+    let call = world.call(6, READ, (10_000, 8));
     world.run_for(micros(700));
     assert!(world.is_answered(call));
     assert_eq!((world.host.link.granted_bytes(), world.host.workers.open_claims()), (0, 0));
