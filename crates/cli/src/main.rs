@@ -6,7 +6,7 @@ mod node;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{bench, demo, gateway, keys, serve, up};
+use commands::{bench, demo, gateway, keys, serve, shard, up};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
@@ -35,6 +35,9 @@ enum Command {
     Get(keys::GetArguments),
     /// Saves a value under a key.
     Set(keys::SetArguments),
+    /// Shows how shards are doing, and restarts one that cannot safely go on.
+    #[command(subcommand)]
+    Shard(shard::Command),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -47,6 +50,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Gateway(arguments) => gateway::run(arguments),
         Command::Get(arguments) => keys::get(arguments),
         Command::Set(arguments) => keys::set(arguments),
+        Command::Shard(command) => shard::run(command),
     }
 }
 

@@ -80,11 +80,19 @@ impl CacheFlags {
         let map = self.map.load()?;
         let cache = Cache::new(&map, &self.cache).context("change --cache")?;
         let [read, write] = [read_timeout_ms, write_timeout_ms].map(Duration::from_millis);
-        let server = map.servers.first().context("the map has no servers; change --map")?;
-        let host = Host::bind(config((address_facing(server.address)?, 0).into()))?.start()?;
+        let host = calling_host(&map, config)?;
         let session = cache.with_timeouts(read, write).session(host.client());
         Ok((host, session))
     }
+}
+
+/// A host that only calls the servers of `map`.
+pub(crate) fn calling_host(
+    map: &ShardMap,
+    config: impl FnOnce(SocketAddr) -> Config,
+) -> Result<Host> {
+    let server = map.servers.first().context("the map has no servers; change --map")?;
+    Ok(Host::bind(config((address_facing(server.address)?, 0).into()))?.start()?)
 }
 
 /// The range that a flag in milliseconds may have.
@@ -118,7 +126,9 @@ pub(crate) async fn listen(address: SocketAddr, flag: &str) -> Result<TcpListene
 
 /// Warnings go to standard error. `RUST_LOG=info` shows more.
 pub(crate) fn start_logging() {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn".into());
+    // The log store warns of the unused end of its last file at every start.
+    let filter =
+        EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,raft_engine=error".into());
     let format = tracing_subscriber::fmt().with_ansi(std::io::stderr().is_terminal());
     format.with_env_filter(filter).with_writer(std::io::stderr).init();
 }

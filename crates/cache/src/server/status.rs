@@ -43,7 +43,8 @@ fn explain(slot: &Slot, problem: &Problem) -> String {
         names.sort_unstable();
         names.join(" and ")
     };
-    let trust = format!("`oncue shard trust {}/{} --server NAME`", slot.cache, slot.shard);
+    let trust =
+        format!("`oncue shard trust {}/{} --server NAME --map FILE`", slot.cache, slot.shard);
     match problem {
         Problem::CatchingUp => "it is catching up".into(),
         Problem::WaitingFor(ranks) => format!(

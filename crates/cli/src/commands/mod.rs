@@ -5,4 +5,5 @@ pub(crate) mod demo;
 pub(crate) mod gateway;
 pub(crate) mod keys;
 pub(crate) mod serve;
+pub(crate) mod shard;
 pub(crate) mod up;

@@ -2,5 +2,6 @@
 
 mod errors;
 mod gateway;
+mod shard;
 mod support;
 mod up;

@@ -1,0 +1,147 @@
+//! `oncue shard status` and `oncue shard trust`.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use oncue::{Client, Config, Outcome};
+use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
+use tokio::task::JoinSet;
+
+use crate::node::{self, MapFlag};
+
+/// A busy server refuses at once, so a call is repeated this often until its time is up.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Prints a line for each replica, and fails if any has a problem.
+    Status(Cluster),
+    /// Lets a stopped shard go on from one server's replica. The other replicas discard their
+    /// data, so writes that only they had are lost.
+    Trust {
+        /// The shard, as `status` names it.
+        #[arg(value_name = "CACHE/NUMBER", value_parser = parse_shard)]
+        shard: (String, usize),
+        /// The server to trust: usually the one whose log ends at the highest term, then index.
+        #[arg(long, value_name = "NAME")]
+        server: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Cluster {
+    #[command(flatten)]
+    map: MapFlag,
+    /// How long to wait for a server.
+    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = node::milliseconds())]
+    timeout_ms: u64,
+}
+
+fn parse_shard(text: &str) -> Result<(String, usize), &'static str> {
+    let shard = text
+        .rsplit_once('/')
+        .and_then(|(cache, number)| Some((cache.into(), number.parse().ok()?)));
+    shard.ok_or("write a cache and a shard's number, such as default/0")
+}
+
+pub(crate) fn run(command: Command) -> Result<()> {
+    let (Command::Status(cluster) | Command::Trust { cluster, .. }) = &command;
+    let (map, timeout) = (cluster.map.load()?, Duration::from_millis(cluster.timeout_ms));
+    let host = node::calling_host(&map, Config::new)?;
+    let caller = Caller {
+        client: host.client().with_timeout(timeout),
+        give_up_at: Instant::now() + timeout,
+    };
+    node::runtime(1)?.block_on(async {
+        match &command {
+            Command::Status(_) => status(&map, &caller).await,
+            Command::Trust { shard, server, .. } => trust(&map, &caller, shard, server).await,
+        }
+    })
+}
+
+#[derive(Clone)]
+struct Caller {
+    client: Client,
+    give_up_at: Instant,
+}
+
+impl Caller {
+    async fn insist<T, Call: Future<Output = Outcome<T>>>(
+        &self,
+        call: impl Fn() -> Call,
+    ) -> Outcome<T> {
+        loop {
+            match call().await {
+                Outcome::Busy if Instant::now() < self.give_up_at => {
+                    tokio::time::sleep(RETRY_INTERVAL).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+async fn status(map: &ShardMap, caller: &Caller) -> Result<()> {
+    let mut calls = JoinSet::new();
+    for ServerEntry { name, address } in map.servers.clone() {
+        let caller = caller.clone();
+        calls.spawn(async move {
+            let outcome = caller.insist(|| admin::status(&caller.client, address)).await;
+            outcome.into_result().map_err(|error| format!("{name} at {address}: {error}"))
+        });
+    }
+    let (mut replicas, mut silent) = (Vec::<ReplicaStatus>::new(), Vec::new());
+    for result in calls.join_all().await {
+        match result {
+            Ok(statuses) => replicas.extend(statuses),
+            Err(line) => silent.push(line),
+        }
+    }
+    replicas.sort_by_key(|replica| (replica.cache.clone(), replica.shard, replica.server.clone()));
+    silent.sort();
+    let mut output = std::io::stdout().lock();
+    for line in replicas.iter().map(ToString::to_string).chain(silent.iter().cloned()) {
+        writeln!(output, "{line}")?;
+    }
+    let troubled =
+        replicas.iter().filter(|replica| !replica.ready || replica.problem.is_some()).count();
+    ensure!(
+        troubled + silent.len() == 0,
+        "replicas with a problem: {troubled}; silent servers: {}",
+        silent.len()
+    );
+    Ok(())
+}
+
+async fn trust(
+    map: &ShardMap,
+    caller: &Caller,
+    (cache, shard): &(String, usize),
+    server: &str,
+) -> Result<()> {
+    let index = map.server_index(server).context("change --server")?;
+    let shards = &map.cache(cache)?.shards;
+    let holders = shards
+        .get(*shard)
+        .with_context(|| format!("{cache} has shards 0 to {}", shards.len() - 1))?;
+    let names: Vec<_> = holders.iter().map(|&holder| map.servers[holder].name.as_str()).collect();
+    ensure!(
+        holders.contains(&index),
+        "{cache}/{shard} is on {}; change --server",
+        names.join(", ")
+    );
+    let address = map.servers[index].address;
+    match caller.insist(|| admin::trust(&caller.client, address, cache, *shard)).await {
+        Outcome::Response(Ok(())) => {}
+        Outcome::Response(Err(error)) => bail!("{error}"),
+        Outcome::Busy => bail!("{server} is busy or down, so nothing was done; try again"),
+        Outcome::Timeout => {
+            bail!("{server} did not answer; see `oncue shard status` before you try again")
+        }
+    }
+    Ok(writeln!(std::io::stdout(), "{cache}/{shard} goes on from the replica on {server}")?)
+}

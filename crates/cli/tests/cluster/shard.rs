@@ -1,0 +1,57 @@
+//! `oncue shard`.
+
+use nix::sys::signal::Signal;
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, is_gone, oncue, respawn, signal};
+
+#[test]
+fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let shard = |arguments: &[&str]| {
+        let output = oncue(&[&["shard"], arguments, &["--map", &cluster.map]].concat());
+        (
+            output.status.success(),
+            String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+        )
+    };
+    let (request, reply) = cluster.connect(0).fill(50);
+    let keys_on_s2 = |text: &str| -> u32 {
+        let lines = text.lines().filter(|line| line.contains(" on s2: "));
+        lines
+            .map(|line| {
+                line.split(", ").nth(1).unwrap().trim_end_matches(" keys").parse::<u32>().unwrap()
+            })
+            .sum()
+    };
+    wait_until(
+        "s2 has every key",
+        || matches!(shard(&["status"]), (true, text) if keys_on_s2(&text) == 50),
+    );
+    assert!(
+        matches!(shard(&["trust", "default/0", "--server", "s9"]), (false, text) if text.contains("--server"))
+    );
+
+    // Two servers die. One stays dead, and the other comes back with nothing.
+    for server in &cluster.nodes.servers[..2] {
+        signal(server.pid, Signal::SIGKILL);
+        wait_until("it is gone", || is_gone(server.pid));
+    }
+    std::fs::remove_dir_all(&cluster.nodes.servers[1].data_dir).unwrap();
+    let _restarted = respawn(&cluster.nodes.servers[1].command);
+    wait_until("it says why", || {
+        let (healthy, text) = shard(&["status", "--timeout-ms", "500"]);
+        !healthy
+            && text.matches("cannot safely go on without s0,").count() == 6
+            && text.contains("s0 at ")
+    });
+
+    for name in ["default/0", "default/1", "default/2"] {
+        wait_until("it is trusted", || shard(&["trust", name, "--server", "s2"]).0);
+    }
+    wait_until("both are ready", || {
+        (1..3).all(|server| cluster.http(server, "/ready").contains(" 200 "))
+    });
+    cluster.connect(0).expect(&request, &reply);
+}
