@@ -164,6 +164,8 @@ impl Replica {
         self.notice_new_shard(self.log_end());
         self.restart.reform_after = self.now + self.restart.reform_wait;
         self.restart.reform_wait = REFORM_WAIT_MAX.min(self.restart.reform_wait * 2);
+        // Only the incarnations that are here now are asked, and only once. One that starts later
+        // may have led a higher term since the first vote was cast, and forgotten it.
         for (rank, _) in attendance {
             let request = Body::Reform { term, log_end: self.log_end() };
             let own = rank == self.settings.rank;

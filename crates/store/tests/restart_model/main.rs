@@ -23,6 +23,8 @@ enum Rule {
     MajorityReforms,
     /// A replica that voted for a reform does so again when asked again, as in an election.
     ReformVotesRepeat,
+    /// A reform also asks replicas that restarted after it began.
+    ReformAsksLatecomers,
     /// The shipped rule, beyond what it promises.
     TwoBadDisks,
 }
@@ -77,6 +79,7 @@ fn every_weaker_rule_is_unsafe() {
         Rule::SuspectsAcknowledge,
         Rule::MajorityReforms,
         Rule::ReformVotesRepeat,
+        Rule::ReformAsksLatecomers,
         Rule::TwoBadDisks,
     ] {
         let found = BOUNDS.iter().find_map(|&bounds| check(rule, bounds).discovery(SAFETY));

@@ -113,7 +113,13 @@ impl Shard {
             }
             Role::Candidate { reform } => {
                 let ask = Body::AskVote { log_end: from.log_end(), reform };
-                Some(from.message((to.rank, to.incarnation), ask))
+                let roll_is_fixed = reform && self.rule != Rule::ReformAsksLatecomers;
+                Some(
+                    from.message(
+                        if roll_is_fixed { known } else { (to.rank, to.incarnation) },
+                        ask,
+                    ),
+                )
             }
             _ => None,
         }
@@ -207,6 +213,9 @@ impl Model for Shard {
             Action::Campaign { rank, term, reform } => {
                 let replica = &mut state.replicas[usize::from(rank)];
                 replica.become_follower();
+                for other in before.replicas.iter().filter(|other| reform && other.rank != rank) {
+                    replica.peers[usize::from(other.rank)].incarnation = other.incarnation;
+                }
                 (replica.term, replica.vote, replica.role) =
                     (term, Some(rank), Role::Candidate { reform });
             }
