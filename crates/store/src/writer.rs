@@ -19,7 +19,11 @@ const ATTEMPT_TIME_MIN: Duration = Duration::from_millis(2);
 const ATTEMPT_TIME: Duration = Duration::from_millis(12);
 const ATTEMPT_TIME_PER_KIB: Duration = Duration::from_micros(25);
 /// Enough to be redirected and to learn the log time. Later attempts wait for an election, so they pause first.
-const ATTEMPTS_WITHOUT_PAUSE: u32 = 3;
+const ATTEMPTS_WITHOUT_PAUSE: u32 = 4;
+/// A probe is answered without a flush, and giving up on it costs nothing.
+const PROBE_TIME: Duration = Duration::from_millis(5);
+/// An expiry counted from a log time older than this may be too near for the leader to accept.
+const LOG_TIME_AGE_MAX: Duration = Duration::from_millis(1_200);
 
 /// How a write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +34,17 @@ pub enum Ending {
     Busy,
     /// It may have run, or may yet, once.
     Timeout,
+}
+
+/// What a writer has learned of its shard. No promise rests on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hints {
+    /// The best guess at the leader.
+    pub leader: usize,
+    /// The latest log time heard.
+    pub time_ms: u64,
+    /// When that was.
+    pub heard_at: Option<Time>,
 }
 
 /// One attempt to send. The transport must deliver it at most once.
@@ -71,6 +86,12 @@ struct Flight<Tag> {
     attempts: u32,
     /// Attempts that were not definitely refused, and so may have run.
     unknown: u32,
+    /// Attempts and probes that got no clear answer.
+    silences: u32,
+    /// Sent in place of the request until it brings the log time. It has expired, so it never runs.
+    /// Otherwise a dead leader and then a refusal as expired would make a needless `Timeout`.
+    probe: Option<WriteRequest>,
+    sent_at: Time,
 }
 
 /// Orders, retries and ends one client's writes to one shard. `Tag` is how the caller tells its writes apart.
@@ -81,6 +102,7 @@ pub struct Writer<Tag> {
     sequence: u64,
     leader: usize,
     known: Progress,
+    time_heard_at: Option<Time>,
     phase: Phase,
     flight: Option<Flight<Tag>>,
     waiting: VecDeque<(Write, Time, Tag)>,
@@ -97,6 +119,7 @@ impl<Tag> Writer<Tag> {
             sequence: 0,
             leader: 0,
             known,
+            time_heard_at: None,
             phase: Phase::Ready,
             flight: None,
             waiting,
@@ -113,17 +136,18 @@ impl<Tag> Writer<Tag> {
         }
     }
 
-    /// Passes on what other clients have learned of the shard, which saves attempts.
-    pub fn learn(&mut self, leader: usize, time_ms: u64) {
-        self.known.time_ms = self.known.time_ms.max(time_ms);
-        if self.flight.is_none() && leader < self.replicas {
-            self.leader = leader;
-        }
+    /// What it knows that would save other writers to the shard some attempts.
+    pub fn hints(&self) -> Hints {
+        Hints { leader: self.leader, time_ms: self.known.time_ms, heard_at: self.time_heard_at }
     }
 
-    /// The best guess at the leader.
-    pub fn leader(&self) -> usize {
-        self.leader
+    /// Takes the hints of another writer.
+    pub fn learn(&mut self, hints: Hints) {
+        self.known.time_ms = self.known.time_ms.max(hints.time_ms);
+        self.time_heard_at = self.time_heard_at.max(hints.heard_at);
+        if self.flight.is_none() && hints.leader < self.replicas {
+            self.leader = hints.leader;
+        }
     }
 
     /// A position that covers every saved write, and the latest log time heard.
@@ -154,10 +178,15 @@ impl<Tag> Writer<Tag> {
         let Some(flight) = &mut self.flight else { return Step::Wait };
         self.phase = Phase::Sent;
         flight.attempts += 1;
-        let time = ATTEMPT_TIME * (1 + flight.unknown)
-            + ATTEMPT_TIME_PER_KIB * (flight.bytes >> 10) as u32;
-        let deadline = flight.deadline.min(now + time);
-        Step::Send(Attempt { replica: self.leader, request: &flight.request, deadline })
+        flight.sent_at = now;
+        let (request, time) = match &flight.probe {
+            Some(probe) => (probe, PROBE_TIME),
+            None => {
+                (&flight.request, ATTEMPT_TIME + ATTEMPT_TIME_PER_KIB * (flight.bytes >> 10) as u32)
+            }
+        };
+        let deadline = flight.deadline.min(now + time * (1 + flight.silences));
+        Step::Send(Attempt { replica: self.leader, request, deadline })
     }
 
     /// Ends a [`Step::Pause`].
@@ -177,10 +206,12 @@ impl<Tag> Writer<Tag> {
             Answer::Done(replies, progress) if replies.len() == flight.tags.len() => {
                 self.known.position = self.known.position.max(progress.position);
                 self.known.time_ms = self.known.time_ms.max(progress.time_ms);
+                self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
                 self.end(replies.into_iter().map(Ending::Saved));
             }
             Answer::Done(..) | Answer::Unknown => {
-                flight.unknown += 1;
+                flight.unknown += u32::from(flight.probe.is_none());
+                flight.silences += 1;
                 self.leader = next;
             }
             Answer::Refused(Refusal::NotLeader(hint)) => {
@@ -188,6 +219,8 @@ impl<Tag> Writer<Tag> {
             }
             Answer::Refused(Refusal::Expired { time_ms }) => {
                 self.known.time_ms = self.known.time_ms.max(time_ms);
+                self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
+                flight.probe = None;
                 if flight.unknown > 0 {
                     return self.give_up();
                 }
@@ -233,6 +266,43 @@ impl<Tag> Writer<Tag> {
         let expires_ms = self.known.time_ms + REQUEST_LIFE_MS;
         let request =
             WriteRequest { client: self.client, sequence: self.sequence, expires_ms, writes };
-        Some(Flight { request, tags, bytes, deadline, attempts: 0, unknown: 0 })
+        let time_is_stale =
+            self.time_heard_at.is_none_or(|heard_at| heard_at + LOG_TIME_AGE_MAX < now);
+        let probe =
+            time_is_stale.then(|| WriteRequest { expires_ms: 0, writes: Vec::new(), ..request });
+        Some(Flight {
+            request,
+            tags,
+            bytes,
+            deadline,
+            attempts: 0,
+            unknown: 0,
+            silences: 0,
+            probe,
+            sent_at: now,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_client_gets_past_a_dead_leader() {
+        let mut writer = Writer::new(1, 3);
+        writer.push(Write::delete("k"), Time::from_millis(22), ());
+        let done = Answer::Done(vec![Reply::Deleted], Progress::default());
+        let expired = Answer::Refused(Refusal::Expired { time_ms: 90_000 });
+        let mut now = Time::ZERO;
+        for (replica, expires_ms, answer) in
+            [(0, 0, Answer::Unknown), (1, 0, expired), (1, 93_000, done)]
+        {
+            let Step::Send(attempt) = writer.poll(now) else { panic!("it should send") };
+            assert_eq!((attempt.replica, attempt.request.expires_ms), (replica, expires_ms));
+            now = if answer == Answer::Unknown { attempt.deadline } else { now };
+            writer.handle_answer(answer);
+        }
+        assert_eq!(writer.take_ended(), [((), Ending::Saved(Reply::Deleted))]);
     }
 }

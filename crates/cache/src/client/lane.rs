@@ -1,7 +1,6 @@
 //! One session's writes to one shard: a [`Writer`], put on the transport.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
 use oncue_store::{Answer, Ending, Refusal, Step, Writer, decode, encode};
@@ -76,14 +75,13 @@ impl Lane {
         let now = crate::now();
         match input {
             Input::Write(write, done) => {
-                writer.learn(place.leader_hint.load(Relaxed), place.time_hint_ms.load(Relaxed));
+                writer.learn(place.hints());
                 writer.push(write, now + self.routes.cache.write_timeout, done);
             }
             Input::Answer(answer) => {
                 writer.handle_answer(answer);
                 self.routes.advance(self.shard, writer.progress().position);
-                place.leader_hint.store(writer.leader(), Relaxed);
-                place.time_hint_ms.fetch_max(writer.progress().time_ms, Relaxed);
+                place.share(writer.hints());
             }
             Input::Error(_) => writer.handle_answer(Answer::Refused(Refusal::Invalid)),
             Input::Resume => writer.resume(),

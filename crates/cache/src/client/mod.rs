@@ -11,9 +11,11 @@ mod session;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use oncue_store::Hints;
 pub use position::Position;
 pub use read::{Item, ReadSink, Reader};
 pub use session::Session;
@@ -42,6 +44,28 @@ struct ShardPlace {
     read_rank: Option<usize>,
     leader_hint: AtomicUsize,
     time_hint_ms: AtomicU64,
+    /// Zero for never.
+    time_heard_at_ns: AtomicU64,
+}
+
+impl ShardPlace {
+    fn hints(&self) -> Hints {
+        // Read first and written last, so that a log time is never older than it seems.
+        let heard_at_ns = self.time_heard_at_ns.load(Acquire);
+        let heard_at = (heard_at_ns > 0).then(|| Duration::from_nanos(heard_at_ns));
+        Hints {
+            leader: self.leader_hint.load(Relaxed),
+            time_ms: self.time_hint_ms.load(Relaxed),
+            heard_at,
+        }
+    }
+
+    fn share(&self, hints: Hints) {
+        self.leader_hint.store(hints.leader, Relaxed);
+        self.time_hint_ms.fetch_max(hints.time_ms, Relaxed);
+        self.time_heard_at_ns
+            .fetch_max(hints.heard_at.unwrap_or_default().as_nanos() as u64, Release);
+    }
 }
 
 impl Cache {
@@ -65,6 +89,7 @@ impl Cache {
             read_rank: servers.iter().position(|&server| Some(server) == read_server),
             leader_hint: AtomicUsize::new(0),
             time_hint_ms: AtomicU64::new(0),
+            time_heard_at_ns: AtomicU64::new(0),
         };
         pause::start();
         Ok(Self {

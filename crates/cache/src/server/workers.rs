@@ -13,7 +13,7 @@ use super::shared::Shared;
 
 const WRITE_RETRY: Duration = Duration::from_millis(100);
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
-const TIDY_INTERVAL: Duration = Duration::from_millis(100);
+const TIDY_INTERVAL: Duration = Duration::from_millis(200);
 /// Saves are gathered into one flush up to about this much.
 const FLUSH_BYTES_MAX: usize = 8 << 20;
 

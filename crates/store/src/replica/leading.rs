@@ -63,7 +63,7 @@ impl Replica {
     pub(super) fn election_due_at(&self) -> Option<Time> {
         let wait = match self.node.raft.state {
             // Asking again disturbs nobody.
-            StateRole::PreCandidate => BEAT,
+            StateRole::PreCandidate => BEAT / 2,
             _ => ELECTION,
         } + ELECTION_STAGGER * self.settings.rank as u32;
         let able = self.may_campaign() && self.is_flushed() && !self.is_reforming();

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::Table;
 
 /// Heartbeats fall on multiples of this, so that those of all the shards on a host leave together.
-pub(super) const BEAT: Duration = Duration::from_millis(25);
+pub(super) const BEAT: Duration = Duration::from_millis(40);
 /// A follower that heard its leader this recently helps nobody to replace it.
-pub(super) const LOYALTY: Duration = Duration::from_millis(50);
+pub(super) const LOYALTY: Duration = Duration::from_millis(65);
 /// The silence after which the first replica campaigns: longer than a beat and a stall of the machine together.
-pub(super) const ELECTION: Duration = Duration::from_millis(70);
+pub(super) const ELECTION: Duration = Duration::from_millis(90);
 /// Each later replica waits this much longer, which avoids split votes without randomness.
-pub(super) const ELECTION_STAGGER: Duration = Duration::from_millis(15);
+pub(super) const ELECTION_STAGGER: Duration = Duration::from_millis(12);
 /// A peer that has been silent for longer is taken to be away.
 pub(super) const PRESENCE: Duration = Duration::from_millis(150);
 /// A leader that no majority has answered for this long steps down.
