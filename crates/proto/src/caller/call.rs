@@ -108,20 +108,23 @@ impl<T> Caller<T> {
     }
 
     /// An attempt has made no progress for too long. The likeliest cause is an overloaded server,
-    /// to which more datagrams are fuel, so one that has heard nothing spends budget at first.
+    /// to which more datagrams are fuel, so of those that have heard nothing only a call's newest
+    /// probes, and at first that costs budget.
     fn on_overdue(&mut self, now: Time, key: usize, attempt: usize) {
         let rounds = self.note_overdue(now, attempt);
         let is_long_overdue = rounds > BUDGETED_ROUNDS;
-        let was_hedged = self.hedge(now, key, attempt, is_long_overdue);
-        let is_free = is_long_overdue || self.attempts[attempt].has_progressed;
-        if is_free || (!was_hedged && self.take_extra(key)) {
+        self.hedge(now, key, attempt, is_long_overdue);
+        let is_newest = self.calls[key].attempts.last() == Some(&attempt);
+        if self.attempts[attempt].has_progressed
+            || (is_newest && (is_long_overdue || self.take_extra(key)))
+        {
             self.probe(now, attempt);
         }
     }
 
     /// Starts a read again beside its `slow` attempt. A probe repairs losses, but it cannot help
     /// a request that is in the hands of a stalled core or a dead server.
-    fn hedge(&mut self, now: Time, key: usize, slow: usize, is_long_overdue: bool) -> bool {
+    fn hedge(&mut self, now: Time, key: usize, slow: usize, is_long_overdue: bool) {
         let open = &self.calls[key];
         let is_useful = !open.call.is_write
             && open.call.may_hedge
@@ -130,18 +133,16 @@ impl<T> Caller<T> {
             && open.attempts_made < ATTEMPTS_MAX
             && (open.call.payload.len() <= HEDGED_BYTES_MAX || is_long_overdue);
         if !is_useful {
-            return false;
+            return;
         }
         let replica = self.next_replica(now, key);
         let is_silent = |replica: usize| self.calls[key].call.replicas.routes[replica].is_silent();
         // Leaving a dead server moves load. It does not add any.
         let is_failover = is_silent(self.attempts[slow].replica) && !is_silent(replica);
-        let is_allowed = (is_long_overdue && is_failover) || self.take_extra(key);
-        if is_allowed {
+        if (is_long_overdue && is_failover) || self.take_extra(key) {
             self.counters.hedges += 1;
             self.open_attempt(now, key, replica);
         }
-        is_allowed
     }
 
     pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, after: Duration) {
