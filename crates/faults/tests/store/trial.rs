@@ -41,7 +41,14 @@ impl Trial {
             }
         }
         trial.add_client(trial.cluster.session(None, false), false, Client::follow_token);
-        (0..SERVERS).for_each(|server| trial.add_prober(server));
+        for server in 0..SERVERS {
+            trial.add_client(
+                trial.cluster.session(Some(server), false),
+                false,
+                Client::read_latest,
+            );
+            trial.add_prober(server);
+        }
         if setup.has_ballast {
             trial.add_client(trial.cluster.session(None, true), true, Client::write_ballast);
         }
@@ -60,7 +67,12 @@ impl Trial {
         }
     }
 
-    fn add_client(&mut self, door: Door, is_patient: bool, work: fn(&mut Client, &mut SmallRng)) {
+    pub(crate) fn add_client(
+        &mut self,
+        door: Door,
+        is_patient: bool,
+        work: fn(&mut Client, &mut SmallRng),
+    ) {
         let mut client = Client::new(door, !is_patient, &self.commons);
         self.repeat(move |random| work(&mut client, random));
     }
@@ -97,7 +109,9 @@ impl Trial {
         let goal = count(self.tally()) + more;
         self.cluster.nodes.wait_until(what, || {
             self.crew.assert_running();
-            count(self.commons.journal.lock().tally) >= goal
+            let journal = self.commons.journal.lock();
+            assert!(journal.findings.is_clean(), "{}", journal.findings);
+            count(journal.tally) >= goal
         });
     }
 

@@ -1,12 +1,13 @@
-//! Servers that run out of disk or memory.
+//! Servers that run out of disk, memory or time.
 
 use futures_lite::future::block_on;
 use oncue::Outcome;
 use oncue_cache::{ReplicaStatus, Write};
 use oncue_faults::Volume;
-use oncue_rig::DiskState::Kept;
+use oncue_rig::DiskState::{Empty, Kept};
 use oncue_testing::{Need, require};
 
+use crate::clients::Client;
 use crate::cluster::{SERVERS, SHARDS, Setup};
 use crate::trial::Trial;
 
@@ -92,6 +93,24 @@ fn the_memory_limit_refuses_writes_and_evicts_nothing() {
         );
         let delete = || block_on(session.write(Write::delete(key.clone()))).into_result().is_ok();
         trial.cluster.nodes.wait_until("a filler is deleted", delete);
+    }
+    trial.finish();
+}
+
+#[test]
+fn leaders_die_under_a_flood() {
+    let mut trial = Trial::start(Setup::default());
+    for is_patient in [false, true, false, true] {
+        trial.add_client(trial.cluster.session(None, is_patient), is_patient, Client::flood);
+    }
+    let connection = trial.cluster.connect(false);
+    trial.add_client(connection, false, Client::flood);
+    trial.await_more("the flood is refused", 1000, |tally| tally.writes_refused);
+    for (server, disk) in [(0, Kept), (1, Empty), (2, Kept)] {
+        trial.cluster.nodes.kill(server);
+        trial.await_progress_without(server);
+        trial.cluster.restart(server, disk);
+        trial.await_recovery();
     }
     trial.finish();
 }

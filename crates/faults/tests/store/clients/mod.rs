@@ -1,26 +1,25 @@
 //! What the clients do. Each method is one round of one kind of load.
 
+mod numbers;
+mod pipeline;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use oncue::Outcome;
-use oncue_cache::{Change, Reply, VALUE_BYTES_MAX, Value, Write};
+use oncue_cache::VALUE_BYTES_MAX;
 use oncue_faults::now_ns;
-use oncue_history::linearizability::{Answer, Operation, Request};
 use oncue_history::{Event, Promise};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
+pub(crate) use self::pipeline::Step;
+use self::pipeline::out_of_turn;
 use crate::doors::{Call, Door, Ended, Said};
-use crate::journal::{Journal, LISTS, Occasion, REGISTERS, name, register_value};
-
-/// Clients move to a new number key after this many operations, which bounds the checker's search.
-const OPERATIONS_A_NUMBER: u64 = 64;
-/// A timeout counts as this many of those.
-const TIMEOUT_WEIGHT: u64 = 12;
+use crate::journal::{Journal, LISTS, Occasion, REGISTERS, name};
 
 /// What all of a test's clients share.
 #[derive(Default)]
@@ -29,6 +28,9 @@ pub(crate) struct Commons {
     /// For clients, writes and values alike.
     last_id: AtomicU32,
     number_tickets: AtomicU64,
+    last_saved_list: AtomicU64,
+    /// The last connection that worked on lists, at the patient gateway and at the other.
+    last_connections: [AtomicU32; 2],
     /// The last position that a client put up, its owner, and when it was taken.
     token: Mutex<Option<(String, u32, u64)>>,
 }
@@ -37,14 +39,6 @@ impl Commons {
     fn new_id(&self) -> u32 {
         self.last_id.fetch_add(1, SeqCst) + 1
     }
-}
-
-/// A step of a pipeline.
-pub(crate) enum Step {
-    Append(u64),
-    Overwrite { key: u64, bytes: usize },
-    Read(Vec<u64>),
-    LinearizableRead(u64),
 }
 
 pub(crate) struct Client {
@@ -81,10 +75,16 @@ impl Client {
             9 => Step::Read(LISTS.choose_multiple(random, 4)),
             _ => Step::Read(vec![list]),
         });
-        self.run(&steps.collect::<Vec<_>>());
+        if self.run(&steps.collect::<Vec<_>>()) {
+            self.commons.last_saved_list.store(list, SeqCst);
+        }
+        let taken_ns = now_ns();
         if let Some(session) = self.door.session() {
-            let taken_ns = now_ns();
             *self.commons.token.lock() = Some((session.position().to_string(), self.id, taken_ns));
+        } else {
+            // Connections to one gateway see each other's writes, as if they passed tokens.
+            let last = &self.commons.last_connections[usize::from(self.has_default_timeouts)];
+            self.note_token(last.swap(self.id, SeqCst), taken_ns);
         }
     }
 
@@ -103,14 +103,30 @@ impl Client {
     pub(crate) fn follow_token(&mut self, random: &mut SmallRng) {
         let Some((token, from, start_ns)) = self.commons.token.lock().clone() else { return };
         self.door.session().unwrap().observe(&token.parse().unwrap()).unwrap();
-        let mut journal = self.commons.journal.lock();
-        journal.add(
-            Occasion { client: self.id, key: 0, start_ns, end_ns: now_ns() },
-            Event::Token { from },
-        );
-        journal.tally.tokens += 1;
-        drop(journal);
+        self.note_token(from, start_ns);
         self.run(&[Step::Read(LISTS.choose_multiple(random, 4))]);
+    }
+
+    fn note_token(&self, from: u32, start_ns: u64) {
+        let occasion = Occasion { client: self.id, key: 0, start_ns, end_ns: now_ns() };
+        let mut journal = self.commons.journal.lock();
+        journal.add(occasion, Event::Token { from });
+        journal.tally.tokens += 1;
+    }
+
+    /// A client that never writes keeps asking a deposed leader, which must not answer by itself.
+    pub(crate) fn read_latest(&mut self, _: &mut SmallRng) {
+        self.run(&[Step::LinearizableRead(self.commons.last_saved_list.load(SeqCst))]);
+    }
+
+    /// More writes at once than a session will hold, and then a wide read.
+    pub(crate) fn flood(&mut self, random: &mut SmallRng) {
+        let (list, key) = (random.random_range(LISTS), random.random_range(REGISTERS));
+        let write = |turn| {
+            if turn % 50 == 0 { Step::Append(list) } else { Step::Overwrite { key, bytes: 100 } }
+        };
+        let read = Step::Read(LISTS.chain(REGISTERS).collect());
+        self.run(&(0..1500).map(write).chain([read]).collect::<Vec<_>>());
     }
 
     /// As a client that has seen nothing, reads from a server that started at `started_ns`. If that
@@ -161,70 +177,6 @@ impl Client {
         all_answered
     }
 
-    /// One operation of any kind on the current number key.
-    pub(crate) fn work_on_numbers(&mut self, random: &mut SmallRng) {
-        let key = self.commons.number_tickets.fetch_add(1, SeqCst) / OPERATIONS_A_NUMBER;
-        // Increments never carry one of these as far as the next, so no value comes up twice.
-        let new = u64::from(self.commons.new_id()) << 16;
-        let value = Value { bytes: new.to_string().into(), flags: 0, ttl: None };
-        let (request, change) = match (random.random_range(0..12), self.last_number.take()) {
-            (0..8, Some((of, old, cas))) if of == key => {
-                (Request::Swap { old, new }, Some(Change::Cas(value, cas)))
-            }
-            (0, _) => (Request::Set(new), Some(Change::Set(value))),
-            (1 | 2, _) => (Request::Add(new), Some(Change::Add(value))),
-            (3, _) => (Request::Replace(new), Some(Change::Replace(value))),
-            (4, _) => (Request::Delete, Some(Change::Delete)),
-            (5..9, _) => (Request::Increment(1), Some(Change::Increment(1))),
-            _ => (Request::Get, None),
-        };
-        let (name, is_session) = (format!("number{key}"), self.door.session().is_some());
-        let call = match change {
-            Some(change) => Call::Write(Write::new(name, change)),
-            None if is_session => Call::LinearizableRead(name),
-            None => Call::Read(vec![name]),
-        };
-        let Ended { start_ns, end_ns, said } = self.exchange(&[call]).remove(0);
-        let Some(answer) = self.answer(key, request, said) else { return };
-        if answer == Answer::Unknown {
-            self.commons.number_tickets.fetch_add(TIMEOUT_WEIGHT, SeqCst);
-        }
-        if is_session || request != Request::Get {
-            let mut journal = self.commons.journal.lock();
-            journal.tally.number_operations += 1;
-            journal.numbers.entry(key).or_default().push(Operation {
-                start_ns,
-                end_ns,
-                request,
-                answer,
-            });
-        }
-    }
-
-    /// `None` if the call must have had no effect.
-    fn answer(&mut self, key: u64, request: Request, said: Said) -> Option<Answer> {
-        Some(match said {
-            Said::Read(mut outcomes) => match outcomes.remove(0) {
-                Outcome::Busy | Outcome::Timeout => return None,
-                Outcome::Response(item) => item.unwrap().map_or(Answer::Absent, |item| {
-                    let number = str::from_utf8(&item.value).unwrap().parse().unwrap();
-                    self.last_number = Some((key, number, item.cas));
-                    Answer::Value(number)
-                }),
-            },
-            Said::Written(Outcome::Busy) => return None,
-            Said::Written(Outcome::Timeout) => Answer::Unknown,
-            Said::Written(Outcome::Response(reply)) => match reply.unwrap() {
-                Reply::Stored { .. } | Reply::Deleted => Answer::Done,
-                Reply::Number(number) => Answer::Value(number),
-                Reply::NotStored if matches!(request, Request::Add(_)) => Answer::Present,
-                Reply::Exists => Answer::Present,
-                Reply::NotStored | Reply::NotFound => Answer::Absent,
-                other => panic!("{request:?} got {other:?}"),
-            },
-        })
-    }
-
     fn exchange(&mut self, calls: &[Call]) -> Vec<Ended> {
         let endings = self.door.exchange(calls);
         // A gateway starts a pipelined call only when its turn comes.
@@ -238,51 +190,4 @@ impl Client {
         }
         endings
     }
-}
-
-impl Step {
-    fn keys(&self) -> &[u64] {
-        match self {
-            Self::Append(key) | Self::Overwrite { key, .. } | Self::LinearizableRead(key) => {
-                std::slice::from_ref(key)
-            }
-            Self::Read(keys) => keys,
-        }
-    }
-
-    fn call(&self, id: u32) -> Call {
-        match *self {
-            Self::Append(key) => {
-                Call::Write(Write::new(name(key), Change::Append(id.to_le_bytes().into())))
-            }
-            Self::Overwrite { key, bytes } => {
-                Call::Write(Write::set(name(key), register_value(id, bytes)))
-            }
-            Self::Read(ref keys) => Call::Read(keys.iter().copied().map(name).collect()),
-            Self::LinearizableRead(key) => Call::LinearizableRead(name(key)),
-        }
-    }
-}
-
-/// A list that a pipeline read without one of its earlier saved appends, or with a later one. The
-/// records cannot show that, since a pipeline's calls overlap in time.
-fn out_of_turn(steps: &[Step], ids: &[u32], endings: &[Ended]) -> Option<u64> {
-    for (turn, ended) in endings.iter().enumerate() {
-        let Said::Read(outcomes) = &ended.said else { continue };
-        for (&key, outcome) in steps[turn].keys().iter().zip(outcomes) {
-            let Outcome::Response(Ok(item)) = outcome else { continue };
-            let list = item.as_ref().map_or(&[][..], |item| item.value.as_chunks::<4>().0);
-            let is_wrong = |other: usize| {
-                let is_saved = matches!(endings[other].said, Said::Written(Outcome::Response(_)));
-                let is_there = list.contains(&ids[other].to_le_bytes());
-                if other < turn { is_saved && !is_there } else { is_there }
-            };
-            let mut appends = (0..steps.len())
-                .filter(|&other| matches!(steps[other], Step::Append(to) if to == key));
-            if appends.any(is_wrong) {
-                return Some(key);
-            }
-        }
-    }
-    None
 }
