@@ -1,4 +1,4 @@
-//! The project's own checks: `cargo xtask test`.
+//! The project's own checks: `cargo xtask test` and `cargo xtask swarm`.
 
 mod packages;
 
@@ -14,6 +14,13 @@ use oncue_testing::SKIP_LOG_VARIABLE;
 enum Task {
     /// Checks the format, runs clippy with warnings denied, and runs every test.
     Test,
+    /// Runs small simulated clusters from many seeds, and checks every promise in each.
+    #[command(disable_help_flag = true)]
+    Swarm {
+        /// See `cargo xtask swarm --help`.
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
 }
 
 /// Cargo's arguments for each step, and what to do when it fails.
@@ -24,14 +31,32 @@ const STEPS: &[(&str, &str)] = &[
 ];
 
 fn main() -> Result<()> {
-    let Task::Test = Task::parse();
+    match Task::parse() {
+        Task::Test => test(),
+        Task::Swarm { arguments } => swarm(&arguments),
+    }
+}
+
+fn cargo() -> Command {
+    Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()))
+}
+
+/// Not a release build, so that overflows and every assertion are checked.
+fn swarm(arguments: &[String]) -> Result<()> {
+    let run = "run --package oncue-sim --example swarm --".split(' ');
+    let status = cargo().args(run).args(arguments).status().context("cannot run cargo")?;
+    ensure!(status.success(), "the swarm failed; see above");
+    Ok(())
+}
+
+fn test() -> Result<()> {
     let started = Instant::now();
     let missing = packages::install_missing();
     let skip_log = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
 
     for (number, (arguments, advice)) in (1..).zip(STEPS) {
         eprintln!("[{number}/{}] cargo {arguments}", STEPS.len());
-        let status = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()))
+        let status = cargo()
             .args(arguments.split(' '))
             .env(SKIP_LOG_VARIABLE, skip_log.path())
             .status()

@@ -141,7 +141,7 @@ fn a_bad_request_says_what_to_change() {
             "--on slice",
             "w.toml: line 25: `at` must be",
         ),
-        (&[], "--on sim", "not built yet; use --on slice"),
+        (&[], "--on sim --servers 2", "at least 3 servers"),
         (&[], "--on slice --system grpc", "use --system oncue"),
         (&[], "--on slice --balance least-loaded", "use --balance credit"),
         (&[], "--on slice --scale 0", "give a number from"),

@@ -40,6 +40,9 @@ impl Report {
             calls.timeouts,
             calls.unresolved,
         )?;
+        if setting.rig == "sim" {
+            writeln!(out, "{}", style("Every figure here is simulated.").yellow())?;
+        }
         if !setting.skipped_events.is_empty() {
             writeln!(
                 out,

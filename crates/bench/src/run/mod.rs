@@ -115,17 +115,18 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
     thread::scope(|scope| join(scope.spawn(|| conduct(workload, layout, options, observer))))
 }
 
-/// Searches over the page rate, with new processes for each try. Reports the last run that held,
+/// Searches over the page rate, with one call of `measure` for each try. Reports the last run that held,
 /// or if none did, the last run.
-pub fn find_capacity(workload: &Workload, options: &Options, observer: Observer) -> Result<Report> {
+pub fn find_capacity(
+    workload: &Workload,
+    measure: impl Fn(&Workload, Observer) -> Result<Report>,
+    observer: Observer,
+) -> Result<Report> {
     let mut search = CapacitySearch::new(workload.pages_per_server_per_second);
     let mut chosen: Option<Report> = None;
     while let Some(rate) = search.next_rate() {
-        let report = measure(
-            &Workload { pages_per_server_per_second: rate, ..workload.clone() },
-            options,
-            observer,
-        )?;
+        let report =
+            measure(&Workload { pages_per_server_per_second: rate, ..workload.clone() }, observer)?;
         observer(Progress::Tried(&report));
         search.record(rate, report.slo_held);
         // A broken promise is no matter of load, and a later run must not hide it.

@@ -9,9 +9,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use oncue::{Grants, Lending, Prefix};
 use oncue_bench::measure::{Report, Slo};
-use oncue_bench::run::{self, Options, Rig};
+use oncue_bench::run::{self, Observer, Options, Rig};
 use oncue_bench::workload::Workload;
 use oncue_rig::Launch;
+use oncue_sim::Balance;
 use screen::Screen;
 
 /// The flags of `oncue bench`.
@@ -25,7 +26,7 @@ pub(crate) struct Arguments {
     /// Writes the whole report to this file.
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
-    /// How many servers a cluster has. [default: as many as fit, up to 8]
+    /// How many servers run. [default: on a cluster as many as fit, up to 8; simulated, all]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
     /// Measures a running cluster (not built yet).
@@ -59,8 +60,8 @@ pub(crate) struct Arguments {
     /// Whether a service's idle cores are lent, or fixed.
     #[arg(long, default_value_t)]
     cores: Lending,
-    /// How callers choose a replica.
-    #[arg(long, default_value = "credit")]
+    /// How callers choose a replica: credit, or in the simulator least-loaded.
+    #[arg(long, default_value_t)]
     balance: Balance,
 }
 
@@ -70,7 +71,7 @@ enum On {
     Slice,
     /// Small servers that answer whole pages.
     Cluster,
-    /// The simulator (not built yet).
+    /// The whole fleet, simulated.
     Sim,
 }
 
@@ -79,12 +80,6 @@ enum System {
     Oncue,
     Grpc,
     Memcached,
-}
-
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum Balance {
-    Credit,
-    LeastLoaded,
 }
 
 fn positive(text: &str) -> Result<f64, &'static str> {
@@ -107,19 +102,15 @@ impl Arguments {
 
     fn options(&self) -> Result<Options> {
         ensure!(
-            self.system == System::Oncue,
-            "no driver for that system is built yet; use --system oncue"
-        );
-        ensure!(
             self.balance == Balance::Credit,
-            "least-loaded is for the simulator, which is not built yet; use --balance credit"
+            "least-loaded exists only in the simulator; use --on sim, or --balance credit"
         );
         ensure!(
             self.cluster.is_none(),
             "measuring a running cluster is not built yet; use --servers N, and one is started for the run"
         );
         let rig = match (self.on, self.servers) {
-            (On::Sim, _) => bail!("the simulator is not built yet; use --on slice or --on cluster"),
+            (On::Sim, _) => unreachable!("the simulator has options of its own"),
             (On::Slice, None | Some(1)) => Rig::Slice,
             (On::Slice, Some(_)) => {
                 bail!("a slice is one server; drop --servers, or use --on cluster")
@@ -134,14 +125,41 @@ impl Arguments {
             ..Options::new(rig, node_command()?)
         })
     }
+
+    fn simulator_options(&self) -> Result<oncue_sim::Options> {
+        ensure!(self.cluster.is_none(), "a running cluster cannot be simulated; use --on cluster");
+        Ok(oncue_sim::Options {
+            servers: self.servers,
+            slo: Slo { call_us: self.slo_us },
+            grants: self.grants,
+            prefix: self.prefix,
+            lending: self.cores,
+            balance: self.balance,
+            ..oncue_sim::Options::default()
+        })
+    }
 }
 
 /// Runs `oncue bench`. It succeeds if it made a measurement, whether or not the SLO held.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let (workload, options) = (arguments.workload()?, arguments.options()?);
+    let workload = arguments.workload()?;
+    ensure!(
+        arguments.system == System::Oncue,
+        "no driver for that system is built yet; use --system oncue"
+    );
     // A path that cannot be written should not cost a whole run.
     arguments.json.iter().try_for_each(|path| write(path, String::new()))?;
-    let report = measure(&workload, &options, arguments.find_capacity)?;
+    let report = match arguments.on {
+        On::Slice | On::Cluster => {
+            measure(&workload, &arguments.options()?, arguments.find_capacity)?
+        }
+        On::Sim => {
+            let options = arguments.simulator_options()?;
+            let simulate =
+                |workload: &_, observer: Observer| oncue_sim::measure(workload, &options, observer);
+            show(&workload, options.slo, arguments.find_capacity, simulate)?
+        }
+    };
     if let Some(path) = &arguments.json {
         write(path, serde_json::to_string_pretty(&report)? + "\n")?;
     }
@@ -160,9 +178,24 @@ pub(super) fn measure(
     find_capacity: bool,
 ) -> Result<Report> {
     oncue_rig::clean_up_on_signals()?;
-    let mut screen = Screen::new(options.slo);
-    let method = if find_capacity { run::find_capacity } else { run::measure };
-    method(workload, options, &mut |progress| screen.show(progress))
+    show(workload, options.slo, find_capacity, |workload, observer| {
+        run::measure(workload, options, observer)
+    })
+}
+
+fn show(
+    workload: &Workload,
+    slo: Slo,
+    find_capacity: bool,
+    measure: impl Fn(&Workload, Observer) -> Result<Report>,
+) -> Result<Report> {
+    let mut screen = Screen::new(slo);
+    let observer = &mut |progress: run::Progress| screen.show(progress);
+    if find_capacity {
+        run::find_capacity(workload, measure, observer)
+    } else {
+        measure(workload, observer)
+    }
 }
 
 /// This same program, as one node of a run.

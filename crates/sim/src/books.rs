@@ -1,0 +1,34 @@
+//! What is written down about a run, out of any fault's reach.
+
+use oncue_bench::measure::Tally;
+use oncue_bench::run::Pulse;
+use oncue_history::Record;
+
+use crate::world::World;
+
+/// One rack's. Merging them in any order gives the same figures.
+pub(crate) struct Books {
+    pub(crate) tally: Tally,
+    pub(crate) pulse: Pulse,
+    /// Every write to a cache, and the reads that are sampled.
+    pub(crate) history: Vec<Record>,
+    /// Every call that the transport had to run at most once, as its caller saw it end.
+    pub(crate) write_calls: Vec<Record>,
+    /// The number of such a call, each time that a handler ran it.
+    pub(crate) write_calls_run: Vec<u32>,
+}
+
+impl Books {
+    pub(crate) fn new(world: &World) -> Self {
+        let (pulse, history, write_calls, write_calls_run) = Default::default();
+        let tally = Tally::new(&world.plan, world.options.slo);
+        Self { tally, pulse, history, write_calls, write_calls_run }
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.tally.merge(&other.tally);
+        self.history.extend(&other.history);
+        self.write_calls.extend(&other.write_calls);
+        self.write_calls_run.extend(&other.write_calls_run);
+    }
+}

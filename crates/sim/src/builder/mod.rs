@@ -1,0 +1,242 @@
+//! A host's share of the load: what is due, and whose calls those are.
+
+mod ledger;
+mod reads;
+mod writes;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use oncue_bench::measure::{Class, Ending as Verdict, Offer};
+use oncue_bench::plan::{Arrivals, Call, IncastStart, Operation};
+use oncue_proto::{Downlink, Ending};
+use rand::Rng;
+use slab::Slab;
+
+use self::ledger::{Expected, Page, Pending};
+use self::writes::{Probe, WriteLane};
+use crate::NEVER;
+use crate::host::Context;
+use crate::messages::compose;
+use crate::routes::Routes;
+use crate::world::World;
+
+/// How long a cache's client waits before it asks again, when a shard seems to have no leader.
+const PAUSE_NS: u64 = 1_000_000;
+
+/// What a call on the transport, or a pause, is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Errand {
+    /// The pending read or compute call with this key.
+    Read(usize),
+    /// A client's writes to the shard with this number.
+    Write { client: usize, shard_id: u32 },
+}
+
+/// A client in the sense of the store's promises, with an identity of its own on the network.
+struct Client {
+    id: u32,
+    routes: Routes,
+    /// How far it has seen each shard come.
+    positions: Vec<u64>,
+    writers: BTreeMap<u32, WriteLane>,
+}
+
+enum Source {
+    Pages(Arrivals),
+    Incast(IncastStart),
+}
+
+pub(crate) struct Builder {
+    epoch_ns: u64,
+    source: Source,
+    /// When the source is next due, in the plan's time.
+    source_due_ns: Option<u64>,
+    probes: Vec<Probe>,
+    probes_due_ns: u64,
+    /// All pauses are as long, so these are in order.
+    pauses: VecDeque<(u64, Errand)>,
+    /// One, or on a slice thousands. Each is made when it is first used.
+    clients: Vec<Option<Client>>,
+    pending: Slab<Pending>,
+    pages: Slab<Page>,
+    /// Hosts take turns at these, so that no two clients, writes or calls have the same.
+    next_id: u32,
+    /// One in this many pairs of a client and a shard has its reads kept for the checker.
+    read_sampling: u32,
+}
+
+impl Builder {
+    pub(crate) fn new(host: usize, world: &World) -> Self {
+        let plan = &world.plan;
+        let (source, source_due_ns) = match host.checked_sub(world.builders.end) {
+            None => {
+                let arrivals = Arrivals::new(plan, host as u64, 1.0 / world.builders.len() as f64);
+                let first_ns = Some(arrivals.first_ns(plan)).filter(|&it| it < plan.end_ns());
+                (Source::Pages(arrivals), first_ns)
+            }
+            Some(sender) => {
+                let (event, sender) = world.incast_senders[sender];
+                let start = IncastStart { event, occurrence: 0, sender };
+                (Source::Incast(start), start.due_ns(plan))
+            }
+        };
+        let clients = if world.is_crowd(host) { plan.workload.fleet.builders.max(1) } else { 1 };
+        let (probes, probes_due_ns) = Probe::share_of(host, world);
+        Self {
+            epoch_ns: world.epoch_ns,
+            source,
+            source_due_ns,
+            probes,
+            probes_due_ns,
+            pauses: VecDeque::new(),
+            clients: (0..clients).map(|_| None).collect(),
+            pending: Slab::new(),
+            pages: Slab::new(),
+            next_id: host as u32 + 1,
+            read_sampling: ledger::read_sampling(plan),
+        }
+    }
+
+    pub(crate) fn due_ns(&self) -> u64 {
+        let source_ns = self.source_due_ns.map_or(NEVER, |due_ns| self.epoch_ns + due_ns);
+        let pause_ns = self.pauses.front().map_or(NEVER, |&(until_ns, _)| until_ns);
+        source_ns.min(pause_ns).min(self.probes_due_ns)
+    }
+
+    pub(crate) fn start_due_calls(&mut self, context: &mut Context) {
+        while let Some((_, errand)) = self.pauses.pop_front_if(|pause| pause.0 <= context.now_ns) {
+            match errand {
+                Errand::Read(key) => self.send_read(key, context),
+                Errand::Write { client, shard_id } => self.resume_writes(client, shard_id, context),
+            }
+        }
+        if self.probes_due_ns <= context.now_ns {
+            self.probe(context);
+        }
+        if let Some(due_ns) = self.source_due_ns.filter(|&due_ns| due_ns <= context.plan_ns()) {
+            self.start_arrival(due_ns, context);
+        }
+    }
+
+    fn start_arrival(&mut self, due_ns: u64, context: &mut Context) {
+        let plan = &context.world.plan;
+        let offer = |class| Offer { intended_ns: due_ns, class };
+        let arrivals = match &mut self.source {
+            Source::Pages(arrivals) => *arrivals,
+            Source::Incast(start) => {
+                let call = start.call(plan);
+                context.books.tally.note_incast(*start, context.plan_ns());
+                start.occurrence += 1;
+                self.source_due_ns = start.due_ns(plan);
+                let priority = context.random.random();
+                return self.start_call(0, call, (offer(Class::Incast), None, priority), context);
+            }
+        };
+        let (next_ns, mut random) = arrivals.advance(plan, due_ns);
+        self.source_due_ns = Some(next_ns).filter(|&next_ns| next_ns < plan.end_ns());
+        let (mut calls, mut page) = (Vec::new(), None);
+        if context.world.is_slice() {
+            calls.extend(arrivals.single_call(plan, due_ns, &mut random));
+        } else if arrivals.keeps_page(plan, due_ns, &mut random) {
+            plan.draw_page(due_ns, &mut random, &mut calls);
+            page = self.open_page(due_ns, calls.len(), context);
+        }
+        let (client, priority) = (random.random_range(0..self.clients.len()), random.random());
+        for call in calls {
+            let is_write = matches!(call.operation, Operation::Write(_));
+            let class = if is_write { Class::Write } else { Class::Service(call.service) };
+            self.start_call(client, call, (offer(class), page, priority), context);
+        }
+    }
+
+    fn start_call(
+        &mut self,
+        client: usize,
+        call: Call,
+        (offer, page, priority): (Offer, Option<usize>, u8),
+        context: &mut Context,
+    ) {
+        context.books.tally.offer(offer, Some(context.plan_ns()));
+        let start_ns = context.now_ns;
+        let pending =
+            |expected| Pending { offer: Some(offer), page, client, priority, start_ns, expected };
+        match call.operation {
+            Operation::Compute(request) => {
+                let mut answer = None;
+                let payload =
+                    compose(&[], request.body.bytes, |body| answer = Some(request.write(body)));
+                let key = self.pending.insert(pending(Expected::Answer(answer.expect("just set"))));
+                self.send_compute(key, call, payload, context);
+            }
+            Operation::Read(key, work_ns) => {
+                let key =
+                    self.pending.insert(pending(Expected::Value(reads::Read::new(key, work_ns))));
+                self.send_read(key, context);
+            }
+            Operation::Write(key) => {
+                let write_id = self.new_id(context);
+                self.start_write(pending(Expected::Saved { key, write_id }), context);
+            }
+        }
+    }
+
+    /// Takes the end of a call on the transport.
+    pub(crate) fn hear(&mut self, errand: Errand, ending: Ending, context: &mut Context) {
+        match errand {
+            Errand::Read(key) => self.hear_read(key, ending, context),
+            Errand::Write { client, shard_id } => {
+                self.hear_write(client, shard_id, ending, context)
+            }
+        }
+    }
+
+    /// Ends every open call as a timeout, and forgets all that the clients knew.
+    pub(crate) fn die(&mut self, context: &mut Context) {
+        let keys: Vec<_> = self.pending.iter().map(|(key, _)| key).collect();
+        for key in keys {
+            match self.pending[key].expected {
+                Expected::Saved { .. } => {
+                    self.end_write(key, oncue_store::Ending::Timeout, context)
+                }
+                _ => self.close(key, Verdict::TimedOut, context),
+            }
+        }
+        for client in self.clients.iter_mut().filter_map(Option::take) {
+            for mut lane in client.writers.into_values() {
+                lane.record_call(oncue_history::Ending::Timeout, context);
+            }
+        }
+        self.pauses.clear();
+    }
+
+    pub(crate) fn holds_credit(&self) -> bool {
+        self.clients.iter().flatten().any(|client| client.routes.credit_held_bytes() > 0)
+    }
+
+    fn pause(&mut self, errand: Errand, context: &Context) {
+        self.pauses.push_back((context.now_ns + PAUSE_NS, errand));
+    }
+
+    fn new_id(&mut self, context: &Context) -> u32 {
+        let next_id = self.next_id.checked_add(context.world.hosts() as u32);
+        std::mem::replace(&mut self.next_id, next_id.expect("no run is that long"))
+    }
+
+    fn client(&mut self, client: usize, context: &mut Context) -> &mut Client {
+        if self.clients[client].is_none() {
+            let world = context.world;
+            let link = match self.clients.len() {
+                1 => Arc::clone(context.link),
+                _ => Arc::new(Downlink::new(&world.settings, 0)),
+            };
+            self.clients[client] = Some(Client {
+                id: self.new_id(context),
+                routes: Routes::new(world, link, context.random),
+                positions: vec![0; world.services.len() * world.plan.size.servers],
+                writers: BTreeMap::new(),
+            });
+        }
+        self.clients[client].as_mut().expect("it has just been made")
+    }
+}

@@ -1,0 +1,190 @@
+//! Moves all the hosts through time.
+//!
+//! No packet arrives sooner than the one-way delay. So within a window of that length no host can
+//! affect another, and they may run in any order, on any thread. A host takes its packets in an
+//! order of their own, so the result does not depend on how hosts are grouped.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use oncue_proto::Transmit;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use crate::books::Books;
+use crate::hardware::{Packet, Wires};
+use crate::host::{Host, Surroundings};
+use crate::world::World;
+use crate::{Balance, NEVER};
+
+/// With less to do in a window, another thread costs more than it saves.
+const CALLS_A_THREAD_MIN: f64 = 100.0;
+
+/// After a window with fewer, as during the elections, the other threads are left asleep.
+const SHARED_PACKETS_MIN: usize = 400;
+
+/// More than one, so that a thread that is held up leaves work for the others to take.
+const RACKS_A_THREAD: usize = 3;
+
+/// How old the reports of [`Balance::LeastLoaded`] are.
+const REPORT_AGE_NS: u64 = 50_000;
+
+/// The hosts whose numbers leave the same remainder. One thread at a time runs them.
+struct Rack {
+    hosts: Vec<Host>,
+    /// By the rack that sent them.
+    arrivals: Vec<Vec<Packet>>,
+    wires: Wires,
+    books: Books,
+    transmit: Transmit,
+}
+
+impl Rack {
+    /// Returns when anything next happens on its hosts, or to what they have sent.
+    fn run(&mut self, world: &World, until_ns: u64) -> u64 {
+        let racks = self.arrivals.len();
+        for packet in self.arrivals.iter_mut().flat_map(|packets| packets.drain(..)) {
+            self.hosts[packet.to / racks].port.expect(packet);
+        }
+        self.wires.earliest_ns = NEVER;
+        let Self { hosts, wires, books, transmit, .. } = self;
+        let mut surroundings = Surroundings { world, books, wires, transmit };
+        let due_times = hosts.iter_mut().map(|host| host.run(until_ns, &mut surroundings));
+        due_times.min().unwrap_or(NEVER).min(self.wires.earliest_ns)
+    }
+}
+
+pub(crate) struct Fleet {
+    pub(crate) world: World,
+    /// Everything before this has happened.
+    pub(crate) now_ns: u64,
+    racks: Vec<Rack>,
+    threads: Option<ThreadPool>,
+    /// How many were sent in the last window.
+    last_packets: usize,
+    /// Reports that are not old enough to be seen, with their times.
+    young_reports: VecDeque<(u64, Vec<f32>)>,
+}
+
+impl Fleet {
+    pub(crate) fn new(world: World) -> Result<Self> {
+        let threads = world.options.threads.unwrap_or_else(|| useful_threads(&world));
+        let count = if threads > 1 { threads * RACKS_A_THREAD } else { 1 };
+        let rack = |first| Rack {
+            hosts: (first..world.hosts()).step_by(count).map(|it| Host::new(it, &world)).collect(),
+            arrivals: vec![Vec::new(); count],
+            wires: Wires { to_rack: vec![Vec::new(); count], earliest_ns: NEVER },
+            books: Books::new(&world),
+            transmit: Transmit::default(),
+        };
+        let racks = (0..count).map(rack).collect();
+        let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build());
+        let young_reports = VecDeque::new();
+        Ok(Self {
+            world,
+            now_ns: 0,
+            racks,
+            threads: pool.transpose()?,
+            last_packets: 0,
+            young_reports,
+        })
+    }
+
+    pub(crate) fn run_until(&mut self, until_ns: u64) {
+        match self.threads.take() {
+            None => self.run_windows(until_ns),
+            Some(threads) => {
+                threads.install(|| self.run_windows(until_ns));
+                self.threads = Some(threads);
+            }
+        }
+    }
+
+    fn run_windows(&mut self, until_ns: u64) {
+        while self.now_ns < until_ns {
+            if self.world.options.balance == Balance::LeastLoaded {
+                self.publish_reports();
+            }
+            let world = &self.world;
+            let end_ns = until_ns.min(self.now_ns + world.options.hardware.one_way_ns);
+            let run = |rack: &mut Rack| rack.run(world, end_ns);
+            let due_ns = if self.racks.len() > 1 && self.last_packets >= SHARED_PACKETS_MIN {
+                self.racks.par_iter_mut().map(run).min()
+            } else {
+                self.racks.iter_mut().map(run).min()
+            };
+            self.hand_over_packets();
+            self.now_ns = due_ns.unwrap_or(NEVER).clamp(end_ns, until_ns);
+        }
+    }
+
+    fn hand_over_packets(&mut self) {
+        self.last_packets = 0;
+        for from in 0..self.racks.len() {
+            let mut sent = std::mem::take(&mut self.racks[from].wires.to_rack);
+            for (packets, rack) in sent.iter_mut().zip(&mut self.racks) {
+                if !packets.is_empty() {
+                    self.last_packets += packets.len();
+                    std::mem::swap(packets, &mut rack.arrivals[from]);
+                }
+            }
+            self.racks[from].wires.to_rack = sent;
+        }
+    }
+
+    fn publish_reports(&mut self) {
+        if self.world.epoch_ns == NEVER {
+            return;
+        }
+        let servers = (0..self.world.placement.servers).map(|server| self.host(server));
+        let reports = servers.flat_map(Host::loads).map(|it| it.backlog.as_secs_f64() / it.cores);
+        let reports = reports.map(|seconds| seconds as f32).collect();
+        self.young_reports.push_back((self.now_ns, reports));
+        let is_old = |(at_ns, _): &mut (u64, _)| *at_ns + REPORT_AGE_NS <= self.now_ns;
+        while let Some((_, reports)) = self.young_reports.pop_front_if(is_old) {
+            self.world.reports = reports;
+        }
+    }
+
+    pub(crate) fn host(&self, host: usize) -> &Host {
+        &self.racks[host % self.racks.len()].hosts[host / self.racks.len()]
+    }
+
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = &Host> {
+        (0..self.world.hosts()).map(|host| self.host(host))
+    }
+
+    /// Does something to a host from outside, now.
+    pub(crate) fn act_on<T>(
+        &mut self,
+        host: usize,
+        action: impl FnOnce(&mut Host, &mut Surroundings) -> T,
+    ) -> T {
+        let racks = self.racks.len();
+        let Rack { hosts, wires, books, transmit, .. } = &mut self.racks[host % racks];
+        let host = &mut hosts[host / racks];
+        host.disturb(self.now_ns);
+        action(host, &mut Surroundings { world: &self.world, books, wires, transmit })
+    }
+
+    pub(crate) fn books(&self) -> impl Iterator<Item = &Books> {
+        self.racks.iter().map(|rack| &rack.books)
+    }
+}
+
+/// A large fleet is tens of millions of allocations, which one thread takes seconds to free.
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        let racks = std::mem::take(&mut self.racks);
+        if let Some(threads) = &self.threads {
+            threads.install(|| racks.into_par_iter().for_each(drop));
+        }
+    }
+}
+
+fn useful_threads(world: &World) -> usize {
+    let calls_per_second = world.plan.pages_per_second() * world.plan.workload.calls_per_page();
+    let calls_a_window = calls_per_second * world.options.hardware.one_way_ns as f64 / 1e9;
+    let available = std::thread::available_parallelism().map_or(1, usize::from);
+    ((calls_a_window / CALLS_A_THREAD_MIN) as usize).clamp(1, available)
+}

@@ -1,0 +1,119 @@
+//! A disk that keeps what has been flushed, and loses the rest when its host dies.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use oncue_store::{Entry, Promises, Recovery, Save, Settings, Snapshot, SnapshotReader};
+use rand::Rng;
+use rand_distr::LogNormal;
+
+use super::Hardware;
+use crate::NEVER;
+
+/// The 99.9th percentile of the standard normal distribution.
+const NORMAL_P999: f64 = 3.09;
+
+/// Snapshots are written at 500 MB a second.
+const SNAPSHOT_NS_PER_BYTE: u64 = 2;
+
+/// What is safely on a disk for one replica.
+#[derive(Clone, Default)]
+pub(crate) struct Files {
+    promises: Option<Promises>,
+    log: VecDeque<Entry>,
+    snapshot_chunks: Vec<Vec<u8>>,
+}
+
+impl Files {
+    fn apply(&mut self, save: Save) {
+        let replaced_from =
+            if save.clear { Some(0) } else { save.entries.first().map(|it| it.index) };
+        if let Some(index) = replaced_from {
+            self.log.truncate(self.log.partition_point(|entry| entry.index < index));
+        }
+        self.log.extend(save.entries);
+        let kept_from = save.compact_before.unwrap_or(0);
+        while self.log.pop_front_if(|entry| entry.index < kept_from).is_some() {}
+        self.promises = Some(save.promises);
+    }
+
+    pub(crate) fn recover(&self, settings: Settings) -> Recovery {
+        let mut reader = SnapshotReader::new(settings.preloaded.clone());
+        let read = |chunk: &Vec<u8>| reader.push(chunk).expect("these disks do not corrupt");
+        let snapshot = self.snapshot_chunks.iter().find_map(read);
+        let mut recovery = Recovery::new(settings, self.promises, snapshot);
+        self.log.iter().for_each(|entry| recovery.push(entry.clone()));
+        recovery
+    }
+}
+
+/// One host's disk. Replicas are named by their slot on the host.
+#[derive(Default)]
+pub(crate) struct Disk {
+    pub(crate) files: BTreeMap<usize, Files>,
+    unflushed: VecDeque<(usize, Save)>,
+    /// When the flush that is under way ends, and how many saves it covers.
+    flush: Option<(u64, usize)>,
+    /// With the time at which each is safe.
+    snapshots: VecDeque<(u64, usize, Box<Snapshot>)>,
+}
+
+impl Disk {
+    pub(crate) fn write(&mut self, slot: usize, save: Save) {
+        self.unflushed.push_back((slot, save));
+    }
+
+    /// One flush covers the saves of every replica that came during the last.
+    pub(crate) fn flush(&mut self, now_ns: u64, hardware: &Hardware, random: &mut impl Rng) {
+        if self.flush.is_none() && !self.unflushed.is_empty() {
+            let [median, slow] =
+                [hardware.flush_ns, hardware.slow_flush_ns].map(|ns| (ns as f64).ln());
+            let times = LogNormal::new(median, (slow - median) / NORMAL_P999);
+            let took_ns = random.sample(times.expect("the spread is finite")) as u64;
+            self.flush = Some((now_ns + hardware.wake_ns + took_ns, self.unflushed.len()));
+        }
+    }
+
+    pub(crate) fn write_snapshot(&mut self, from_ns: u64, slot: usize, snapshot: Box<Snapshot>) {
+        let from_ns = self.snapshots.back().map_or(from_ns, |last| last.0.max(from_ns));
+        let safe_at_ns = from_ns + snapshot.size_bytes() * SNAPSHOT_NS_PER_BYTE;
+        self.snapshots.push_back((safe_at_ns, slot, snapshot));
+    }
+
+    pub(crate) fn due_ns(&self) -> u64 {
+        let flush_ns = self.flush.map_or(NEVER, |(at_ns, _)| at_ns);
+        self.snapshots.front().map_or(flush_ns, |first| first.0.min(flush_ns))
+    }
+
+    /// The slot and the number of each save that is now safe.
+    pub(crate) fn take_flushed(&mut self, now_ns: u64) -> Vec<(usize, u64)> {
+        let count = self.flush.take_if(|(at_ns, _)| *at_ns <= now_ns).map_or(0, |(_, count)| count);
+        self.keep(count)
+    }
+
+    /// The slot of a snapshot that is now safe.
+    pub(crate) fn take_snapshot(&mut self, now_ns: u64) -> Option<usize> {
+        let (_, slot, snapshot) = self.snapshots.pop_front_if(|first| first.0 <= now_ns)?;
+        self.files.entry(slot).or_default().snapshot_chunks = snapshot.into_chunks().collect();
+        Some(slot)
+    }
+
+    /// Some of the flush that was under way may have reached the disk unannounced.
+    pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
+        let count = self.flush.take().map_or(0, |(_, count)| count);
+        self.keep(random.random_range(0..=count));
+        if random.random() {
+            self.take_snapshot(NEVER);
+        }
+        self.unflushed.clear();
+        self.snapshots.clear();
+    }
+
+    fn keep(&mut self, count: usize) -> Vec<(usize, u64)> {
+        let keep = |(slot, save): (usize, Save)| {
+            let number = save.number;
+            self.files.entry(slot).or_default().apply(save);
+            (slot, number)
+        };
+        self.unflushed.drain(..count).map(keep).collect()
+    }
+}

@@ -1,0 +1,228 @@
+//! A core's steps at the lanes: read, run the protocol, send.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use oncue_proto::{
+    Arrival, Call, Caller, Direction, Downlink, Machine, Server, Settings, address_of,
+};
+use oncue_sched::Scheduler;
+use oncue_sched::rhythm::{RECEIVES_A_READ, SENDS_A_VISIT};
+use rand::Rng;
+
+use super::turns::{Spent, Step};
+use super::work::Work;
+use super::{Host, Process, Surroundings, Token};
+use crate::NEVER;
+use crate::hardware::{Packet, address_of_host, host_of_address};
+
+/// What the kernel allows a socket that asks for 4 MiB, and what it adds to each packet's size.
+const SOCKET_BYTES_MAX: usize = 8 << 20;
+const SOCKET_OVERHEAD_BYTES: usize = 768;
+
+pub(super) struct Lane {
+    /// With those that are still in the switch port, and will come in this order.
+    socket: VecDeque<Packet>,
+    socket_bytes: usize,
+    has_dropped: bool,
+    pub(super) server_due_ns: u64,
+    caller_due_ns: u64,
+    mail: Vec<(Call, Token)>,
+    /// One for each service.
+    pub(super) queues: Vec<VecDeque<Work>>,
+    pub(super) server: Server,
+    pub(super) caller: Caller<Token>,
+}
+
+impl Lane {
+    pub(super) fn new(
+        settings: Settings,
+        lane: usize,
+        scheduler: &Arc<Scheduler>,
+        link: &Arc<Downlink>,
+        random: &mut impl Rng,
+    ) -> Self {
+        Self {
+            socket: VecDeque::new(),
+            socket_bytes: 0,
+            has_dropped: false,
+            server_due_ns: NEVER,
+            caller_due_ns: NEVER,
+            mail: Vec::new(),
+            queues: scheduler.loads().map(|_| VecDeque::new()).collect(),
+            server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random()),
+            caller: Caller::new(settings, lane as u8, random.random()),
+        }
+    }
+
+    fn half(&mut self, half: Direction) -> (&mut dyn Machine, &mut u64) {
+        match half {
+            Direction::ToServer => (&mut self.server, &mut self.server_due_ns),
+            Direction::ToCaller => (&mut self.caller, &mut self.caller_due_ns),
+        }
+    }
+}
+
+impl Process {
+    /// Must follow every change to a lane's socket or due times.
+    pub(super) fn refresh(&mut self, index: usize) {
+        let lane = &self.lanes[index];
+        let packet_ns = lane.socket.front().map_or(NEVER, |packet| packet.at_ns);
+        self.posts[index].ready_at_ns = packet_ns.min(lane.server_due_ns).min(lane.caller_due_ns);
+    }
+
+    /// Has `core` step the lane's server next, due or not.
+    pub(super) fn drive_server_next(&mut self, core: usize, lane: usize) {
+        self.lanes[lane].server_due_ns = 0;
+        self.cores[core].agenda.push(drive(lane, Direction::ToServer));
+    }
+}
+
+fn drive(lane: usize, half: Direction) -> Step {
+    Step::Drive { lane, half, sends_left: SENDS_A_VISIT }
+}
+
+impl Host {
+    /// Steers a packet to its lane's socket.
+    pub(super) fn enqueue(&mut self, packet: Packet) {
+        let address = address_of(&packet.bytes).expect("these networks do not corrupt");
+        let index = address.lane % self.process.lanes.len();
+        let (lane, bytes) = (&mut self.process.lanes[index], socket_bytes(&packet));
+        if lane.socket_bytes + bytes > SOCKET_BYTES_MAX {
+            self.figures.socket_drops += packet.datagram_count() as u64;
+            lane.has_dropped = true;
+            return;
+        }
+        lane.socket_bytes += bytes;
+        lane.socket.push_back(packet);
+        self.process.refresh(index);
+    }
+
+    pub(super) fn post_calls(&mut self) {
+        for (call, token) in self.calls.drain(..) {
+            let index = call.replicas.lane(call.first_replica) % self.process.lanes.len();
+            let lane = &mut self.process.lanes[index];
+            lane.mail.push((call, token));
+            lane.caller_due_ns = lane.caller_due_ns.min(self.now_ns);
+            self.process.refresh(index);
+        }
+    }
+
+    pub(super) fn read(
+        &mut self,
+        core: usize,
+        index: usize,
+        reads_left: usize,
+        surroundings: &Surroundings,
+    ) -> Spent {
+        let (hardware, now_ns) = (&surroundings.world.options.hardware, self.now_ns);
+        let process = &mut self.process;
+        process.posts[index].attended_at_ns = now_ns;
+        if process.posts[index].ready_at_ns > now_ns {
+            return Spent::Nothing;
+        }
+        let (lane, now) = (&mut process.lanes[index], self.clock.read(now_ns));
+        let (mut count, mut work_ns) = (0, 0);
+        while count < RECEIVES_A_READ
+            && let Some(packet) = lane.socket.pop_front_if(|packet| packet.at_ns <= now_ns)
+        {
+            count += 1;
+            lane.socket_bytes -= socket_bytes(&packet);
+            work_ns += hardware.receive_ns + hardware.segment_ns * further_datagrams(&packet);
+            let (remote, at) = (address_of_host(packet.from), self.clock.read(packet.at_ns));
+            let address = address_of(&packet.bytes).expect("it was steered by its address");
+            let (machine, due_ns) = lane.half(address.direction);
+            for datagram in packet.datagrams() {
+                machine.handle_datagram(now, Arrival { remote, local: None, at }, datagram);
+            }
+            *due_ns = now_ns.min(*due_ns);
+        }
+        if std::mem::take(&mut lane.has_dropped) {
+            process.link.note_drops(now);
+        }
+        process.refresh(index);
+        let state = &mut process.cores[core];
+        match (count, reads_left) {
+            (..RECEIVES_A_READ, _) => {}
+            (_, 1) => state.urgent_lanes |= 1 << index,
+            _ => state.agenda.push(Step::Read { lane: index, reads_left: reads_left - 1 }),
+        }
+        state.agenda.extend([Direction::ToCaller, Direction::ToServer].map(|it| drive(index, it)));
+        if count == 0 { Spent::Nothing } else { Spent::Transport(work_ns) }
+    }
+
+    /// Does what a machine has due, up to one send.
+    pub(super) fn drive(
+        &mut self,
+        core: usize,
+        (index, half): (usize, Direction),
+        sends_left: usize,
+        surroundings: &mut Surroundings,
+    ) -> Spent {
+        let (lane, now) = (&mut self.process.lanes[index], self.clock.read(self.now_ns));
+        if *lane.half(half).1 > self.now_ns {
+            return Spent::Nothing;
+        }
+        if half == Direction::ToCaller {
+            lane.mail.drain(..).for_each(|(call, token)| lane.caller.start(now, call, token));
+        }
+        let (machine, due_ns) = lane.half(half);
+        machine.handle_timers(now);
+        let is_sending = machine.poll_transmit(now, surroundings.transmit);
+        *due_ns = self.clock.reaches(machine.due_at()).max(self.now_ns);
+        if *due_ns == self.now_ns && sends_left > 1 {
+            let again = Step::Drive { lane: index, half, sends_left: sends_left - 1 };
+            self.process.cores[core].agenda.push(again);
+        }
+        self.process.refresh(index);
+        match half {
+            Direction::ToServer => self.process.take_jobs(self.now_ns, core, index),
+            Direction::ToCaller => self.take_endings(index, surroundings),
+        }
+        let step_ns = surroundings.world.options.hardware.step_ns;
+        Spent::Transport(if is_sending { self.send(core, surroundings) } else { step_ns })
+    }
+
+    fn take_endings(&mut self, lane: usize, surroundings: &mut Surroundings) {
+        while let Some((token, ending)) = self.process.lanes[lane].caller.poll_ending() {
+            match token {
+                Token::Builder(errand) => {
+                    self.with_builder(surroundings, |it, context| it.hear(errand, ending, context));
+                }
+                Token::Link(link) => {
+                    self.with_server(surroundings, |it, context| it.hear(link, &ending, context));
+                }
+            }
+        }
+        self.post_calls();
+    }
+
+    /// The packet is on its way once the core has done the work, which is returned.
+    fn send(&mut self, core: usize, surroundings: &mut Surroundings) -> u64 {
+        let Surroundings { world, wires, transmit, .. } = surroundings;
+        let hardware = &world.options.hardware;
+        let mut packet = Packet {
+            at_ns: 0,
+            from: self.index,
+            to: host_of_address(transmit.remote),
+            number: 0,
+            datagram_bytes: transmit.datagram_bytes,
+            bytes: transmit.bytes().into(),
+        };
+        let work_ns =
+            hardware.step_ns + hardware.send_ns + hardware.segment_ns * further_datagrams(&packet);
+        packet.at_ns = self.cpus[core].foresee(self.now_ns, work_ns) + hardware.one_way_ns;
+        let loss = world.loss(self.now_ns, [packet.from, packet.to]);
+        self.port.send(self.now_ns, packet, loss.map(|loss| (loss, &mut self.random)), wires);
+        self.figures.sends += 1;
+        work_ns
+    }
+}
+
+fn socket_bytes(packet: &Packet) -> usize {
+    packet.bytes.len() + SOCKET_OVERHEAD_BYTES
+}
+
+fn further_datagrams(packet: &Packet) -> u64 {
+    packet.datagram_count().saturating_sub(1) as u64
+}

@@ -1,0 +1,200 @@
+//! One machine, and the oncue process on it.
+//!
+//! Its cores take the same turns as those of `oncue-host`, by the same `rhythm`. Each turn is cut
+//! into steps that happen at one instant and then keep their core busy for what they cost.
+
+mod figures;
+mod lanes;
+mod life;
+mod turns;
+mod watch;
+mod work;
+
+use std::sync::Arc;
+
+use oncue_proto::{Call, Downlink, Time, Transmit};
+use oncue_sched::{Reviewer, Scheduler, ServiceLoad};
+use rand::rngs::SmallRng;
+
+pub(crate) use self::figures::{Figures, Totals};
+use self::lanes::Lane;
+use self::life::State;
+use self::turns::Core;
+use self::watch::Post;
+pub(crate) use self::work::Ticket;
+use crate::NEVER;
+use crate::books::Books;
+use crate::builder::{Builder, Errand};
+use crate::hardware::{Clock, Cpu, Port, Wires};
+use crate::server::Server;
+use crate::world::World;
+
+/// What a host shares with the others of its rack.
+pub(crate) struct Surroundings<'a> {
+    pub(crate) world: &'a World,
+    pub(crate) books: &'a mut Books,
+    pub(crate) wires: &'a mut Wires,
+    pub(crate) transmit: &'a mut Transmit,
+}
+
+/// What a host gives its builder or its server, at one instant.
+pub(crate) struct Context<'a> {
+    pub(crate) world: &'a World,
+    pub(crate) books: &'a mut Books,
+    pub(crate) now_ns: u64,
+    pub(crate) clock: Clock,
+    pub(crate) random: &'a mut SmallRng,
+    pub(crate) link: &'a Arc<Downlink>,
+    /// The calls to start.
+    pub(crate) calls: &'a mut Vec<(Call, Token)>,
+}
+
+impl Context<'_> {
+    pub(crate) fn now(&self) -> Time {
+        self.clock.read(self.now_ns)
+    }
+
+    /// The same reading, as the store takes it.
+    pub(crate) fn store_now(&self) -> oncue_store::Time {
+        oncue_store::Time::from_nanos(self.now().as_nanos())
+    }
+
+    /// Now, counted from the start of the warm-up.
+    pub(crate) fn plan_ns(&self) -> u64 {
+        self.now_ns.saturating_sub(self.world.epoch_ns)
+    }
+}
+
+/// Who hears how a call ended.
+#[derive(Clone, Copy)]
+pub(crate) enum Token {
+    Builder(Errand),
+    /// The server's link of this number.
+    Link(usize),
+}
+
+pub(crate) struct Host {
+    /// When its process next has something to do.
+    due_ns: u64,
+    pub(crate) port: Port,
+    index: usize,
+    now_ns: u64,
+    state: State,
+    clock: Clock,
+    random: SmallRng,
+    cpus: Vec<Cpu>,
+    process: Process,
+    figures: Figures,
+    /// Calls that have been made and not yet given to their lanes.
+    calls: Vec<(Call, Token)>,
+    pub(crate) builder: Option<Builder>,
+    pub(crate) server: Option<Server>,
+}
+
+/// The runtime's memory, which a kill erases.
+struct Process {
+    /// These three have one item for each core.
+    posts: Vec<Post>,
+    cores: Vec<Core>,
+    lanes: Vec<Lane>,
+    link: Arc<Downlink>,
+    scheduler: Arc<Scheduler>,
+    reviewer: Reviewer,
+    review_at_ns: u64,
+    /// The core that wins a tie, so that no core is favoured.
+    first_core: usize,
+}
+
+/// What a host does next.
+#[derive(Clone, Copy)]
+enum Actor {
+    Core(usize),
+    /// The store's thread, which has a spare core.
+    Store,
+}
+
+impl Host {
+    /// Does all that happens before `until_ns`. Returns when something next does.
+    pub(crate) fn run(&mut self, until_ns: u64, surroundings: &mut Surroundings) -> u64 {
+        while let Some(packet) = self.port.receive(until_ns) {
+            if self.state != State::Dead {
+                self.due_ns = self.due_ns.min(packet.at_ns);
+                self.enqueue(packet);
+            }
+        }
+        while self.due_ns < until_ns {
+            let actor;
+            (self.due_ns, actor) = self.next_actor();
+            if self.due_ns < until_ns {
+                self.now_ns = self.now_ns.max(self.due_ns);
+                match actor {
+                    _ if self.state == State::Dead => self.lose_pages(surroundings),
+                    Actor::Core(core) => self.run_core(core, surroundings),
+                    Actor::Store => self.run_store(surroundings),
+                }
+            }
+        }
+        self.due_ns.min(self.port.due_ns())
+    }
+
+    fn next_actor(&self) -> (u64, Actor) {
+        let pages_ns = self.builder.as_ref().map_or(NEVER, Builder::due_ns);
+        match self.state {
+            State::Paused => (NEVER, Actor::Store),
+            State::Dead => (pages_ns, Actor::Store),
+            State::Running => {
+                let (core_ns, core) = self.process.next_core(self.now_ns, pages_ns);
+                match self.server.as_ref().map(Server::due_ns) {
+                    Some(store_ns) if store_ns < core_ns => (store_ns, Actor::Store),
+                    _ => (core_ns, Actor::Core(core)),
+                }
+            }
+        }
+    }
+
+    fn run_store(&mut self, surroundings: &mut Surroundings) {
+        let answers = self.with_server(surroundings, Server::run_replicas);
+        answers
+            .into_iter()
+            .for_each(|(ticket, answer)| self.process.resume(self.now_ns, ticket, answer));
+        self.post_calls();
+    }
+
+    pub(crate) fn loads(&self) -> impl Iterator<Item = ServiceLoad> {
+        self.process.scheduler.loads()
+    }
+
+    fn with_builder<T>(
+        &mut self,
+        surroundings: &mut Surroundings,
+        action: impl FnOnce(&mut Builder, &mut Context) -> T,
+    ) -> T {
+        let (mut context, builder, _) = self.split(surroundings);
+        action(builder.expect("only a builder gets here"), &mut context)
+    }
+
+    fn with_server<T>(
+        &mut self,
+        surroundings: &mut Surroundings,
+        action: impl FnOnce(&mut Server, &mut Context) -> T,
+    ) -> T {
+        let (mut context, _, server) = self.split(surroundings);
+        action(server.expect("only a server gets here"), &mut context)
+    }
+
+    fn split<'a>(
+        &'a mut self,
+        surroundings: &'a mut Surroundings,
+    ) -> (Context<'a>, Option<&'a mut Builder>, Option<&'a mut Server>) {
+        let context = Context {
+            world: surroundings.world,
+            books: surroundings.books,
+            now_ns: self.now_ns,
+            clock: self.clock,
+            random: &mut self.random,
+            link: &self.process.link,
+            calls: &mut self.calls,
+        };
+        (context, self.builder.as_mut(), self.server.as_mut())
+    }
+}

@@ -1,0 +1,45 @@
+//! What can be chosen about a simulated run.
+
+use oncue_bench::measure::Slo;
+use oncue_proto::{Grants, Prefix};
+use oncue_sched::Lending;
+use oncue_store::Limits;
+
+use crate::Hardware;
+
+/// How to simulate a workload. The default is the whole fleet, as shipped.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// How many of the fleet's servers run; the builders shrink in proportion. One is a slice: the
+    /// real rig of that name, simulated so that the two can be compared.
+    pub servers: Option<usize>,
+    /// What the run is held against.
+    pub slo: Slo,
+    /// How receivers grant.
+    pub grants: Grants,
+    /// How much is sent without a grant.
+    pub prefix: Prefix,
+    /// Whether idle cores are lent.
+    pub lending: Lending,
+    /// How callers choose a replica.
+    pub balance: Balance,
+    /// What things cost.
+    pub hardware: Hardware,
+    /// The bounds on what each replica keeps.
+    pub limits: Limits,
+    /// How many threads to use; by default, as many as help. The result does not depend on it.
+    pub threads: Option<usize>,
+}
+
+/// How callers choose a replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Balance {
+    /// As the protocol does.
+    #[default]
+    Credit,
+    /// Every caller sees the same reports, 50 µs old, and takes the shortest queue. Nobody refuses.
+    /// There to compare with.
+    LeastLoaded,
+}
+
+oncue_proto::spelled!(Balance { Credit => "credit", LeastLoaded => "least-loaded" });

@@ -1,0 +1,79 @@
+//! One calling identity's ways to the servers.
+
+use std::sync::Arc;
+
+use oncue_proto::{Buffer, Call, Downlink, MethodId, Origin, Replicas, Route, Time};
+use rand::Rng;
+
+use crate::hardware::address_of_host;
+use crate::host::Context;
+use crate::world::World;
+
+pub(crate) struct Routes {
+    origin: Arc<Origin>,
+    /// By server. Like the shards', each is made when it is first used.
+    servers: Vec<Option<Arc<Route>>>,
+    shards: Vec<Option<Arc<Replicas>>>,
+    next_lane: usize,
+}
+
+impl Routes {
+    pub(crate) fn new(world: &World, link: Arc<Downlink>, random: &mut impl Rng) -> Self {
+        Self {
+            origin: Arc::new(Origin::new(&world.settings, None, link)),
+            servers: vec![None; world.placement.servers],
+            shards: vec![None; world.plan.size.servers],
+            next_lane: random.random::<u8>().into(),
+        }
+    }
+
+    pub(crate) fn credit_held_bytes(&self) -> u32 {
+        self.origin.credit_held_bytes()
+    }
+
+    /// All of a shard's replicas; on a slice, the one that is measured.
+    pub(crate) fn shard(&mut self, shard: usize, context: &mut Context) -> Arc<Replicas> {
+        if let Some(replicas) = &self.shards[shard] {
+            return Arc::clone(replicas);
+        }
+        let servers = context.world.placement.replicas(shard);
+        let count = if context.world.is_slice() { 1 } else { servers.len() };
+        let replicas = self.to(servers.into_iter().take(count), context.random);
+        Arc::clone(self.shards[shard].insert(replicas))
+    }
+
+    pub(crate) fn to(
+        &mut self,
+        servers: impl IntoIterator<Item = usize>,
+        random: &mut impl Rng,
+    ) -> Arc<Replicas> {
+        let routes = servers.into_iter().map(|server| {
+            Arc::clone(self.servers[server].get_or_insert_with(|| {
+                self.next_lane += 1;
+                Arc::new(Route::new(address_of_host(server), self.next_lane, random.random()))
+            }))
+        });
+        Arc::new(Replicas::new(Arc::clone(&self.origin), routes))
+    }
+}
+
+/// A read of the highest priority, which is neither hedged nor retried.
+pub(crate) fn plain_call(
+    replicas: Arc<Replicas>,
+    method: MethodId,
+    payload: Buffer,
+    deadline: Time,
+) -> Call {
+    Call {
+        replicas,
+        first_replica: 0,
+        method,
+        is_write: false,
+        payload,
+        deadline,
+        priority: u8::MAX,
+        may_hedge: false,
+        may_retry: false,
+        cancel_id: None,
+    }
+}

@@ -1,0 +1,100 @@
+//! From the hosts' totals to the report that the real rigs make.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use oncue_bench::measure::{CpuShares, LinkShares, Report, ServerFigures, Setting, Tally};
+use oncue_bench::workload::Effect;
+
+use super::faults::Faults;
+use crate::fleet::Fleet;
+use crate::host::Totals;
+
+/// The sums over the servers and over the builders, at one instant.
+pub(super) struct Reading {
+    servers: Totals,
+    builders: Totals,
+}
+
+impl Reading {
+    pub(super) fn take(fleet: &mut Fleet) -> Self {
+        let (servers, builders) = (0..fleet.world.plan.size.servers, fleet.world.builders.clone());
+        let mut sum = |hosts: Range<usize>| {
+            let mut totals = Totals::new();
+            hosts.for_each(|host| fleet.act_on(host, |host, _| host.add_totals(&mut totals)));
+            totals
+        };
+        Self { servers: sum(servers), builders: sum(builders) }
+    }
+}
+
+pub(super) fn report(fleet: &Fleet, tally: &Tally, readings: &[Reading], faults: Faults) -> Report {
+    let [first, last] = readings else { unreachable!("the run has passed both readings") };
+    let growth = |first: &Totals, last: &Totals| -> BTreeMap<String, u64> {
+        last.iter().map(|(&name, total)| (name.into(), total - first[name])).collect()
+    };
+    let servers = growth(&first.servers, &last.servers);
+    let builders = growth(&first.builders, &last.builders);
+    let (world, plan) = (&fleet.world, &fleet.world.plan);
+    let server_seconds = plan.workload.seconds * plan.size.servers as f64;
+    let link_share =
+        |name| servers[name] as f64 * 8e-9 / plan.workload.fleet.link_gbit / server_seconds;
+    let end_ns = world.epoch_ns + plan.end_ns();
+    let gaps_ns = fleet.hosts().filter_map(|host| host.builder.as_ref()?.write_gap_max_ns(end_ns));
+    // A promise, so it covers the warm-up too.
+    let core_wait_max_ns = fleet.hosts().map(|host| host.core_wait_max_ns()).max();
+    let other_drops = |name| if world.builders.start > 0 { builders[name] } else { 0 };
+    let figures = ServerFigures {
+        core_wait_max_us: core_wait_max_ns.unwrap_or(0).div_ceil(1000),
+        refused_after_admission: servers["refused_after_admission"],
+        write_gap_max_ms: gaps_ns.max().map(|gap_ns| gap_ns as f64 / 1e6),
+        cpu: cpu_shares(&servers),
+        builder_cpu: cpu_shares(&builders),
+        link: LinkShares { inward: link_share("bytes_in"), outward: link_share("bytes_out") },
+        port_drops: servers["port_drops"] + other_drops("port_drops"),
+        socket_drops: servers["socket_drops"] + other_drops("socket_drops"),
+        calls_per_send: servers["calls_answered"] as f64 / servers["sends"].max(1) as f64,
+        core_moves_per_second: servers["core_moves"] as f64 / server_seconds,
+        stall_share: core_share(&servers, "stalled_ns"),
+        server_counters: servers,
+        builder_counters: builders,
+        ..ServerFigures::default()
+    };
+    Report::new(plan, world.options.slo, setting(fleet, faults), tally, figures)
+}
+
+fn core_share(totals: &BTreeMap<String, u64>, name: &str) -> f64 {
+    totals[name] as f64 / totals["cores_ns"].max(1) as f64
+}
+
+fn cpu_shares(totals: &BTreeMap<String, u64>) -> CpuShares {
+    let [handlers, transport, stalled] =
+        ["handlers_ns", "transport_ns", "stalled_ns"].map(|name| core_share(totals, name));
+    CpuShares { handlers, transport, polling: (1.0 - handlers - transport - stalled).max(0.0) }
+}
+
+fn setting(fleet: &Fleet, faults: Faults) -> Setting {
+    let (world, options) = (&fleet.world, &fleet.world.options);
+    let (size, full_size) = (world.plan.size, &world.plan.workload.fleet);
+    let builder_hosts = if world.builders.start > 0 { world.builders.len() } else { 0 };
+    let builders = fleet.hosts().skip(world.builders.start).take(builder_hosts);
+    Setting {
+        rig: "sim",
+        servers: size.servers,
+        cores: size.cores,
+        builders: if world.is_slice() { full_size.builders } else { builder_hosts },
+        builder_cores: builders.map(|host| host.cores()).sum(),
+        pinned: true,
+        shaped: true,
+        encrypted: false,
+        grants: options.grants.to_string(),
+        prefix: options.prefix.to_string(),
+        lending: options.lending.to_string(),
+        skipped_events: faults.queue.waiting().map(|fault| Effect::Fault(fault).kind()).collect(),
+        faults: faults.made.into_iter().map(|(record, _)| record).collect(),
+        notes: vec![
+            "every figure is simulated, and memory is not measured".into(),
+            format!("callers balance by {}", options.balance),
+        ],
+    }
+}

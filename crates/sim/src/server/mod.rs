@@ -1,0 +1,149 @@
+//! A server's handlers. Their work is charged to the core instead of being spun.
+
+mod engine;
+
+use std::collections::BTreeMap;
+
+use oncue_bench::payload::ComputeRequest;
+use oncue_bench::plan::{Key, PRELOADED, Window};
+use oncue_bench::workload::{self, ServiceKind};
+use oncue_proto::{Answer, Buffer, Ending, Status, Time};
+use oncue_store::View;
+use rand::Rng;
+use zerocopy::{FromBytes, FromZeros, IntoBytes};
+
+use self::engine::{Engine, Input};
+use crate::hardware::{Disk, Files};
+use crate::host::{Context, Ticket};
+use crate::messages::{ReadRequest, ReadResponse, WriteHeader, compose};
+use crate::world::World;
+
+/// The version that the store gives a preloaded value.
+const PRELOADED_VERSION: u64 = 1;
+
+pub(crate) struct Server {
+    index: usize,
+    /// `None` until the process has started.
+    engine: Option<Engine>,
+    disk: Disk,
+    /// What a restore from an old copy would find.
+    backup: BTreeMap<usize, Files>,
+    /// For each service.
+    slowdowns: Vec<Vec<(Window, f64)>>,
+}
+
+impl Server {
+    pub(crate) fn new(index: usize, world: &World) -> Self {
+        let services = 0..world.services.len();
+        let slowdowns = services.map(|service| world.plan.slowdowns(service, index)).collect();
+        Self { index, engine: None, disk: Disk::default(), backup: BTreeMap::new(), slowdowns }
+    }
+
+    /// When the store's thread next runs.
+    pub(crate) fn due_ns(&self) -> u64 {
+        self.engine.as_ref().map_or(0, |engine| engine.due_ns)
+    }
+
+    /// Gives the store's thread a turn, and returns the answers to the writes that have ended.
+    pub(crate) fn run_replicas(&mut self, context: &mut Context) -> Vec<(Ticket, Answer)> {
+        let start = || Engine::start(self.index, &self.disk, context);
+        self.engine.get_or_insert_with(start).run(&mut self.disk, context)
+    }
+
+    pub(crate) fn hear(&mut self, link: usize, ending: &Ending, context: &mut Context) {
+        let is_delivered = matches!(ending, Ending::Response(..));
+        self.engine().submit(Input::Receipt { link, is_delivered }, context);
+    }
+
+    /// Returns the core time that it takes, and the answer unless that has to wait for the store.
+    pub(crate) fn handle(
+        &mut self,
+        ticket: Ticket,
+        request: Buffer,
+        context: &mut Context,
+    ) -> (u64, Option<Answer>) {
+        let (world, service) = (context.world, ticket.target.service);
+        let look_up_ns = world.options.hardware.look_up_ns;
+        let (own_ns, (work_ns, response)) = match world.plan.workload.services.get(service) {
+            None => {
+                self.engine().submit(Input::Frame(request), context);
+                (look_up_ns, (0, Buffer::new()))
+            }
+            Some(_) if ticket.target.is_write => {
+                let (header, _) =
+                    WriteHeader::ref_from_prefix(&request).expect("a write has a header");
+                context.books.write_calls_run.push(header.call_number.get());
+                self.engine().submit(Input::Write(ticket, request), context);
+                return (look_up_ns, None);
+            }
+            Some(spec) => match spec.kind {
+                ServiceKind::Cache(_) => (look_up_ns, self.read(&request, context)),
+                ServiceKind::Compute(_) => (0, compute(&request)),
+            },
+        };
+        let slowdowns = self.slowdowns[service].iter();
+        let on = slowdowns.filter(|(window, _)| window.contains(context.plan_ns()));
+        let work_ns = f64::from(work_ns) * on.map(|(_, factor)| factor).product::<f64>();
+        (own_ns + work_ns as u64, Some(Answer::Response(Status::Ok, response)))
+    }
+
+    /// A key that the store does not hold has its preloaded value, which follows from the key.
+    fn read(&mut self, request: &[u8], context: &Context) -> (u32, Buffer) {
+        let request = ReadRequest::ref_from_bytes(request).expect("a read has one size");
+        let key = Key(request.key.get());
+        let member = self.engine().member(context.world.shard_id(key));
+        let mut header = ReadResponse { rank: member.rank as u8, ..ReadResponse::new_zeroed() };
+        let view = member.readable(context.now());
+        let Some(view) = view.filter(|view| view.position() >= request.position.get()) else {
+            (header.ask_elsewhere, header.leader) = (1, member.leader as u8);
+            return (0, header.as_bytes().into());
+        };
+        header.position = view.position().into();
+        let response = if let Some(item) = view.get(&key.name()) {
+            (header.version, header.write_id) = (item.cas.into(), item.flags.into());
+            compose(header.as_bytes(), item.value.len(), |body| body.copy_from_slice(item.value))
+        } else {
+            (header.version, header.write_id) = (PRELOADED_VERSION.into(), PRELOADED.into());
+            let value = context.world.value(key, PRELOADED);
+            compose(header.as_bytes(), value.bytes, |body| value.write(body))
+        };
+        (request.work_ns.get(), response)
+    }
+
+    fn engine(&mut self) -> &mut Engine {
+        self.engine.as_mut().expect("the store starts before the cores do anything")
+    }
+
+    pub(crate) fn back_up(&mut self) {
+        self.backup = self.disk.files.clone();
+    }
+
+    pub(crate) fn die(&mut self, disk: workload::Disk, random: &mut impl Rng) {
+        self.engine = None;
+        self.disk.lose_power(random);
+        match disk {
+            workload::Disk::Kept => {}
+            workload::Disk::Old => self.disk.files = self.backup.clone(),
+            workload::Disk::Empty => self.disk.files.clear(),
+        }
+    }
+
+    pub(crate) fn is_ready(&self, now: Time) -> bool {
+        let is_ready = |engine: &Engine| engine.members.iter().all(|it| it.readable(now).is_some());
+        self.engine.as_ref().is_some_and(is_ready)
+    }
+
+    /// Whether each of its replicas follows, or is, the preferred leader.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.engine.iter().flat_map(|engine| &engine.members).all(|member| member.leader == 0)
+    }
+
+    pub(crate) fn view(&self, shard_id: u32) -> Option<&View> {
+        self.engine.as_ref()?.member(shard_id).view.as_ref()
+    }
+}
+
+fn compute(request: &[u8]) -> (u32, Buffer) {
+    let (work_ns, answer) = ComputeRequest::answer(request).expect("a request has a header");
+    (work_ns, compose(&[], answer.bytes, |body| answer.write(body)))
+}

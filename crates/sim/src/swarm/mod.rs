@@ -1,0 +1,115 @@
+//! Small clusters from many seeds. A seed picks the workload, the hardware and the faults.
+//!
+//! The first part of each run has faults. Then all is healed, and the cluster must make progress:
+//! every replica catches up, the calls of the last part are answered, and no credit stays held.
+
+mod nemesis;
+mod scenario;
+
+use std::panic::catch_unwind;
+
+use anyhow::{Result, anyhow, ensure};
+use oncue_bench::measure::Report;
+use oncue_bench::plan::OUTCOME_LIMIT_NS;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use self::nemesis::Nemesis;
+use self::scenario::Scenario;
+use crate::Simulation;
+
+const MILLISECOND_NS: u64 = 1_000_000;
+
+/// Faults and harmful events all end by this time.
+const TROUBLE_NS: u64 = 1_200 * MILLISECOND_NS;
+
+/// The time after that in which the cluster must recover. The load goes on.
+const RECOVERY_NS: u64 = 1_500 * MILLISECOND_NS;
+
+/// The last part of the load, all of which must be answered.
+const CALM_NS: u64 = 200 * MILLISECOND_NS;
+
+/// How long credit may stay held after the last call has ended. Replicas go on calling each other.
+const DRAIN_NS: u64 = 200 * MILLISECOND_NS;
+
+/// What a seed's run went through, which shows that a swarm is not passing for want of trying.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Coverage {
+    /// Calls offered.
+    pub calls: u64,
+    /// Those of them that were refused or timed out.
+    pub unanswered: u64,
+    /// Faults made.
+    pub faults: u64,
+    /// Those of them that left a server with an old or an empty disk.
+    pub disks_lost: u64,
+}
+
+impl std::iter::Sum for Coverage {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |a, b| Self {
+            calls: a.calls + b.calls,
+            unanswered: a.unanswered + b.unanswered,
+            faults: a.faults + b.faults,
+            disks_lost: a.disks_lost + b.disks_lost,
+        })
+    }
+}
+
+/// Runs one seed. `narrate` hears what it picks. The error says which promise was broken.
+pub fn run_seed(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
+    catch_unwind(|| run(seed, narrate)).unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
+}
+
+fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let Scenario { workload, options } = Scenario::draw(seed, &mut random);
+    narrate(format_args!("{workload:?}\n{options:?}"));
+    let mut simulation = Simulation::start(&workload, &options)?;
+    let mut nemesis = Nemesis::new(random, narrate);
+    while simulation.now_ns() < TROUBLE_NS {
+        nemesis.act(&mut simulation);
+        simulation.run_until(TROUBLE_NS.min(simulation.now_ns() + nemesis.pause_ns()));
+    }
+    let coverage = nemesis.heal_all(&mut simulation);
+
+    simulation.run_until(TROUBLE_NS + RECOVERY_NS);
+    let fleet = &simulation.fleet;
+    let behind = fleet.hosts().position(|host| !host.is_ready(fleet.now_ns));
+    behind.map_or(Ok(()), |host| Err(anyhow!("host {host} has not caught up")))?;
+    demand_credit_back(&mut simulation)?;
+
+    let report = simulation.finish();
+    narrate(format_args!("{report}"));
+    check(&report)?;
+    let calls = report.calls;
+    Ok(Coverage { calls: calls.offered, unanswered: calls.offered - calls.responses, ..coverage })
+}
+
+/// Every host must be seen without credit held at some time after the load.
+fn demand_credit_back(simulation: &mut Simulation) -> Result<()> {
+    let from_ns = simulation.plan().end_ns() + OUTCOME_LIMIT_NS;
+    let mut holders: Vec<_> = (0..simulation.fleet.world.hosts()).collect();
+    simulation.run_until(from_ns);
+    loop {
+        holders.retain(|&host| simulation.fleet.host(host).holds_credit());
+        if holders.is_empty() {
+            return Ok(());
+        }
+        ensure!(simulation.now_ns() < from_ns + DRAIN_NS, "hosts {holders:?} hold stranded credit");
+        simulation.run_until(simulation.now_ns() + MILLISECOND_NS);
+    }
+}
+
+fn check(report: &Report) -> Result<()> {
+    let (calls, wait_us) = (&report.calls, report.servers.core_wait_max_us);
+    ensure!(calls.wrong == 0, "{} wrong: {}", calls.wrong, calls.wrong_examples.join("\n"));
+    ensure!(calls.unresolved == 0, "{} calls never ended", calls.unresolved);
+    let outcome_us = calls.outcome_max_us;
+    ensure!(outcome_us * 1000 <= OUTCOME_LIMIT_NS, "a call took {outcome_us} µs to end");
+    ensure!(wait_us <= 1000, "a handler started {wait_us} µs after its request arrived");
+    let calm = calls.timeline.iter().rev().take((CALM_NS / (100 * MILLISECOND_NS)) as usize);
+    let missed: u64 = calm.map(|tenth| tenth.offered - tenth.within_slo).sum();
+    ensure!(missed == 0, "{missed} calls were not answered, long after the last fault");
+    Ok(())
+}

@@ -1,0 +1,170 @@
+//! What every host may read and none may change.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use oncue_bench::payload::Pattern;
+use oncue_bench::plan::{Key, Placement, Plan, REPLICAS, Size, Window};
+use oncue_bench::workload::{Effect, Loss, Workload};
+use oncue_proto::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings};
+use oncue_sched::{MethodSpec, ServiceSpec};
+
+use crate::{Balance, NEVER, Options};
+
+/// The service that carries replication. It comes after the workload's own.
+const STORE_SERVICE: &str = "oncue-store";
+
+/// Every service has these two methods.
+const METHODS: [MethodSpec; 2] =
+    [MethodSpec { name: "read", is_write: false }, MethodSpec { name: "write", is_write: true }];
+
+/// The real client fetches a larger value in two calls. Here it is cut short instead.
+const VALUE_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 1024;
+
+/// The real slice's round trip is 21 µs, nearly all of which is two sends and two receives.
+const SLICE_ONE_WAY_NS: u64 = 2_000;
+
+pub(crate) struct World {
+    pub(crate) plan: Plan,
+    pub(crate) options: Options,
+    pub(crate) settings: Settings,
+    pub(crate) placement: Placement,
+    /// The hosts that build pages. Servers come first, and incast senders last.
+    pub(crate) builders: Range<usize>,
+    /// For each incast sender, its event and its number in that.
+    pub(crate) incast_senders: Vec<(usize, usize)>,
+    pub(crate) services: Vec<ServiceSpec>,
+    /// For each service, as in [`METHODS`].
+    methods: Vec<[MethodId; 2]>,
+    losses: Vec<(Window, Loss, BTreeSet<usize>)>,
+    /// When the warm-up starts, which is the origin of the plan's times.
+    pub(crate) epoch_ns: u64,
+    /// For [`Balance::LeastLoaded`]: the work ahead of each service, server by server.
+    pub(crate) reports: Vec<f32>,
+}
+
+impl World {
+    pub(crate) fn new(workload: &Workload, mut options: Options) -> Result<Self> {
+        let fleet = &workload.fleet;
+        let servers = options.servers.unwrap_or(fleet.servers);
+        ensure!(
+            servers == 1 || servers >= REPLICAS,
+            "a shard has {REPLICAS} replicas, so ask for at least {REPLICAS} servers, or 1 for a slice"
+        );
+        ensure!(
+            fleet.cores.max(workload.services.len() + 1) <= Downlink::LANES_MAX,
+            "the simulator takes up to 64 cores and 63 services on a server; use fewer"
+        );
+        let size = Size { servers, cores: fleet.cores, whole_pages: servers > 1 };
+        let plan = Plan::new(workload.clone(), size);
+        let builders = match (size.whole_pages, fleet.builders) {
+            (false, _) => REPLICAS..REPLICAS + 1,
+            (true, 0) => 0..servers,
+            (true, builders) => servers..servers + (builders * servers).div_ceil(fleet.servers),
+        };
+        if !size.whole_pages {
+            options.hardware.one_way_ns = SLICE_ONE_WAY_NS;
+        }
+        let (mut incast_senders, mut losses) = (Vec::new(), Vec::new());
+        for (index, event, window) in plan.events() {
+            match &event.effect {
+                Effect::Incast(incast) => {
+                    incast_senders.extend((0..incast.senders).map(|sender| (index, sender)));
+                }
+                Effect::Loss(loss) => {
+                    losses.push((window, *loss, plan.event_servers(index).into_iter().collect()));
+                }
+                _ => {}
+            }
+        }
+        let services = services(workload);
+        let ids = |service: &ServiceSpec| METHODS.map(|it| MethodId::new(service.name, it.name));
+        Ok(Self {
+            settings: settings(workload, &options),
+            placement: Placement { servers: servers.max(REPLICAS) },
+            methods: services.iter().map(ids).collect(),
+            epoch_ns: NEVER,
+            reports: vec![0.0; servers.max(REPLICAS) * services.len()],
+            plan,
+            options,
+            builders,
+            incast_senders,
+            services,
+            losses,
+        })
+    }
+
+    pub(crate) fn hosts(&self) -> usize {
+        self.builders.end + self.incast_senders.len()
+    }
+
+    pub(crate) fn is_slice(&self) -> bool {
+        !self.plan.size.whole_pages
+    }
+
+    /// On a slice, the one host that plays every builder.
+    pub(crate) fn is_crowd(&self, host: usize) -> bool {
+        self.is_slice() && self.builders.contains(&host)
+    }
+
+    pub(crate) fn store_service(&self) -> usize {
+        self.services.len() - 1
+    }
+
+    pub(crate) fn method(&self, service: usize, is_write: bool) -> MethodId {
+        self.methods[service][usize::from(is_write)]
+    }
+
+    /// Numbers the shards of all caches together.
+    pub(crate) fn shard_id(&self, key: Key) -> u32 {
+        (key.service() * self.plan.size.servers + key.shard()) as u32
+    }
+
+    pub(crate) fn value(&self, key: Key, write_id: u32) -> Pattern {
+        let value = self.plan.value(key, write_id);
+        Pattern { bytes: value.bytes.min(VALUE_BYTES_MAX), ..value }
+    }
+
+    /// How packets between two hosts are being harmed.
+    pub(crate) fn loss(&self, now_ns: u64, ends: [usize; 2]) -> Option<Loss> {
+        let plan_ns = now_ns.checked_sub(self.epoch_ns)?;
+        let applies = |(window, _, servers): &&(Window, _, BTreeSet<usize>)| {
+            window.contains(plan_ns) && ends.iter().any(|end| servers.contains(end))
+        };
+        self.losses.iter().find(applies).map(|&(_, loss, _)| loss)
+    }
+}
+
+fn settings(workload: &Workload, options: &Options) -> Settings {
+    let mut settings = Settings {
+        grants: options.grants,
+        prefix: options.prefix,
+        mtu: workload.fleet.mtu,
+        link_gbit: workload.fleet.link_gbit,
+        port_buffer_bytes: workload.fleet.port_buffer_kb << 10,
+        ..Settings::default()
+    };
+    if options.balance == Balance::LeastLoaded {
+        settings.core_wait_max = Duration::from_secs(1);
+    }
+    settings
+}
+
+fn services(workload: &Workload) -> Vec<ServiceSpec> {
+    let own = workload.services.iter().map(|it| (lasting(&it.name), it.guaranteed_cores));
+    let spec =
+        |(name, guaranteed_cores)| ServiceSpec { name, guaranteed_cores, methods: METHODS.into() };
+    own.chain([(STORE_SERVICE, 0.0)]).map(spec).collect()
+}
+
+/// The scheduler wants names that live for ever, so each is leaked, once.
+fn lasting(name: &str) -> &'static str {
+    static NAMES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+    let mut names = NAMES.lock().expect("nothing panics under this lock");
+    let name = names.get(name).copied().unwrap_or_else(|| name.to_owned().leak());
+    names.insert(name);
+    name
+}

@@ -1,0 +1,64 @@
+//! Whole runs of the shipped workloads, on a few servers.
+
+use oncue_bench::measure::Report;
+use oncue_bench::workload::Workload;
+use oncue_sim::{Options, measure};
+
+fn workload(name: &str, scale: f64, seconds: f64) -> Workload {
+    let path = format!("{}/../../workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let mut workload: Workload = std::fs::read_to_string(path).unwrap().parse().unwrap();
+    workload.pages_per_server_per_second *= scale;
+    workload.set_seconds(seconds);
+    workload
+}
+
+fn on(servers: usize) -> Options {
+    Options { servers: Some(servers), threads: Some(1), ..Options::default() }
+}
+
+/// Fails unless every promise was kept.
+fn run(workload: &Workload, options: &Options) -> Report {
+    let report = measure(workload, options, &mut |_| {}).unwrap();
+    let calls = &report.calls;
+    assert!(calls.responses > 0 && calls.wrong == 0 && calls.unresolved == 0, "{report}");
+    assert!(calls.outcome_max_us <= 50_000 && report.servers.core_wait_max_us <= 1000, "{report}");
+    report
+}
+
+#[test]
+fn a_seed_repeats_a_run_exactly_on_any_number_of_threads() {
+    let text = |seed, threads| {
+        let workload = Workload { seed, ..workload("faults", 1.0, 0.001) };
+        serde_json::to_string(&run(&workload, &Options { threads: Some(threads), ..on(32) }))
+            .unwrap()
+    };
+    let first = text(1, 1);
+    assert_eq!(first, text(1, 2));
+    assert_ne!(first, text(2, 1).replace("\"seed\":2", "\"seed\":1"));
+}
+
+#[test]
+fn cores_and_links_are_as_busy_as_the_workload_says() {
+    // 30,000 calls a second, each with 4.8 µs of handler and 1,250 bytes each way.
+    let report = run(&workload("peak", 0.05, 1.0), &on(1));
+    let (cpu, link) = (report.servers.cpu, report.servers.link);
+    assert!((0.009..0.011).contains(&cpu.handlers), "{report}");
+    assert!([link.inward, link.outward].iter().all(|it| (0.027..0.036).contains(it)), "{report}");
+}
+
+#[test]
+fn servers_catch_up_after_every_kind_of_fault() {
+    let mut workload = workload("faults", 0.002, 4.0);
+    workload.events.iter_mut().for_each(|event| event.for_ms = event.for_ms.map(|ms| ms / 5.0));
+    let report = run(&workload, &on(3));
+    let faults = &report.setting.faults;
+    let kinds: Vec<_> = faults.iter().map(|fault| fault.kind).collect();
+    assert_eq!(kinds, ["kill", "pause", "partition", "kill", "kill"]);
+    assert!(faults.iter().all(|fault| fault.caught_up_at_seconds.is_some()), "{faults:?}");
+    assert!(report.servers.write_gap_max_ms.unwrap() < 200.0, "{report}");
+}
+
+#[test]
+fn servers_can_build_their_own_pages() {
+    assert_eq!(run(&workload("colocated", 0.2, 0.02), &on(4)).setting.builders, 0);
+}

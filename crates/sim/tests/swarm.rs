@@ -1,0 +1,15 @@
+//! A fixed part of the swarm. `cargo xtask swarm` runs any other.
+
+use oncue_sim::swarm::{Coverage, run_seed};
+use rayon::prelude::*;
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let run = |seed| {
+        run_seed(seed, |_| {}).unwrap_or_else(|error| {
+            panic!("{error}\nto repeat it: cargo xtask swarm --seed {seed}")
+        })
+    };
+    let coverage: Coverage = (0..200).into_par_iter().map(run).sum();
+    assert!(coverage.disks_lost > 100 && coverage.unanswered > 1000, "too gentle: {coverage:?}");
+}
