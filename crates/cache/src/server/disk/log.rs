@@ -3,9 +3,12 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::Arc;
 
 use oncue_store::{Entry, Promises, Save, decode, encode};
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+
+use super::zeroing::ZeroingFileSystem;
 
 const PROMISES: &[u8] = b"promises";
 const IDENTITY: &[u8] = b"identity";
@@ -22,7 +25,7 @@ impl MessageExt for Entries {
     }
 }
 
-pub(in crate::server) struct Log(Engine);
+pub(in crate::server) struct Log(Engine<ZeroingFileSystem>);
 
 impl Log {
     pub(super) fn open(folder: &Path) -> io::Result<Self> {
@@ -35,11 +38,13 @@ impl Log {
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        reading(|| Engine::open(config)).map(Self).map_err(|error| match error.kind() {
-            // It tries to cut the bad end off a file that is not the last, which it has open read-only.
-            io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
-            _ => error,
-        })
+        reading(|| Engine::open_with_file_system(config, Arc::new(ZeroingFileSystem)))
+            .map(Self)
+            .map_err(|error| match error.kind() {
+                // It tries to cut the bad end off a file that is not the last, which it has open read-only.
+                io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
+                _ => error,
+            })
     }
 
     pub(super) fn identity(&self) -> Option<Vec<u8>> {

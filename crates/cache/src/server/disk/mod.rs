@@ -12,6 +12,7 @@
 mod identity;
 mod log;
 mod snapshots;
+mod zeroing;
 
 use std::fs::{self, File, TryLockError};
 use std::io;
