@@ -1,0 +1,64 @@
+# The audit
+
+Made without a hand in the code that it checks. [docs/promises.md](../docs/promises.md) lists what was checked.
+
+## Method
+
+Real processes run the shipped defaults. Clients record every call while the processes are broken, and the record is
+held against each promise. There are 3 scenarios for plain services and 16 for the store.
+
+- **Evidence, not inference.** A plain write leaves its ID in a file each time that it runs. A write to the store appends
+  its ID to a list. So a second run, a run after `Busy`, a lost write and a wrong order can each be read off.
+- **Versions for the rest.** A search for a legal order is exponential in timeouts, and cannot take a benchmark's
+  millions of reads. The store's versions give the order, so one sort and one pass do. Each list is checked twice, by
+  those versions and by places in the list. Porcupine gets the other operations, on keys that change every 64 calls.
+- **Half the clients are patient.** A default write gives up after 22 ms and an election takes about 100 ms, so default
+  clients hardly ever retry on a new leader. With a timeout of one second they do.
+- **Killing a process is no power cut**, since its writes live on in the kernel. That test puts each disk on a loop
+  device and goes on from a copy of the device. A file that was not flushed must be gone.
+- **A switch's duplicates come too soon.** A relay plays old datagrams again, also after a restart.
+- **The wall clock** jumps for one process at a time, by up to eight years, with the kernel's stamps on its datagrams.
+
+## Do the tests catch bugs?
+
+Ten bugs were put into the real code, one at a time.
+
+| bug | test | reported |
+|---|---|---|
+| the log is not flushed | `the_power_fails_for_all_three` | 753 reads of a rewritten past |
+| a restarted replica is trusted at once | `all_three_die_at_once_and_one_may_lose_its_disk` | 6 stale reads |
+| a retry is not recognised | `each_leader_dies` | 1,557 or more second runs |
+| a write that may have run ends as `Busy` | `each_leader_dies` | 49,217 runs after `Busy` |
+| a read ignores its client's position | `each_leader_dies` | 425 own writes missed, 43 steps back, 42 tokens |
+| the gateway lets a read pass a write | `each_leader_dies` | 270 own writes missed |
+| a leader confirms its lead alone | `each_leader_is_parted_from_its_followers` | 34 stale reads |
+| a write is sent again after a restart | `servers_are_killed_and_paused` | 1 second run |
+| a server forgets which attempts it has seen | `old_datagrams_are_played_again_across_restarts` | 3,660 second runs |
+| a client's older request may run after its newer | none on real processes | |
+
+The seventh was missed at first: every client wrote, and so left a deposed leader within one timeout. Clients that only
+read were added. The eighth shows only if a kill falls between a run and its answer, so one run can miss it;
+`a_write_is_not_run_again_by_a_restarted_server` does not. The tenth needs a request to reach the log after its
+successor, which the transport all but rules out. Only tests without real processes cover it.
+
+## Findings
+
+No wrong answer, second run, lost write or wrong order was found. These were:
+
+1. **A lost packet was nearly always a timeout.** With 1% loss, 1.9% of calls timed out; with 5%, 9.6%; with none, 2 of
+   163,000. A caller took each repaired loss for a slow server and waited longer before its next probe, until it waited
+   longer than the deadline. No promise of safety saw it. The count of timeouts that the test prints did. Fixed.
+2. **The gateway held a finished reply** while later commands of the pipeline waited. With the shards down, the first
+   reply of seven came after 128 ms. Fixed.
+3. **Appends to a large value stall a whole server's writes.** A request is bounded by the bytes sent, but an append
+   copies the old value. 1,000 appends to 1 MB took 0.3 s on the thread that all shards share. Meanwhile 211 of about 590
+   other writes failed, and a healthy leader was deposed. Open; listed as a limit.
+
+Two changed fault tests were reviewed and found as strict as before: the cap on granted bytes in the protocol's tests,
+and the simulation's operator for a shard that never formed.
+
+## Not covered
+
+One machine, so one monotonic clock and no drift. Disks that hang or fail a flush, and one-way partitions, only in the
+simulations if at all. Stores of more than a few megabytes. The test node links the shipped crates; it is not
+`oncue serve` itself.
