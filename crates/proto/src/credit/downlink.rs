@@ -15,7 +15,8 @@ const BID_LIFETIME: Duration = Duration::from_micros(200);
 /// How long prefixes stay bare after the kernel dropped a datagram for want of room.
 const DROP_MEMORY: Duration = Duration::from_millis(2);
 
-/// The cap, in bursts. Even if all of it came at once, it would fit the port's buffer.
+/// The cap, in bursts. If all of it came at once it would fit the port's buffer, though not beside
+/// a full incast of prefixes.
 const BURSTS_ON_THEIR_WAY_MAX: u32 = 3;
 
 #[derive(Default)]

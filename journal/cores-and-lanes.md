@@ -1,0 +1,74 @@
+# Cores, lanes and queues
+
+## The problem
+
+Virtual cores stop for milliseconds, up to 27. A bare UDP server with one socket for each core has a
+p99.9 of 11 to 14 ms at peak, and about 1 ms once cores take over each other's sockets. We need that for
+everything: sockets, protocol state, timers and queues. And a call has only 26.7 µs of CPU in all at peak,
+of which one send takes 10.
+
+## Who owns protocol state
+
+- *A dispatcher thread.* Not built. Its stall is the host's.
+- *A lock for each peer.* Not built. The smallest blast radius, but each peer would need its own tables,
+  and timers would have to be found across thousands of them.
+- *Lanes.* Chosen. A lane is a socket and two single-threaded machines behind a try-lock. A byte in the
+  header names the lane, and three instructions of classic BPF steer by it, with no privilege. The
+  machines stay plain code that a simulator can run.
+
+A lock is held only while a machine steps, never across a send or a handler. A core that finds it taken
+leaves a message. We did not use an array queue for those messages: when its producer stalls between
+claiming a slot and filling it, every consumer spins. Several small try-locked queues have no such state.
+
+**What is left.** A core that stops *inside* a step holds that lane until it runs again. Reads get round
+it, because a hedge to the same server uses another lane. The lane's writes wait, and so do the deadlines
+of the calls that it is making. That is why the default deadline is 20 ms, not 50.
+
+## One queue for each service, or one for each core
+
+We began with a shared queue for each service, which gives the best order (commit `30eb236`). At 60% of
+`peak` it used 18.7 µs of transport a call, and about 7 of them were in our code, spread thinly over every
+function that touched shared memory. A miss between cores is slow on this machine.
+
+So each core now queues what it takes in, and idle cores help once a queue has been waiting. The work
+ledger keeps changes under 30 µs on the lane that made them, and a cheap method's cost is sampled.
+
+We guessed that this would save 2.5 µs a call. It saved 0.9 (18.7 to 17.8). The rest was **takeover**:
+with an idle core stepping in after 30 µs, every ranking handler moved its lane's locks, timers and socket
+to another core and back. Stepping in after 100 µs costs the tail nothing that the SLO can see.
+
+Three runs of 3 s each, in turn, on 32 vCPUs. "Eager" takes over after 30 µs and shares a queue after 15;
+"lazy", which we kept, after 100 and 50.
+
+| | shared queues | own queues, eager | own queues, lazy |
+|---|---|---|---|
+| `peak` × 0.8: transport's share of the cores | collapsed | –, 0.64, 0.64 | –, 0.58, 0.58 |
+| takeovers a second | | –, 71,000, 72,000 | –, 11,000, 11,000 |
+| `hot-cpu` × 0.85: calls within 2 ms | 59, 71, 71% | 98.1, 98.4, 98.4% | 99.6, 97.7, 99.7% |
+| cluster of 8 × 0.25: calls within 2 ms | 99.81, 99.97, 99.87% | 99.78, 99.88, 99.95% | 99.88, 99.83, 99.92% |
+
+A dash is a run in which the machine was contended and every variant collapsed. The first column is not
+the queues alone: that commit also lacks the fixes in [overload](overload.md). No variant held the SLO at
+`peak` × 0.8; the builders' cores were the limit there.
+
+## Lending cores
+
+No core is ever assigned. Each runs weighted fair queueing over the services by itself, so the host's time
+is divided by the shares with nothing shared, and it works the same with six services on one core.
+
+The first prediction divided a service's backlog by the cores that the last review had found free. But a
+page brings work for every service within microseconds, and each then counted on all the cores. The
+prediction now also adds the neighbours' work that fair sharing will run in between.
+
+## Sleeping
+
+Waking costs up to 1 ms, so pinned cores poll above 5,000 calls a second and for 200 ms after. Below that
+they sleep on one edge-triggered epoll of all sockets, and take turns to look round every 5 ms. 32 idle
+cores use 3.0% of one. A polling host takes its sockets out of the epoll, whose lock every datagram would
+otherwise take.
+
+## Not explained yet
+
+When the machine itself is contended, a slice near capacity can spend 30 to 88% of its time in pauses of
+over 1 ms, although the hypervisor kept its cores waiting for only 2% of the time. We suspect a convoy on
+the shaper's lock: waiters that have halted must each be woken. We have not shown it.
