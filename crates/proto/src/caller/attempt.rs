@@ -11,6 +11,9 @@ use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
 /// Probes slow down by halves, to this many times the first wait.
 const BACKOFF_MAX: u32 = 8;
 
+/// Time for the refusal of an announcement that was held for too long to come back.
+const HELD_SLACK: Duration = Duration::from_micros(200);
+
 pub(super) struct Attempt {
     pub(super) call: usize,
     pub(super) replica: usize,
@@ -62,6 +65,9 @@ impl<T> Caller<T> {
 
         let (prefix_bytes, first_grant) = unscheduled(&self.settings, now, call, route);
         let patience = origin.patience(call.method, call.deadline - now);
+        // A server may hold an announcement without a word, and then it is least in need of a hedge.
+        let is_held = (prefix_bytes as usize) < call.payload.len();
+        let held = (self.settings.core_wait_max + HELD_SLACK).min((call.deadline - now) / 8);
         let key = self.attempts.insert(Attempt {
             call: call_key,
             replica,
@@ -78,7 +84,7 @@ impl<T> Caller<T> {
             is_in_line: false,
             patience,
             progress_at: now,
-            probe_at: now + patience,
+            probe_at: now + if is_held { patience.max(held) } else { patience },
             has_progressed: false,
             may_be_repaired: false,
             rounds: 0,

@@ -19,7 +19,7 @@ const ATTEMPTS_MAX: u32 = 6;
 /// A second copy of a larger request costs the link more than waiting costs the call.
 const HEDGED_BYTES_MAX: usize = 128 << 10;
 
-/// By the round after these, 3.5 ms by default, even an overloaded server would have refused.
+/// By the round after these, about 5 ms by default, even an overloaded server would have refused.
 const BUDGETED_ROUNDS: u32 = 2;
 
 const RETRY_AFTER_MIN: Duration = Duration::from_micros(50);
@@ -50,7 +50,7 @@ impl<T> Caller<T> {
             return self.endings.push_back((token, Ending::Busy));
         }
         self.ping_silent_replicas(now, &call);
-        call.replicas.origin.earn_extras(call.method);
+        call.replicas.origin.extras(call.method).earn(now);
         let Call { first_replica, cancel_id, .. } = call;
         let (attempts, retry_at) = (ArrayVec::new(), Time::NEVER);
         let open = OpenCall { call, token, attempts, attempts_made: 0, tried: 0, retry_at };
@@ -201,7 +201,7 @@ impl<T> Caller<T> {
 
     fn take_extra(&self, key: usize) -> bool {
         let call = &self.calls[key].call;
-        call.replicas.origin.take_extra(call.method)
+        call.replicas.origin.extras(call.method).take()
     }
 
     fn next_replica(&mut self, now: Time, key: usize) -> usize {

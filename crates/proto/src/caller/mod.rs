@@ -7,6 +7,7 @@
 
 mod attempt;
 mod call;
+mod extras;
 mod grant;
 mod origin;
 mod receive;

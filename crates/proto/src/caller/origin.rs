@@ -2,24 +2,19 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicU32};
 use std::time::Duration;
 
+use super::extras::Extras;
 use super::shedding::Shedding;
 use super::table::Table;
 use crate::{Downlink, MethodId, Settings};
 
-/// Each call earns one unit, so a retry, hedge or probe that costs twenty keeps them to 5% of calls.
-const EXTRA_UNITS: i32 = 20;
-/// The most that can be saved is enough to move a whole page off a replica that has just died.
-const EXTRAS_SAVED_MAX: i32 = 300;
-const EXTRAS_AT_FIRST: i32 = 64;
-
 /// The least first grant: an error message or a small value never waits for another.
 const FIRST_GRANT_BYTES_MIN: u32 = 512;
 
-const PATIENCE_MIN_NS: u32 = 500_000;
+const PATIENCE_MIN_NS: u32 = 750_000;
 const PATIENCE_MAX_NS: u32 = 2_000_000_000;
 
 #[derive(Default)]
@@ -28,8 +23,8 @@ struct Estimate {
     response_bytes: AtomicU32,
     /// How long a healthy server can stay quiet about one call: about the 99.5th percentile.
     patience_ns: AtomicU32,
-    /// Earned less spent. Each method has its own, so that a flood of one leaves the others theirs.
-    extra_units: AtomicI32,
+    /// Each method has its own, so that a flood of one leaves the others theirs.
+    extras: Extras,
     shedding: Shedding,
 }
 
@@ -118,16 +113,8 @@ impl Origin {
         }
     }
 
-    pub(super) fn earn_extras(&self, method: MethodId) {
-        let most = (EXTRAS_SAVED_MAX - EXTRAS_AT_FIRST) * EXTRA_UNITS;
-        let earn = |units| (units < most).then_some(units + 1);
-        let _ = self.estimate(method).extra_units.fetch_update(Relaxed, Relaxed, earn);
-    }
-
-    pub(super) fn take_extra(&self, method: MethodId) -> bool {
-        let least = -EXTRAS_AT_FIRST * EXTRA_UNITS;
-        let spend = |units| Some(units - EXTRA_UNITS).filter(|&left| left >= least);
-        self.estimate(method).extra_units.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    pub(super) fn extras(&self, method: MethodId) -> &Extras {
+        &self.estimate(method).extras
     }
 
     pub(super) fn shedding(&self, method: MethodId) -> &Shedding {

@@ -137,7 +137,7 @@ fn retries_stay_within_their_budget() {
         world.run_for(micros(10));
     }
     world.assert_drains();
-    assert!((500..=64 + 10_000 / 20).contains(&world.counters().retries));
+    assert!((500..=5 + 10_000 / 20).contains(&world.counters().retries));
 }
 
 #[test]
