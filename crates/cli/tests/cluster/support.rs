@@ -29,9 +29,11 @@ pub(crate) fn signal(pid: u32, signal: Signal) {
     kill(Pid::from_raw(pid.cast_signed()), signal).unwrap();
 }
 
-/// A zombie counts as gone: reaping an orphan is up to the machine.
+/// A zombie counts as gone, since reaping an orphan is up to the machine, but only once its other
+/// threads have ended too. Until then they hold its ports.
 pub(crate) fn is_gone(pid: u32) -> bool {
-    std::fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
+    let Ok(status) = std::fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
+    status.contains("State:\tZ") && status.contains("Threads:\t1\n")
 }
 
 pub(crate) fn respawn(command: &[String]) -> Process {
