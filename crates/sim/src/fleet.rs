@@ -24,7 +24,7 @@ const CALLS_A_THREAD_MIN: f64 = 100.0;
 const SHARED_PACKETS_MIN: usize = 400;
 
 /// More than one, so that a thread that is held up leaves work for the others to take.
-const RACKS_A_THREAD: usize = 3;
+const RACKS_A_THREAD: usize = 2;
 
 /// How old the reports of [`Balance::LeastLoaded`] are.
 const REPORT_AGE_NS: u64 = 50_000;
@@ -32,7 +32,9 @@ const REPORT_AGE_NS: u64 = 50_000;
 /// The hosts whose numbers leave the same remainder. One thread at a time runs them.
 struct Rack {
     hosts: Vec<Host>,
-    /// By the rack that sent them.
+    /// When anything next happens on each, so that quiet ones need not be touched.
+    due_times_ns: Vec<u64>,
+    /// One list from each rack that has sent it any in the last window.
     arrivals: Vec<Vec<Packet>>,
     wires: Wires,
     books: Books,
@@ -42,15 +44,20 @@ struct Rack {
 impl Rack {
     /// Returns when anything next happens on its hosts, or to what they have sent.
     fn run(&mut self, world: &World, until_ns: u64) -> u64 {
-        let racks = self.arrivals.len();
-        for packet in self.arrivals.iter_mut().flat_map(|packets| packets.drain(..)) {
-            self.hosts[packet.to / racks].port.expect(packet);
+        let Self { hosts, due_times_ns, arrivals, wires, books, transmit } = self;
+        for packet in arrivals.drain(..).flatten() {
+            let place = packet.to / wires.to_rack.len();
+            due_times_ns[place] = due_times_ns[place].min(packet.at_ns);
+            hosts[place].port.expect(packet);
         }
-        self.wires.earliest_ns = NEVER;
-        let Self { hosts, wires, books, transmit, .. } = self;
+        wires.earliest_ns = NEVER;
         let mut surroundings = Surroundings { world, books, wires, transmit };
-        let due_times = hosts.iter_mut().map(|host| host.run(until_ns, &mut surroundings));
-        due_times.min().unwrap_or(NEVER).min(self.wires.earliest_ns)
+        for (host, due_ns) in hosts.iter_mut().zip(&mut *due_times_ns) {
+            if *due_ns < until_ns {
+                *due_ns = host.run(until_ns, &mut surroundings);
+            }
+        }
+        due_times_ns.iter().copied().fold(wires.earliest_ns, u64::min)
     }
 }
 
@@ -72,8 +79,9 @@ impl Fleet {
         let count = if threads > 1 { threads * RACKS_A_THREAD } else { 1 };
         let rack = |first| Rack {
             hosts: (first..world.hosts()).step_by(count).map(|it| Host::new(it, &world)).collect(),
-            arrivals: vec![Vec::new(); count],
-            wires: Wires { to_rack: vec![Vec::new(); count], earliest_ns: NEVER },
+            due_times_ns: (first..world.hosts()).step_by(count).map(|_| 0).collect(),
+            arrivals: Vec::new(),
+            wires: Wires { to_rack: vec![Vec::new(); count], used: Vec::new(), earliest_ns: NEVER },
             books: Books::new(&world),
             transmit: Transmit::default(),
         };
@@ -121,14 +129,11 @@ impl Fleet {
     fn hand_over_packets(&mut self) {
         self.last_packets = 0;
         for from in 0..self.racks.len() {
-            let mut sent = std::mem::take(&mut self.racks[from].wires.to_rack);
-            for (packets, rack) in sent.iter_mut().zip(&mut self.racks) {
-                if !packets.is_empty() {
-                    self.last_packets += packets.len();
-                    std::mem::swap(packets, &mut rack.arrivals[from]);
-                }
+            while let Some(to) = self.racks[from].wires.used.pop() {
+                let packets = std::mem::take(&mut self.racks[from].wires.to_rack[to]);
+                self.last_packets += packets.len();
+                self.racks[to].arrivals.push(packets);
             }
-            self.racks[from].wires.to_rack = sent;
         }
     }
 
@@ -161,7 +166,9 @@ impl Fleet {
         action: impl FnOnce(&mut Host, &mut Surroundings) -> T,
     ) -> T {
         let racks = self.racks.len();
-        let Rack { hosts, wires, books, transmit, .. } = &mut self.racks[host % racks];
+        let Rack { hosts, due_times_ns, wires, books, transmit, .. } =
+            &mut self.racks[host % racks];
+        due_times_ns[host / racks] = self.now_ns;
         let host = &mut hosts[host / racks];
         host.disturb(self.now_ns);
         action(host, &mut Surroundings { world: &self.world, books, wires, transmit })

@@ -78,14 +78,19 @@ impl Eq for Packet {}
 /// What some hosts have sent in one window, by the rack that it is for.
 pub(crate) struct Wires {
     pub(crate) to_rack: Vec<Vec<Packet>>,
+    /// The racks for which there is any.
+    pub(crate) used: Vec<usize>,
     pub(crate) earliest_ns: u64,
 }
 
 impl Wires {
     fn push(&mut self, packet: Packet) {
         self.earliest_ns = self.earliest_ns.min(packet.at_ns);
-        let racks = self.to_rack.len();
-        self.to_rack[packet.to % racks].push(packet);
+        let rack = packet.to % self.to_rack.len();
+        if self.to_rack[rack].is_empty() {
+            self.used.push(rack);
+        }
+        self.to_rack[rack].push(packet);
     }
 }
 
