@@ -2,6 +2,7 @@
 
 use oncue_bench::measure::Report;
 use oncue_bench::workload::Workload;
+use oncue_proto::{Grants, Prefix};
 use oncue_sim::{Options, measure};
 
 fn workload(name: &str, scale: f64, seconds: f64) -> Workload {
@@ -56,6 +57,19 @@ fn servers_catch_up_after_every_kind_of_fault() {
     assert_eq!(kinds, ["kill", "pause", "partition", "kill", "kill"]);
     assert!(faults.iter().all(|fault| fault.caught_up_at_seconds.is_some()), "{faults:?}");
     assert!(report.servers.write_gap_max_ms.unwrap() < 200.0, "{report}");
+}
+
+#[test]
+fn an_incast_drops_packets_only_without_grants_or_with_a_full_prefix() {
+    let drops = |grants, prefix| {
+        let mut workload = workload("incast", 0.01, 0.05);
+        workload.events[1].at = 0.5;
+        let servers = run(&workload, &Options { grants, prefix, ..on(3) }).servers;
+        servers.port_drops + servers.socket_drops
+    };
+    assert_eq!(drops(Grants::Cpu, Prefix::Adaptive), 0);
+    assert!(drops(Grants::Cpu, Prefix::Fixed) > 0);
+    assert!(drops(Grants::None, Prefix::Adaptive) > 0);
 }
 
 #[test]

@@ -185,12 +185,15 @@ impl Port {
                 continue;
             }
             let queued_ns = self.downlink_free_ns.saturating_sub(packet.at_ns);
-            let room =
-                self.buffer_bytes.saturating_sub((queued_ns as f64 / self.ns_per_byte) as u64);
-            if packet.wire_bytes() > room {
-                let kept = room as usize / (packet.datagram_bytes + HEADER_BYTES);
-                self.drops += (packet.datagram_count() - kept) as u64;
-                packet.bytes.truncate(kept * packet.datagram_bytes);
+            // A send comes no faster than the port drains, so once its first datagram has found
+            // room, so do the rest.
+            let each_bytes = (packet.bytes.len().min(packet.datagram_bytes) + HEADER_BYTES) as u64;
+            let needed_bytes = (queued_ns as f64 / self.ns_per_byte) as u64 + each_bytes;
+            if needed_bytes > self.buffer_bytes {
+                let lost = (needed_bytes - self.buffer_bytes).div_ceil(each_bytes) as usize;
+                self.drops += lost.min(packet.datagram_count()) as u64;
+                packet.bytes =
+                    packet.bytes.get(lost * packet.datagram_bytes..).unwrap_or(&[]).into();
             }
             if !packet.bytes.is_empty() {
                 self.bytes_in += packet.wire_bytes();
