@@ -19,7 +19,7 @@ pub const MTU_RANGE: RangeInclusive<usize> = 576..=9216;
 const INCAST_SENDERS: usize = 500;
 
 /// What a lone announcement takes in that buffer, from the Ethernet header to the trailer.
-const ANNOUNCEMENT_WIRE_BYTES: usize = 164;
+pub(crate) const ANNOUNCEMENT_WIRE_BYTES: usize = 164;
 
 /// The protocol's settings. Every host of a fleet should use the same ones.
 #[derive(Clone, Copy, Debug)]

@@ -106,6 +106,9 @@ impl<T> Caller<T> {
             origin.learn_wait(call.method, now - attempt.progress_at, attempt.patience);
         }
         origin.release_first_grant(&mut attempt.first_grant);
+        if size as usize > self.settings.mtu {
+            origin.link.book_unscheduled(now, size.min(attempt.first_grant.bytes));
+        }
         attempt.response = Some((status, Inbound::new(size, attempt.first_grant.bytes)));
         self.on_response_progress(now, key);
     }

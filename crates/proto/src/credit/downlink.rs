@@ -7,6 +7,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 
 use super::Rank;
+use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::{Settings, Time};
 
 /// A lane that has not renewed its bid for this long has stalled, and is not waited for.
@@ -99,6 +100,13 @@ impl Downlink {
         let time = self.settings.transfer_time(bytes);
         let extend = |at| Some((now.max(Time::from_nanos(at)) + time).as_nanos());
         let _ = self.granted.carried_at_ns.fetch_update(Relaxed, Relaxed, extend);
+    }
+
+    /// Books the link for the start of a message, which came without a grant of its own. If grants
+    /// took all of the link besides, the port's queue could only grow. Small calls are left out,
+    /// to spare them a write that all cores share.
+    pub(crate) fn book_unscheduled(&self, now: Time, bytes: u32) {
+        self.book(now, bytes.min(self.window_bytes()) + ANNOUNCEMENT_WIRE_BYTES as u32);
     }
 
     /// Changes one message's holding from `before` to `after`.

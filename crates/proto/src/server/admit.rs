@@ -33,6 +33,9 @@ impl Server {
             return self.refuse(key);
         }
         let needs_grant = announce.prefix < announce.size;
+        if needs_grant {
+            self.link.book_unscheduled(now, announce.prefix);
+        }
         if needs_grant && self.is_hopeless(target, announce.priority) {
             self.counters.refused_early += 1;
             return self.refuse(key);
