@@ -3,10 +3,14 @@
 //! Every replica can rebuild the preloaded part by itself, so snapshots carry only the changes.
 
 mod item;
+mod preloaded;
 mod trie;
+
+use std::sync::Arc;
 
 pub use item::ItemRef;
 pub(crate) use item::{Header, Item, NEVER_MS};
+use preloaded::Preloaded;
 pub(crate) use trie::Items;
 use trie::Trie;
 
@@ -18,7 +22,7 @@ pub(crate) const PRELOADED_CAS: u64 = 1;
 /// The keys of one shard. A clone is cheap, and later changes do not reach it.
 #[derive(Clone)]
 pub struct Table {
-    preloaded: Trie,
+    preloaded: Arc<Preloaded>,
     changes: Trie,
     /// A flush has hidden everything that was preloaded.
     flushed: bool,
@@ -26,17 +30,12 @@ pub struct Table {
 }
 
 /// Makes the table that a shard starts with. Every replica must put in the same keys and values, at every start.
-pub struct TableBuilder(Table);
+pub struct TableBuilder(Preloaded);
 
 impl TableBuilder {
     /// `seed` should be random, so that clients cannot choose keys that collide. Replicas need not agree on it.
     pub fn new(seed: u64) -> Self {
-        Self(Table {
-            preloaded: Trie::new(seed),
-            changes: Trie::new(seed),
-            flushed: false,
-            keys: 0,
-        })
+        Self(Preloaded::new(seed))
     }
 
     /// Preloads one key.
@@ -45,17 +44,14 @@ impl TableBuilder {
         if value.len() > VALUE_BYTES_MAX {
             return Err(InvalidWrite::Value(value.len()));
         }
-        self.0.keys += u64::from(self.0.preloaded.get(key).is_none());
-        self.0.preloaded.set(
-            key,
-            Some(Item::new(key, ItemRef { value, flags: 0, cas: PRELOADED_CAS }, NEVER_MS)),
-        );
+        self.0.put(Item::new(key, ItemRef { value, flags: 0, cas: PRELOADED_CAS }, NEVER_MS));
         Ok(())
     }
 
     /// The table.
     pub fn build(self) -> Table {
-        self.0
+        let (changes, keys) = (Trie::new(self.0.seed), self.0.keys());
+        Table { preloaded: Arc::new(self.0), changes, flushed: false, keys }
     }
 }
 

@@ -11,10 +11,10 @@ use super::item::{Item, NEVER_MS};
 
 const FAN_OUT_BITS: u32 = 3;
 const FAN_OUT: usize = 1 << FAN_OUT_BITS;
-/// Larger leaves cost less memory a key, and more time to copy.
-const LEAF_ITEMS_MAX: usize = 48;
-/// The path takes the low bits of a hash, and a leaf's tags the rest.
-const PATH_BITS: u32 = 48;
+/// Larger leaves cost less memory a key, and more time to copy. This makes one as large as a branch.
+const LEAF_ITEMS_MAX: usize = 40;
+/// The path takes the low bits of a hash, and a leaf's tags the high ones.
+const PATH_BITS: u32 = 54;
 
 type Link = Option<Arc<Node>>;
 
@@ -32,9 +32,9 @@ enum Kind {
 }
 
 /// A look-up scans the tags, and touches an item only when its tag matches.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Leaf {
-    tags: Vec<u16>,
+    tags: [u8; LEAF_ITEMS_MAX],
     items: Vec<Item>,
 }
 
@@ -64,8 +64,8 @@ impl Path {
         child
     }
 
-    fn tag(self) -> u16 {
-        (self.hash >> PATH_BITS) as u16
+    fn tag(self) -> u8 {
+        (self.hash >> (u64::BITS - u8::BITS)) as u8
     }
 }
 
@@ -129,7 +129,7 @@ impl Trie {
 }
 
 fn set(link: &mut Link, key: &[u8], mut path: Path, item: Option<Item>) -> Option<Item> {
-    let empty = || Arc::new(Node { earliest_ms: NEVER_MS, kind: Kind::Leaf(Leaf::default()) });
+    let empty = || Arc::new(Node { earliest_ms: NEVER_MS, kind: Kind::Leaf(Leaf::EMPTY) });
     let node = Arc::make_mut(link.get_or_insert_with(empty));
     node.split_if_full(path);
     node.earliest_ms =
@@ -152,9 +152,10 @@ fn set(link: &mut Link, key: &[u8], mut path: Path, item: Option<Item>) -> Optio
 impl Node {
     fn split_if_full(&mut self, Path { bits_used, seed, .. }: Path) {
         let Kind::Leaf(leaf) = &mut self.kind else { return };
-        if leaf.items.len() < LEAF_ITEMS_MAX || bits_used == PATH_BITS {
+        if leaf.items.len() < LEAF_ITEMS_MAX {
             return;
         }
+        assert!(bits_used < PATH_BITS, "so many keys cannot share a hash whose seed is secret");
         let mut children = <[Link; FAN_OUT]>::default();
         for item in &leaf.items {
             let mut path = Path { bits_used, ..Path::new(item.key(), seed) };
@@ -182,27 +183,28 @@ impl Node {
 }
 
 impl Leaf {
-    fn find(&self, key: &[u8], tag: u16) -> Option<usize> {
+    const EMPTY: Self = Self { tags: [0; LEAF_ITEMS_MAX], items: Vec::new() };
+
+    fn find(&self, key: &[u8], tag: u8) -> Option<usize> {
         self.tags
             .iter()
             .zip(&self.items)
             .position(|(&other, item)| other == tag && item.key() == key)
     }
 
-    fn set(&mut self, key: &[u8], tag: u16, item: Option<Item>) -> Option<Item> {
+    fn set(&mut self, key: &[u8], tag: u8, item: Option<Item>) -> Option<Item> {
         match (self.find(key, tag), item) {
             (Some(slot), Some(item)) => Some(std::mem::replace(&mut self.items[slot], item)),
             (Some(slot), None) => {
-                self.tags.swap_remove(slot);
+                self.tags[slot] = self.tags[self.items.len() - 1];
                 Some(self.items.swap_remove(slot))
             }
             (None, Some(item)) => {
                 if self.items.len() == self.items.capacity() {
                     // Doubling would waste up to half of every leaf.
-                    self.tags.reserve_exact(4);
                     self.items.reserve_exact(4);
                 }
-                self.tags.push(tag);
+                self.tags[self.items.len()] = tag;
                 self.items.push(item);
                 None
             }
