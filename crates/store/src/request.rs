@@ -55,6 +55,8 @@ pub enum Refusal {
     },
     /// Too much is waiting, or the lead is changing hands. Try again soon.
     Overloaded,
+    /// Running all the writes at once would hold up every other client. Send only this many.
+    TooHeavy(usize),
     /// A disk is full, or a memory limit is reached.
     NoRoom,
     /// The request breaks a limit, or a later one of the same client has run.

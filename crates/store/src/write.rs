@@ -143,6 +143,12 @@ impl Write {
         }
     }
 
+    /// Whether its cost is the size of the value that is already there.
+    pub(crate) fn reads_old_value(&self) -> bool {
+        use Change::{Append, Decrement, Increment, Prepend, Touch};
+        matches!(self.change, Append(_) | Prepend(_) | Touch(_) | Increment(_) | Decrement(_))
+    }
+
     /// Whether it is a way out of a reached memory limit, and so is accepted there.
     pub(crate) fn frees_memory(&self) -> bool {
         matches!(self.change, Change::Delete | Change::Touch(_) | Change::FlushAll(_))

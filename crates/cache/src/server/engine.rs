@@ -16,7 +16,7 @@ use zerocopy::FromBytes;
 
 use super::links::Links;
 use super::shared::{Input, Shared, Slot};
-use super::workers::Finished;
+use super::workers::{Finished, Retired};
 use crate::Error;
 use crate::wire::{Addressed, NO_LEADER};
 
@@ -29,7 +29,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Queues {
     pub(super) saves: Sender<Vec<(usize, Save)>>,
     pub(super) snapshots: Sender<(usize, Box<Snapshot>)>,
-    pub(super) retired: Sender<Arc<View>>,
+    pub(super) retired: Sender<Retired>,
     pub(super) finished: Receiver<Finished>,
 }
 
@@ -221,7 +221,9 @@ impl Engine {
                 member.stirred = false;
                 // Before any answer, so that a client finds its own write on the leader.
                 let retired = member.publish(&self.shared.slots[index], now);
-                retired.into_iter().for_each(|view| drop(self.queues.retired.send(view)));
+                retired
+                    .into_iter()
+                    .for_each(|view| drop(self.queues.retired.send(Retired::View(view))));
                 self.carry_out(index, &mut saves);
             }
             wake_at = wake_at.min(due_at(&self.members[index]));
@@ -234,6 +236,9 @@ impl Engine {
 
     fn carry_out(&mut self, index: usize, saves: &mut Vec<(usize, Save)>) {
         let (member, slot) = (&mut self.members[index], &self.shared.slots[index]);
+        for table in member.replica.iter_mut().flat_map(Replica::take_garbage) {
+            drop(self.queues.retired.send(Retired::Table(table)));
+        }
         while let Some(output) = member.replica.as_mut().and_then(Replica::poll_output) {
             match output {
                 Output::Send(to, envelope) => {

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
-use oncue_store::{Save, Snapshot, View};
+use oncue_store::{Save, Snapshot, Table, View};
 
 use super::disk::Disk;
 use super::shared::Shared;
@@ -21,6 +21,12 @@ const FLUSH_BYTES_MAX: usize = 8 << 20;
 pub(super) enum Finished {
     Save { slot: usize, number: u64 },
     Snapshot { slot: usize, saved: bool },
+}
+
+/// Memory for the tidying thread to free.
+pub(super) enum Retired {
+    View(Arc<View>),
+    Table(Table),
 }
 
 #[derive(Clone)]
@@ -102,11 +108,16 @@ impl Worker {
 
     /// Watches the free space, and frees old views: the last reader of one could otherwise be left
     /// to free a whole table, on a polling core.
-    pub(super) fn tidy(self, queue: &Receiver<Arc<View>>) {
+    pub(super) fn tidy(self, queue: &Receiver<Retired>) {
         let mut retired = Vec::new();
         while !self.shared.is_stopping() {
             self.shared.disk_has_room.store(self.disk.has_room(), Ordering::Relaxed);
-            retired.extend(queue.try_iter());
+            for memory in queue.try_iter() {
+                match memory {
+                    Retired::View(view) => retired.push(view),
+                    Retired::Table(table) => drop(table),
+                }
+            }
             retired.retain(|view| Arc::strong_count(view) > 1);
             thread::park_timeout(TIDY_INTERVAL);
         }

@@ -41,13 +41,15 @@ fn one_two_or_more_servers_read_their_own_writes() {
 fn pipelined_writes_keep_their_order() {
     let cluster = Cluster::new(3, 1);
     let session = cluster.session();
-    write(&session, Write::set("k", ""));
+    // Large enough that the leader has the pipeline split.
+    let start = vec![0; 100_000];
+    write(&session, Write::set("k", start.clone()));
     let append = |byte| session.write(Write::new("k", Change::Append(vec![byte])));
     let pending: Vec<_> = (0..=255).map(|byte| (byte, append(byte))).collect();
     let saved =
         |(byte, pending)| matches!(block_on(pending), Outcome::Response(Ok(_))).then_some(byte);
     let saved: Vec<u8> = pending.into_iter().filter_map(saved).collect();
-    assert_eq!(get(&session, "k"), Some(saved));
+    assert!(!saved.is_empty() && get(&session, "k") == Some([start, saved].concat()));
 }
 
 #[test]

@@ -130,6 +130,30 @@ fn a_folder_refuses_another_server_or_another_placement() {
     assert!(cluster.try_start(1).unwrap_err().to_string().contains("belongs to the server s0"));
 }
 
+#[test]
+fn the_disk_stays_bounded_under_endless_writes() {
+    let mut cluster = Cluster::new(1, 2);
+    let session = cluster.session();
+    // A shard that is then idle must not pin the log's old files.
+    let idle = cluster.session_of(oncue_cache::Cache::new(&cluster.map, "other").unwrap());
+    for key in 0..100 {
+        write(&idle, Write::set([key], "old"));
+    }
+    (0..16).for_each(|round| write_round(&session, round, 1_000_000));
+    wait_until("480 MB of writes take under 250 MB", || {
+        let paths =
+            ["log", "snapshots"].into_iter().flat_map(|part| files(&cluster.folder(0).join(part)));
+        paths.filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum::<u64>()
+            < 250_000_000
+    });
+    cluster.stop_all();
+    cluster.start_all();
+    assert_eq!(
+        (get(&session, "k0"), get(&idle, "\0")),
+        (Some(vec![15; 1_000_000]), Some("old".into()))
+    );
+}
+
 /// A small file system, unmounted when this is dropped.
 struct Mount(PathBuf);
 

@@ -36,7 +36,9 @@ use self::message::LogEnd;
 use self::peer::Peer;
 use self::settings::BEAT;
 use crate::state::State;
-use crate::{Answer, Progress, REPLICAS_MAX, Snapshot, Time, View};
+use crate::{Answer, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
+
+const GARBAGE_MAX: usize = 4;
 
 /// What a [`Replica`] asks of its host.
 pub enum Output {
@@ -72,6 +74,7 @@ pub struct Replica {
     saving: saving::Saving,
     transfers: transfer::Transfers,
     outputs: VecDeque<Output>,
+    garbage: Vec<Table>,
 }
 
 impl Replica {
@@ -98,6 +101,7 @@ impl Replica {
             saving: saving::Saving::new(log_is_void, bytes_since_snapshot),
             transfers: transfer::Transfers::default(),
             outputs,
+            garbage: Vec::new(),
         }
     }
 
@@ -130,6 +134,17 @@ impl Replica {
         self.reform_if_needed();
         self.tend_transfers();
         self.snapshot_if_due();
+    }
+
+    /// Takes the tables that the replica has let go of. Freeing a large one takes seconds, so a host
+    /// does that on another thread. Any that it does not take are freed when there are too many.
+    pub fn take_garbage(&mut self) -> Vec<Table> {
+        std::mem::take(&mut self.garbage)
+    }
+
+    fn let_go(&mut self, table: Table) {
+        self.garbage.truncate(GARBAGE_MAX - 1);
+        self.garbage.push(table);
     }
 
     /// The next thing for the host to do.

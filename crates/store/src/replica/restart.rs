@@ -264,6 +264,7 @@ impl Replica {
         let old = std::mem::replace(self, Self::new(recovery, self.next_incarnation(), self.now));
         self.saving = old.saving.start_over();
         (self.outputs, self.room) = (old.outputs, old.room);
+        self.let_go(old.state.table);
     }
 
     fn next_incarnation(&self) -> u128 {

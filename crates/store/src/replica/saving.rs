@@ -81,7 +81,11 @@ impl Replica {
         self.now = now;
         match self.saving.snapshot_job.take().expect("a snapshot was asked for") {
             SnapshotJob::Void => {}
-            SnapshotJob::Received(snapshot) => self.install(saved.then_some(*snapshot)),
+            SnapshotJob::Received(snapshot) => {
+                // In case it is not installed.
+                self.let_go(snapshot.state.table.clone());
+                self.install(saved.then_some(*snapshot));
+            }
             SnapshotJob::Own { .. } if !saved => self.saving.snapshot_after = now + SNAPSHOT_RETRY,
             SnapshotJob::Own { index, log_bytes } => {
                 self.saving.bytes_since_snapshot -= log_bytes;

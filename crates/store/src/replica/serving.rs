@@ -127,12 +127,20 @@ impl Replica {
             || request.writes.iter().any(|write| write.check().is_err())
         {
             Err(Refusal::Invalid)
-        } else if !self.has_disk_room()
+        } else if !self.room.disk
             || !self.has_memory_room() && !request.writes.iter().all(Write::frees_memory)
         {
             Err(Refusal::NoRoom)
-        } else if clients_full || self.serving.write_bytes >= limits.waiting_bytes {
+        } else if clients_full
+            || self.serving.write_bytes >= limits.waiting_bytes
+            || !self.has_disk_room()
+        {
+            // A slow flush or a silent peer may be over before the client's time is.
             Err(Refusal::Overloaded)
+        } else if let count = self.state.affordable(&request.writes)
+            && count < request.writes.len()
+        {
+            Err(Refusal::TooHeavy(count))
         } else if request.expires_ms < self.log_time_ms() + REQUEST_LIFE_MIN_MS {
             Err(Refusal::Expired { time_ms: self.state.summary.time_ms })
         } else {

@@ -103,8 +103,23 @@ impl Replica {
                 _ => {}
             }
         }
-        self.transfers.incoming.take_if(|incoming| incoming.heard_at + ABANDON_AFTER < now);
+        if self
+            .transfers
+            .incoming
+            .as_ref()
+            .is_some_and(|incoming| incoming.heard_at + ABANDON_AFTER < now)
+        {
+            self.abandon_incoming();
+        }
         self.save_if_whole();
+    }
+
+    fn abandon_incoming(&mut self) {
+        match self.transfers.incoming.take().map(|incoming| incoming.stage) {
+            Some(Stage::Reading(reader)) => self.let_go(reader.into_table()),
+            Some(Stage::Whole(snapshot)) => self.let_go(snapshot.state.table),
+            _ => {}
+        }
     }
 
     pub(super) fn handle_chunk(
@@ -116,6 +131,7 @@ impl Replica {
             return;
         }
         if number == 0 && self.transfers.incoming.as_ref().is_none_or(|incoming| incoming.id < id) {
+            self.abandon_incoming();
             let stage = Stage::Reading(SnapshotReader::new(self.settings.preloaded.clone()));
             self.transfers.incoming =
                 Some(Incoming { id, from, next: 0, heard_at: self.now, stage });
@@ -132,7 +148,7 @@ impl Replica {
             match reader.push(&bytes) {
                 Ok(None) => {}
                 Ok(Some(snapshot)) => incoming.stage = Stage::Whole(snapshot),
-                Err(_) => return self.transfers.incoming = None,
+                Err(_) => return self.abandon_incoming(),
             }
         }
         let next = (!matches!(incoming.stage, Stage::Done)).then_some(incoming.next);
@@ -170,7 +186,8 @@ impl Replica {
         self.node.step(message).expect("a follower takes a snapshot of its own term");
         // The library declines a snapshot that its log already covers.
         if self.node.snap().is_some() {
-            self.state = snapshot.state;
+            let replaced = std::mem::replace(&mut self.state, snapshot.state);
+            self.let_go(replaced.table);
             *self.node.mut_store() = Log::new(self.settings.replicas, end);
             (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
             self.notice_admission();

@@ -6,7 +6,24 @@ use super::State;
 use crate::table::{Item, NEVER_MS};
 use crate::{Change, ItemRef, Reply, VALUE_BYTES_MAX, Value, Write};
 
+/// What one request may copy of old values: about a millisecond's work.
+const COPIED_BYTES_MAX: usize = 4 << 20;
+
 impl State {
+    /// How many of these writes, from the first, are cheap enough to run together. One always is.
+    pub(crate) fn affordable(&self, writes: &[Write]) -> usize {
+        let (mut added_bytes, mut copied_bytes) = (0, 0);
+        let fits = |write: &&Write| {
+            added_bytes += write.value_bytes();
+            if write.reads_old_value() {
+                let old = self.table.get(&write.key, self.summary.time_ms);
+                copied_bytes += old.map_or(0, |old| old.body().len()) + added_bytes;
+            }
+            copied_bytes <= COPIED_BYTES_MAX
+        };
+        writes.iter().take_while(fits).count()
+    }
+
     pub(super) fn run(&mut self, Write { key, change }: &Write) -> Reply {
         let old = self.table.get(key, self.summary.time_ms).cloned();
         match (change, old) {

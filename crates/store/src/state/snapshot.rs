@@ -69,6 +69,10 @@ impl SnapshotReader {
         Self { snapshot: Snapshot { state: State::new(preloaded), history: 0 }, pieces: 0 }
     }
 
+    pub(crate) fn into_table(self) -> Table {
+        self.snapshot.state.table
+    }
+
     /// Takes the next chunk, and returns the snapshot if that was the last.
     pub fn push(&mut self, mut chunk: &[u8]) -> Result<Option<Snapshot>, Malformed> {
         while !chunk.is_empty() {

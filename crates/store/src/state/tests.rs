@@ -63,6 +63,15 @@ fn operations_mean_what_they_do_in_memcached() {
 }
 
 #[test]
+fn only_a_few_appends_to_a_large_value_run_together() {
+    let state = &mut State::new(preloaded());
+    let appends = vec![Write::new("k", Change::Append(vec![1])); 128];
+    assert_eq!(state.affordable(&appends), 128);
+    run(state, "k", Change::Set(value(&"v".repeat(1_000_000), None)));
+    assert_eq!(state.affordable(&appends), 4);
+}
+
+#[test]
 fn expiry_and_delayed_flushes_follow_log_time() {
     let state = &mut State::new(preloaded());
     run(state, "k", Change::Set(value("1", Some(100))));

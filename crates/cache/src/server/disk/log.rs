@@ -33,7 +33,8 @@ impl Log {
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.into(),
             target_file_size: ReadableSize::mb(16),
-            purge_threshold: ReadableSize::mb(128),
+            // The library keeps half as much again, as files to write over.
+            purge_threshold: ReadableSize::mb(96),
             // Compressing would add to the time of every large write.
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()

@@ -80,7 +80,8 @@ enum Phase {
 #[derive(Debug)]
 struct Flight<Tag> {
     request: WriteRequest,
-    tags: Vec<Tag>,
+    /// Each write's deadline and tag.
+    tags: Vec<(Time, Tag)>,
     bytes: usize,
     deadline: Time,
     attempts: u32,
@@ -229,9 +230,27 @@ impl<Tag> Writer<Tag> {
                 flight.request.sequence = self.sequence;
                 flight.request.expires_ms = self.known.time_ms + REQUEST_LIFE_MS;
             }
-            Answer::Refused(Refusal::Overloaded) => self.phase = Phase::MustPause,
+            Answer::Refused(Refusal::TooHeavy(count)) if flight.unknown == 0 => {
+                self.put_back_after(count.max(1))
+            }
+            Answer::Refused(Refusal::Overloaded | Refusal::TooHeavy(_)) => {
+                self.phase = Phase::MustPause
+            }
             Answer::Refused(Refusal::NoRoom | Refusal::Invalid) => self.give_up(),
         }
+    }
+
+    /// Keeps the first `count` writes of a request that cannot have run. The rest wait again.
+    fn put_back_after(&mut self, count: usize) {
+        let flight = self.flight.as_mut().expect("only a flight can be split");
+        let count = count.min(flight.tags.len());
+        for (write, (deadline, tag)) in
+            flight.request.writes.drain(count..).zip(flight.tags.drain(count..)).rev()
+        {
+            self.waiting.push_front((write, deadline, tag));
+        }
+        self.sequence += 1;
+        flight.request.sequence = self.sequence;
     }
 
     fn give_up(&mut self) {
@@ -241,7 +260,7 @@ impl<Tag> Writer<Tag> {
 
     fn end(&mut self, endings: impl Iterator<Item = Ending>) {
         let flight = self.flight.take().expect("only a flight can end");
-        self.ended.extend(flight.tags.into_iter().zip(endings));
+        self.ended.extend(flight.tags.into_iter().map(|(_, tag)| tag).zip(endings));
         self.phase = Phase::Ready;
     }
 
@@ -253,14 +272,14 @@ impl<Tag> Writer<Tag> {
         }
         let deadline = self.waiting.front()?.1;
         let (mut writes, mut tags, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((write, _, tag)) = self.waiting.pop_front_if(|(write, ..)| {
+        while let Some((write, deadline, tag)) = self.waiting.pop_front_if(|(write, ..)| {
             writes.is_empty()
                 || (writes.len() < REQUEST_WRITES_MAX
                     && bytes + write.value_bytes() <= REQUEST_BYTES_MAX)
         }) {
             bytes += write.key.len() + write.value_bytes();
             writes.push(write);
-            tags.push(tag);
+            tags.push((deadline, tag));
         }
         self.sequence += 1;
         let expires_ms = self.known.time_ms + REQUEST_LIFE_MS;
@@ -285,24 +304,4 @@ impl<Tag> Writer<Tag> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_new_client_gets_past_a_dead_leader() {
-        let mut writer = Writer::new(1, 3);
-        writer.push(Write::delete("k"), Time::from_millis(22), ());
-        let done = Answer::Done(vec![Reply::Deleted], Progress::default());
-        let expired = Answer::Refused(Refusal::Expired { time_ms: 90_000 });
-        let mut now = Time::ZERO;
-        for (replica, expires_ms, answer) in
-            [(0, 0, Answer::Unknown), (1, 0, expired), (1, 93_000, done)]
-        {
-            let Step::Send(attempt) = writer.poll(now) else { panic!("it should send") };
-            assert_eq!((attempt.replica, attempt.request.expires_ms), (replica, expires_ms));
-            now = if answer == Answer::Unknown { attempt.deadline } else { now };
-            writer.handle_answer(answer);
-        }
-        assert_eq!(writer.take_ended(), [((), Ending::Saved(Reply::Deleted))]);
-    }
-}
+mod tests;

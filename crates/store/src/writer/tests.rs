@@ -1,0 +1,34 @@
+use super::*;
+
+#[test]
+fn a_new_client_gets_past_a_dead_leader() {
+    let mut writer = Writer::new(1, 3);
+    writer.push(Write::delete("k"), Time::from_millis(22), ());
+    let done = Answer::Done(vec![Reply::Deleted], Progress::default());
+    let expired = Answer::Refused(Refusal::Expired { time_ms: 90_000 });
+    let mut now = Time::ZERO;
+    for (replica, expires_ms, answer) in
+        [(0, 0, Answer::Unknown), (1, 0, expired), (1, 93_000, done)]
+    {
+        let Step::Send(attempt) = writer.poll(now) else { panic!("it should send") };
+        assert_eq!((attempt.replica, attempt.request.expires_ms), (replica, expires_ms));
+        now = if answer == Answer::Unknown { attempt.deadline } else { now };
+        writer.handle_answer(answer);
+    }
+    assert_eq!(writer.take_ended(), [((), Ending::Saved(Reply::Deleted))]);
+}
+
+#[test]
+fn a_heavy_request_is_split_and_stays_in_order() {
+    let mut writer = Writer::new(1, 3);
+    writer.learn(Hints { heard_at: Some(Time::ZERO), ..Hints::default() });
+    (0..5).for_each(|key| writer.push(Write::delete([key]), Time::from_millis(22), key));
+    let done = |count| Answer::Done(vec![Reply::Deleted; count], Progress::default());
+    let heavy = Answer::Refused(Refusal::TooHeavy(2));
+    for (keys, answer) in [(0..5, heavy), (0..2, done(2)), (2..5, done(3))] {
+        let Step::Send(attempt) = writer.poll(Time::ZERO) else { panic!("it should send") };
+        assert!(attempt.request.writes.iter().map(|write| write.key[0]).eq(keys));
+        writer.handle_answer(answer);
+    }
+    assert!(writer.take_ended().into_iter().map(|(key, _)| key).eq(0..5));
+}
