@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use crate::Scheduler;
 
-/// The most that a service can save up while it is idle, and so how long it can keep a core to
-/// itself afterwards. It lets a burst of cheap requests go ahead of a flooding neighbour.
-const SAVINGS_MAX_NS: f64 = 200_000.0;
+/// A service that uses less than its share saves up, for at most this long, and goes first while
+/// it has savings. With little room to save, a neighbour near its share would wait out a flooding
+/// service's long request at every round.
+const SAVINGS_MAX_NS: f64 = 3_000_000.0;
 
 struct Turn {
     service: usize,

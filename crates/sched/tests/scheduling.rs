@@ -79,7 +79,7 @@ fn a_core_divides_its_time_by_the_shares_whatever_requests_cost() {
     // Having had the core to itself earns the other service no lasting claim on it.
     (0..10_000).for_each(|_| picker.charge(1, costs[1]));
     let mut used = [Duration::ZERO; 2];
-    for _ in 0..100_000 {
+    for _ in 0..1_000_000 {
         let service = picker.order().next().unwrap();
         picker.charge(service, costs[service]);
         used[service] += costs[service];

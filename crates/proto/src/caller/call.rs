@@ -108,16 +108,17 @@ impl<T> Caller<T> {
     }
 
     /// An attempt has made no progress for too long. The likeliest cause is an overloaded server,
-    /// to which more datagrams are fuel, so of those that have heard nothing only a call's newest
-    /// probes, and at first that costs budget.
+    /// to which more datagrams are fuel, so one that has heard nothing leaves the probing to a
+    /// newer one if it can, and at first it spends budget.
     fn on_overdue(&mut self, now: Time, key: usize, attempt: usize) {
         let rounds = self.note_overdue(now, attempt);
         let is_long_overdue = rounds > BUDGETED_ROUNDS;
         self.hedge(now, key, attempt, is_long_overdue);
-        let is_newest = self.calls[key].attempts.last() == Some(&attempt);
-        if self.attempts[attempt].has_progressed
-            || (is_newest && (is_long_overdue || self.take_extra(key)))
-        {
+        let (this, newest) = (&self.attempts[attempt], self.calls[key].attempts.last());
+        let is_superseded = newest.is_some_and(|&newest| {
+            newest != attempt && (!is_long_overdue || self.attempts[newest].replica == this.replica)
+        });
+        if this.has_progressed || (!is_superseded && (is_long_overdue || self.take_extra(key))) {
             self.probe(now, attempt);
         }
     }
@@ -130,16 +131,17 @@ impl<T> Caller<T> {
             && open.call.may_hedge
             && open.attempts.last() == Some(&slow)
             && !open.attempts.is_full()
-            && open.attempts_made < ATTEMPTS_MAX
             && (open.call.payload.len() <= HEDGED_BYTES_MAX || is_long_overdue);
         if !is_useful {
             return;
         }
         let replica = self.next_replica(now, key);
-        let is_silent = |replica: usize| self.calls[key].call.replicas.routes[replica].is_silent();
-        // Leaving a dead server moves load. It does not add any.
-        let is_failover = is_silent(self.attempts[slow].replica) && !is_silent(replica);
-        if (is_long_overdue && is_failover) || self.take_extra(key) {
+        let (open, slow) = (&self.calls[key], &self.attempts[slow]);
+        // Leaving a dead server moves load and adds none. Only the rounds' backoff limits that.
+        let is_failover = is_long_overdue
+            && replica != slow.replica
+            && open.call.replicas.routes[slow.replica].is_silent();
+        if is_failover || (open.attempts_made < ATTEMPTS_MAX && self.take_extra(key)) {
             self.counters.hedges += 1;
             self.open_attempt(now, key, replica);
         }
@@ -161,7 +163,8 @@ impl<T> Caller<T> {
             now
         } else {
             // Callers that were refused together must not come back together.
-            let wait = after.max(RETRY_AFTER_MIN * (1 << (open.attempts_made - 1)));
+            let wait =
+                after.max(RETRY_AFTER_MIN * (1 << (open.attempts_made.min(ATTEMPTS_MAX) - 1)));
             now + wait.mul_f32(self.random.random_range(0.5..1.5))
         };
         let is_useful = open.call.may_retry

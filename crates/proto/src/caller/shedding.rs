@@ -15,7 +15,7 @@ const TARGET_WAIT_SHARE: f32 = 0.35;
 /// How fast it moves when starts are at zero or twice the target. A refusal pushes twice as hard.
 const PRESSURE_A_SECOND: f32 = 5.0;
 
-/// One report speaks for at most this long.
+/// One bad report speaks for at most this long. A good one speaks for all the time since the last.
 const REPORT_SPAN_MAX: Duration = Duration::from_millis(10);
 
 /// Pressure up to this sheds nothing: it is a burst or a stall, not an overload.
@@ -36,7 +36,8 @@ impl Shedding {
         let (pressure, age) = self.read(now);
         // While all is well nothing is written, so that cores share this without cost.
         if pressure > 0.0 || push > 0.0 {
-            let change = push * PRESSURE_A_SECOND * age.min(REPORT_SPAN_MAX).as_secs_f32();
+            let span = if push > 0.0 { age.min(REPORT_SPAN_MAX) } else { age };
+            let change = push * PRESSURE_A_SECOND * span.as_secs_f32();
             let pressure = (pressure + change).clamp(0.0, TOLERATED + SHED_MAX);
             self.0.store(
                 u64::from(now.wrapping_micros()) << 32 | u64::from(pressure.to_bits()),

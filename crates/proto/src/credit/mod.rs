@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use downlink::Downlink;
 pub use policy::Grants;
-pub(crate) use policy::{Candidate, Rank};
+pub(crate) use policy::{Candidate, Outlook, Rank};
 pub use prefix::Prefix;
 pub(crate) use prefix::prefix_budget;
 

@@ -7,12 +7,21 @@ use crate::Time;
 /// The lowest rank is granted first.
 pub(crate) type Rank = u64;
 
+/// When a service could start a request.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Outlook {
+    /// If it were granted before all others.
+    pub(crate) soonest: Duration,
+    /// If it were granted after all that the service has waiting.
+    pub(crate) latest: Duration,
+}
+
 /// A request that wants a grant.
 pub(crate) struct Candidate {
     pub(crate) announced_at: Time,
     pub(crate) missing_bytes: u32,
-    /// When its service could start it. Zero once worker time has been set aside for it.
-    pub(crate) start_in: Duration,
+    /// Zero once worker time has been set aside for it.
+    pub(crate) outlook: Outlook,
     /// When its last byte would land if it were granted now.
     pub(crate) whole_in: Duration,
 }
@@ -42,8 +51,9 @@ impl Policy for Cpu {
         // Requests that fit in their prefix need no grant, and could keep a queue just too long
         // for ever. So patience runs out with age.
         let age = now - candidate.announced_at;
-        let is_time = candidate.start_in <= candidate.whole_in + age / 2;
-        is_time.then(|| (candidate.announced_at + candidate.start_in).as_nanos())
+        let is_time = candidate.outlook.soonest <= candidate.whole_in + age / 4;
+        // A service that has announced a flood stands behind it, not in front of its neighbours.
+        is_time.then(|| (candidate.announced_at + candidate.outlook.latest).as_nanos())
     }
 }
 

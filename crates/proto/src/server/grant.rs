@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::request::{Arriving, Stage};
 use super::{Commitment, Server, Target};
 use crate::Time;
-use crate::credit::{Candidate, RECONSIDER_AFTER, Rank};
+use crate::credit::{Candidate, Outlook, RECONSIDER_AFTER, Rank};
 
 /// Each grant looks at the whole line, so it is kept short.
 const LINE_MAX: usize = 1024;
@@ -94,25 +94,29 @@ impl Server {
 
     fn best_in_line(&self, now: Time) -> Option<(Rank, usize)> {
         // A long line is mostly of one or two methods, and each prediction reads shared memory.
-        let mut known: [Option<(Target, Duration)>; 4] = Default::default();
-        let mut start_in = |target: Target| match &mut known[target.method % 4] {
-            Some((other, start_in)) if *other == target => *start_in,
-            slot => slot.insert((target, self.workers.start_in(target, Commitment::Committed))).1,
+        let mut known: [Option<(Target, Outlook)>; 4] = Default::default();
+        let predict = |target| Outlook {
+            soonest: self.workers.start_in(target, Commitment::Committed),
+            latest: self.workers.start_in(target, Commitment::Announced),
+        };
+        let mut outlook = |target: Target| match &mut known[target.method % 4] {
+            Some((other, outlook)) if *other == target => *outlook,
+            slot => slot.insert((target, predict(target))).1,
         };
         let rank = |&key: &usize| {
             let Stage::Arriving(arriving) = &self.requests[key].stage else { return None };
-            let start_in =
-                if is_committed(arriving) { Duration::ZERO } else { start_in(arriving.target) };
-            Some((self.rank(now, arriving, start_in)?, key))
+            let outlook =
+                if is_committed(arriving) { Outlook::default() } else { outlook(arriving.target) };
+            Some((self.rank(now, arriving, outlook)?, key))
         };
         self.line.keys.iter().filter_map(rank).min()
     }
 
-    fn rank(&self, now: Time, arriving: &Arriving, start_in: Duration) -> Option<Rank> {
+    fn rank(&self, now: Time, arriving: &Arriving, outlook: Outlook) -> Option<Rank> {
         let missing_bytes = arriving.inbound.missing_bytes();
         let whole_in = self.line.round_trip + self.settings.transfer_time(missing_bytes) + EARLY_BY;
         let announced_at = arriving.announced_at;
-        let candidate = Candidate { announced_at, missing_bytes, start_in, whole_in };
+        let candidate = Candidate { announced_at, missing_bytes, outlook, whole_in };
         self.settings.grants.policy().rank(now, &candidate)
     }
 
