@@ -119,6 +119,14 @@ impl Client {
         self.run(&[Step::LinearizableRead(self.commons.last_saved_list.load(SeqCst))]);
     }
 
+    /// Appends among writes that copy a large value, so that the leader has the request split.
+    pub(crate) fn work_on_heavy_keys(&mut self, random: &mut SmallRng) {
+        let (list, key) = (random.random_range(LISTS), random.random_range(REGISTERS));
+        self.run(&[Step::Overwrite { key, bytes: 500_000 }]);
+        let pairs = (0..40).flat_map(|_| [Step::Touch(key), Step::Append(list)]);
+        self.run(&pairs.collect::<Vec<_>>());
+    }
+
     /// More writes at once than a session will hold, and then a wide read.
     pub(crate) fn flood(&mut self, random: &mut SmallRng) {
         let (list, key) = (random.random_range(LISTS), random.random_range(REGISTERS));
@@ -150,6 +158,7 @@ impl Client {
         {
             let at = |key| Occasion { client: self.id, key, start_ns: *start_ns, end_ns: *end_ns };
             match said {
+                Said::Written(_) if matches!(step, Step::Touch(_)) => {}
                 Said::Written(outcome) => {
                     journal.add_write(at(step.keys()[0]), ids[index], outcome);
                     let is_saved = matches!(outcome, Outcome::Response(_));

@@ -9,7 +9,12 @@ use crate::journal::{name, register_value};
 /// A step of a pipeline.
 pub(crate) enum Step {
     Append(u64),
-    Overwrite { key: u64, bytes: usize },
+    Overwrite {
+        key: u64,
+        bytes: usize,
+    },
+    /// Changes nothing that is recorded.
+    Touch(u64),
     Read(Vec<u64>),
     LinearizableRead(u64),
 }
@@ -17,9 +22,10 @@ pub(crate) enum Step {
 impl Step {
     pub(super) fn keys(&self) -> &[u64] {
         match self {
-            Self::Append(key) | Self::Overwrite { key, .. } | Self::LinearizableRead(key) => {
-                std::slice::from_ref(key)
-            }
+            Self::Append(key)
+            | Self::Touch(key)
+            | Self::Overwrite { key, .. }
+            | Self::LinearizableRead(key) => std::slice::from_ref(key),
             Self::Read(keys) => keys,
         }
     }
@@ -32,6 +38,7 @@ impl Step {
             Self::Overwrite { key, bytes } => {
                 Call::Write(Write::set(name(key), register_value(id, bytes)))
             }
+            Self::Touch(key) => Call::Write(Write::new(name(key), Change::Touch(None))),
             Self::Read(ref keys) => Call::Read(keys.iter().copied().map(name).collect()),
             Self::LinearizableRead(key) => Call::LinearizableRead(name(key)),
         }

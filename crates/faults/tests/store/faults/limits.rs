@@ -114,3 +114,23 @@ fn leaders_die_under_a_flood() {
     }
     trial.finish();
 }
+
+#[test]
+fn leaders_freeze_under_costly_writes() {
+    let mut trial = Trial::start(Setup::default());
+    for is_patient in [false, true] {
+        trial.add_client(
+            trial.cluster.session(None, is_patient),
+            is_patient,
+            Client::work_on_heavy_keys,
+        );
+    }
+    for server in 0..SERVERS {
+        trial.await_more("the costly writes are under way", 1000, |tally| tally.saved.iter().sum());
+        trial.cluster.nodes.process(server).pause();
+        trial.await_progress_without(server);
+        trial.cluster.nodes.process(server).resume();
+        trial.await_recovery();
+    }
+    trial.finish();
+}
