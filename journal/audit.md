@@ -5,7 +5,7 @@ Made without a hand in the code that it checks. [docs/promises.md](../docs/promi
 ## Method
 
 Real processes run the shipped defaults. Clients record every call while the processes are broken, and the record is
-held against each promise. There are 3 scenarios for plain services and 16 for the store.
+held against each promise. There are 3 scenarios for plain services and 17 for the store.
 
 - **Evidence, not inference.** A plain write leaves its ID in a file each time that it runs. A write to the store appends
   its ID to a list. So a second run, a run after `Busy`, a lost write and a wrong order can each be read off.
@@ -47,12 +47,14 @@ No wrong answer, second run, lost write or wrong order was found. These were:
 
 1. **A lost packet was nearly always a timeout.** With 1% loss, 1.9% of calls timed out; with 5%, 9.6%; with none, 2 of
    163,000. A caller took each repaired loss for a slow server and waited longer before its next probe, until it waited
-   longer than the deadline. No promise of safety saw it. The count of timeouts that the test prints did. Fixed.
+   longer than the deadline. No promise of safety saw it. The count of timeouts that the test prints did. Fixed:
+   then 1 call of 111,000 timed out with 1% loss, and 0.7% with 5%.
 2. **The gateway held a finished reply** while later commands of the pipeline waited. With the shards down, the first
    reply of seven came after 128 ms. Fixed.
 3. **Appends to a large value stall a whole server's writes.** A request is bounded by the bytes sent, but an append
    copies the old value. 1,000 appends to 1 MB took 0.3 s on the thread that all shards share. Meanwhile 211 of about 590
-   other writes failed, and a healthy leader was deposed. Open; listed as a limit.
+   other writes failed, and a healthy leader was deposed. Fixed: such a request is split. Then 109 of 3,551 failed, on
+   a loaded machine, and no leader changed.
 
 Two changed fault tests were reviewed and found as strict as before: the cap on granted bytes in the protocol's tests,
 and the simulation's operator for a shard that never formed.
