@@ -1,6 +1,7 @@
 //! A core's turn at the handlers: queue, pick, run, answer.
 
 use std::any::Any;
+use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Workers};
@@ -75,14 +76,15 @@ impl Core<'_> {
         true
     }
 
+    /// Helping does not change whose turn it is: a flood must not come in by another core's queue.
     fn pick(&mut self) -> Option<Work> {
-        let (lanes, own) = (&self.shared.lanes, &self.shared.lanes[self.home].queue);
-        let helped = self.helping.take().and_then(|lane| {
-            let work = lanes[lane].queue.pop(self.picker.order())?;
-            self.helping = Some(lane).filter(|_| own.is_empty() && !lanes[lane].queue.is_empty());
-            Some(work)
-        });
-        helped.or_else(|| own.pop(self.picker.order()))
+        let own = &self.shared.lanes[self.home].queue;
+        let Some(lane) = self.helping else { return own.pop(self.picker.order()) };
+        let other = &self.shared.lanes[lane].queue;
+        let from_either = |service| other.pop(once(service)).or_else(|| own.pop(once(service)));
+        let work = self.picker.order().find_map(from_either);
+        self.helping = Some(lane).filter(|_| work.is_some() && own.is_empty() && !other.is_empty());
+        work
     }
 
     /// Runs a request's handler, unless it has waited too long. Says whether it ran.

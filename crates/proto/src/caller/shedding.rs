@@ -15,15 +15,14 @@ const TARGET_WAIT_SHARE: f32 = 0.35;
 /// How fast it moves when starts are at zero or twice the target. A refusal pushes twice as hard.
 const PRESSURE_A_SECOND: f32 = 5.0;
 
-/// One bad report speaks for at most this long. A good one speaks for all the time since the last.
+/// One report speaks for at most this long. After that, no news is good news.
 const REPORT_SPAN_MAX: Duration = Duration::from_millis(10);
 
 /// Pressure up to this sheds nothing: it is a burst or a stall, not an overload.
 const TOLERATED: f32 = 0.15;
 
-/// Some pages always go, to bring back news. If none has come for this long, all go.
+/// Some pages always go, to bring back news.
 const SHED_MAX: f32 = 0.9;
-const MEMORY: Duration = Duration::from_millis(200);
 
 /// The pressure and the time of its last change, in one word. Racing updates lose a report.
 #[derive(Default)]
@@ -36,8 +35,7 @@ impl Shedding {
         let (pressure, age) = self.read(now);
         // While all is well nothing is written, so that cores share this without cost.
         if pressure > 0.0 || push > 0.0 {
-            let span = if push > 0.0 { age.min(REPORT_SPAN_MAX) } else { age };
-            let change = push * PRESSURE_A_SECOND * span.as_secs_f32();
+            let change = push * PRESSURE_A_SECOND * age.min(REPORT_SPAN_MAX).as_secs_f32();
             let pressure = (pressure + change).clamp(0.0, TOLERATED + SHED_MAX);
             self.0.store(
                 u64::from(now.wrapping_micros()) << 32 | u64::from(pressure.to_bits()),
@@ -53,6 +51,7 @@ impl Shedding {
     fn read(&self, now: Time) -> (f32, Duration) {
         let packed = self.0.load(Relaxed);
         let age = Duration::from_micros(now.micros_from((packed >> 32) as u32).into());
-        (if age < MEMORY { f32::from_bits(packed as u32) } else { 0.0 }, age)
+        let faded = PRESSURE_A_SECOND * age.saturating_sub(REPORT_SPAN_MAX).as_secs_f32();
+        ((f32::from_bits(packed as u32) - faded).max(0.0), age)
     }
 }

@@ -129,6 +129,25 @@ fn the_lowest_pages_are_refused_first() {
 }
 
 #[test]
+fn lasting_overload_makes_callers_shed_their_lowest_pages_and_a_burst_does_not() {
+    let mut world = world(Grants::Cpu, 1);
+    let mut shed_in = |millis: u64, start_us, priority| {
+        let before = world.counters().shed;
+        world.host.workers.set_start_us(READ, start_us);
+        for _ in 0..10 * millis {
+            world.call_with(0, READ, (8, 8), once);
+            world.call_with(0, READ, (8, 8), |call| Call { priority, ..once(call) });
+            world.run_for(micros(100));
+        }
+        world.counters().shed - before
+    };
+    assert_eq!([shed_in(4, 2000, 0), shed_in(100, 0, 0)], [0, 0]);
+    assert_eq!([shed_in(200, 2000, 255), shed_in(10, 2000, 100)], [0, 100]);
+    shed_in(200, 0, 0);
+    assert_eq!(shed_in(10, 0, 0), 0);
+}
+
+#[test]
 fn retries_stay_within_their_budget() {
     let mut world = world(Grants::Cpu, 1);
     world.host.workers.set_start_us(READ, 2000);

@@ -80,13 +80,14 @@ impl Process {
     }
 
     pub(super) fn pick(&mut self, core: usize) {
-        let helped = self.cores[core].helping.take().and_then(|lane| {
-            let work = self.pop(core, lane)?;
-            let goes_on = self.posts[core].queued == 0 && self.posts[lane].queued != 0;
-            self.cores[core].helping = goes_on.then_some(lane);
-            Some(work)
-        });
-        let work = helped.or_else(|| self.pop(core, core));
+        let helped = self.cores[core].helping.take();
+        let queued = |lane: usize| self.posts[lane].queued;
+        let either = queued(core) | helped.map_or(0, queued);
+        let first = self.cores[core].picker.order().find(|service| either & 1 << service != 0);
+        let has_first = |&lane: &usize| first.is_some_and(|first| queued(lane) & 1 << first != 0);
+        let work = self.pop(core, helped.filter(has_first).unwrap_or(core));
+        let goes_on = work.is_some() && self.posts[core].queued == 0;
+        self.cores[core].helping = helped.filter(|&lane| goes_on && self.posts[lane].queued != 0);
         let state = &mut self.cores[core];
         let is_brief = |work: &Work| self.scheduler.cost(work.target()) <= MERGE_WINDOW;
         let flushed_lanes =
