@@ -40,25 +40,30 @@ impl Gate {
 /// Freezes one core wherever its loop next calls out.
 struct Freezer {
     core: usize,
+    keeps_awake: bool,
     is_armed: AtomicBool,
     gate: Gate,
 }
 
 impl Poller for Freezer {
-    fn poll(&self, core: usize, _: Time) -> Time {
+    fn poll(&self, core: usize, now: Time) -> Time {
         if core == self.core && self.is_armed.load(SeqCst) {
             self.gate.pass();
         }
-        Time::NEVER
+        if self.keeps_awake { now } else { Time::NEVER }
     }
 }
 
 #[tokio::test]
 async fn the_sockets_queues_and_timers_of_a_frozen_core_are_carried_on() {
-    for core in 0..3 {
-        let freezer = Arc::new(Freezer { core, is_armed: false.into(), gate: Gate::default() });
-        let config =
-            Config { cores: Cores::Floating(3), listen: "0.0.0.0:0".parse().unwrap(), ..config() };
+    let Cores::Pinned(cpus) = Cores::all() else { unreachable!() };
+    let polling = Cores::Pinned(cpus.into_iter().take(3).collect());
+    // Sleeping cores are woken by the frozen one's socket. Polling ones have to notice.
+    let cases = [Cores::Floating(3), polling].into_iter().filter(|cores| cores.count() > 1);
+    for (cores, core) in cases.flat_map(|cores| [(cores.clone(), 0), (cores, 1)]) {
+        let (keeps_awake, gate) = (matches!(cores, Cores::Pinned(_)), Gate::default());
+        let freezer = Arc::new(Freezer { core, keeps_awake, is_armed: false.into(), gate });
+        let config = Config { cores, listen: "0.0.0.0:0".parse().unwrap(), ..config() };
         let host =
             Host::bind(config).unwrap().service(echo()).poller(freezer.clone()).start().unwrap();
         let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
