@@ -69,6 +69,23 @@ fn lasting_loss_is_not_mistaken_for_a_slow_server() {
 }
 
 #[test]
+fn a_write_that_the_server_has_forgotten_is_not_tried_again() {
+    let mut world = world(0);
+    world.call(0, READ, (8, 8));
+    world.run_for(micros(100));
+    let write = world.call(0, WRITE, (8, 8));
+    world.run_for(micros(50));
+    world.clients[0].is_cut_off = true;
+    world.run_for(micros(100));
+    // The response is lost, and the server's clock runs ahead of the caller's.
+    world.host.lanes[0].handle_timers(world.now + micros(100_000));
+    world.clients[0].is_cut_off = false;
+    assert_promises(&mut world);
+    assert_eq!(world.records[write].runs.len(), 1);
+    assert!(matches!(world.records[write].ending, Some((_, Ending::Timeout))));
+}
+
+#[test]
 fn promises_hold_through_restarts_overload_and_a_terrible_network() {
     let mut counters = Vec::new();
     for seed in seeds(300) {
