@@ -65,8 +65,8 @@ macro_rules! stats {
     };
 }
 
-stats! {
-    cores {
+oncue_proto::with_counters! {
+    stats cores {
         /// Core time inside handlers.
         handlers_ns: u64::wrapping_add,
         /// Core time on all other work for calls, the kernel's included.
@@ -93,32 +93,6 @@ stats! {
         panics: u64::wrapping_add,
         /// Datagrams that the kernel dropped because a socket was full.
         socket_drops: u64::wrapping_add,
-    }
-    protocol {
-        /// Grants given, for requests and responses.
-        grants,
-        /// Grants whose credit was taken back because no data followed.
-        leases_expired,
-        /// Requests refused before the rest of their bytes were asked for.
-        refused_early,
-        /// Requests refused once they were whole.
-        refused_whole,
-        /// Requests, calls and peers turned away because a table was full.
-        turned_away,
-        /// Calls refused by their own caller, because their servers have been overloaded for a while.
-        shed,
-        /// Probes sent for calls that made no progress.
-        probes,
-        /// Ranges of bytes asked for again.
-        resends,
-        /// Reads started again while the first try was still open.
-        hedges,
-        /// Calls tried again after a refusal.
-        retries,
-        /// Sessions given up because the server had restarted.
-        resets,
-        /// Datagrams that could not be decoded or belonged to no session.
-        ignored,
     }
 }
 

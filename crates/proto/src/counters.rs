@@ -3,7 +3,7 @@
 use std::iter::Sum;
 
 macro_rules! counters {
-    ($($(#[$doc:meta])* $name:ident,)*) => {
+    (protocol { $($(#[$doc:meta])* $name:ident,)* }) => {
         /// How often each protocol event has happened.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
         pub struct Counters {
@@ -25,29 +25,38 @@ macro_rules! counters {
     };
 }
 
-counters! {
-    /// Grants given, for requests and responses.
-    grants,
-    /// Grants whose credit was taken back because no data followed.
-    leases_expired,
-    /// Requests refused before the rest of their bytes were asked for.
-    refused_early,
-    /// Requests refused once they were whole.
-    refused_whole,
-    /// Requests, calls and peers turned away because a table was full.
-    turned_away,
-    /// Calls refused by their own caller, because their servers have been overloaded for a while.
-    shed,
-    /// Probes sent for attempts that made no progress.
-    probes,
-    /// Ranges of bytes asked for again.
-    resends,
-    /// Extra attempts started while an earlier one was still open.
-    hedges,
-    /// Attempts started after an earlier one was refused.
-    retries,
-    /// Sessions given up because the server had restarted.
-    resets,
-    /// Datagrams that could not be decoded or belonged to no session.
-    ignored,
+/// Calls the macro `$declare` with `$before` and then the list of counters, so that a host can
+/// report each under the same name and words.
+#[macro_export]
+macro_rules! with_counters {
+    ($declare:ident $($before:tt)*) => {
+        $declare! { $($before)* protocol {
+            /// Grants given, for requests and responses.
+            grants,
+            /// Grants whose credit was taken back because no data followed.
+            leases_expired,
+            /// Requests refused before the rest of their bytes were asked for.
+            refused_early,
+            /// Requests refused once they were whole.
+            refused_whole,
+            /// Requests, calls and peers turned away because a table was full.
+            turned_away,
+            /// Calls refused by their own caller, because their servers have been overloaded for a while.
+            shed,
+            /// Probes sent for attempts that made no progress.
+            probes,
+            /// Ranges of bytes asked for again.
+            resends,
+            /// Extra attempts started while an earlier one was still open.
+            hedges,
+            /// Attempts started after an earlier one was refused.
+            retries,
+            /// Sessions given up because the server had restarted.
+            resets,
+            /// Datagrams that could not be decoded or belonged to no session.
+            ignored,
+        } }
+    };
 }
+
+with_counters!(counters);

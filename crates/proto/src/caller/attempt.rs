@@ -122,7 +122,7 @@ impl<T> Caller<T> {
             self.sessions[attempt.session].cancel(attempt.number);
             // News that frees only a little memory can wait for the next datagram.
             if !attempt.request.is_all_sent() || attempt.response.is_some() {
-                self.sessions.mark_ready(attempt.session);
+                self.sessions.ready.join(attempt.session);
             }
         }
     }
@@ -165,7 +165,7 @@ impl<T> Caller<T> {
         let attempt = &mut self.attempts[key];
         if !std::mem::replace(&mut attempt.is_sending, true) {
             self.sessions[attempt.session].sending.push_back(attempt.number);
-            self.sessions.mark_ready(attempt.session);
+            self.sessions.ready.join(attempt.session);
         }
     }
 }

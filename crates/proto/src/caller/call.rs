@@ -66,7 +66,7 @@ impl<T> Caller<T> {
         for route in call.replicas.routes.iter().filter(|route| route.take_ping(now)) {
             let session = self.sessions.find_or_open(now, (route, 0), from, &mut self.random);
             self.sessions[session].owes_ping = true;
-            self.sessions.mark_ready(session);
+            self.sessions.ready.join(session);
         }
     }
 

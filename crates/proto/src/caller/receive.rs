@@ -122,7 +122,7 @@ impl<T> Caller<T> {
             let attempt = self.close_attempt(key);
             if body.len() > LARGE_RESPONSE_BYTES {
                 self.sessions[attempt.session].cancel(attempt.number);
-                self.sessions.mark_ready(attempt.session);
+                self.sessions.ready.join(attempt.session);
             }
             return self.end(attempt.call, Ending::Response(status, body));
         }

@@ -12,7 +12,7 @@ use slab::Slab;
 
 use super::Route;
 use crate::Time;
-use crate::support::{Timers, Window};
+use crate::support::{Rota, Timers, Window};
 use crate::wire::{Header, Incarnation};
 
 /// Shorter than a server keeps an idle session.
@@ -35,7 +35,6 @@ pub(super) struct Session {
     pub(super) heard_at: Time,
     /// How many lanes past the route's own this session reaches the server on.
     detour: u8,
-    is_ready: bool,
 }
 
 impl Session {
@@ -58,7 +57,7 @@ pub(super) struct Sessions {
     key_of_incarnation: FxHashMap<Incarnation, usize>,
     expiries: Timers,
     /// Sessions with something to send, served in turn.
-    ready: VecDeque<usize>,
+    pub(super) ready: Rota,
 }
 
 impl Sessions {
@@ -87,7 +86,6 @@ impl Sessions {
                 owes_ping: false,
                 heard_at: Time::ZERO,
                 detour,
-                is_ready: false,
             });
             self.key_of_incarnation.insert(header.caller, key);
             self.expiries.set(key, now + IDLE_MAX);
@@ -102,17 +100,7 @@ impl Sessions {
         self.key_of_route.remove(&(Arc::as_ptr(&session.route).addr(), session.detour));
         self.key_of_incarnation.remove(&session.header.caller);
         self.expiries.cancel(key);
-        self.ready.retain(|&other| other != key);
-    }
-
-    pub(super) fn mark_ready(&mut self, key: usize) {
-        if !std::mem::replace(&mut self[key].is_ready, true) {
-            self.ready.push_back(key);
-        }
-    }
-
-    pub(super) fn pop_ready(&mut self) -> Option<usize> {
-        self.ready.pop_front().inspect(|&key| self[key].is_ready = false)
+        self.ready.leave(key);
     }
 
     pub(super) fn due_at(&self) -> Time {

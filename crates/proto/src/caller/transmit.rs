@@ -7,7 +7,7 @@ use crate::{Time, Transmit};
 
 impl<T> Caller<T> {
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
-        let session = self.sessions.pop_ready();
+        let session = self.sessions.ready.next();
         session.inspect(|&session| self.pack_session(now, session, transmit)).is_some()
     }
 
@@ -44,7 +44,7 @@ impl<T> Caller<T> {
         }
         packer.finish();
         if !session.sending.is_empty() {
-            self.sessions.mark_ready(key);
+            self.sessions.ready.join(key);
         }
     }
 }

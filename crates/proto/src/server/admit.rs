@@ -126,7 +126,7 @@ impl Server {
         if refusals.len() < TURNED_AWAY_MAX {
             refusals.push((attempt, reason));
         }
-        self.sessions.mark_ready(session);
+        self.sessions.ready.join(session);
         None
     }
 

@@ -104,6 +104,6 @@ impl Server {
 
     fn pong(&mut self, session: usize) {
         self.sessions[session].owes_pong = true;
-        self.sessions.mark_ready(session);
+        self.sessions.ready.join(session);
     }
 }

@@ -142,7 +142,7 @@ impl Server {
         let request = &mut self.requests[key];
         if !std::mem::replace(&mut request.is_sending, true) {
             self.sessions[request.session].sending.push_back(request.attempt);
-            self.sessions.mark_ready(request.session);
+            self.sessions.ready.join(request.session);
         }
     }
 }

@@ -9,7 +9,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::support::{Timers, Window};
+use crate::support::{Rota, Timers, Window};
 use crate::wire::{Header, Incarnation, Reason};
 use crate::{Arrival, Time};
 
@@ -37,7 +37,6 @@ pub(super) struct Session {
     pub(super) turned_away: Vec<(u64, Reason)>,
     pub(super) owes_pong: bool,
     heard_at: Time,
-    is_ready: bool,
 }
 
 #[derive(Default)]
@@ -46,7 +45,7 @@ pub(super) struct Sessions {
     key_of_caller: FxHashMap<Incarnation, usize>,
     expiries: Timers,
     /// Sessions with something to send, served in turn.
-    ready: VecDeque<usize>,
+    pub(super) ready: Rota,
     /// Answers to datagrams that were meant for another incarnation.
     pub(super) resets: VecDeque<(Header, Path)>,
 }
@@ -100,21 +99,10 @@ impl Sessions {
             turned_away: Vec::new(),
             owes_pong: false,
             heard_at: now,
-            is_ready: false,
         });
         self.key_of_caller.insert(header.caller, key);
         self.expiries.set(key, now + IDLE_MAX);
         key
-    }
-
-    pub(super) fn mark_ready(&mut self, key: usize) {
-        if !std::mem::replace(&mut self[key].is_ready, true) {
-            self.ready.push_back(key);
-        }
-    }
-
-    pub(super) fn pop_ready(&mut self) -> Option<usize> {
-        self.ready.pop_front().inspect(|&key| self[key].is_ready = false)
     }
 
     pub(super) fn due_at(&self) -> Time {
@@ -127,9 +115,10 @@ impl Sessions {
             let session = &self[key];
             if session.heard_at + IDLE_MAX > now {
                 self.expiries.set(key, session.heard_at + IDLE_MAX);
-            } else if session.is_ready || session.requests.len() > 0 {
+            } else if session.requests.len() > 0 {
                 self.expiries.set(key, now + IDLE_MAX);
             } else {
+                self.ready.leave(key);
                 self.key_of_caller.remove(&self.slab.remove(key).header.caller);
             }
         }

@@ -33,7 +33,7 @@ impl Reporter<'_> {
 
 impl Server {
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
-        while let Some(session) = self.sessions.pop_ready() {
+        while let Some(session) = self.sessions.ready.next() {
             if self.pack_session(now, session, transmit) {
                 return true;
             }
@@ -70,7 +70,7 @@ impl Server {
         }
         let wrote = packer.finish();
         if !session.sending.is_empty() {
-            self.sessions.mark_ready(key);
+            self.sessions.ready.join(key);
         }
         wrote
     }

@@ -2,12 +2,14 @@
 
 mod buffer;
 mod choice;
+mod rota;
 mod time;
 mod timers;
 mod window;
 
 pub use buffer::Buffer;
 pub use choice::UnknownChoice;
+pub(crate) use rota::Rota;
 pub use time::Time;
 pub(crate) use timers::Timers;
 pub(crate) use window::Window;
