@@ -1,85 +1,111 @@
-//! Calls to caches. Each server holds a copy in memory, and a write goes to one of them.
+//! Reads and writes of the replicated store, checked and recorded.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::Result;
-use oncue::{Batch, Buffer, Client, Outcome, RawMethod, Shard, Sink};
+use oncue::{Batch, Client, Outcome};
+use oncue_cache::{Cache, Change, ItemRef, ReadSink, Reader, Reply, Session, Value, Write};
+use oncue_history::{Ending, Event, Record};
+use parking_lot::Mutex;
 
-use super::ledger::{Expected, Ledger};
-use crate::node::{NodeSpec, cache_methods};
-use crate::plan::{Key, Placement};
+use super::ledger::{Expected, Ledger, Opening};
+use crate::node::work_order;
+use crate::plan::Key;
 
-/// One cache, for all callers.
-pub(super) struct CacheTarget {
-    methods: [RawMethod; 2],
-    shards: Vec<Vec<SocketAddr>>,
-}
-
-/// One cache, for one caller.
+/// One caller's use of one cache: a client, in the sense of the store's promises.
 pub(super) struct CacheSession {
-    client: Client,
-    methods: [RawMethod; 2],
-    shards: Vec<Shard>,
-    sink: Arc<CacheSink>,
+    reader: Reader,
+    /// Locked from a write's start time until it is handed over, so that the times give the order.
+    session: Mutex<Session>,
+    witness: Arc<Witness>,
 }
 
-struct CacheSink(Arc<Ledger>);
-
-impl CacheTarget {
-    pub(super) fn new(node: &NodeSpec, name: &str, only_server: Option<usize>) -> Result<Self> {
-        let placement = Placement { servers: node.servers.len() };
-        let shards = (0..node.size.servers).map(|shard| match only_server {
-            Some(server) => vec![node.servers[server]],
-            None => placement.replicas(shard).map(|server| node.servers[server]).to_vec(),
-        });
-        Ok(Self { methods: cache_methods(name), shards: shards.collect() })
-    }
-
-    pub(super) fn session(&self, client: &Client, ledger: &Arc<Ledger>) -> CacheSession {
-        let shard = |replicas: &Vec<_>| client.shard(replicas).expect("1 or 3 replicas");
-        CacheSession {
-            client: client.clone(),
-            methods: self.methods,
-            shards: self.shards.iter().map(shard).collect(),
-            sink: Arc::new(CacheSink(ledger.clone())),
-        }
-    }
+struct Witness {
+    ledger: Arc<Ledger>,
+    client: u32,
 }
 
 impl CacheSession {
-    pub(super) fn read(&self, batch: &mut Batch, key: Key, work_ns: u32, token: u64) {
-        let request = request(key, work_ns);
-        batch.start(&self.shards[key.shard()], self.methods[0], request, self.sink.clone(), token);
+    pub(super) fn new(cache: &Cache, client: &Client, ledger: &Arc<Ledger>) -> Self {
+        let session = cache.session(client.clone());
+        let witness =
+            Arc::new(Witness { ledger: ledger.clone(), client: ledger.recorder.new_id() });
+        Self { reader: session.reader(witness.clone()), session: Mutex::new(session), witness }
     }
 
-    pub(super) fn write(&self, key: Key, write_id: u32, token: u64) {
-        let (mut request, value) = (request(key, write_id), self.sink.0.plan.value(key, write_id));
-        let start = request.len();
-        request.resize(start + value.bytes, 0);
-        value.write(&mut request[start..]);
-        let shard = &self.shards[key.shard()];
-        self.client.batch().start(shard, self.methods[1], request, self.sink.clone(), token);
+    pub(super) fn read(&self, batch: &mut Batch, opening: Opening, key: Key, work_ns: u32) {
+        if let Some(token) = self.witness.ledger.open(opening, Expected::Value(key)) {
+            self.reader.start(
+                batch,
+                key.shard(),
+                &key.name(),
+                work_order(key.service(), work_ns),
+                token,
+            );
+        }
+    }
+
+    /// The write's ID travels in the value's flags, since a value may be too short to hold it.
+    pub(super) fn write(&self, opening: Opening, key: Key) {
+        let (witness, ledger) = (self.witness.clone(), &self.witness.ledger);
+        let id = ledger.recorder.new_id();
+        let value = ledger.plan.value(key, id);
+        let mut bytes = vec![0; value.bytes];
+        value.write(&mut bytes);
+        let write = Write::new(key.name(), Change::Set(Value { bytes, flags: id, ttl: None }));
+        let Some(token) = ledger.open(opening, Expected::Saved) else { return };
+
+        let session = self.session.lock();
+        let start_ns = ledger.clock.now_ns();
+        ledger.recorder.add_write(witness.record(
+            key,
+            start_ns,
+            u64::MAX,
+            Event::Write { id, ending: Ending::Never },
+        ));
+        session.start_write(key.shard(), write, move |outcome| {
+            let (ledger, ending) = (&witness.ledger, ending_of(&outcome));
+            let end_ns = ledger.clock.now_ns();
+            ledger.recorder.add_write(witness.record(
+                key,
+                start_ns,
+                end_ns,
+                Event::Write { id, ending },
+            ));
+            ledger.close(token, outcome, |_, reply| match reply {
+                Reply::Stored { .. } => Ok(()),
+                other => Err(format!("{other:?}")),
+            });
+        });
     }
 }
 
-fn request(key: Key, number: u32) -> Buffer {
-    let mut request = Buffer::from(&key.name()[..]);
-    request.extend_from_slice(&number.to_le_bytes());
-    request
+fn ending_of(outcome: &Outcome<Reply>) -> Ending {
+    match *outcome {
+        Outcome::Response(Ok(Reply::Stored { cas })) => Ending::Saved { version: cas },
+        Outcome::Busy => Ending::Busy,
+        // Any other response counts as wrong already, and may have run.
+        Outcome::Response(_) | Outcome::Timeout => Ending::Timeout,
+    }
 }
 
-impl Sink for CacheSink {
-    fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
-        self.0.close(token, outcome, |expected, response| {
-            let is_right = match (expected, response.split_first_chunk()) {
-                (Expected::Value(key), Some((id, bytes))) => {
-                    self.0.plan.value(key, u32::from_le_bytes(*id)).matches(bytes)
-                }
-                (Expected::Saved, _) => response.is_empty(),
-                _ => false,
+impl Witness {
+    fn record(&self, key: Key, start_ns: u64, end_ns: u64, event: Event) -> Record {
+        Record { client: self.client, shard: key.shard_id(), key: key.0, start_ns, end_ns, event }
+    }
+}
+
+impl ReadSink for Witness {
+    fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
+        self.ledger.close(token, outcome, |call, item| {
+            let (Expected::Value(key), Some(item)) = (call.expected, item) else {
+                return Err("no value".into());
             };
-            is_right.then_some(()).ok_or_else(|| "other bytes".into())
+            if !self.ledger.plan.value(key, item.flags).matches(item.value) {
+                return Err(format!("bytes that write {} did not store", item.flags));
+            }
+            let event = Event::Read { saw: item.flags, version: item.cas };
+            self.ledger.recorder.add_read(self.record(key, call.start_ns, call.end_ns, event));
+            Ok(())
         });
     }
 }

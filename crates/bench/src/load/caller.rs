@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use oncue::{Buffer, Client, RawMethod, Shard};
+use oncue_cache::Cache;
 
-use super::caches::{CacheSession, CacheTarget};
-use super::ledger::{Expected, Ledger};
+use super::caches::CacheSession;
+use super::ledger::{Expected, Ledger, Opening};
 use super::pages::PageNumber;
 use crate::measure::{Class, Offer};
-use crate::node::{NodeSpec, compute_method};
+use crate::node::{NodeSpec, compute_method, shard_map};
 use crate::plan::{Call, Operation, Placement, Plan};
 use crate::workload::ServiceKind;
 
@@ -26,12 +27,12 @@ pub(super) enum Origin {
 /// Where the calls to each service go. Many callers share one.
 pub(super) struct Reach {
     shards: Vec<Vec<SocketAddr>>,
-    services: Vec<Route<CacheTarget>>,
+    services: Vec<Route<Cache>>,
 }
 
-enum Route<Cache> {
+enum Route<Store> {
     Compute(RawMethod),
-    Cache(Cache),
+    Cache(Store),
 }
 
 /// A host with an identity of its own, and a client in the sense of the store's promises.
@@ -45,7 +46,7 @@ pub(super) struct Caller {
 impl Reach {
     /// With `only_server`, every read and compute call goes to that one replica.
     pub(super) fn new(plan: &Plan, node: &NodeSpec, only_server: Option<usize>) -> Result<Self> {
-        let placement = Placement { servers: node.servers.len() };
+        let (placement, map) = (Placement { servers: node.servers.len() }, shard_map(node));
         let shards = (0..plan.size.servers).map(|shard| match only_server {
             Some(server) => vec![node.servers[server]],
             None => placement.replicas(shard).map(|server| node.servers[server]).to_vec(),
@@ -53,9 +54,10 @@ impl Reach {
         let services = plan.workload.services.iter().map(|service| {
             Ok(match service.kind {
                 ServiceKind::Compute(_) => Route::Compute(compute_method(&service.name)),
-                ServiceKind::Cache(_) => {
-                    Route::Cache(CacheTarget::new(node, &service.name, only_server)?)
-                }
+                ServiceKind::Cache(_) => Route::Cache(match only_server {
+                    Some(server) => Cache::reading_from(&map, &service.name, server)?,
+                    None => Cache::new(&map, &service.name)?,
+                }),
             })
         });
         Ok(Self { shards: shards.collect(), services: services.collect::<Result<_>>()? })
@@ -68,7 +70,7 @@ impl Caller {
         let shards = shards.collect::<Result<_, _>>()?;
         let services = reach.services.iter().map(|route| match route {
             Route::Compute(method) => Route::Compute(*method),
-            Route::Cache(target) => Route::Cache(target.session(&client, ledger)),
+            Route::Cache(cache) => Route::Cache(CacheSession::new(cache, &client, ledger)),
         });
         Ok(Self { services: services.collect(), client, ledger: ledger.clone(), shards })
     }
@@ -84,13 +86,15 @@ impl Caller {
                 _ => Class::Service(call.service),
             };
             let page = if let Origin::Page(page) = origin { Some(page) } else { None };
-            let open = |expected| self.ledger.open(Offer { intended_ns, class }, page, expected);
+            let opening = Opening { offer: Offer { intended_ns, class }, page };
             match (&self.services[call.service], call.operation) {
                 (&Route::Compute(method), Operation::Compute(request)) => {
                     let mut payload = Buffer::new();
                     payload.resize(request.body.bytes, 0);
                     let answer = request.write(&mut payload);
-                    let Some(token) = open(Expected::Answer(answer)) else { continue };
+                    let Some(token) = self.ledger.open(opening, Expected::Answer(answer)) else {
+                        continue;
+                    };
                     batch.start(
                         &self.shards[call.shard],
                         method,
@@ -100,14 +104,9 @@ impl Caller {
                     );
                 }
                 (Route::Cache(session), Operation::Read(key, work_ns)) => {
-                    let Some(token) = open(Expected::Value(key)) else { continue };
-                    session.read(&mut batch, key, work_ns, token);
+                    session.read(&mut batch, opening, key, work_ns)
                 }
-                (Route::Cache(session), Operation::Write(key)) => {
-                    let write_id = self.ledger.new_write_id();
-                    let Some(token) = open(Expected::Saved) else { continue };
-                    session.write(key, write_id, token);
-                }
+                (Route::Cache(session), Operation::Write(key)) => session.write(opening, key),
                 _ => unreachable!("the plan draws only calls of the service's kind"),
             }
         }

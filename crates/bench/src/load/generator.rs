@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use crossbeam_utils::CachePadded;
 use oncue::{Binding, Poller, Time};
 use rand::Rng;
@@ -107,7 +107,7 @@ impl Generator {
     }
 
     /// Call it once every call has had its time. What is still due then counts as never sent.
-    pub(crate) fn finish(&self) -> Tally {
+    pub(crate) fn finish(&self) -> Result<Tally> {
         let now_ns = self.clock.now_ns();
         for stream in &self.streams {
             while self.run_stream(stream, now_ns) <= now_ns {}
@@ -115,7 +115,12 @@ impl Generator {
         for incast in &self.incasts {
             while self.run_incast(incast, now_ns) <= now_ns {}
         }
-        self.ledger.tally()
+        let tally = self.ledger.tally();
+        self.ledger
+            .recorder
+            .save()
+            .context("cannot save the record of calls; point TMPDIR elsewhere")?;
+        Ok(tally)
     }
 
     /// Starts what is due by `until_ns`, up to a turn's worth. Returns when more is due.

@@ -1,15 +1,15 @@
 //! Remembers each call in flight, checks its outcome, and counts it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crossbeam_utils::CachePadded;
 use oncue::{Buffer, Outcome, Sink};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::lanes::Lanes;
 use super::pages::{PageNumber, Pages};
+use super::recorder::Recorder;
 use crate::clock::RunClock;
 use crate::measure::{Ending, Offer, Tally};
 use crate::node::{BuilderSpec, NodeSpec};
@@ -18,8 +18,6 @@ use crate::plan::{IncastStart, Key, OUTCOME_LIMIT_NS, Plan};
 
 /// Calls in flight that one thread may have started.
 const SLOTS_PER_LANE: u64 = 1 << 16;
-/// For threads that are not polling cores.
-const SPARE_LANES: usize = 2;
 /// The low bits of a token are its lane, and the rest counts that lane's calls.
 const LANE_BITS: u32 = 16;
 
@@ -32,13 +30,18 @@ pub(super) enum Expected {
     Saved,
 }
 
-impl Expected {
-    fn is_answered_by(self, bytes: &[u8]) -> Result<(), String> {
-        match self {
-            Self::Answer(answer) if answer.matches(bytes) => Ok(()),
-            _ => Err("other bytes".into()),
-        }
-    }
+/// A call that is about to start.
+#[derive(Clone, Copy)]
+pub(super) struct Opening {
+    pub(super) offer: Offer,
+    pub(super) page: Option<PageNumber>,
+}
+
+/// A call whose response is to be checked. Its times are those at which it really began and ended.
+pub(super) struct Answered {
+    pub(super) expected: Expected,
+    pub(super) start_ns: u64,
+    pub(super) end_ns: u64,
 }
 
 /// Running totals, with the warm-up, for a live display.
@@ -56,12 +59,10 @@ pub struct Pulse {
 
 pub(super) struct Ledger {
     pub(super) plan: Arc<Plan>,
-    clock: RunClock,
-    lanes: Vec<CachePadded<Lane>>,
+    pub(super) clock: RunClock,
+    pub(super) recorder: Recorder,
+    lanes: Lanes<Lane>,
     pages: Pages,
-    /// Builder processes take turns at write IDs, so that no two are the same.
-    next_write_id: CachePadded<AtomicU32>,
-    builder_processes: u32,
 }
 
 /// One thread's own. Others touch only the slot of a call that they end, so no lock is waited for.
@@ -76,6 +77,7 @@ struct Lane {
 #[derive(Clone, Copy)]
 struct Pending {
     token: u64,
+    start_ns: u64,
     offer: Offer,
     page: Option<PageNumber>,
     expected: Expected,
@@ -88,49 +90,39 @@ impl Ledger {
         node: &NodeSpec,
         spec: &BuilderSpec,
     ) -> Self {
-        let lane = |_| Lane {
+        let lane = || Lane {
             opened: AtomicU64::new(0),
             slots: (0..SLOTS_PER_LANE).map(|_| Mutex::new(None)).collect(),
             tally: Mutex::new(Tally::new(&plan, node.slo)),
             pulse: <_>::default(),
         };
         Self {
-            lanes: (0..node.cores.count() + SPARE_LANES).map(lane).map(CachePadded::new).collect(),
+            lanes: Lanes::new(node.cores.count(), lane),
             pages: Pages::new(),
-            next_write_id: AtomicU32::new(1 + spec.number).into(),
-            builder_processes: spec.processes,
+            recorder: Recorder::new(&plan, node, spec),
             plan,
             clock,
         }
-    }
-
-    pub(super) fn new_write_id(&self) -> u32 {
-        self.next_write_id.fetch_add(self.builder_processes, Relaxed)
     }
 
     pub(super) fn open_page(&self, intended_ns: u64, calls: usize) -> Option<PageNumber> {
         if calls == 0 {
             return None;
         }
-        self.lanes[self.lane()].tally.lock().offer_page(intended_ns);
+        self.lanes.own().tally.lock().offer_page(intended_ns);
         self.pages.open(calls)
     }
 
     /// Counts a call as offered, and returns its token. With `None` it must not be sent, and is a
     /// miss: it is too late to end in time, or the table is full.
-    pub(super) fn open(
-        &self,
-        offer: Offer,
-        page: Option<PageNumber>,
-        expected: Expected,
-    ) -> Option<u64> {
-        let (index, now_ns) = (self.lane(), self.clock.now_ns());
+    pub(super) fn open(&self, Opening { offer, page }: Opening, expected: Expected) -> Option<u64> {
+        let (index, now_ns) = (self.lanes.own_index(), self.clock.now_ns());
         let lane = &self.lanes[index];
         let token = lane.opened.fetch_add(1, Relaxed) << LANE_BITS | index as u64;
         let is_in_time = now_ns < offer.intended_ns + OUTCOME_LIMIT_NS;
         let slot = self.slot(token).try_lock().filter(|slot| is_in_time && slot.is_none());
-        let is_open =
-            slot.map(|mut slot| *slot = Some(Pending { token, offer, page, expected })).is_some();
+        let call = Pending { token, start_ns: now_ns, offer, page, expected };
+        let is_open = slot.map(|mut slot| *slot = Some(call)).is_some();
         lane.tally.lock().offer(offer, is_open.then_some(now_ns));
         if !is_open && let Some(page) = page {
             self.pages.end_call(page, false);
@@ -143,14 +135,16 @@ impl Ledger {
         &self,
         token: u64,
         outcome: Outcome<T>,
-        check: impl FnOnce(Expected, T) -> Result<(), String>,
+        check: impl FnOnce(Answered, T) -> Result<(), String>,
     ) {
-        let (lane, now_ns) = (&self.lanes[self.lane()], self.clock.now_ns());
+        let (lane, now_ns) = (self.lanes.own(), self.clock.now_ns());
         let Some(call) = self.slot(token).lock().take_if(|call| call.token == token) else {
             return lane.tally.lock().count_wrong("a call had two outcomes");
         };
+        let answered =
+            Answered { expected: call.expected, start_ns: call.start_ns, end_ns: now_ns };
         let ending = match outcome {
-            Outcome::Response(Ok(response)) => match check(call.expected, response) {
+            Outcome::Response(Ok(response)) => match check(answered, response) {
                 Ok(()) => Ending::Right,
                 Err(what) => {
                     Ending::Wrong(format!("expected {:x?}, but got {what}", call.expected))
@@ -175,7 +169,7 @@ impl Ledger {
     }
 
     pub(super) fn note_incast(&self, start: IncastStart) {
-        self.lanes[self.lane()].tally.lock().note_incast(start, self.clock.now_ns());
+        self.lanes.own().tally.lock().note_incast(start, self.clock.now_ns());
     }
 
     pub(super) fn pulse(&self) -> Pulse {
@@ -193,12 +187,6 @@ impl Ledger {
         sum
     }
 
-    fn lane(&self) -> usize {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static THREAD: usize = THREADS.fetch_add(1, Relaxed));
-        THREAD.with(|thread| thread % self.lanes.len())
-    }
-
     fn slot(&self, token: u64) -> &Mutex<Option<Pending>> {
         let lane = &self.lanes[(token % (1 << LANE_BITS)) as usize];
         &lane.slots[((token >> LANE_BITS) % SLOTS_PER_LANE) as usize]
@@ -207,7 +195,10 @@ impl Ledger {
 
 impl Sink for Ledger {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
-        self.close(token, outcome, |expected, bytes| expected.is_answered_by(&bytes));
+        self.close(token, outcome, |call, bytes| match call.expected {
+            Expected::Answer(answer) if answer.matches(&bytes) => Ok(()),
+            _ => Err("other bytes".into()),
+        });
     }
 }
 

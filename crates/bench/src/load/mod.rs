@@ -5,8 +5,13 @@
 mod caches;
 mod caller;
 mod generator;
+mod lanes;
 mod ledger;
 mod pages;
+mod probes;
+mod recorder;
 
 pub(crate) use generator::Generator;
 pub use ledger::Pulse;
+pub(crate) use probes::probe_writes;
+pub(crate) use recorder::load_history;

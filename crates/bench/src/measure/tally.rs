@@ -55,6 +55,7 @@ pub struct Tally {
     pub(super) timeouts: u64,
     pub(super) wrong: u64,
     pub(super) wrong_examples: Vec<String>,
+    pub(super) history_checked: u64,
     pub(super) outcome_max_ns: u64,
     pub(super) services: Vec<Group>,
     pub(super) writes: Group,
@@ -144,6 +145,18 @@ impl Tally {
         }
     }
 
+    /// Takes in a check of `records` reads and writes against the store's promises.
+    pub fn add_history(
+        &mut self,
+        records: u64,
+        violations: u64,
+        examples: impl Iterator<Item = String>,
+    ) {
+        self.history_checked += records;
+        self.wrong += violations;
+        self.wrong_examples.extend(examples.take(WRONG_EXAMPLES_MAX));
+    }
+
     /// Counts a page.
     pub fn offer_page(&mut self, intended_ns: u64) {
         self.pages.offered += u64::from(self.tenth(intended_ns).is_some());
@@ -169,6 +182,7 @@ impl Tally {
         self.refusals += other.refusals;
         self.timeouts += other.timeouts;
         self.wrong += other.wrong;
+        self.history_checked += other.history_checked;
         self.wrong_examples.extend_from_slice(&other.wrong_examples);
         self.wrong_examples.truncate(WRONG_EXAMPLES_MAX);
         self.outcome_max_ns = self.outcome_max_ns.max(other.outcome_max_ns);

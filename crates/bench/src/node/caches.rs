@@ -1,83 +1,78 @@
-//! A server's caches: a copy in memory of each of its shards.
+//! A workload's caches, on the replicated store.
 
+use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
-use oncue::{Buffer, Client, Context, Failure, Method, RawMethod, Service};
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
+use oncue::Client;
+use oncue_cache::{Server, ServerConfig, ServerEntry, ShardMap};
 
-use super::compute::{Worker, lasting};
+use super::compute::Worker;
 use super::{NodeSpec, ServerSpec};
 use crate::clock::RunClock;
-use crate::plan::{PRELOADED, Placement, Plan};
+use crate::plan::{PRELOADED, Plan};
 
-/// A write ID, then the value.
-type Values = FxHashMap<[u8; 16], RwLock<Vec<u8>>>;
-
-pub(super) struct Caches(Vec<(&'static str, f64, Arc<Values>, Arc<Worker>)>);
-
-/// Reading and writing.
-pub(crate) fn cache_methods(name: &str) -> [RawMethod; 2] {
-    [Method::raw_read(lasting(name), "get"), Method::raw_write(lasting(name), "set")]
+/// Each cache has a shard for each measured server, placed as [`crate::plan::Placement`] says.
+pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
+    let entry = |(index, &address): (usize, &SocketAddr)| ServerEntry {
+        name: format!("s{index}"),
+        address,
+    };
+    let services = &node.workload.services;
+    let names: Vec<_> = node.workload.caches().map(|(index, _)| &*services[index].name).collect();
+    ShardMap::spread(
+        node.servers.iter().enumerate().map(entry).collect(),
+        &names,
+        node.size.servers,
+    )
 }
 
-impl Caches {
-    pub(super) fn start(
-        plan: &Arc<Plan>,
-        clock: &RunClock,
-        node: &NodeSpec,
-        server: &ServerSpec,
-        _: Client,
-    ) -> Result<Self> {
-        let placement = Placement { servers: node.servers.len() };
-        let caches = plan.workload.caches().filter(|_| server.is_measured).map(|(index, _)| {
-            let shards = (0..plan.size.servers)
-                .filter(|&shard| placement.replicas(shard).contains(&server.index));
-            let values = shards.flat_map(|shard| plan.keys(index, shard)).map(|key| {
-                let value = plan.value(key, PRELOADED);
-                let mut stored = vec![0; 4 + value.bytes];
-                value.write(&mut stored[4..]);
-                (key.name(), RwLock::new(stored))
-            });
-            let service = &plan.workload.services[index];
-            let worker = Worker::new(plan, clock, index, server.index);
-            let cores = service.guaranteed_cores * plan.shrink();
-            (lasting(&service.name), cores, Arc::new(values.collect()), Arc::new(worker))
-        });
-        Ok(Self(caches.collect()))
-    }
-
-    pub(super) fn services(&self) -> Vec<Service> {
-        let services = self.0.iter().cloned().map(|(name, cores, values, worker)| {
-            let ([get, set], written) = (cache_methods(name), values.clone());
-            Service::new(name)
-                .guaranteed_cores(cores)
-                .handle(get, move |_: &Context, request: Buffer| {
-                    let (value, work_ns) = find(&values, &request)?;
-                    let work_ns =
-                        work_ns.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
-                    worker.spin(work_ns.into());
-                    Ok(Buffer::from(&value.read()[..]))
-                })
-                .handle(set, move |_: &Context, request: Buffer| {
-                    let (value, new) = find(&written, &request)?;
-                    *value.write() = new.to_vec();
-                    Ok(Buffer::new())
-                })
-        });
-        services.collect()
-    }
-
-    pub(super) fn is_ready(&self) -> bool {
-        true
-    }
+/// The word that a read carries to its handler.
+pub(crate) fn work_order(service: usize, work_ns: u32) -> u64 {
+    (service as u64) << 32 | u64::from(work_ns)
 }
 
-fn find<'a>(
-    values: &'a Values,
-    request: &'a [u8],
-) -> Result<(&'a RwLock<Vec<u8>>, &'a [u8]), Failure> {
-    let found = request.split_first_chunk().and_then(|(key, rest)| Some((values.get(key)?, rest)));
-    found.ok_or_else(|| Failure::Error("no such key".into()))
+/// Loads this server's replicas. Returns `None` if the workload has no cache.
+pub(super) fn start_store(
+    plan: &Arc<Plan>,
+    clock: &RunClock,
+    node: &NodeSpec,
+    server: &ServerSpec,
+    client: Client,
+) -> Result<Option<Server>> {
+    let services = &plan.workload.services;
+    let caches = plan.workload.caches().map(|(index, _)| (services[index].name.clone(), index));
+    let caches: HashMap<_, _> = caches.collect();
+    if caches.is_empty() {
+        return Ok(None);
+    }
+    let map = shard_map(node);
+    let name = map.servers[server.index].name.clone();
+    let mut config = ServerConfig::new(map, &name, &node.folder);
+    config.background_cpus = node.spare_cores.clone();
+    // The workload says how much there is to hold.
+    config.memory_limit_bytes = u64::MAX;
+    for (name, &index) in caches.iter().filter(|_| server.is_measured) {
+        config
+            .guaranteed_cores
+            .insert(name.clone(), services[index].guaranteed_cores * plan.shrink());
+    }
+
+    let workers = (0..services.len()).map(|index| Worker::new(plan, clock, index, server.index));
+    let workers: Vec<_> = workers.collect();
+    config.read_hook =
+        Some(Arc::new(move |order| workers[(order >> 32) as usize].spin(order as u32)));
+
+    let plan = plan.clone();
+    config.preload = Some(Arc::new(move |cache, shard, store| {
+        let mut bytes = Vec::new();
+        for key in plan.keys(caches[cache], shard) {
+            let value = plan.value(key, PRELOADED);
+            bytes.resize(value.bytes, 0);
+            value.write(&mut bytes);
+            store(&key.name(), &bytes);
+        }
+    }));
+    Ok(Some(Server::start(config, client)?))
 }

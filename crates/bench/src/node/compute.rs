@@ -21,9 +21,10 @@ impl Worker {
     }
 
     /// Uses that much of a core. Time for which the core is taken away does not count as work.
-    pub(super) fn spin(&self, work_ns: u64) {
+    pub(super) fn spin(&self, work_ns: u32) {
         let on = self.slowdowns.iter().filter(|(window, _)| window.contains(self.clock.now_ns()));
-        let mut left_ns = on.fold(work_ns as f64, |work_ns, (_, factor)| work_ns * factor) as u64;
+        let mut left_ns =
+            on.fold(f64::from(work_ns), |work_ns, (_, factor)| work_ns * factor) as u64;
         let mut before_ns = oncue::now().as_nanos();
         while left_ns > 0 {
             let now_ns = oncue::now().as_nanos();
@@ -34,7 +35,7 @@ impl Worker {
 }
 
 /// Services are named for the life of a process.
-pub(super) fn lasting(name: &str) -> &'static str {
+fn lasting(name: &str) -> &'static str {
     name.to_owned().leak()
 }
 
@@ -46,7 +47,7 @@ pub(super) fn compute_service(name: &str, worker: Worker) -> Service {
     Service::new(lasting(name)).handle(compute_method(name), move |_: &Context, request: Buffer| {
         let (work_ns, answer) = ComputeRequest::answer(&request)
             .ok_or_else(|| Failure::Error("the request is shorter than its header".into()))?;
-        worker.spin(work_ns.into());
+        worker.spin(work_ns);
         let mut response = Buffer::new();
         response.resize(answer.bytes, 0);
         answer.write(&mut response);

@@ -21,9 +21,11 @@ pub(crate) struct NodeSpec {
     pub(crate) policies: Policies,
     pub(crate) listen: SocketAddr,
     pub(crate) cores: CoreSpec,
+    /// For its threads that do not poll.
+    pub(crate) spare_cores: Vec<usize>,
     /// Every host of replicas. On a slice, the first is the server and two more stand in.
     pub(crate) servers: Vec<SocketAddr>,
-    /// Its own, for its data or its record of calls.
+    /// Its disk.
     pub(crate) folder: PathBuf,
     pub(crate) server: Option<ServerSpec>,
     pub(crate) builder: Option<BuilderSpec>,
@@ -66,6 +68,8 @@ pub(crate) struct BuilderSpec {
     /// The hosts that it plays. With none, it builds pages as itself.
     pub(crate) builders: Vec<IpAddr>,
     pub(crate) incast_senders: Vec<IpAddr>,
+    /// Whether it also finds the gaps in which a shard saves no write.
+    pub(crate) probes_writes: bool,
 }
 
 /// What a node writes, many times a second.
@@ -80,6 +84,7 @@ pub(crate) struct Status {
     pub(crate) is_finished: bool,
     /// On a builder's last one.
     pub(crate) tally: Option<Tally>,
+    pub(crate) write_gap_max_ns: Option<u64>,
 }
 
 impl CoreSpec {

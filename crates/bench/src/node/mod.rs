@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use oncue::{Config, Cores, Host, Time};
+use oncue_cache::Server;
 use serde::de::DeserializeOwned;
 
-pub(crate) use caches::cache_methods;
+pub(crate) use caches::{shard_map, work_order};
 pub(crate) use compute::compute_method;
 pub(crate) use messages::{
     BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec, Start, Status, send,
@@ -21,10 +22,10 @@ pub(crate) use messages::{
 pub(crate) use usage::Usage;
 
 use crate::clock::RunClock;
-use crate::load::Generator;
+use crate::load::{Generator, probe_writes};
 use crate::plan::{OUTCOME_LIMIT_NS, Plan};
 use crate::workload::ServiceKind;
-use caches::Caches;
+use caches::start_store;
 use compute::{Worker, compute_service};
 
 /// On shared cores the kernel alone makes a request wait for milliseconds. To refuse it for that
@@ -37,11 +38,17 @@ pub fn main() -> Result<()> {
     let spec: NodeSpec =
         receive().context("`oncue bench` starts this command; run that instead")?;
     let node = Node::start(&spec)?;
-    let clock = node.clock.clone();
-    std::thread::spawn(move || {
-        receive().map(|Start { epoch_ns }| clock.start_at(Time::from_nanos(epoch_ns)))
+    oncue_rig::keep_thread_to(&spec.spare_cores)?;
+    let (plan, clock, client) = (node.plan.clone(), node.clock.clone(), node.host.client());
+    let prober = std::thread::spawn(move || {
+        let Start { epoch_ns } = receive()?;
+        clock.start_at(Time::from_nanos(epoch_ns));
+        let probes_writes = spec.builder.as_ref().is_some_and(|builder| builder.probes_writes);
+        if probes_writes { probe_writes(&plan, &clock, &spec, &client) } else { Ok(None) }
     });
-    node.report_until_finished()?;
+    let last = node.report_until_finished()?;
+    let write_gap_max_ns = prober.join().expect("probing does not panic")?;
+    send(&mut stdout(), &Status { write_gap_max_ns, ..last })?;
     // Other nodes may still need this one.
     loop {
         std::thread::park();
@@ -58,7 +65,7 @@ struct Node {
     plan: Arc<Plan>,
     clock: RunClock,
     host: Host,
-    caches: Option<Caches>,
+    store: Option<Server>,
     generator: Option<Arc<Generator>>,
 }
 
@@ -67,10 +74,10 @@ impl Node {
         let (plan, clock) =
             (Arc::new(Plan::new(spec.workload.clone(), spec.size)), RunClock::default());
         let mut binding = Host::bind(config(spec)?)?;
-        let (mut caches, mut generator) = (None, None);
+        let (mut store, mut generator) = (None, None);
         if let Some(server) = &spec.server {
-            let started = Caches::start(&plan, &clock, spec, server, binding.client())?;
-            for service in caches.insert(started).services() {
+            store = start_store(&plan, &clock, spec, server, binding.client())?;
+            for service in store.iter().flat_map(Server::services) {
                 binding = binding.service(service);
             }
             for (index, service) in plan.workload.services.iter().enumerate() {
@@ -88,10 +95,11 @@ impl Node {
             binding = binding.poller(made.clone());
             generator = Some(made);
         }
-        Ok(Self { plan, clock, host: binding.start()?, caches, generator })
+        Ok(Self { plan, clock, host: binding.start()?, store, generator })
     }
 
-    fn report_until_finished(&self) -> Result<()> {
+    /// Returns the last status, which is still to be sent.
+    fn report_until_finished(&self) -> Result<Status> {
         let reading = || (oncue::now(), self.host.stats());
         let nothing = || Usage::between(&reading(), &reading());
         self.report_until(self.plan.measure_from_ns(), nothing)?;
@@ -99,13 +107,13 @@ impl Node {
         self.report_until(self.plan.end_ns(), || Usage::between(&first, &reading()))?;
         let (end, mut totals) = reading();
         self.clock.sleep_until(self.plan.end_ns() + OUTCOME_LIMIT_NS);
-        let tally = self.generator.as_ref().map(|generator| generator.finish());
+        let tally = self.generator.as_ref().map(|generator| generator.finish()).transpose()?;
         // The promises also cover the calls that started last.
         let after = self.host.stats();
         totals.core_wait_max_ns = after.core_wait_max_ns;
         totals.refused_after_admission = after.refused_after_admission;
         let status = self.status(Usage::between(&first, &(end, totals)));
-        Ok(send(&mut stdout(), &Status { is_finished: true, tally, ..status })?)
+        Ok(Status { is_finished: true, tally, ..status })
     }
 
     fn report_until(&self, end_ns: u64, usage: impl Fn() -> Usage) -> Result<()> {
@@ -119,7 +127,7 @@ impl Node {
     fn status(&self, usage: Usage) -> Status {
         Status {
             at_ns: self.clock.now_ns(),
-            is_ready: self.caches.as_ref().is_none_or(Caches::is_ready),
+            is_ready: self.store.as_ref().is_none_or(Server::is_ready),
             usage,
             pulse: self.generator.as_ref().map(|generator| generator.pulse()).unwrap_or_default(),
             ..Status::default()

@@ -30,6 +30,11 @@ impl Key {
         (self.0 >> 32) as usize & 0xff_ffff
     }
 
+    /// Names its shard among those of all caches.
+    pub fn shard_id(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
     /// What it is stored under: the word, in hexadecimal.
     pub fn name(self) -> [u8; 16] {
         std::array::from_fn(|digit| b"0123456789abcdef"[(self.0 >> (60 - 4 * digit)) as usize & 15])

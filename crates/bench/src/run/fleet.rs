@@ -9,7 +9,7 @@ use super::Options;
 use super::layout::{Layout, Seat};
 use super::member::Member;
 use crate::clock::RunClock;
-use crate::node::{BuilderSpec, NodeSpec, Policies, ServerSpec};
+use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec};
 use crate::plan::Plan;
 
 /// Every node has an address of its own, so all can use the same port.
@@ -52,14 +52,20 @@ impl Fleet {
                     Role::Crowd { .. } => (Ipv4Addr::UNSPECIFIED, 0).into(),
                 },
                 cores: seat.cores.clone(),
+                spare_cores: layout.spare_cores.clone(),
                 servers: servers.clone(),
                 folder: scratch.path().join(&name),
                 server: seat
                     .holds_replicas
                     .then_some(ServerSpec { index, is_measured: index < plan.size.servers }),
-                builder: seat.makes_calls().then(|| builder_spec(layout, index, node)),
+                builder: seat.makes_calls().then(|| builder_spec(&plan, layout, index, node)),
             };
-            let launch = options.node_command.clone().on(node).pinned(&layout.spare_cores).piped();
+            // It loads its keys on its own cores, so that a restart does not slow the other nodes.
+            let own_cores = match &seat.cores {
+                CoreSpec::Pinned(cores) => cores,
+                CoreSpec::Floating(_) => &layout.spare_cores,
+            };
+            let launch = options.node_command.clone().on(node).pinned(own_cores).piped();
             members.push(Member::spawn(name, &launch, spec)?);
         }
         Ok(Self { members, network, _scratch: scratch, plan, clock: RunClock::default() })
@@ -96,13 +102,16 @@ fn network(plan: &Plan, layout: &Layout, options: &Options) -> oncue_rig::Result
     }
 }
 
-fn builder_spec(layout: &Layout, index: usize, node: &oncue_rig::Node) -> BuilderSpec {
+fn builder_spec(plan: &Plan, layout: &Layout, index: usize, node: &oncue_rig::Node) -> BuilderSpec {
     let processes = |seats: &[Seat]| seats.iter().filter(|seat| seat.makes_calls()).count() as u32;
     let weights: usize = layout.seats.iter().map(|seat| seat.page_weight).sum();
     let (seat, mut addresses) = (&layout.seats[index], node.addresses());
     BuilderSpec {
         number: processes(&layout.seats[..index]),
         processes: processes(&layout.seats),
+        probes_writes: plan.size.whole_pages
+            && plan.workload.has_faults()
+            && index + 1 == layout.seats.len(),
         page_share: seat.page_weight as f64 / weights as f64,
         builders: addresses.by_ref().take(seat.builders).collect(),
         incast_senders: addresses.take(seat.incast_senders).collect(),

@@ -97,8 +97,7 @@ impl Layout {
             None => (1, 2),
         };
 
-        let has_faults =
-            workload.events.iter().any(|event| matches!(event.effect, Effect::Fault(_)));
+        let has_faults = workload.has_faults();
         let is_colocated = workload.fleet.builders == 0 && !has_faults;
         if workload.fleet.builders == 0 && has_faults {
             notes.push(

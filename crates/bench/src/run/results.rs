@@ -1,6 +1,6 @@
 //! Gathers what the nodes and the rig counted into a report.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use oncue_rig::Process;
 
 use super::Options;
@@ -9,7 +9,8 @@ use super::fleet::Fleet;
 use super::layout::Layout;
 use super::links::LinkFigures;
 use super::member::Member;
-use crate::measure::{Report, Setting, Tally};
+use crate::load::load_history;
+use crate::measure::{Report, Setting, Slo, Tally};
 use crate::node::{CoreSpec, Usage};
 
 impl Fleet {
@@ -20,22 +21,39 @@ impl Fleet {
         links: Option<LinkFigures>,
         faults: FaultLog,
     ) -> Result<Report> {
-        let mut tally = Tally::new(&self.plan, options.slo);
-        for builder in self.builders() {
-            tally.merge(&builder.status(|status| status.tally.take()).expect("it has finished"));
-        }
+        let tally = self.checked_tally(options.slo)?;
         let mut figures = self.servers().iter().map(Member::usage).sum::<Usage>().figures();
         let builders: Usage = self.builders().map(Member::usage).sum();
         (figures.builder_cpu, figures.builder_counters) = (builders.cpu(), builders.totals);
         let peaks =
             self.servers().iter().map(|server| server.with_process(Process::peak_rss_bytes));
         figures.server_rss_mb = peaks.max().unwrap_or(0) as f64 / f64::from(1 << 20);
+        let gaps_ns =
+            self.builders().filter_map(|builder| builder.status(|status| status.write_gap_max_ns));
+        figures.write_gap_max_ms = gaps_ns.max().map(|gap_ns| gap_ns as f64 / 1e6);
         if let Some(links) = links {
             figures.link = links.shares;
             figures.port_drops = links.port_drops;
             figures.socket_drops = links.socket_drops;
         }
         Ok(Report::new(&self.plan, options.slo, self.setting(layout, faults), &tally, figures))
+    }
+
+    /// All builders' tallies, with whatever the history checker finds in their records.
+    fn checked_tally(&self, slo: Slo) -> Result<Tally> {
+        let (mut tally, mut records) = (Tally::new(&self.plan, slo), Vec::new());
+        for builder in self.builders() {
+            tally.merge(&builder.status(|status| status.tally.take()).expect("it has finished"));
+            load_history(&builder.spec.folder, &mut records)
+                .with_context(|| format!("cannot read what {} recorded", builder.name))?;
+        }
+        let (count, findings) = (records.len(), oncue_history::check(records));
+        tally.add_history(
+            count as u64,
+            findings.count(),
+            findings.examples().iter().map(ToString::to_string),
+        );
+        Ok(tally)
     }
 
     fn setting(&self, mut layout: Layout, faults: FaultLog) -> Setting {

@@ -124,6 +124,11 @@ impl Workload {
         })
     }
 
+    /// Whether any server is killed, paused or cut off.
+    pub fn has_faults(&self) -> bool {
+        self.events.iter().any(|event| matches!(event.effect, Effect::Fault(_)))
+    }
+
     /// Replaces the measured time, and shrinks the warm-up in proportion.
     pub fn set_seconds(&mut self, seconds: f64) {
         self.warmup_seconds *= (seconds / self.seconds).min(1.0);

@@ -1,0 +1,110 @@
+//! Records what callers asked of the store and what they got, for the history checker.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use crossbeam_queue::SegQueue;
+use oncue_history::{Ending, Event, Record};
+use parking_lot::Mutex;
+
+use super::lanes::Lanes;
+use crate::node::{BuilderSpec, NodeSpec};
+use crate::plan::Plan;
+
+/// Of a whole run. A longer one records an even sample of its reads, and still all of its writes.
+const READS_MAX: f64 = 16e6;
+/// Cores do not get equal shares of the responses.
+const LANE_SLACK: f64 = 1.3;
+
+pub(super) struct Recorder {
+    reads: Lanes<Mutex<Reads>>,
+    /// One read in this many is kept.
+    stride: u64,
+    /// Each write is here as it started, and again once it has ended.
+    writes: SegQueue<Record>,
+    /// Builder processes take turns at IDs, so that no two clients or writes have the same.
+    next_id: AtomicU32,
+    processes: u32,
+    path: PathBuf,
+}
+
+struct Reads {
+    seen: u64,
+    kept: Vec<[u8; Record::BYTES]>,
+}
+
+impl Recorder {
+    pub(super) fn new(plan: &Plan, node: &NodeSpec, spec: &BuilderSpec) -> Self {
+        let calls_per_page =
+            plan.workload.caches().map(|(index, _)| plan.workload.services[index].calls_per_page);
+        let reads =
+            plan.pages_per_second() * calls_per_page.sum::<f64>() * plan.end_ns() as f64 / 1e9;
+        let (stride, cores) = ((reads / READS_MAX).ceil().max(1.0), node.cores.count());
+        let room = 10_000 + (reads / stride * spec.page_share * LANE_SLACK) as usize / cores;
+        let lane = || {
+            // Written once now, so that no page fault falls in the measured time.
+            let mut kept = vec![[u8::MAX; Record::BYTES]; room];
+            std::hint::black_box(&mut kept).clear();
+            Mutex::new(Reads { seen: 0, kept })
+        };
+        Self {
+            reads: Lanes::new(cores, lane),
+            stride: stride as u64,
+            writes: SegQueue::new(),
+            next_id: AtomicU32::new(1 + spec.number),
+            processes: spec.processes,
+            path: file_in(&node.folder),
+        }
+    }
+
+    /// For a client or a write. It is never that of a preloaded value.
+    pub(super) fn new_id(&self) -> u32 {
+        self.next_id.fetch_add(self.processes, Relaxed)
+    }
+
+    pub(super) fn add_read(&self, record: Record) {
+        let mut reads = self.reads.own().lock();
+        reads.seen += 1;
+        if reads.seen.is_multiple_of(self.stride) && reads.kept.len() < reads.kept.capacity() {
+            reads.kept.push(record.to_bytes());
+        }
+    }
+
+    pub(super) fn add_write(&self, record: Record) {
+        self.writes.push(record);
+    }
+
+    pub(super) fn save(&self) -> io::Result<()> {
+        let mut file = BufWriter::new(File::create(&self.path)?);
+        // Reads first, so that every write that one of them saw is in the queue by now.
+        for reads in self.reads.iter() {
+            let kept = std::mem::take(&mut reads.lock().kept);
+            file.write_all(kept.as_flattened())?;
+        }
+        let mut writes = BTreeMap::new();
+        while let Some(record) = self.writes.pop() {
+            if let Event::Write { id, ending } = record.event
+                && (!matches!(ending, Ending::Never) || !writes.contains_key(&id))
+            {
+                writes.insert(id, record);
+            }
+        }
+        writes.values().try_for_each(|record| file.write_all(&record.to_bytes()))?;
+        file.flush()
+    }
+}
+
+fn file_in(folder: &Path) -> PathBuf {
+    folder.with_extension("history")
+}
+
+/// What the builder with this folder recorded.
+pub(crate) fn load_history(folder: &Path, records: &mut Vec<Record>) -> io::Result<()> {
+    for bytes in fs::read(file_in(folder))?.as_chunks().0 {
+        records.push(Record::from_bytes(bytes).ok_or(io::ErrorKind::InvalidData)?);
+    }
+    Ok(())
+}
