@@ -32,6 +32,13 @@ impl Pattern {
         tail.copy_from_slice(&next.to_le_bytes()[..tail.len()]);
     }
 
+    /// The pattern, in memory of its own.
+    pub fn to_vec(self) -> Vec<u8> {
+        let mut bytes = vec![0; self.bytes];
+        self.write(&mut bytes);
+        bytes
+    }
+
     /// Whether `candidate` is exactly the pattern.
     pub fn matches(self, candidate: &[u8]) -> bool {
         let (words, tail) = candidate.as_chunks();

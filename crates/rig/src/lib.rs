@@ -30,4 +30,4 @@ pub use cores::{Hog, keep_thread_to, usable_cores};
 pub use disk::{Disk, DiskState, Scratch};
 pub use error::{Error, Result};
 pub use network::{Counters, Link, Loss, Network, Node, Role};
-pub use process::{Launch, Process};
+pub use process::{Launch, Process, peak_rss_bytes};

@@ -125,6 +125,13 @@ fn pid_of(child: &Child) -> Pid {
     Pid::from_raw(child.id().cast_signed())
 }
 
+/// The most memory that a live process has held.
+pub fn peak_rss_bytes(pid: u32) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+}
+
 /// A child process. It is killed when this is dropped, and when its parent dies.
 #[derive(Debug)]
 pub struct Process {
@@ -195,12 +202,8 @@ impl Process {
 
     /// The most memory that it has held, in this life or in one that [`kill`](Process::kill) ended.
     pub fn peak_rss_bytes(&self) -> u64 {
-        let kibibytes = self.while_unreaped(|pid| {
-            let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-            let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-            line.split_whitespace().next()?.parse::<u64>().ok()
-        });
-        self.earlier_peak_rss_bytes.max(kibibytes.unwrap_or(0) * 1024)
+        let now = self.while_unreaped(|_| peak_rss_bytes(self.pid()));
+        self.earlier_peak_rss_bytes.max(now.unwrap_or(0))
     }
 
     fn signal(&self, signal: Signal) {

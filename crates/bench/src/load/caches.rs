@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use oncue::{Batch, Client, Outcome};
-use oncue_cache::{Cache, Change, ItemRef, ReadSink, Reader, Reply, Session, Value, Write};
+use oncue::{Batch, Outcome};
+use oncue_cache::{Change, ItemRef, ReadSink, Reader, Reply, Session, Value, Write};
 use oncue_history::{Ending, Event, Record};
 use parking_lot::Mutex;
 
@@ -25,8 +25,7 @@ struct Witness {
 }
 
 impl CacheSession {
-    pub(super) fn new(cache: &Cache, client: &Client, ledger: &Arc<Ledger>) -> Self {
-        let session = cache.session(client.clone());
+    pub(super) fn new(session: Session, ledger: &Arc<Ledger>) -> Self {
         let witness =
             Arc::new(Witness { ledger: ledger.clone(), client: ledger.recorder.new_id() });
         Self { reader: session.reader(witness.clone()), session: Mutex::new(session), witness }
@@ -48,9 +47,7 @@ impl CacheSession {
     pub(super) fn write(&self, opening: Opening, key: Key) {
         let (witness, ledger) = (self.witness.clone(), &self.witness.ledger);
         let id = ledger.recorder.new_id();
-        let value = ledger.plan.value(key, id);
-        let mut bytes = vec![0; value.bytes];
-        value.write(&mut bytes);
+        let bytes = ledger.plan.value(key, id).to_vec();
         let write = Write::new(key.name(), Change::Set(Value { bytes, flags: id, ttl: None }));
         let Some(token) = ledger.open(opening, Expected::Saved) else { return };
 

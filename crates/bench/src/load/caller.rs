@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use oncue::{Buffer, Client, RawMethod, Shard};
-use oncue_cache::Cache;
+use oncue_cache::{Cache, Position};
 
 use super::caches::CacheSession;
 use super::ledger::{Expected, Ledger, Opening};
 use super::pages::PageNumber;
 use crate::measure::{Class, Offer};
-use crate::node::{NodeSpec, compute_method, shard_map};
+use crate::node::{GUEST_SERVICE, NodeSpec, compute_method, shard_map};
 use crate::plan::{Call, Operation, Placement, Plan};
 use crate::workload::ServiceKind;
 
@@ -28,6 +28,8 @@ pub(super) enum Origin {
 pub(super) struct Reach {
     shards: Vec<Vec<SocketAddr>>,
     services: Vec<Route<Cache>>,
+    /// What every read must have seen.
+    position: Option<Position>,
 }
 
 enum Route<Store> {
@@ -46,21 +48,29 @@ pub(super) struct Caller {
 impl Reach {
     /// With `only_server`, every read and compute call goes to that one replica.
     pub(super) fn new(plan: &Plan, node: &NodeSpec, only_server: Option<usize>) -> Result<Self> {
-        let (placement, map) = (Placement { servers: node.servers.len() }, shard_map(node));
+        let map = node.visit.as_ref().map_or_else(|| shard_map(node), |visit| visit.map.clone());
+        let placement = Placement { servers: map.servers.len() };
+        let address = |server: usize| map.servers[server].address;
         let shards = (0..plan.size.servers).map(|shard| match only_server {
-            Some(server) => vec![node.servers[server]],
-            None => placement.replicas(shard).map(|server| node.servers[server]).to_vec(),
+            Some(server) => vec![address(server)],
+            None => placement.replicas(shard).map(address).to_vec(),
         });
         let services = plan.workload.services.iter().map(|service| {
-            Ok(match service.kind {
-                ServiceKind::Compute(_) => Route::Compute(compute_method(&service.name)),
-                ServiceKind::Cache(_) => Route::Cache(match only_server {
-                    Some(server) => Cache::reading_from(&map, &service.name, server)?,
-                    None => Cache::new(&map, &service.name)?,
-                }),
+            let (compute, cache) = match node.visit {
+                Some(_) => (GUEST_SERVICE, &map.caches[0].name),
+                None => (&*service.name, &service.name),
+            };
+            Ok(match (&service.kind, only_server) {
+                (ServiceKind::Compute(_), _) => Route::Compute(compute_method(compute)),
+                (_, Some(server)) => Route::Cache(Cache::reading_from(&map, cache, server)?),
+                (_, None) => Route::Cache(Cache::new(&map, cache)?),
             })
         });
-        Ok(Self { shards: shards.collect(), services: services.collect::<Result<_>>()? })
+        Ok(Self {
+            shards: shards.collect(),
+            services: services.collect::<Result<_>>()?,
+            position: node.visit.as_ref().map(|visit| visit.position.parse()).transpose()?,
+        })
     }
 }
 
@@ -68,11 +78,18 @@ impl Caller {
     pub(super) fn new(client: Client, reach: &Reach, ledger: &Arc<Ledger>) -> Result<Self> {
         let shards = reach.shards.iter().map(|replicas| client.shard(replicas));
         let shards = shards.collect::<Result<_, _>>()?;
-        let services = reach.services.iter().map(|route| match route {
-            Route::Compute(method) => Route::Compute(*method),
-            Route::Cache(cache) => Route::Cache(CacheSession::new(cache, &client, ledger)),
-        });
-        Ok(Self { services: services.collect(), client, ledger: ledger.clone(), shards })
+        let mut services = Vec::new();
+        for route in &reach.services {
+            services.push(match route {
+                Route::Compute(method) => Route::Compute(*method),
+                Route::Cache(cache) => {
+                    let session = cache.session(client.clone());
+                    reach.position.iter().try_for_each(|position| session.observe(position))?;
+                    Route::Cache(CacheSession::new(session, ledger))
+                }
+            });
+        }
+        Ok(Self { services, client, ledger: ledger.clone(), shards })
     }
 
     /// Starts `calls` together, as part of the page `page_id`.

@@ -10,6 +10,7 @@ use crate::plan::{Plan, Window};
 const SPIN_STEP_NS_MAX: u64 = 1000;
 
 /// Does one service's work on one server.
+#[derive(Default)]
 pub(super) struct Worker {
     clock: RunClock,
     slowdowns: Vec<(Window, f64)>,

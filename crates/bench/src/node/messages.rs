@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
+use oncue_cache::ShardMap;
 use serde::{Deserialize, Serialize};
 
 use super::Usage;
@@ -29,6 +30,15 @@ pub(crate) struct NodeSpec {
     pub(crate) folder: PathBuf,
     pub(crate) server: Option<ServerSpec>,
     pub(crate) builder: Option<BuilderSpec>,
+    pub(crate) visit: Option<Visit>,
+}
+
+/// How to call a cluster that was running already. Its first cache stands for all of a workload's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Visit {
+    pub(crate) map: ShardMap,
+    /// Of the client that loaded the keys. Without it a read might find what was there before.
+    pub(crate) position: String,
 }
 
 /// The second and last line that a node reads.

@@ -2,6 +2,7 @@
 
 mod caches;
 mod compute;
+mod guest;
 mod messages;
 mod usage;
 
@@ -16,8 +17,10 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use caches::{shard_map, work_order};
 pub(crate) use compute::compute_method;
+pub(crate) use guest::{GUEST_SERVICE, STATS};
+pub use guest::{guest_read_hook, guest_service};
 pub(crate) use messages::{
-    BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec, Start, Status, send,
+    BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec, Start, Status, Visit, send,
 };
 pub(crate) use usage::Usage;
 

@@ -22,7 +22,7 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
-    pub(super) fn between((from, first): &(Time, Stats), (to, last): &(Time, Stats)) -> Self {
+    pub(crate) fn between((from, first): &(Time, Stats), (to, last): &(Time, Stats)) -> Self {
         let host_ns = (*to - *from).as_nanos() as u64;
         let grown = totals(last).zip(totals(first));
         Self {

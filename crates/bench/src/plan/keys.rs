@@ -30,6 +30,11 @@ impl Key {
         (self.0 >> 32) as usize & 0xff_ffff
     }
 
+    /// Its place in its shard.
+    pub fn index(self) -> u32 {
+        self.0 as u32
+    }
+
     /// Names its shard among those of all caches.
     pub fn shard_id(self) -> u32 {
         (self.0 >> 32) as u32

@@ -15,11 +15,13 @@ impl Fleet {
     pub(super) fn supports(&self, effect: &Effect) -> bool {
         let (is_shaped, is_cluster) = (self.network.is_shaped(), self.plan.size.whole_pages);
         match effect {
+            Effect::Surge { .. } | Effect::HotKey { .. } => true,
+            _ if self.running.is_some() => false,
             Effect::Loss(_) => is_shaped,
             Effect::Fault(Fault::Partition) => is_shaped && is_cluster,
             Effect::Fault(_) => is_cluster,
             Effect::BusyCores { .. } => matches!(self.members[0].spec.cores, CoreSpec::Pinned(_)),
-            _ => true,
+            Effect::Slow { .. } | Effect::Incast(_) => true,
         }
     }
 

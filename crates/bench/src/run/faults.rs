@@ -34,7 +34,7 @@ impl Fleet {
     pub(super) fn keep_old_disks(&self) -> Result<()> {
         let needs_copy = |effect: &Effect| matches!(effect, Effect::Fault(Fault::Kill(Disk::Old)));
         if self.plan.workload.events.iter().any(|event| needs_copy(&event.effect)) {
-            self.servers().iter().try_for_each(|server| server.disk.keep_copy())?;
+            self.servers().try_for_each(|server| server.disk.keep_copy())?;
         }
         Ok(())
     }

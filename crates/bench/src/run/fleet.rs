@@ -8,8 +8,9 @@ use oncue_rig::{Link, Network, Role, Scratch};
 use super::Options;
 use super::layout::{Layout, Seat};
 use super::member::Member;
+use super::running::RunningCluster;
 use crate::clock::RunClock;
-use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec};
+use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec, Visit};
 use crate::plan::Plan;
 
 /// Every node has an address of its own, so all can use the same port.
@@ -21,12 +22,20 @@ pub(super) struct Fleet {
     pub(super) members: Vec<Member>,
     pub(super) network: Network,
     _scratch: Scratch,
+    /// With one, the members are only builders.
+    pub(super) running: Option<RunningCluster>,
     pub(super) plan: Plan,
     pub(super) clock: RunClock,
 }
 
 impl Fleet {
-    pub(super) fn spawn(plan: Plan, layout: &Layout, options: &Options) -> Result<Self> {
+    pub(super) fn spawn(
+        plan: Plan,
+        layout: &Layout,
+        options: &Options,
+        running: Option<(RunningCluster, Visit)>,
+    ) -> Result<Self> {
+        let (running, visit) = running.unzip();
         let (network, scratch) = (network(&plan, layout, options)?, Scratch::new()?);
         let seats = || layout.seats.iter().zip(network.nodes());
         let servers = seats().filter(|(seat, _)| seat.holds_replicas);
@@ -48,12 +57,13 @@ impl Fleet {
                 slo: options.slo,
                 policies: policies.clone(),
                 listen: match role(seat) {
-                    Role::Host => SocketAddr::new(node.ip(), PORT),
-                    Role::Crowd { .. } => (Ipv4Addr::UNSPECIFIED, 0).into(),
+                    Role::Host if visit.is_none() => SocketAddr::new(node.ip(), PORT),
+                    _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
                 },
                 cores: seat.cores.clone(),
                 spare_cores: layout.spare_cores.clone(),
                 servers: servers.clone(),
+                visit: visit.clone(),
                 folder: scratch.path().join(&name),
                 server: seat
                     .holds_replicas
@@ -68,12 +78,14 @@ impl Fleet {
             let launch = options.node_command.clone().on(node).pinned(own_cores).piped();
             members.push(Member::spawn(name, &launch, spec)?);
         }
-        Ok(Self { members, network, _scratch: scratch, plan, clock: RunClock::default() })
+        Ok(Self { members, network, _scratch: scratch, running, plan, clock: RunClock::default() })
     }
 
     /// Those that the report is about.
-    pub(super) fn servers(&self) -> &[Member] {
-        &self.members[..self.plan.size.servers]
+    pub(super) fn servers(&self) -> impl Iterator<Item = &Member> {
+        self.members
+            .iter()
+            .filter(|member| member.spec.server.as_ref().is_some_and(|server| server.is_measured))
     }
 
     pub(super) fn builders(&self) -> impl Iterator<Item = &Member> {
@@ -95,7 +107,7 @@ fn network(plan: &Plan, layout: &Layout, options: &Options) -> oncue_rig::Result
         port_buffer_bytes: fleet.port_buffer_kb << 10,
         mtu: fleet.mtu,
     };
-    if options.shape {
+    if options.shape && layout.seats[0].holds_replicas {
         Network::shaped_or_loopback(&link, &roles)
     } else {
         Network::loopback(&roles)
@@ -109,7 +121,7 @@ fn builder_spec(plan: &Plan, layout: &Layout, index: usize, node: &oncue_rig::No
     BuilderSpec {
         number: processes(&layout.seats[..index]),
         processes: processes(&layout.seats),
-        probes_writes: plan.size.whole_pages
+        probes_writes: layout.makes_faults()
             && plan.workload.has_faults()
             && index + 1 == layout.seats.len(),
         page_share: seat.page_weight as f64 / weights as f64,

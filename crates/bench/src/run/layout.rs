@@ -120,6 +120,27 @@ impl Layout {
         Self::new(Size { servers, cores, whole_pages: true }, seats, allotter, usable, notes)
     }
 
+    /// One builder, beside servers that are running already on any of the cores.
+    pub(super) fn visit(servers: usize, cores: usize, usable: &[usize]) -> Self {
+        let builder =
+            Seat { page_weight: 1, ..Allotter(None).seat(usable.len().min(BUILDER_CORES)) };
+        let notes = [
+            "the running cluster's one cache, and one service, stand for all of the workload's",
+            "its links are not measured, and its longest wait for a core is since it started",
+        ];
+        Self {
+            size: Size { servers, cores, whole_pages: true },
+            seats: vec![builder],
+            spare_cores: usable.to_vec(),
+            notes: notes.map(String::from).into(),
+        }
+    }
+
+    /// Whether it has servers of its own that it can take away.
+    pub(super) fn makes_faults(&self) -> bool {
+        self.size.whole_pages && self.seats[0].holds_replicas
+    }
+
     fn new(
         size: Size,
         seats: Vec<Seat>,

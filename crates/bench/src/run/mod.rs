@@ -7,7 +7,9 @@ mod layout;
 mod links;
 mod member;
 mod results;
+mod running;
 
+use std::path::PathBuf;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
@@ -22,6 +24,8 @@ use crate::workload::{Effect, Workload};
 use fleet::Fleet;
 use layout::Layout;
 use member::Member;
+use results::Watched;
+use running::RunningCluster;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 /// For nodes to load their keys, or to hand in their results.
@@ -30,12 +34,14 @@ const PATIENCE: Duration = Duration::from_secs(600);
 const START_NOTICE: Duration = Duration::from_millis(200);
 
 /// What a workload runs on.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Rig {
     /// One server at full size, called by a process that plays the fleet's builders.
     Slice,
     /// Small servers that answer whole pages: this many, or as many as fit, up to 8.
     Cluster(Option<usize>),
+    /// The cluster of `oncue up` that has this `cluster.json`.
+    Running(PathBuf),
 }
 
 /// How to run a workload.
@@ -62,6 +68,13 @@ pub struct Options {
 pub enum Progress<'a> {
     /// It falls short of what was asked in this way.
     Note(&'a str),
+    /// It is writing its keys to a running cluster.
+    Loading {
+        /// So far.
+        saved: usize,
+        /// All of them.
+        keys: usize,
+    },
     /// Its processes are starting.
     Starting {
         /// Those that could take load now.
@@ -100,7 +113,12 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
     let mut usable = oncue_rig::usable_cores();
     // A container may see many cores, but be allowed the time of only a few.
     usable.truncate(thread::available_parallelism()?.get());
+    let mut running = None;
     let layout = match options.rig {
+        Rig::Running(ref path) => {
+            let cluster = running.insert(RunningCluster::join(path)?);
+            Layout::visit(cluster.file.servers.len(), cluster.cores, &usable)
+        }
         Rig::Slice => Layout::slice(workload, &usable),
         Rig::Cluster(servers) => {
             let is_enough = servers.is_none_or(|count| count >= REPLICAS);
@@ -112,7 +130,9 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
         }
     };
     // On a thread of its own, so that the caller's keeps its cores.
-    thread::scope(|scope| join(scope.spawn(|| conduct(workload, layout, options, observer))))
+    thread::scope(|scope| {
+        join(scope.spawn(|| conduct(workload, layout, running, options, observer)))
+    })
 }
 
 /// Searches over the page rate, with one call of `measure` for each try. Reports the last run that held,
@@ -143,11 +163,14 @@ pub fn find_capacity(
 fn conduct(
     workload: &Workload,
     mut layout: Layout,
+    running: Option<RunningCluster>,
     options: &Options,
     observer: Observer,
 ) -> Result<Report> {
     oncue_rig::keep_thread_to(&layout.spare_cores)?;
-    let fleet = &Fleet::spawn(Plan::new(workload.clone(), layout.size), &layout, options)?;
+    let plan = Plan::new(workload.clone(), layout.size);
+    let visit = running.as_ref().map(|cluster| cluster.load_keys(&plan, observer)).transpose()?;
+    let fleet = &Fleet::spawn(plan, &layout, options, running.zip(visit))?;
     if let Some(reason) = fleet.network.fallback_reason() {
         layout.notes.push(format!("running on loopback, with no shaped links: {reason}"));
     }
@@ -163,25 +186,12 @@ fn conduct(
     fleet.clock.start_at(epoch);
     fleet.members.iter().try_for_each(|member| member.start_at(epoch))?;
 
-    let (links, faults) = thread::scope(|scope| {
-        let links = scope.spawn(|| fleet.watch_links());
-        let faults = scope.spawn(|| fleet.make_faults());
-        let mut others = vec![scope.spawn(|| fleet.harm_packets())];
-        for (index, event, window) in fleet.plan.events() {
-            if let (Effect::BusyCores { cores }, true) =
-                (&event.effect, fleet.supports(&event.effect))
-            {
-                others.push(scope.spawn(move || fleet.hold_cores(index, *cores, window)));
-            }
-        }
-        show_progress(fleet, observer)?;
-        others.into_iter().try_for_each(join)?;
-        anyhow::Ok((join(links)?, join(faults)?))
-    })?;
+    let watched = play(fleet, observer)?;
 
     // A server that is dead, frozen or still starting has nothing more to say.
     let is_down = |index| {
-        faults
+        watched
+            .faults
             .made
             .iter()
             .any(|fault| fault.server == index && fault.caught_up_at_seconds.is_none())
@@ -191,7 +201,34 @@ fn conduct(
             || member.spec.server.as_ref().is_some_and(|server| is_down(server.index))
     };
     wait_for(fleet, "finish", is_finished, |_| observer(Progress::Checking))?;
-    fleet.report(layout, options, links, faults)
+    fleet.report(layout, options, watched)
+}
+
+/// Makes the events happen and watches the rig, until the last call has started.
+fn play(fleet: &Fleet, observer: Observer) -> Result<Watched> {
+    thread::scope(|scope| {
+        let links = scope.spawn(|| fleet.watch_links());
+        let faults = scope.spawn(|| fleet.make_faults());
+        let visited = fleet
+            .running
+            .as_ref()
+            .map(|cluster| scope.spawn(|| cluster.watch(&fleet.plan, &fleet.clock)));
+        let mut others = vec![scope.spawn(|| fleet.harm_packets())];
+        for (index, event, window) in fleet.plan.events() {
+            if let Effect::BusyCores { cores } = event.effect
+                && fleet.supports(&event.effect)
+            {
+                others.push(scope.spawn(move || fleet.hold_cores(index, cores, window)));
+            }
+        }
+        show_progress(fleet, observer)?;
+        others.into_iter().try_for_each(join)?;
+        Ok(Watched {
+            links: join(links)?,
+            faults: join(faults)?,
+            visited: visited.map(join).transpose()?,
+        })
+    })
 }
 
 fn show_progress(fleet: &Fleet, observer: Observer) -> Result<()> {

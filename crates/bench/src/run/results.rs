@@ -13,21 +13,26 @@ use crate::load::load_history;
 use crate::measure::{Report, Setting, Slo, Tally};
 use crate::node::{CoreSpec, Usage};
 
+/// What was seen from outside the run's own nodes.
+pub(super) struct Watched {
+    pub(super) links: Option<LinkFigures>,
+    pub(super) faults: FaultLog,
+    /// What the servers of a running cluster did.
+    pub(super) visited: Option<Usage>,
+}
+
 impl Fleet {
     pub(super) fn report(
         &self,
         layout: Layout,
         options: &Options,
-        links: Option<LinkFigures>,
-        faults: FaultLog,
+        Watched { links, faults, visited }: Watched,
     ) -> Result<Report> {
         let tally = self.checked_tally(options.slo)?;
-        let mut figures = self.servers().iter().map(Member::usage).sum::<Usage>().figures();
+        let mut figures = self.servers().map(Member::usage).chain(visited).sum::<Usage>().figures();
         let builders: Usage = self.builders().map(Member::usage).sum();
         (figures.builder_cpu, figures.builder_counters) = (builders.cpu(), builders.totals);
-        let peaks =
-            self.servers().iter().map(|server| server.with_process(Process::peak_rss_bytes));
-        figures.server_rss_mb = peaks.max().unwrap_or(0) as f64 / f64::from(1 << 20);
+        figures.server_rss_mb = self.server_rss_bytes_max() as f64 / f64::from(1 << 20);
         let gaps_ns =
             self.builders().filter_map(|builder| builder.status(|status| status.write_gap_max_ns));
         figures.write_gap_max_ms = gaps_ns.max().map(|gap_ns| gap_ns as f64 / 1e6);
@@ -37,6 +42,14 @@ impl Fleet {
             figures.socket_drops = links.socket_drops;
         }
         Ok(Report::new(&self.plan, options.slo, self.setting(layout, faults), &tally, figures))
+    }
+
+    fn server_rss_bytes_max(&self) -> u64 {
+        let own = self.servers().map(|server| server.with_process(Process::peak_rss_bytes));
+        let visited = self.running.iter().flat_map(|cluster| &cluster.file.servers);
+        own.chain(visited.filter_map(|server| oncue_rig::peak_rss_bytes(server.pid)))
+            .max()
+            .unwrap_or(0)
     }
 
     /// All builders' tallies, with whatever the history checker finds in their records.
@@ -73,7 +86,11 @@ impl Fleet {
             builders: builders.clone().map(|seat| seat.builders.max(1)).sum(),
             builder_cores: builders.map(|seat| seat.cores.count()).sum(),
             pinned: matches!(spec.cores, CoreSpec::Pinned(_)),
-            shaped: self.network.is_shaped(),
+            shaped: self.network.is_shaped()
+                || self
+                    .running
+                    .as_ref()
+                    .is_some_and(|cluster| cluster.file.servers[0].netns.is_some()),
             // The transport has no encryption yet.
             encrypted: false,
             grants: spec.policies.grants.clone(),

@@ -3,7 +3,9 @@
 mod screen;
 
 use std::fs;
+use std::os::unix::{fs::MetadataExt, process::CommandExt};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
@@ -11,7 +13,7 @@ use oncue::{Grants, Lending, Prefix};
 use oncue_bench::measure::{Report, Slo};
 use oncue_bench::run::{self, Observer, Options, Rig};
 use oncue_bench::workload::Workload;
-use oncue_rig::Launch;
+use oncue_rig::{ClusterFile, Launch};
 use oncue_sim::Balance;
 use screen::Screen;
 
@@ -29,8 +31,8 @@ pub(crate) struct Arguments {
     /// How many servers run. [default: on a cluster as many as fit, up to 8; simulated, all]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
-    /// Measures a running cluster (not built yet).
-    #[arg(long, value_name = "FILE", conflicts_with = "servers")]
+    /// Measures the running cluster of this cluster.json, and leaves the workload's keys in it.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["servers", "grants", "prefix", "cores"])]
     cluster: Option<PathBuf>,
     /// Multiplies the page rate.
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
@@ -105,17 +107,16 @@ impl Arguments {
             self.balance == Balance::Credit,
             "least-loaded exists only in the simulator; use --on sim, or --balance credit"
         );
-        ensure!(
-            self.cluster.is_none(),
-            "measuring a running cluster is not built yet; use --servers N, and one is started for the run"
-        );
         let rig = match (self.on, self.servers) {
             (On::Sim, _) => unreachable!("the simulator has options of its own"),
+            (On::Slice, _) if self.cluster.is_some() => bail!("--cluster needs --on cluster"),
             (On::Slice, None | Some(1)) => Rig::Slice,
             (On::Slice, Some(_)) => {
                 bail!("a slice is one server; drop --servers, or use --on cluster")
             }
-            (On::Cluster, servers) => Rig::Cluster(servers),
+            (On::Cluster, servers) => {
+                self.cluster.clone().map_or(Rig::Cluster(servers), Rig::Running)
+            }
         };
         Ok(Options {
             slo: Slo { call_us: self.slo_us },
@@ -147,6 +148,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         arguments.system == System::Oncue,
         "no driver for that system is built yet; use --system oncue"
     );
+    arguments.cluster.iter().try_for_each(|path| enter_namespace_of(path))?;
     // A path that cannot be written should not cost a whole run.
     arguments.json.iter().try_for_each(|path| write(path, String::new()))?;
     let report = match arguments.on {
@@ -165,6 +167,25 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     }
     println!("{report}");
     Ok(())
+}
+
+/// A shaped cluster is reached only from its own namespaces, so this starts again in a gateway's.
+fn enter_namespace_of(cluster: &Path) -> Result<()> {
+    let gateways = ClusterFile::read(cluster)?.gateways;
+    let Some(name) = gateways.last().and_then(|gateway| gateway.netns.as_ref()) else {
+        return Ok(());
+    };
+    let theirs = fs::metadata(Path::new("/run/netns").join(name))
+        .context("the cluster's network is gone; is `oncue up` still running?")?;
+    if theirs.ino() == fs::metadata("/proc/self/ns/net")?.ino() {
+        return Ok(());
+    }
+    let mut again = Command::new("ip");
+    again
+        .args(["netns", "exec", name])
+        .arg(std::env::current_exe()?)
+        .args(std::env::args_os().skip(1));
+    Err(again.exec()).context("cannot run `ip`; install iproute2")
 }
 
 fn write(path: &Path, text: String) -> Result<()> {

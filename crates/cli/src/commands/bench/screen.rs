@@ -49,6 +49,9 @@ impl Screen {
                     format!("{ready} of {processes} processes"),
                 );
             }
+            Progress::Loading { saved, keys } => {
+                self.set("Loading", saved as u64, keys as u64, format!("{saved} of {keys} keys"))
+            }
             Progress::Running { elapsed, plan, pulse } => self.show_load(elapsed, plan, pulse),
             Progress::Checking => self.set("Checking", 1, 1, String::new()),
             Progress::Tried(report) => {
