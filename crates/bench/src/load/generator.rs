@@ -30,7 +30,7 @@ const CALLS_PER_TURN_MAX: usize = 4;
 pub(crate) struct Generator {
     plan: Arc<Plan>,
     clock: RunClock,
-    ledger: Arc<Ledger>,
+    pub(super) ledger: Arc<Ledger>,
     /// The hosts that build pages: one, or on a slice thousands.
     builders: Vec<Caller>,
     /// One for each core.

@@ -10,6 +10,8 @@ mod ledger;
 mod pages;
 mod probes;
 mod recorder;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use generator::Generator;
 pub use ledger::Pulse;

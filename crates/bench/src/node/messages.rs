@@ -49,7 +49,7 @@ pub(crate) struct Start {
 }
 
 /// The policies under test, spelled as on the command line.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Policies {
     pub(crate) grants: String,
     pub(crate) prefix: String,
@@ -69,7 +69,7 @@ pub(crate) struct ServerSpec {
     pub(crate) is_measured: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BuilderSpec {
     /// Its place among the run's builder `processes`.
     pub(crate) number: u32,

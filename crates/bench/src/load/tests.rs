@@ -1,0 +1,125 @@
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use oncue::{Buffer, Config, Context, Host, Outcome, Poller, Service, Sink, Time};
+use oncue_testing::wait_until;
+
+use super::Generator;
+use super::ledger::{Expected, Ledger, Opening};
+use crate::clock::RunClock;
+use crate::measure::{CallFigures, Class, Offer, Report, Slo, Tally};
+use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Policies, compute_method};
+use crate::payload::{ComputeRequest, Pattern};
+use crate::plan::{Plan, Size};
+
+const WORKLOAD: &str = "
+name = 'test'
+seconds = 1000
+fleet = { servers = 1, cores = 1 }
+pages = { per_server_per_second = 2000 }
+service = [{ name = 'rank', kind = 'compute', calls_per_page = 1, request_bytes = 50, response_bytes = 50 }]";
+
+/// A builder of two cores, on a slice.
+struct Builder {
+    plan: Arc<Plan>,
+    clock: RunClock,
+    node: NodeSpec,
+    spec: BuilderSpec,
+    _folder: tempfile::TempDir,
+}
+
+impl Builder {
+    fn new(server: SocketAddr) -> Self {
+        let (size, folder) =
+            (Size { servers: 1, cores: 1, whole_pages: false }, tempfile::tempdir().unwrap());
+        let node = NodeSpec {
+            workload: WORKLOAD.parse().unwrap(),
+            size,
+            slo: Slo::default(),
+            policies: Policies::default(),
+            listen: any_port(),
+            cores: CoreSpec::Floating(2),
+            spare_cores: Vec::new(),
+            servers: vec![server],
+            folder: folder.path().join("b0"),
+            server: None,
+            builder: None,
+            visit: None,
+        };
+        let spec = BuilderSpec { processes: 1, page_share: 1.0, ..BuilderSpec::default() };
+        let plan = Arc::new(Plan::new(node.workload.clone(), size));
+        Self { plan, clock: RunClock::default(), node, spec, _folder: folder }
+    }
+
+    fn generator(&self) -> (oncue::Binding, Arc<Generator>) {
+        let binding = Host::bind(Config::new(any_port())).unwrap();
+        let generator =
+            Generator::new(self.plan.clone(), self.clock.clone(), &self.node, &self.spec, &binding);
+        (binding, Arc::new(generator.unwrap()))
+    }
+
+    fn figures(&self, tally: &Tally) -> CallFigures {
+        Report::new(&self.plan, Slo::default(), <_>::default(), tally, <_>::default()).calls
+    }
+}
+
+fn any_port() -> SocketAddr {
+    ([127, 0, 0, 1], 0).into()
+}
+
+#[test]
+fn a_server_that_flips_one_bit_is_caught() {
+    let liar =
+        Service::new("rank").handle(compute_method("rank"), |_: &Context, request: Buffer| {
+            let mut answer = ComputeRequest::answer(&request).unwrap().1.to_vec();
+            answer[49] ^= 1;
+            Ok(answer.into())
+        });
+    let config = Config { core_wait_max: Duration::from_secs(1), ..Config::new(any_port()) };
+    let server = Host::bind(config).unwrap().service(liar).start().unwrap();
+    let builder = Builder::new(server.address());
+    let (binding, generator) = builder.generator();
+    let _host = binding.poller(generator.clone()).start().unwrap();
+    builder.clock.start_at(oncue::now());
+    wait_until("an answer comes", || builder.figures(&generator.ledger.tally()).responses > 0);
+    let calls = builder.figures(&generator.ledger.tally());
+    assert_eq!((calls.wrong, calls.within_slo), (calls.responses, 0.0));
+}
+
+#[test]
+fn one_core_offers_the_load_of_another_that_never_runs() {
+    let offered_by = |cores: &[usize]| {
+        let builder = Builder::new(([127, 0, 0, 1], 9).into());
+        let (_binding, generator) = builder.generator();
+        builder.clock.start_at(Time::ZERO);
+        // It wakes a second late, and has a thousand turns in which to catch up.
+        for turn in 0..1000 {
+            let now = Time::from_nanos(1_000_000_000 + turn * 50_000);
+            cores.iter().for_each(|&core| _ = generator.poll(core, now));
+        }
+        let timeline = builder.figures(&generator.ledger.tally()).timeline;
+        timeline[..10].iter().map(|tenth| tenth.offered).collect::<Vec<_>>()
+    };
+    let both = offered_by(&[0, 1]);
+    assert!((1800..2200).contains(&both.iter().sum::<u64>()));
+    assert_eq!(offered_by(&[0]), both);
+}
+
+#[test]
+fn a_second_outcome_is_wrong_and_a_call_too_late_to_send_is_a_miss() {
+    let builder = Builder::new(any_port());
+    let ledger =
+        Ledger::new(builder.plan.clone(), builder.clock.clone(), &builder.node, &builder.spec);
+    let opening = Opening { offer: Offer { intended_ns: 0, class: Class::Service(0) }, page: None };
+    let answer = Pattern { seed: 7, bytes: 20 };
+    let token = ledger.open(opening, Expected::Answer(answer)).unwrap();
+    ledger.finish(token, Outcome::Response(Ok(answer.to_vec().into())));
+    ledger.finish(token, Outcome::Timeout);
+
+    builder.clock.start_at(oncue::now() - Duration::from_millis(50));
+    assert!(ledger.open(opening, Expected::Answer(answer)).is_none());
+    let calls = builder.figures(&ledger.tally());
+    assert_eq!([calls.offered, calls.responses, calls.timeouts], [2, 1, 0]);
+    assert_eq!([calls.wrong, calls.unresolved, calls.never_sent], [1, 1, 1]);
+}
