@@ -113,6 +113,9 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
     let mut usable = oncue_rig::usable_cores();
     // A container may see many cores, but be allowed the time of only a few.
     usable.truncate(thread::available_parallelism()?.get());
+    // Kernels send interrupts, the disk's among them, mostly to the first core and the last. The
+    // front of the list is left spare, so this keeps both from polling.
+    usable.rotate_right(1);
     let mut running = None;
     let layout = match options.rig {
         Rig::Running(ref path) => {
