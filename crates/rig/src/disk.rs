@@ -30,6 +30,13 @@ impl Scratch {
     pub fn path(&self) -> &Path {
         &self.0
     }
+
+    /// Flushes its whole file system. Otherwise what others wrote earlier, such as a build, holds
+    /// up the flushes that are being timed.
+    pub fn settle(&self) -> Result<()> {
+        let action = format!("flush {}", self.0.display());
+        nix::unistd::syncfs(fs::File::open(&self.0).to(&action)?).to(action)
+    }
 }
 
 impl Drop for Scratch {

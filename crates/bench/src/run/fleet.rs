@@ -21,7 +21,7 @@ pub(super) struct Fleet {
     /// In the order of the layout's seats, and of the network's nodes.
     pub(super) members: Vec<Member>,
     pub(super) network: Network,
-    _scratch: Scratch,
+    pub(super) scratch: Scratch,
     /// With one, the members are only builders.
     pub(super) running: Option<RunningCluster>,
     pub(super) plan: Plan,
@@ -78,7 +78,7 @@ impl Fleet {
             let launch = options.node_command.clone().on(node).pinned(own_cores).piped();
             members.push(Member::spawn(name, &launch, spec)?);
         }
-        Ok(Self { members, network, _scratch: scratch, running, plan, clock: RunClock::default() })
+        Ok(Self { members, network, scratch, running, plan, clock: RunClock::default() })
     }
 
     /// Those that the report is about.

@@ -185,6 +185,7 @@ fn conduct(
         observer(Progress::Starting { ready, processes })
     })?;
     fleet.keep_old_disks()?;
+    fleet.scratch.settle()?;
     let epoch = oncue::now() + START_NOTICE;
     fleet.clock.start_at(epoch);
     fleet.members.iter().try_for_each(|member| member.start_at(epoch))?;
