@@ -1,12 +1,14 @@
 //! `oncue bench` and `oncue demo`, on real processes. Nothing here depends on how fast they are.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use oncue_rig::Launch;
 use oncue_testing::{Need, require, wait_until};
 use serde_json::{Value, json};
 
@@ -118,6 +120,7 @@ fn a_killed_server_is_restarted_and_no_answer_is_wrong() {
     let report = measure(&[kill], "--on cluster --servers 3");
     assert_documented(&report["faults"][0]);
     assert!(report["faults"][0]["undone_at_seconds"].is_number());
+    assert!(report["write_gap_max_ms"].is_number() && report["history_checked"].as_u64() > Some(0));
 }
 
 #[test]
@@ -131,6 +134,31 @@ fn a_loss_of_every_packet_is_felt_and_is_no_port_drop() {
         (&report["timeline"][29]["within_slo"], &report["slo_held"]),
         (&json!(0), &json!(false))
     );
+}
+
+#[test]
+fn a_running_cluster_can_be_measured_again_and_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let up = Launch::new(env!("CARGO_BIN_EXE_oncue")).args([
+        "up",
+        "--shaped",
+        "--timeout-ms=5000",
+        "--dir",
+    ]);
+    let mut up = up.args([folder.path()]).piped().spawn().unwrap();
+    let mut lines = BufReader::new(up.take_stdout().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap() == "ready"));
+    for seed in [1, 2] {
+        let flags = format!(
+            "--on cluster --seconds 1 --seed {seed} --cluster {}/cluster.json",
+            folder.path().display()
+        );
+        let report = measure(&["kind = 'kill', at = 0.5"], &flags);
+        assert_eq!((&report["servers"], &report["skipped_events"]), (&json!(3), &json!(["kill"])));
+        assert!(report["server_counters"]["calls_answered"].as_u64() > Some(0));
+    }
+    kill(Pid::from_raw(up.pid().cast_signed()), Signal::SIGTERM).unwrap();
+    up.wait();
 }
 
 #[test]

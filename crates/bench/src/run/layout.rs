@@ -7,7 +7,7 @@ use crate::workload::{Effect, Workload};
 const CLUSTER_SERVER_CORES: usize = 2;
 const CLUSTER_SERVERS_DEFAULT: usize = 8;
 /// Enough to spread a page's sends, and to cover for a stalled core.
-const BUILDER_CORES: usize = 4;
+const BUILDER_CORES: usize = 3;
 /// A slice cannot play more builders than fit its one block of addresses, beside an incast.
 const SLICE_BUILDERS_MAX: usize = 15_000;
 
@@ -75,7 +75,7 @@ impl Layout {
             page_weight: 1,
             builders: builders.min(SLICE_BUILDERS_MAX),
             incast_senders: incast_senders(workload),
-            ..allotter.seat(usable.len().saturating_sub(cores + spare_count(usable)).max(1))
+            ..allotter.seat(usable.len().saturating_sub(cores + (usable.len() / 10).max(1)).max(1))
         };
         let seats = vec![server, stand_in.clone(), stand_in, crowd];
         Self::new(Size { servers: 1, cores, whole_pages: false }, seats, allotter, usable, notes)
@@ -83,7 +83,8 @@ impl Layout {
 
     pub(super) fn cluster(workload: &Workload, asked: Option<usize>, usable: &[usize]) -> Self {
         let mut notes = Vec::new();
-        let polling = usable.len() - spare_count(usable);
+        // Every server has a store whose threads need a spare core now and then.
+        let polling = usable.len() - (usable.len() / 5).max(1);
         // The builders need two cores at the least, and are best off with one for each server.
         let fit = polling.saturating_sub(2) / CLUSTER_SERVER_CORES;
         let usual = (polling / (CLUSTER_SERVER_CORES + 1)).min(CLUSTER_SERVERS_DEFAULT);
@@ -156,10 +157,6 @@ usable.len()
         }
         Self { size, seats, spare_cores: allotter.0.unwrap_or_else(|| usable.to_vec()), notes }
     }
-}
-
-fn spare_count(usable: &[usize]) -> usize {
-    (usable.len() / 10).max(1)
 }
 
 /// The same extra hosts make every incast.

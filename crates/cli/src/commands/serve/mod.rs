@@ -5,10 +5,12 @@ mod metrics;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::Host;
+use oncue_bench::node::{guest_read_hook, guest_service};
 use oncue_cache::{Server, ServerConfig};
 
 use crate::node::{self, HostFlags, MapFlag};
@@ -32,6 +34,9 @@ pub(crate) struct Arguments {
     /// A request that has waited this long for a core is refused [default: 1].
     #[arg(long, value_name = "MS", value_parser = node::milliseconds())]
     core_wait_max_ms: Option<u64>,
+    /// Also serves `oncue bench --cluster`, whose callers may ask for any amount of work.
+    #[arg(long)]
+    benchmarks: bool,
     #[command(flatten)]
     host: HostFlags,
 }
@@ -50,12 +55,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let listener = runtime.block_on(node::listen(arguments.http, "--http"))?;
     let running = http::Shared::default();
     let serving = runtime.spawn(http::serve(listener, running.clone()));
-    let started = start(arguments)?;
+    let started = start(arguments, running.clone())?;
     running.get_or_init(|| started);
     runtime.block_on(serving)?.context("cannot serve HTTP")
 }
 
-fn start(arguments: Arguments) -> Result<Running> {
+fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let (map, name) = (arguments.map.load()?, &arguments.name);
     let entry = map.servers.iter().find(|server| server.name == *name).with_context(|| {
         let names: Vec<_> = map.servers.iter().map(|server| &*server.name).collect();
@@ -65,12 +70,16 @@ fn start(arguments: Arguments) -> Result<Running> {
     let mut config = arguments.host.config(entry.address);
     config.core_wait_max =
         arguments.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
-    let binding = Host::bind(config)
+    let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
     let mut config = ServerConfig::new(map, name, arguments.data_dir);
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
+    }
+    if arguments.benchmarks {
+        config.read_hook = Some(Arc::new(guest_read_hook));
+        binding = binding.service(guest_service(move || Some(running.get()?.host.stats())));
     }
     let server = Server::start(config, binding.client())?;
     let binding =

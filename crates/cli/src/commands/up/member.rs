@@ -57,7 +57,7 @@ impl<'a> Member<'a> {
         let (name, http) = (server_name(index), SocketAddr::new(node.ip(), HTTP_PORT));
         let disk = Disk::create(folder.data_dir(&name))?;
         let launch = launch("serve", folder, node)?
-            .args(["--name", &name, "--http", &http.to_string(), "--data-dir"])
+            .args(["--benchmarks", "--name", &name, "--http", &http.to_string(), "--data-dir"])
             .args([disk.path()])
             .args(timeout_ms.map(|ms| format!("--core-wait-max-ms={ms}")));
         let process = launch.spawn()?;
