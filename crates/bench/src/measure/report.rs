@@ -82,6 +82,7 @@ pub struct ServerFigures {
     pub calls_per_send: f64,
     pub core_moves_per_second: f64,
     pub stall_share: f64,
+    pub steal_share: Option<f64>,
     pub server_rss_mb: f64,
     pub server_counters: BTreeMap<String, u64>,
     pub builder_counters: BTreeMap<String, u64>,

@@ -83,6 +83,9 @@ impl Report {
             percent(servers.cpu.polling),
             percent(servers.stall_share),
         )?;
+        if let Some(share) = servers.steal_share.filter(|&share| share >= 0.005) {
+            writeln!(out, "       the hypervisor took {} of this machine's time", percent(share))?;
+        }
         if self.setting.shaped {
             let (inward, outward) = (percent(servers.link.inward), percent(servers.link.outward));
             let drops =

@@ -46,6 +46,8 @@ pub struct Plan {
     pub workload: Workload,
     /// What it runs on.
     pub size: Size,
+    measure_from_ns: u64,
+    end_ns: u64,
     /// When each of the workload's events is on.
     windows: Vec<Window>,
     /// For each service; `None` for those that are not caches.
@@ -64,7 +66,16 @@ enum Purpose {
 impl Plan {
     /// Fits `workload` to `size`.
     pub fn new(workload: Workload, size: Size) -> Self {
-        let mut plan = Self { workload, size, windows: Vec::new(), key_spaces: Vec::new() };
+        let measure_from_ns = (workload.warmup_seconds * 1e9).round() as u64;
+        let end_ns = measure_from_ns + (workload.seconds * 1e9).round() as u64;
+        let mut plan = Self {
+            workload,
+            size,
+            measure_from_ns,
+            end_ns,
+            windows: Vec::new(),
+            key_spaces: Vec::new(),
+        };
         plan.windows = plan.workload.events.iter().map(|event| Window::new(event, &plan)).collect();
         let services = plan.workload.services.iter();
         plan.key_spaces = services.map(|service| keys::KeySpace::new(service, &plan)).collect();
@@ -83,12 +94,12 @@ impl Plan {
 
     /// When the warm-up ends.
     pub fn measure_from_ns(&self) -> u64 {
-        (self.workload.warmup_seconds * 1e9).round() as u64
+        self.measure_from_ns
     }
 
     /// No call starts at or after this.
     pub fn end_ns(&self) -> u64 {
-        self.measure_from_ns() + (self.workload.seconds * 1e9).round() as u64
+        self.end_ns
     }
 
     /// Each event, with its index and the times at which it is on.

@@ -8,6 +8,7 @@ mod links;
 mod member;
 mod results;
 mod running;
+mod steal;
 
 use std::path::PathBuf;
 use std::thread::{self, ScopedJoinHandle};
@@ -212,6 +213,7 @@ fn conduct(
 fn play(fleet: &Fleet, observer: Observer) -> Result<Watched> {
     thread::scope(|scope| {
         let links = scope.spawn(|| fleet.watch_links());
+        let steal = scope.spawn(|| fleet.watch_steal());
         let faults = scope.spawn(|| fleet.make_faults());
         let visited = fleet
             .running
@@ -229,6 +231,7 @@ fn play(fleet: &Fleet, observer: Observer) -> Result<Watched> {
         others.into_iter().try_for_each(join)?;
         Ok(Watched {
             links: join(links)?,
+            steal_share: join(steal),
             faults: join(faults)?,
             visited: visited.map(join).transpose()?,
         })

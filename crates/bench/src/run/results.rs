@@ -16,6 +16,7 @@ use crate::node::{CoreSpec, Usage};
 /// What was seen from outside the run's own nodes.
 pub(super) struct Watched {
     pub(super) links: Option<LinkFigures>,
+    pub(super) steal_share: Option<f64>,
     pub(super) faults: FaultLog,
     /// What the servers of a running cluster did.
     pub(super) visited: Option<Usage>,
@@ -26,7 +27,7 @@ impl Fleet {
         &self,
         layout: Layout,
         options: &Options,
-        Watched { links, faults, visited }: Watched,
+        Watched { links, steal_share, faults, visited }: Watched,
     ) -> Result<Report> {
         let tally = self.checked_tally(options.slo)?;
         let mut figures = self.servers().map(Member::usage).chain(visited).sum::<Usage>().figures();
@@ -36,6 +37,7 @@ impl Fleet {
         let gaps_ns =
             self.builders().filter_map(|builder| builder.status(|status| status.write_gap_max_ns));
         figures.write_gap_max_ms = gaps_ns.max().map(|gap_ns| gap_ns as f64 / 1e6);
+        figures.steal_share = steal_share;
         if let Some(links) = links {
             figures.link = links.shares;
             figures.port_drops = links.port_drops;

@@ -1,0 +1,36 @@
+# Laying a benchmark out on one machine
+
+All figures are single runs of `peak` at `--scale 0.25`, on a 32-vCPU guest whose host had other work. They show causes, not results.
+
+## The store's promises, at full speed
+
+A caller can check a value's bytes by itself, but not whether the write that made it was refused, or whether a newer one was due. That takes all builders' writes.
+
+- *Check as the run goes.* Not built. It needs state for each client and key, shared between processes, on the path of every call.
+- *Record, and check afterwards with the fault tests' checker.* Chosen. A read adds 48 bytes to its core's list, whose memory was touched beforehand.
+  A write is recorded when it starts, so one that never ends is there too. A 20 s run of `faults` had 3.1 million records.
+
+## What disturbed the writes
+
+With the real store, the slice held 99.9% of reads within 2 ms but missed on writes. We looked for the rig's share of that.
+
+| finding | evidence | change |
+|---|---|---|
+| Earlier writes to the same disk, probably a build's, hold up flushes | one run just after a build saved no write for 1.1 s | flush the file system before each run |
+| The disk's interrupts went to the last core, which was polling | `/proc/interrupts` | the first and the last core are left spare |
+| The disk is most of the tail | writes' p99 was 6.3 ms on the disk and 1.3 ms on `tmpfs` | none: measured runs flush to a disk |
+
+**A wrong guess.** A write wakes several sleeping threads, and waking an idle virtual core is slow. So we kept the spare cores awake with idle-priority spinners.
+Writes' median fell from 1.1–1.4 ms to 0.8 ms. But in three runs of three the whole machine then stalled for about 10 ms at a time, and calls within 2 ms fell
+from over 99.9% to 98.8–99.6%. The host seems not to give all 32 cores at once. The spare cores now sleep.
+
+## A restart on its own cores
+
+A restarted server loads its keys with a thread for each shard. On the spare cores that would slow every other server's log, which no fleet would see.
+So a process starts on the cores that it will poll, and only its store's threads go to the spare ones.
+
+## A running cluster
+
+`--cluster` could have started compute servers of its own beside the running store. Then half of the calls' work would not be on the cluster that was asked about.
+Instead `oncue up` gives its servers one more service, which does whatever work a request asks. The price is that all of a workload's services share it and one cache.
+The keys are written through the store, and the builder is handed the loader's position, so that it never reads what an earlier run left.
