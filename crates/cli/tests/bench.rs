@@ -171,7 +171,7 @@ fn a_bad_request_says_what_to_change() {
         ),
         (&[], "--on sim --servers 2", "at least 3 servers"),
         (&[], "--on slice --system grpc", "use --system oncue"),
-        (&[], "--on slice --balance least-loaded", "use --balance credit"),
+        (&[], "--on slice --balance least-loaded", "or --balance credit"),
         (&[], "--on slice --scale 0", "give a number from"),
         (&[], "--on slice --grants fifo", "size-early"),
         (&[], "--on cluster --servers 2", "at least 3 servers"),
