@@ -34,3 +34,20 @@ So a process starts on the cores that it will poll, and only its store's threads
 `--cluster` could have started compute servers of its own beside the running store. Then half of the calls' work would not be on the cluster that was asked about.
 Instead `oncue up` gives its servers one more service, which does whatever work a request asks. The price is that all of a workload's services share it and one cache.
 The keys are written through the store, and the builder is handed the loader's position, so that it never reads what an earlier run left.
+
+## Faults, and a host that is not ours alone
+
+The same build gave very different latencies from one minute to the next, so the report now has `steal_share`.
+Every full run of `faults` on a cluster of 8 that we made while building the rig:
+
+| build | steal | `wrong` | `outcome_max_us` | `write_gap_max_ms` | `within_slo` |
+|---|---|---|---|---|---|
+| the first with the store | not measured | 0 | 22,788 | 120 | 97.9% |
+| later | 2.1% | 0 | 22,566 | 120 | 93.9% |
+| the same | 10.8% | 0 | 28,490 | 311 | 82.3% |
+
+None reached the target of 99%, and the last also missed the 200 ms for writes. In the first two the misses were spread over the run, not gathered at the faults.
+Just before the last, `peak` with no faults at all had 87%. A page puts about 37 calls on each 2-core server at once, so on a slow host two pages that meet exceed the 1 ms wait.
+
+Two costs here are the benchmark's own. Probing 32 shards every 10 ms is 3,200 writes a second, against the workload's 360.
+And one core makes a whole page before any of it is sent, which took 0.3 to 0.6 ms. Preparing the payloads ahead should save part of that; it is not built.
