@@ -38,7 +38,7 @@ impl Replica {
         }
         match body {
             Body::Hello => {}
-            Body::Raft(message) => self.handle_raft(from, message, sender.commit),
+            Body::Raft(message) => self.handle_raft(from, message, &sender),
             Body::Reform { term, log_end } => self.handle_reform(from, term, log_end),
             Body::ReformVote { term } => self.handle_reform_vote(from, term),
             Body::Chunk(chunk) => self.handle_chunk(from, chunk),
@@ -71,8 +71,9 @@ impl Replica {
         (progress.matched, progress.next_idx, progress.recent_active) = (0, next_index, false);
     }
 
-    fn handle_raft(&mut self, from: usize, message: RaftMessage, senders_commit: u64) {
+    fn handle_raft(&mut self, from: usize, message: RaftMessage, sender: &Standing) {
         let (kind, term) = (message.kind, message.term);
+        let idle = message.is_idle_heartbeat(sender.log_end.index);
         let believed = match kind {
             Kind::Heartbeat => true,
             Kind::Append => self.can_queue_flushes(),
@@ -91,7 +92,15 @@ impl Replica {
             return;
         }
         match kind {
-            Kind::Heartbeat | Kind::Append if !self.leads() => self.hear_leader(senders_commit),
+            Kind::Heartbeat | Kind::Append if !self.leads() => {
+                self.hear_leader(sender.commit);
+                if idle && !self.owes_idle_answer() {
+                    self.node
+                        .raft
+                        .msgs
+                        .pop_if(|last| last.msg_type == MessageType::MsgHeartbeatResponse);
+                }
+            }
             Kind::AppendResponse | Kind::HeartbeatResponse if self.leads() => {
                 self.peers[from].followed_at = Some(self.now);
                 // A reordered rejection can pull this below what is matched (raft-rs 557, fixed after 0.7.0).

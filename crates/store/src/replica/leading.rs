@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use raft::StateRole;
 
-use super::settings::{ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FRESHNESS, LOYALTY, PRESENCE};
+use super::settings::{
+    ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FRESHNESS, IDLE_ANSWER_INTERVAL, LOYALTY,
+    PRESENCE, next_multiple,
+};
 use super::{Replica, raft_id};
 use crate::Time;
 
@@ -20,6 +23,7 @@ pub(super) struct Leading {
     leader_heard_at: Option<Time>,
     /// When the wait for the next election began.
     quiet_since: Time,
+    idle_answer_at: Time,
     elections_lost: u32,
     /// The term that this replica leads, and since when.
     tenure: Option<(u64, Time)>,
@@ -47,6 +51,13 @@ impl Replica {
         if self.leading.target.is_none_or(|(_, heard_at)| heard_at + FRESHNESS < self.now) {
             self.leading.target = Some((commit, self.now));
         }
+    }
+
+    /// Only some idle heartbeats are answered; the same ones for all shards, so that they share a call.
+    pub(super) fn owes_idle_answer(&mut self) -> bool {
+        let owed = self.now >= self.leading.idle_answer_at;
+        self.leading.idle_answer_at = next_multiple(self.now, IDLE_ANSWER_INTERVAL);
+        owed
     }
 
     pub(super) fn postpone_election(&mut self) {
@@ -131,7 +142,7 @@ impl Replica {
     /// The map spreads leaders by making each shard's first replica lead. And a leader needs a disk that works.
     fn should_hand_over_to(&mut self, rank: usize) -> bool {
         let peer = &self.peers[rank];
-        let able = peer.followed_within(LOYALTY, self.now)
+        let able = peer.followed_within(PRESENCE, self.now)
             && peer.standing.is_some_and(|standing| standing.trusted && standing.room.disk);
         let near = self.progress_of(rank).matched + 16 >= self.node.raft.raft_log.committed;
         able && near && self.is_replicating_to(rank) && (rank == 0 || !self.own_room().disk)

@@ -137,6 +137,11 @@ pub(super) struct RaftMessage {
 }
 
 impl RaftMessage {
+    /// Whether it is a heartbeat that asks nothing, from a leader that knows we have its whole log.
+    pub(super) fn is_idle_heartbeat(&self, leaders_last_index: u64) -> bool {
+        self.kind == Kind::Heartbeat && self.context.is_empty() && self.commit == leaders_last_index
+    }
+
     pub(super) fn from_library(message: Message) -> Option<Self> {
         let (kind, _) = KINDS.into_iter().find(|(_, library)| *library == message.msg_type)?;
         let Message {

@@ -34,7 +34,7 @@ pub use status::{Problem, Status};
 use self::log::Log;
 use self::message::LogEnd;
 use self::peer::Peer;
-use self::settings::BEAT;
+use self::settings::{BEAT, next_multiple};
 use crate::state::State;
 use crate::{Answer, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
 
@@ -115,8 +115,7 @@ impl Replica {
         self.now = now;
         self.drain_library();
         if now >= self.next_beat {
-            self.next_beat =
-                now + BEAT - Time::from_nanos((now.as_nanos() % BEAT.as_nanos()) as u64);
+            self.next_beat = next_multiple(now, BEAT);
             self.beat();
         }
         self.campaign_if_due();

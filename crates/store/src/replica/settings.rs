@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Table;
+use crate::{Table, Time};
 
 /// Heartbeats fall on multiples of this, so that those of all the shards on a host leave together.
 pub(super) const BEAT: Duration = Duration::from_millis(40);
@@ -14,14 +14,21 @@ pub(super) const LOYALTY: Duration = Duration::from_millis(65);
 pub(super) const ELECTION: Duration = Duration::from_millis(90);
 /// Each later replica waits this much longer, which avoids split votes without randomness.
 pub(super) const ELECTION_STAGGER: Duration = Duration::from_millis(12);
+/// How often a follower answers heartbeats while there is nothing to replicate.
+pub(super) const IDLE_ANSWER_INTERVAL: Duration = Duration::from_millis(120);
 /// A peer that has been silent for longer is taken to be away.
-pub(super) const PRESENCE: Duration = Duration::from_millis(150);
+pub(super) const PRESENCE: Duration = Duration::from_millis(220);
 /// A leader that no majority has answered for this long steps down.
 pub(super) const ABDICATION: Duration = Duration::from_millis(400);
 /// How long after it was last known to be up to date a replica answers reads. No promise depends on it.
 pub(super) const FRESHNESS: Duration = Duration::from_millis(500);
 /// A flush that takes longer counts as a disk without room.
 pub(super) const FLUSH_STALL: Duration = Duration::from_millis(150);
+
+/// The first multiple of `interval` after `now`.
+pub(super) fn next_multiple(now: Time, interval: Duration) -> Time {
+    now + interval - Duration::from_nanos((now.as_nanos() % interval.as_nanos()) as u64)
+}
 
 /// What a replica is.
 #[derive(Clone)]

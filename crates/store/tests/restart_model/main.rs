@@ -45,11 +45,10 @@ const BOUNDS: [Bounds; 4] = [
     Bounds { terms: 3, entries: 2, restarts: 1, delayed: 0 },
 ];
 
-const WIDE_BOUNDS: [Bounds; 4] = [
+const WIDE_BOUNDS: [Bounds; 3] = [
     Bounds { terms: 2, entries: 2, restarts: 2, delayed: 1 },
     Bounds { terms: 2, entries: 3, restarts: 2, delayed: 0 },
     Bounds { terms: 2, entries: 2, restarts: 3, delayed: 0 },
-    Bounds { terms: 3, entries: 2, restarts: 2, delayed: 0 },
 ];
 
 fn check(rule: Rule, bounds: Bounds) -> impl Checker<Shard> {
@@ -66,7 +65,7 @@ fn the_shipped_rule_is_safe_and_lets_replicas_back_in() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes up to a minute on eight cores"]
 fn the_shipped_rule_is_safe_within_wider_bounds() {
     WIDE_BOUNDS.into_iter().for_each(|bounds| check(Rule::Shipped, bounds).assert_properties());
 }

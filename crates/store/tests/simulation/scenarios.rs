@@ -49,6 +49,20 @@ fn writes_resume_within_200_ms_of_a_leaders_death_and_the_lead_returns() {
 }
 
 #[test]
+fn an_idle_shard_stays_ready_under_one_leader() {
+    let mut world = World::new(1, 3);
+    world.clients.writing = false;
+    world.run_ms(500);
+    let idle: Vec<_> = (0..3).map(|rank| world.status(rank)).collect();
+    for _ in 0..5_000 {
+        world.run_ms(1);
+        assert!((0..3).all(|rank| world.status(rank) == idle[rank]));
+    }
+    world.clients.writing = true;
+    assert!(world.await_write() < Duration::from_millis(40));
+}
+
+#[test]
 fn a_power_cut_of_all_three_with_one_disk_emptied_loses_nothing() {
     for emptied in 0..3 {
         let mut world = World::new(1, 3);

@@ -1,7 +1,7 @@
 //! Log files that are filled with zeros a little ahead of their end.
 //!
-//! The first flush of a block must also commit the file system's journal, which is slow and waits
-//! for everyone else's writes. With zeros ahead, one flush pays that for the next few hundred.
+//! The first flush of a block must also flush the file system's record of it, which is slow, and
+//! with a journal waits for everyone else's writes. With zeros ahead, one flush pays for hundreds.
 
 use std::io::{Result, Seek, SeekFrom, Write};
 use std::path::Path;
