@@ -20,8 +20,17 @@ busy, much of it in `malloc`. The target is 1,200 a second.
 **Memory.** `cargo run --release -p oncue-cache --example key_overhead` writes keys of 16 + 30 bytes to a real server and reads
 the growth of the process. That includes the log, the buffers and the allocator's waste.
 
-MEMORY_TABLE
+| keys | overhead, bytes a key | time to write them |
+|---|---|---|
+| 10,000,000 | 89.3, at the end and at the peak | 345 s, at low priority, on a busy machine, with the log on tmpfs |
+| 500,000, with the first leaf layout | 135.7 | 12 s |
 
-**Preloaded keys** sit in a second trie that never changes, and snapshots hold only what changed since. So a replica with an
+The second is higher because the log's tail and the buffers cost the same at any size.
+
+**Cache misses.** A look-up took 4 µs in a profile of a cluster, nearly all of it waiting for memory. So a leaf's tags moved into
+its node, and preloaded keys into a flat table. A key that was written is still further to reach than one that was preloaded,
+and the benchmarks mostly read the latter.
+
+**Preloaded keys** sit in a table that never changes, and snapshots hold only what changed since. So a replica with an
 empty disk remakes them itself and fetches only the changes. This flatters catch-up in the benchmarks: a gigabyte that had been
 *written* would take 17 s at the pace that snapshots are allowed.

@@ -21,6 +21,11 @@ election that needs all three votes.
 | 2 | 2 | 1 | 1 | 530,897 |
 | 2 | 1 | 2 | 1 | 1,225,989 |
 | 3 | 2 | 1 | 0 | 998,652 |
+| 2 | 2 | 2 | 1 | 5,366,182 |
+| 2 | 3 | 2 | 0 | 1,094,526 |
+| 2 | 2 | 3 | 0 | 3,027,530 |
+
+The last three run only with `--ignored`. Three terms with two restarts did not finish in the time that we gave it.
 
 | weaker rule | steps to a lost write or two leaders |
 |---|---|
@@ -41,6 +46,10 @@ again. Adding a resend would have been a natural change, and would have lost dat
 was applied, its disk still counted as empty, and one more empty disk made two. Now everyone who takes part in a reform of empty
 logs counts as whole. One case remains on purpose: a damaged disk beside two empty ones stops even a shard that never formed,
 since it looks just like the loss of all three.
+
+**Can the simulation fail?** We planted seven bugs in the code, one at a time: trusting a restart at once, acknowledging before the
+flush, keeping no results, running an older request, `Busy` after an unknown attempt, keeping a restarted follower's match index, and
+a reform by two. Each was caught within the first 18 seeds.
 
 **The operator's choice.** We first meant to give the chosen replica a very high term and let Raft overwrite the others. That fails
 when another has *applied* entries that the chosen one lacks. So a choice starts a new *history*, and a replica that hears of a

@@ -23,7 +23,12 @@ dead, 1 write in 1,000 failed, the first of each new client. Now such a client f
 
 **Timers.** The Raft library draws its election timeouts from an unseeded generator, so it is never ticked. The replicas keep their
 own timers, staggered by rank. With a heartbeat every 25 ms an idle server of three shards used 3.5 to 5.5% of a core, so it is 40 ms.
-IDLE
+One of five servers then still used 5.3% on a noisy machine, four fifths of it in waking the host's threads. With followers
+answering only every third idle heartbeat it used 4.3%.
+
+**Costly writes.** We bounded a request by the bytes sent. But a one-byte append copies the whole old value, and a pipeline of them
+to a 1 MB value failed 36% of other clients' writes and deposed a healthy leader. Now the leader has such a request split: 3%, on a
+loaded machine.
 
 **A replica that is behind** answers a read with "ask elsewhere", not with `Busy`. A client that reads just after its own write often
 gets there before a follower has heard of the commit, and the transport's retries are rationed to a few percent.
