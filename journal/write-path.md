@@ -33,5 +33,19 @@ loaded machine.
 **A replica that is behind** answers a read with "ask elsewhere", not with `Busy`. A client that reads just after its own write often
 gets there before a follower has heard of the commit, and the transport's retries are rationed to a few percent.
 
-**Flushes.** The log store reserves space with `fallocate`, so on ext4 nearly every flush also commits the journal. We now write
-256 KiB of zeros ahead. ZEROS
+**Flushes.** On a slice at a quarter of `peak`, 99.5% of writes were saved within 10 ms, short of 99.9%. With the log on tmpfs it held,
+so the time is the disk's. The log store reserves space with `fallocate`, which makes the first flush of each block flush the file's
+metadata too. Three bare appenders had a median of 0.45 ms and a p99.9 of 2.2 ms that way, and 0.3 and 1.3 ms with zeros written ahead.
+So we write 256 KiB of zeros ahead.
+
+That was not enough on this machine: a later run saved 98.8% within 10 ms, with a median of 2.3 ms. All three replicas share one
+virtual disk there, and it varies with the host's load. To find its floor we ran three processes that do nothing but write and flush
+1,200 bytes at the same 375 random moments a second. Two runs of four seconds, on a noisy host:
+
+| a write counts when | p50 | p99 | p99.9 |
+|---|---|---|---|
+| the first process and one other have flushed, as in the store | 1.3, 1.6 ms | 4.8, 5.5 ms | 8.0, 8.2 ms |
+| any two have flushed | 1.3, 1.5 ms | 4.6, 4.8 ms | 6.3, 8.2 ms |
+
+The Raft library applies only what the leader itself has flushed. The second row is what working round that would gain here: little.
+It may be worth more with a disk for each replica, which we could not measure.
