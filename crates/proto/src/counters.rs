@@ -37,6 +37,8 @@ macro_rules! with_counters {
             leases_expired,
             /// Requests refused before the rest of their bytes were asked for.
             refused_early,
+            /// Reads sent on to another replica because they would have waited long.
+            deflected,
             /// Requests refused once they were whole.
             refused_whole,
             /// Requests, calls and peers turned away because a table was full.

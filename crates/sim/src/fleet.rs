@@ -5,6 +5,7 @@
 //! order of their own, so the result does not depend on how hosts are grouped.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use anyhow::Result;
 use oncue_proto::Transmit;
@@ -18,10 +19,10 @@ use crate::world::World;
 use crate::{Balance, NEVER};
 
 /// With less to do in a window, another thread costs more than it saves.
-const CALLS_A_THREAD_MIN: f64 = 100.0;
+const CALLS_A_THREAD_MIN: f64 = 30.0;
 
 /// After a window with fewer, as during the elections, the other threads are left asleep.
-const SHARED_PACKETS_MIN: usize = 400;
+const SHARED_PACKETS_MIN: usize = 100;
 
 /// More than one, so that a thread that is held up leaves work for the others to take.
 const RACKS_A_THREAD: usize = 2;
@@ -70,7 +71,7 @@ pub(crate) struct Fleet {
     /// How many were sent in the last window.
     last_packets: usize,
     /// Reports that are not old enough to be seen, with their times.
-    young_reports: VecDeque<(u64, Vec<f32>)>,
+    young_reports: VecDeque<(u64, Vec<(Duration, Duration)>)>,
 }
 
 impl Fleet {
@@ -142,8 +143,7 @@ impl Fleet {
             return;
         }
         let servers = (0..self.world.placement.servers).map(|server| self.host(server));
-        let reports = servers.flat_map(Host::loads).map(|it| it.backlog.as_secs_f64() / it.cores);
-        let reports = reports.map(|seconds| seconds as f32).collect();
+        let reports = servers.flat_map(Host::queues).collect();
         self.young_reports.push_back((self.now_ns, reports));
         let is_old = |(at_ns, _): &mut (u64, _)| *at_ns + REPORT_AGE_NS <= self.now_ns;
         while let Some((_, reports)) = self.young_reports.pop_front_if(is_old) {

@@ -18,7 +18,7 @@ use crate::{Balance, NEVER, Options};
 const STORE_SERVICE: &str = "oncue-store";
 
 /// Every service has these two methods.
-const METHODS: [MethodSpec; 2] =
+pub(crate) const METHODS: [MethodSpec; 2] =
     [MethodSpec { name: "read", is_write: false }, MethodSpec { name: "write", is_write: true }];
 
 /// The real client fetches a larger value in two calls. Here it is cut short instead.
@@ -42,8 +42,8 @@ pub(crate) struct World {
     losses: Vec<(Window, Loss, BTreeSet<usize>)>,
     /// When the warm-up starts, which is the origin of the plan's times.
     pub(crate) epoch_ns: u64,
-    /// For [`Balance::LeastLoaded`]: the work ahead of each service, server by server.
-    pub(crate) reports: Vec<f32>,
+    /// For [`Balance::LeastLoaded`]: each service's queue, server by server.
+    pub(crate) reports: Vec<(Duration, Duration)>,
 }
 
 impl World {
@@ -87,7 +87,7 @@ impl World {
             placement: Placement { servers: servers.max(REPLICAS) },
             methods: services.iter().map(ids).collect(),
             epoch_ns: NEVER,
-            reports: vec![0.0; servers.max(REPLICAS) * services.len()],
+            reports: vec![<_>::default(); servers.max(REPLICAS) * services.len()],
             plan,
             options,
             builders,

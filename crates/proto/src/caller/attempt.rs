@@ -6,6 +6,7 @@ use super::origin::FirstGrant;
 use super::{Call, Caller, Route};
 use crate::credit::prefix_budget;
 use crate::message::{Inbound, Outbound};
+use crate::wire::Kind;
 use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
 
 /// Probes slow down by halves, to this many times the first wait.
@@ -20,6 +21,7 @@ pub(super) struct Attempt {
     pub(super) session: usize,
     pub(super) number: u64,
     detour: u8,
+    pub(super) kind: Kind,
 
     pub(super) prefix_bytes: u32,
     pub(super) request: Outbound,
@@ -68,12 +70,14 @@ impl<T> Caller<T> {
         // A server may hold an announcement without a word, and then it is least in need of a hedge.
         let is_held = (prefix_bytes as usize) < call.payload.len();
         let held = (self.settings.core_wait_max + HELD_SLACK).min((call.deadline - now) / 8);
+        let kind = kind(call, replica, open.attempts_made);
         let key = self.attempts.insert(Attempt {
             call: call_key,
             replica,
             session: session_key,
             number: session.next_attempt,
             detour,
+            kind,
             prefix_bytes,
             request: Outbound::new(call.payload.len() as u32, prefix_bytes),
             first_grant,
@@ -167,6 +171,23 @@ impl<T> Caller<T> {
             self.sessions[attempt.session].sending.push_back(attempt.number);
             self.sessions.ready.join(attempt.session);
         }
+    }
+}
+
+/// In a large fleet a caller knows nothing recent of any one server, so it is the server that tells
+/// a read to look further. It may do that once, and only if the read has somewhere else to go.
+fn kind(call: &Call, replica: usize, attempts_made: u32) -> Kind {
+    let routes = &call.replicas.routes;
+    let is_movable = || {
+        call.may_retry
+            && attempts_made == 0
+            && (0..routes.len()).any(|other| other != replica && !routes[other].is_silent())
+            && call.replicas.origin.moves(call.method).may_invite()
+    };
+    match call.is_write {
+        true => Kind::Write,
+        false if is_movable() => Kind::MovableRead,
+        false => Kind::Read,
     }
 }
 

@@ -51,6 +51,9 @@ impl<T> Caller<T> {
         }
         self.ping_silent_replicas(now, &call);
         call.replicas.origin.extras(call.method).earn(now);
+        if call.replicas.routes.len() > 1 {
+            call.replicas.origin.moves(call.method).earn(now);
+        }
         let Call { first_replica, cancel_id, .. } = call;
         let (attempts, retry_at) = (ArrayVec::new(), Time::NEVER);
         let open = OpenCall { call, token, attempts, attempts_made: 0, tried: 0, retry_at };
@@ -171,8 +174,10 @@ impl<T> Caller<T> {
             && retry_at < open.call.deadline
             && open.attempts_made < ATTEMPTS_MAX;
         // A handler that declines is not overloaded, and may do so for as long as it catches up.
-        let is_free = why == Reason::Declined && is_untried;
-        if !(is_useful && (is_free || self.take_extra(key))) {
+        let moves = open.call.replicas.origin.moves(open.call.method);
+        let may_move =
+            || is_untried && (why == Reason::Declined || moves.take(why == Reason::Deflected));
+        if !(is_useful && (may_move() || self.take_extra(key))) {
             return self.end(key, Ending::Busy);
         }
         self.counters.retries += 1;

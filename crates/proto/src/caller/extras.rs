@@ -1,4 +1,4 @@
-//! The budget for what a call sends beyond its first attempt: retries, hedges and early probes.
+//! The budgets for what a call sends beyond its first attempt: retries, hedges, early probes and moves.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicU32};
@@ -7,6 +7,12 @@ use crate::Time;
 
 /// Each call earns one unit, so extras are at most 5% of calls.
 const UNITS_AN_EXTRA: i32 = 20;
+
+/// A move costs the fleet an announcement and a refusal, but no handler. So a quarter of calls may.
+const UNITS_A_MOVE: i32 = 4;
+
+/// A call that was refused outright would leave a hole in its page, so its move may be on credit.
+const MOVES_DEBT_MAX: i32 = 100 * UNITS_A_MOVE;
 
 /// What even a caller that has been idle may spend.
 const STANDING: i32 = 3 * UNITS_AN_EXTRA;
@@ -39,7 +45,31 @@ impl Extras {
     }
 
     pub(super) fn take(&self) -> bool {
-        let spend = |units| Some(units - UNITS_AN_EXTRA).filter(|&left| left >= -STANDING);
+        self.spend(UNITS_AN_EXTRA, STANDING)
+    }
+
+    fn spend(&self, price: i32, debt_max: i32) -> bool {
+        let spend = |units| Some(units - price).filter(|&left| left >= -debt_max);
         self.units.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    }
+}
+
+/// The budget for taking a refused call to a replica that it has not tried.
+#[derive(Default)]
+pub(super) struct Moves(Extras);
+
+impl Moves {
+    pub(super) fn earn(&self, now: Time) {
+        self.0.earn(now);
+    }
+
+    /// Whether a server may be invited to deflect a read.
+    pub(super) fn may_invite(&self) -> bool {
+        self.0.units.load(Relaxed) > -STANDING
+    }
+
+    /// A deflection was invited, so it is followed whatever the debt.
+    pub(super) fn take(&self, was_invited: bool) -> bool {
+        self.0.spend(UNITS_A_MOVE, if was_invited { i32::MAX / 2 } else { MOVES_DEBT_MAX })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::extras::Extras;
+use super::extras::{Extras, Moves};
 use super::shedding::Shedding;
 use super::table::Table;
 use crate::{Downlink, MethodId, Settings};
@@ -25,6 +25,7 @@ struct Estimate {
     patience_ns: AtomicU32,
     /// Each method has its own, so that a flood of one leaves the others theirs.
     extras: Extras,
+    moves: Moves,
     shedding: Shedding,
 }
 
@@ -115,6 +116,10 @@ impl Origin {
 
     pub(super) fn extras(&self, method: MethodId) -> &Extras {
         &self.estimate(method).extras
+    }
+
+    pub(super) fn moves(&self, method: MethodId) -> &Moves {
+        &self.estimate(method).moves
     }
 
     pub(super) fn shedding(&self, method: MethodId) -> &Shedding {

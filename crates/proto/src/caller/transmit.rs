@@ -66,7 +66,7 @@ fn pack_attempt(
         let announce = Announce {
             attempt: attempt.number,
             method: call.method,
-            is_write: call.is_write,
+            kind: attempt.kind,
             priority: call.priority,
             size: call.payload.len() as u32,
             prefix: attempt.prefix_bytes,

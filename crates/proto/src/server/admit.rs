@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Job, RequestHandle, Server, Target};
 use crate::message::Inbound;
-use crate::wire::{Announce, Reason};
+use crate::wire::{Announce, Kind, Reason};
 use crate::{MESSAGE_BYTES_MAX, Status, TIMEOUT_MAX, Time};
 
 const REQUESTS_MAX: usize = 1 << 16;
@@ -19,12 +19,16 @@ const MEMORY_MIN: Duration = Duration::from_millis(50);
 /// The share of the longest wait that a prediction may use. The rest is for its error.
 const WHOLE_WAIT_SHARE: f32 = 0.8;
 
+/// A read that has another replica goes there if it would wait for more than this share of the
+/// longest wait. Even a queue that then loses half its cores is run in time.
+const MOVE_WAIT_SHARE: f32 = 0.3;
+
 impl Server {
     /// Takes an attempt's first announcement.
     pub(super) fn open(&mut self, now: Time, at: Time, session: usize, announce: &Announce) {
         let Some(key) = self.record(at, session, announce) else { return };
-        let Some(target) = self.requests[key].target.filter(|it| it.is_write == announce.is_write)
-        else {
+        let is_write = announce.kind == Kind::Write;
+        let Some(target) = self.requests[key].target.filter(|it| it.is_write == is_write) else {
             return self.reject_method(key);
         };
         let size = announce.size as usize;
@@ -35,6 +39,9 @@ impl Server {
         let needs_grant = announce.prefix < announce.size;
         if needs_grant {
             self.link.book_unscheduled(now, announce.prefix);
+        }
+        if announce.kind == Kind::MovableRead && self.deflects(key, target) {
+            return;
         }
         if needs_grant && self.is_hopeless(target, announce.priority) {
             self.counters.refused_early += 1;
@@ -78,6 +85,20 @@ impl Server {
         let claim = self.workers.claim(self.lane, target, Commitment::Committed);
         let handle = RequestHandle { key, serial };
         self.jobs.push_back(Job { handle, claim, payload, arrived_at, deadline, priority });
+    }
+
+    /// Sends a read on to another replica, if it would wait long here.
+    fn deflects(&mut self, key: usize, target: Target) -> bool {
+        let start_in = self.workers.start_in(target, Commitment::Announced);
+        let is_long = start_in > self.settings.core_wait_max.mul_f32(MOVE_WAIT_SHARE);
+        if !(is_long && self.settings.grants.policy().refuses_early()) {
+            return false;
+        }
+        self.counters.deflected += 1;
+        self.requests[key].start_in = start_in;
+        self.discard(key, Reason::Deflected);
+        self.send(key);
+        true
     }
 
     fn is_hopeless(&self, target: Target, priority: u8) -> bool {

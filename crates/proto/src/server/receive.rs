@@ -3,7 +3,7 @@
 use super::Server;
 use super::request::Stage;
 use super::session::Lookup;
-use crate::wire::{self, Announce, Direction, Frame, Reason};
+use crate::wire::{self, Announce, Direction, Frame, Kind, Reason};
 use crate::{Arrival, Time};
 
 impl Server {
@@ -20,7 +20,8 @@ impl Server {
         for (frame, bytes) in frames {
             match frame {
                 // A write must name this incarnation, or a copy could run again after a restart.
-                Frame::Announce { announce } if announce.is_write && header.server == 0 => {}
+                Frame::Announce { announce }
+                    if announce.kind == Kind::Write && header.server == 0 => {}
                 Frame::Announce { announce } => self.on_announce(now, arrival, session, &announce),
                 Frame::Floor { attempt } => self.on_floor(session, attempt),
                 Frame::Ping {} => self.pong(session),

@@ -32,6 +32,20 @@ code! {
         Forgotten = 1,
         /// Its handler did nothing, and another replica may do better.
         Declined = 2,
+        /// It would wait long here, and its caller has another replica to ask.
+        Deflected = 3,
+    }
+}
+
+code! {
+    /// What a server must know of a call to treat it rightly.
+    pub(crate) enum Kind {
+        /// A read that would rather wait than be refused.
+        Read = 0,
+        /// It must run at most once.
+        Write = 1,
+        /// A read that would rather go to another replica than wait long.
+        MovableRead = 2,
     }
 }
 
@@ -40,7 +54,7 @@ record! {
     struct Announce {
         attempt: u64,
         method: MethodId,
-        is_write: bool,
+        kind: Kind,
         /// The page's priority. Under overload the lowest are refused first, on every host alike.
         priority: u8,
         size: u32,

@@ -5,7 +5,7 @@ mod frame;
 mod header;
 mod packer;
 
-pub(crate) use frame::{Announce, Frame, Frames, Reason, Report};
+pub(crate) use frame::{Announce, Frame, Frames, Kind, Reason, Report};
 pub use frame::{Status, frame_table};
 pub use header::{Address, Direction, LANE_OFFSET, address_of};
 pub(crate) use header::{Header, Incarnation};

@@ -2,6 +2,7 @@
 
 mod faults;
 mod grants;
+mod moves;
 mod workers;
 mod world;
 

@@ -102,7 +102,7 @@ impl Builder {
                 let report =
                     |rank: usize| world.reports[servers[rank] * world.services.len() + to.service];
                 let ranks = (0..REPLICAS).map(|rank| (rank + entropy as usize) % REPLICAS);
-                ranks.min_by(|&a, &b| report(a).total_cmp(&report(b))).expect("there are replicas")
+                ranks.min_by_key(|&rank| report(rank)).expect("there are replicas")
             }
             _ => replicas.choose(now, method.service, entropy),
         };

@@ -138,7 +138,7 @@ impl Host {
     /// Whether any bytes of its link or time of its workers are promised to anybody.
     pub(crate) fn holds_credit(&self) -> bool {
         self.process.link.granted_bytes() > 0
-            || self.loads().any(|load| !load.backlog.is_zero())
+            || self.process.scheduler.loads().any(|load| !load.backlog.is_zero())
             || self.builder.as_ref().is_some_and(Builder::holds_credit)
     }
 }

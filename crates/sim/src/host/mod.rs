@@ -11,9 +11,10 @@ mod watch;
 mod work;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use oncue_proto::{Call, Downlink, Time, Transmit};
-use oncue_sched::{Reviewer, Scheduler, ServiceLoad};
+use oncue_proto::{Call, Commitment, Downlink, MethodId, Time, Transmit, Workers};
+use oncue_sched::{Reviewer, Scheduler};
 use rand::rngs::SmallRng;
 
 pub(crate) use self::figures::{Figures, Totals};
@@ -27,7 +28,7 @@ use crate::books::Books;
 use crate::builder::{Builder, Errand};
 use crate::hardware::{Clock, Cpu, Port, Wires};
 use crate::server::Server;
-use crate::world::World;
+use crate::world::{METHODS, World};
 
 /// What a host shares with the others of its rack.
 pub(crate) struct Surroundings<'a> {
@@ -160,8 +161,16 @@ impl Host {
         self.post_calls();
     }
 
-    pub(crate) fn loads(&self) -> impl Iterator<Item = ServiceLoad> {
-        self.process.scheduler.loads()
+    /// For each service: when one more request would start, as the protocol would report it, and
+    /// the work that is ahead of it on each of its cores.
+    pub(crate) fn queues(&self) -> impl Iterator<Item = (Duration, Duration)> {
+        let scheduler = &self.process.scheduler;
+        scheduler.loads().map(|load| {
+            let target = scheduler.find(MethodId::new(load.name, METHODS[0].name));
+            let start_in =
+                scheduler.start_in(target.expect("every service has it"), Commitment::Announced);
+            (start_in, load.backlog.div_f64(load.cores))
+        })
     }
 
     fn with_builder<T>(

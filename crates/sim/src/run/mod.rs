@@ -11,7 +11,6 @@ use oncue_bench::measure::Report;
 use oncue_bench::plan::{OUTCOME_LIMIT_NS, Plan};
 use oncue_bench::run::{Observer, Progress};
 use oncue_bench::workload::{Effect, Workload};
-use oncue_sched::ServiceLoad;
 
 use self::faults::Faults;
 use self::report::Reading;
@@ -81,9 +80,9 @@ impl Simulation {
         self.fleet.now_ns - self.fleet.world.epoch_ns
     }
 
-    /// How each service on a server is doing now.
-    pub fn loads(&self, server: usize) -> impl Iterator<Item = ServiceLoad> {
-        self.fleet.host(server).loads()
+    /// When each service on a server could start one more request, by its own prediction.
+    pub fn predicted_starts(&self, server: usize) -> impl Iterator<Item = Duration> {
+        self.fleet.host(server).queues().map(|(start_in, _)| start_in)
     }
 
     /// Runs on.
