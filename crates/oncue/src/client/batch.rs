@@ -9,8 +9,9 @@ use super::pending::{Pending, Slot};
 use super::{Client, Shard};
 use crate::{Buffer, Method, RawMethod, Sink, Time};
 
-/// A long batch does not hold its first calls back while the rest are being made.
-const CALLS_A_WAKE: usize = 512;
+/// A long batch does not hold its first calls back while the rest are being made. Smaller waves
+/// than this cost more sends and gain nothing.
+const CALLS_A_WAKE: usize = 128;
 
 /// Calls that leave together, at the latest when the batch is dropped. Their timeouts run from
 /// when it was made.
