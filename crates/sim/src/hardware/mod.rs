@@ -10,8 +10,7 @@ pub(crate) use cpu::Cpu;
 pub(crate) use disk::{Disk, Files};
 pub(crate) use network::{Packet, Port, Wires, address_of_host, host_of_address};
 
-/// What things cost. The defaults are the middle of what was measured on a 32-vCPU KVM guest, which
-/// `docs/simulator.md` lists.
+/// What things cost. `docs/simulator.md` says where each default comes from.
 #[derive(Clone, Debug)]
 pub struct Hardware {
     /// From one host's link to the switch port that faces another.
@@ -40,6 +39,27 @@ pub struct Hardware {
     pub stall_max_ns: u64,
     /// Each clock runs fast or slow by up to this many parts in a million.
     pub drift_max_ppm: i64,
+}
+
+/// Where the costs of oncue's own code come from. The kernel's are the same in both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Costs {
+    /// Little more than a bare UDP server pays: what the design can do.
+    #[default]
+    Bare,
+    /// Fitted to the CPU time of a real slice at half of `peak`: what this code does today.
+    Fitted,
+}
+
+oncue_proto::spelled!(Costs { Bare => "bare", Fitted => "fitted" });
+
+impl From<Costs> for Hardware {
+    fn from(costs: Costs) -> Self {
+        match costs {
+            Costs::Bare => Self::default(),
+            Costs::Fitted => Self { step_ns: 3_500, look_up_ns: 2_300, ..Self::default() },
+        }
+    }
 }
 
 impl Default for Hardware {

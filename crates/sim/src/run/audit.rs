@@ -18,11 +18,15 @@ pub(super) fn audit(fleet: &Fleet) -> Tally {
     let writes = history.iter().filter(|record| matches!(record.event, Event::Write { .. }));
     let keys: BTreeSet<_> = writes.map(|record| record.key).collect();
     history.extend(keys.into_iter().filter_map(|key| read_back(fleet, Key(key))));
+    let records = history.len() as u64;
     let mut findings = check(history);
     findings.merge(check_runs(&write_calls, &write_calls_run, false));
 
-    let examples = findings.examples().iter().map(ToString::to_string).cycle();
-    examples.take(findings.count() as usize).for_each(|why| tally.count_wrong(&why));
+    tally.add_history(
+        records,
+        findings.count(),
+        findings.examples().iter().map(ToString::to_string),
+    );
     tally
 }
 

@@ -94,6 +94,7 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
         faults: faults.made.into_iter().map(|(record, _)| record).collect(),
         notes: vec![
             "every figure is simulated, and memory is not measured".into(),
+            format!("a step of the protocol costs {} ns", options.hardware.step_ns),
             format!("callers balance by {}", options.balance),
         ],
     }

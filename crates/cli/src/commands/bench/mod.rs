@@ -14,7 +14,7 @@ use oncue_bench::measure::{Report, Slo};
 use oncue_bench::run::{self, Observer, Options, Rig};
 use oncue_bench::workload::Workload;
 use oncue_rig::{ClusterFile, Launch};
-use oncue_sim::Balance;
+use oncue_sim::{Balance, Costs};
 use screen::Screen;
 
 /// The flags of `oncue bench`.
@@ -65,6 +65,9 @@ pub(crate) struct Arguments {
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
+    /// In the simulator, what oncue's own code costs: bare, or fitted to a real slice.
+    #[arg(long, default_value_t)]
+    costs: Costs,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -136,6 +139,7 @@ impl Arguments {
             prefix: self.prefix,
             lending: self.cores,
             balance: self.balance,
+            hardware: self.costs.into(),
             ..oncue_sim::Options::default()
         })
     }
