@@ -23,8 +23,8 @@ saves no round trip. We have not measured it.
 
 ## Responses
 
-A page's 300 responses are an incast too. Dividing the budget strictly gives each one packet, and then about
-one in six needs a grant, and so a second send from its server. Instead each call is *granted* an eighth of
+A page's 300 responses are an incast too. Dividing the budget strictly gives each one packet, and then by the
+workload's sizes one in four needs a grant, and so a second send from its server. Instead each call is *granted* an eighth of
 what is free and *charged* its method's mean. On a slice at 60% of `peak`, 285 responses of 1.08 million
 needed a grant. The price: if a method's responses all grow at once, the first page overflows the port.
 

@@ -38,12 +38,12 @@ of the cores away, so read across a run, not down from an ideal.
 | `cpu` with `--cores fixed` | 19.9, 6.6, 0.6% | 22, 31, 33% |
 
 `cpu` is first in every run. Early refusal gives most of the gain over `size`, as we expected, and the
-ranking adds its own here too, which we did not. Fixed pools fail because a cache's own two or three cores
-must also read the flood.
+ranking adds its own here too, which we did not. We think that fixed pools fail because a cache's own two or
+three cores must also read the flood.
 
 ## What is missed
 
 The targets are 99.9% for the neighbours and 60% for the flooder, and the best run has 99.65 and 59%. In a
-surge the server refuses about 140,000 announcements a second at some 15 µs each, which is two cores. A busy
+surge the server refuses about 200,000 announcements a second, each a receive and a send: nearly three cores. A busy
 page builder would hear of the overload within a millisecond, but a slice's builders each call that service
 once in 10 ms, so none can stop in time. The builders' own cores are nearly full in a surge too.
