@@ -1,0 +1,80 @@
+# The simulator
+
+Every figure here is simulated, and of one run, except the times and the memory that runs took.
+[docs/simulator.md](../docs/simulator.md) says what is modelled, and compares it with a real slice.
+
+## The problem
+
+50 ms of `peak` is 30 million calls among 3,000 hosts with 48,000 polling cores. It must run the shipped code,
+repeat exactly, and fit in 10 minutes and 20 GiB.
+
+## Choices
+
+- **Windows, not one queue of events.** No packet arrives in under 25 µs, so for that long hosts cannot affect each
+  other, and any thread may run any of them. Each host has its own random numbers, and takes packets in order of time,
+  sender and number. A test compares whole reports across thread counts.
+- **Threads only where they pay.** With 20 threads for 16 servers, a million calls took 40 s on a busy machine, and
+  the profile was nearly all waking and waiting. Now there is a thread for each 30 calls in a window, and quiet windows
+  run on one.
+- **Cores sleep instead of polling**, and wake at the instant at which a poll would have found something.
+- **A turn is cut into steps.** Running a whole turn at one instant would be faster, but eight sends are 75 µs, and other
+  cores would see their results early.
+
+We guessed 5 µs of real time for a call. It is 15 to 30 on a few servers and about 60 at full size, where every host's
+memory is cold in every window. The profile is flat. The full `peak` took 173 s and 14.4 GiB on 32 shared cores.
+
+We also guessed 0.4 µs for a step of the protocol. A real slice says 3.5. The default stays, since it shows what the
+design can do, but it flatters the code, and `--costs fitted` is there for that reason.
+
+## The swarm
+
+`cargo xtask swarm --seeds 100000`, run as ten slices of 10,000: **0 failed**. They made 166 million calls,
+51 million of them refused or timed out, through 1.6 million faults, 144,335 of them lost disks. It took under
+8 minutes on 32 shared cores.
+
+To see that it can fail, we planted three bugs, one at a time, and ran the suite's 200 seeds:
+
+| bug | seeds that failed | as |
+|---|---|---|
+| a write is sent again to a server that has restarted | 1 | it ran twice |
+| a replica trusts its disk when it starts | 29 | saved writes were lost, among others |
+| a closed attempt keeps its first grant | 130 | stranded credit |
+
+The first 5,000 seeds had two failures, 3167 and 4752, each a call unanswered long after the faults. The fault was
+the model's. A port charged a whole send to its buffer at once, so 65 KB could not pass an empty 64 KB port. A send
+arrives no faster than the port drains, and needs room only for what is queued ahead of it. Both seeds pass unchanged.
+
+## What it found
+
+| workload, 1,000 servers, 50 ms | within 2 ms | |
+|---|---|---|
+| `peak` | **97.4%** | a collapse that spreads; see below |
+| `herd` | **99.84%** | see [herding](herding.md) |
+| `incast` | 99.93% | no drop at a server's port and no timeout, but **9,446 drops** at builders' ports |
+
+No answer was wrong in any run, and every call ended within 50 ms.
+
+**Grants piled on an incast.** 500 prefixes fit the port, but grants then ran at the link's full speed on top of them,
+and 282 packets were dropped with no other load to speak of. Prefixes are now charged to the link, and none is.
+
+**A server's uplink can fill, and nothing notices. Not fixed.** In `peak`, the three replicas of one popular shard sent at
+100% of their links. Admission and reports look only at cores and the downlink, so callers kept coming, then hedged and
+probed, and the three were soon offering 230%. Elsewhere three neighbours began to refuse together, and the refusals
+spread along the ring by about a server each way every 2 ms. We think that a write had made their hottest key large; we
+did not confirm it. Budgets for retries do not stop this, because they are a share of a builder's calls to the whole
+fleet. It needs the uplink's queue in the reports, and a budget for each destination. On 500 servers for 25 ms there was no
+collapse.
+
+**Builders' ports drop packets when pages overlap. Not fixed.** `peak` on 500 servers, 25 ms:
+
+| | drops | within 2 ms |
+|---|---|---|
+| as shipped | 8,777 | 99.856% |
+| large responses' first grants are not charged to the link | 8,353 | 99.849% |
+| the same, and grants get what first grants leave of their budget, and 192 KiB | 5,179 | 99.862% |
+| grants get what first grants leave, and 64 KiB | 1,874 | 99.771% |
+| the first grant and the wait for a hedge start when a request leaves | 11,734 | 99.846% |
+| small responses are charged to the link too | 32,795 | 99.634% |
+
+None reaches 99.9%, so none was kept. What is left to try is holding a page's requests back until there is room for
+their responses, instead of shrinking their first grants.
