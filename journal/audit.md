@@ -56,11 +56,36 @@ No wrong answer, second run, lost write or wrong order was found. These were:
    other writes failed, and a healthy leader was deposed. Fixed: such a request is split. Then 109 of 3,551 failed, on
    a loaded machine, and no leader changed.
 
-Two changed fault tests were reviewed and found as strict as before: the cap on granted bytes in the protocol's tests,
-and the simulation's operator for a shard that never formed.
+Four changed fault tests were reviewed and found as strict as before: the cap on granted bytes in the protocol's tests,
+the simulation's operator for a shard that never formed, the test of whether a killed node is gone, and the model's rule
+that a reform asks only the incarnations that it began with. The code keeps that rule: it addresses each request when
+the reform begins, sends it once, and any other incarnation drops it.
+
+## The last run
+
+**Commit `7ca08a8`, after the last fix: clean.** All 20 scenarios ran with each of the seeds 1101 to 1104, as root.
+
+    ONCUE_SEED=1101 cargo test -p oncue-faults -- --nocapture
+
+The store's scenarios for 1102 and 1103 were run twice. The first runs were cut off from outside after 140 s, with the
+machine's load average over 200; 12 of the 17 had passed in each, and none had failed. The second runs took 42 s.
+
+Times, from one run of one scenario at a time, on a machine that other work kept about half busy:
+
+| scenario | longest outcome (50 ms promised) | longest gap in a shard's writes (200 ms promised) |
+|---|---|---|
+| each leader dies, six times in all | 28.3 ms | 127 ms |
+| each leader freezes, six times in all | 26.7 ms | 129 ms |
+| each leader is cut off | 25.2 ms | 123 ms |
+| all three die at once, six times | 29.4 ms | not promised |
+
+Those times need a CPU. With all scenarios at once on the overloaded machine, outcomes took up to 1.1 s and shards went
+many seconds without a saved write. No answer was wrong.
 
 ## Not covered
 
 One machine, so one monotonic clock and no drift. Disks that hang or fail a flush, and one-way partitions, only in the
-simulations if at all. Stores of more than a few megabytes. The test node links the shipped crates; it is not
+simulations if at all. Stores of more than a few megabytes.
+The 1 ms wait for a core and the SLO are left to their own tests and to the benchmark.
+The test node links the shipped crates; it is not
 `oncue serve` itself.
