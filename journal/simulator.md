@@ -51,6 +51,8 @@ arrives no faster than the port drains, and needs room only for what is queued a
 | `peak` | **97.4%** | a collapse that spreads; see below |
 | `herd` | **99.84%** | see [herding](herding.md) |
 | `incast` | 99.93% | no drop at a server's port and no timeout, but **9,446 drops** at builders' ports |
+| `incast`, `--prefix fixed` | 99.95% | 979 drops at servers' ports, and 4,968 at builders' |
+| `faults`, at a quarter of the rate for 200 ms | 99.98% | 32 servers struck; 1,112 timeouts; hedges and probes were 0.9% of calls |
 
 No answer was wrong in any run, and every call ended within 50 ms.
 
