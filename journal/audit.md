@@ -43,7 +43,7 @@ successor, which the transport all but rules out. Only tests without real proces
 
 ## Findings
 
-No wrong answer, second run, lost write or wrong order was found. These were:
+No record showed a wrong answer, second run, lost write or wrong order. Findings 5 and 6 do put saved writes out of reach.
 
 1. **A lost packet was nearly always a timeout.** With 1% loss, 1.9% of calls timed out; with 5%, 9.6%; with none, 2 of
    163,000. A caller took each repaired loss for a slow server and waited longer before its next probe, until it waited
@@ -55,15 +55,49 @@ No wrong answer, second run, lost write or wrong order was found. These were:
    copies the old value. 1,000 appends to 1 MB took 0.3 s on the thread that all shards share. Meanwhile 211 of about 590
    other writes failed, and a healthy leader was deposed. Fixed: such a request is split. Then 109 of 3,551 failed, on
    a loaded machine, and no leader changed.
+4. **One flipped bit made a node abort at its start.** A CI run of the fault tests found it after the audit:
+   `servers_come_back_with_corrupt_disks`, seed 3043698602. The bit was in byte 63 of a log file, in the header's
+   alignment field. That has no checksum, and `raft-engine` allocates as much as it says. `fe2bbb1` requires bytes 61 to
+   68 to be zero before the log is opened. That ends the abort, but causes the next finding.
+5. **That check sets sound logs aside. Open at `fe2bbb1`.** A kill, a power cut or a full disk can leave the last file
+   without a header. The library then starts it again in its first format, whose header ends at byte 61. The first
+   batch lies where the check looks, so the start after that calls the log corrupt. To repeat it: add an empty last
+   file, open, write, and open again. The same steps pass before `fe2bbb1`. A header in the second format, also that of
+   a recycled file, always has zeros there.
+6. **A full disk and a later kill can set a sound log aside. Open at `fe2bbb1`, and older than it.** A rotation creates
+   the next file, fails to write its header, and the library goes on in the old file. After a kill that one ends in
+   zeros, which are forgiven only in the last file. To repeat it: add zeros to a log's file, and an empty file after it.
 
 Four changed fault tests were reviewed and found as strict as before: the cap on granted bytes in the protocol's tests,
 the simulation's operator for a shard that never formed, the test of whether a killed node is gone, and the model's rule
 that a reform asks only the incarnations that it began with. The code keeps that rule: it addresses each request when
 the reform begins, sends it once, and any other incarnation drops it.
 
-## The last run
+The simulator's port (`c99f180`) was reviewed too. It is a fair fix of the model, and the swarm's checks are unchanged.
+The old port dropped the last of 44 datagrams on an idle link, which a switch would not. The new one does not flatter:
+against a queue that takes each datagram alone, on 8,000 random sends at four loads and two buffer sizes, it never
+dropped fewer. At 70% load with 64 KB the exact queue dropped 9,266, the new port 10,126 and the old one 20,930. With
+the old port put back into that commit, seeds 3167 and 4752 pass, so their failures were not seen again. One seed of
+7,000 fails in the same way, 6127, and passes with the new port. It shows that when every full send loses its tail, a
+call can miss its deadline. Which call that was, and where its time went, was not traced.
 
-**Commit `7ca08a8`, after the last fix: clean.** All 20 scenarios ran with each of the seeds 1101 to 1104, as root.
+## The run after finding 4
+
+**Commit `fe2bbb1`: not clean.** All 20 scenarios ran once with each seed, as root.
+
+| seed | failed | logs set aside |
+|---|---|---|
+| 3043698602 | `disks_fill_up_one_by_one` | two by finding 5, one by finding 6 |
+| 2201 | `disks_fill_up_one_by_one`, `the_power_fails_for_all_three` | two in each, by finding 5 |
+| 2202 | none | |
+
+In each failure the shards stopped, and the test gave up waiting before it checked its record. That breaks promise 2 of
+the store. `servers_come_back_with_corrupt_disks` passed with all three seeds. The whole check must be repeated once
+findings 5 and 6 are fixed.
+
+## The run before finding 4
+
+**Commit `7ca08a8`: clean.** All 20 scenarios ran with each of the seeds 1101 to 1104, as root.
 
     ONCUE_SEED=1101 cargo test -p oncue-faults -- --nocapture
 
