@@ -1,8 +1,6 @@
 //! The log of all a server's shards, in `raft-engine`.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::ops::Range;
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
@@ -16,9 +14,6 @@ const PROMISES: &[u8] = b"promises";
 const IDENTITY: &[u8] = b"identity";
 /// The group that holds what is not about one shard. A shard's id is a hash, and is never this.
 const SERVER_GROUP: u64 = 0;
-
-/// Where a log file says what its batches are padded to. Ours are not, so it is always zero.
-const ALIGNMENT_FIELD: Range<usize> = 61..69;
 
 struct Entries;
 
@@ -34,7 +29,7 @@ pub(in crate::server) struct Log(Engine<ZeroingFileSystem>);
 
 impl Log {
     pub(super) fn open(folder: &Path) -> io::Result<Self> {
-        check_headers(folder)?;
+        super::headers::prepare(folder)?;
         let not_text = || io::Error::new(io::ErrorKind::InvalidFilename, "the path is not UTF-8");
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.into(),
@@ -108,27 +103,6 @@ impl Log {
     }
 }
 
-/// The library has no checksum over a file's header, and allocates as much as its alignment says.
-/// An allocation that fails cannot be caught, so that field is checked first.
-fn check_headers(folder: &Path) -> io::Result<()> {
-    if !folder.exists() {
-        return Ok(());
-    }
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        if !path.extension().is_some_and(|kind| kind == "raftlog" || kind == "rewrite") {
-            continue;
-        }
-        let mut header = Vec::new();
-        File::open(&path)?.take(ALIGNMENT_FIELD.end as u64).read_to_end(&mut header)?;
-        if header.iter().skip(ALIGNMENT_FIELD.start).any(|&byte| byte != 0) {
-            let problem = format!("the header of {} is corrupt", path.display());
-            return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
-        }
-    }
-    Ok(())
-}
-
 /// The library panics on some kinds of corruption.
 fn reading<T>(read: impl FnOnce() -> raft_engine::Result<T>) -> io::Result<T> {
     catch_unwind(AssertUnwindSafe(read)).map_err(|_| io::ErrorKind::InvalidData)?.map_err(convert)
@@ -141,29 +115,5 @@ fn convert(error: raft_engine::Error) -> io::Error {
         | raft_engine::Error::Full
         | raft_engine::Error::Other(_) => io::Error::other(error.to_string()),
         _ => io::Error::new(io::ErrorKind::InvalidData, error.to_string()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// An abort here would come back at every start, and no operator's command would help.
-    #[test]
-    fn no_flipped_bit_in_a_header_stops_the_process() {
-        let folder = tempfile::tempdir().unwrap();
-        Log::open(folder.path()).unwrap().set_identity(b"s0".into()).unwrap();
-        let path = folder.path().join("0000000000000001.raftlog");
-        // As after a crash: zeros follow the last batch.
-        let sound = [fs::read(&path).unwrap(), vec![0; 4096]].concat();
-        for byte in 0..ALIGNMENT_FIELD.end {
-            let mut flipped = sound.clone();
-            flipped[byte] ^= 0x10;
-            fs::write(&path, flipped).unwrap();
-            match Log::open(folder.path()) {
-                Ok(log) => assert_eq!(log.identity(), None, "byte {byte} went unnoticed"),
-                Err(error) => assert_eq!(error.kind(), io::ErrorKind::InvalidData),
-            }
-        }
     }
 }
