@@ -11,7 +11,7 @@ that when all is well, and every needless probe costs the server a receive and a
   SLO for the next calls, which are the ones that need it.
 - *A high quantile for each method, tracked by steps.* Chosen. A late response raises the wait by a quarter
   and a timely one lowers it a little. The step starts from the attempt's own wait, so 300 calls behind one
-  stall are one step. It is never under 500 µs.
+  stall are one step. It is never under 750 µs; [overload](overload.md) says why that is no longer 500.
 
 Only callers keep this clock. The server answers probes and never retransmits, which keeps timers off its
 small-call path.
