@@ -43,7 +43,8 @@ successor, which the transport all but rules out. Only tests without real proces
 
 ## Findings
 
-No record showed a wrong answer, second run, lost write or wrong order. Findings 5 and 6 do put saved writes out of reach.
+No record showed a wrong answer, second run, lost write or wrong order. Findings 5 and 6 did put saved writes out of reach.
+Finding 7 still can, and is open.
 
 1. **A lost packet was nearly always a timeout.** With 1% loss, 1.9% of calls timed out; with 5%, 9.6%; with none, 2 of
    163,000. A caller took each repaired loss for a slow server and waited longer before its next probe, until it waited
@@ -59,14 +60,26 @@ No record showed a wrong answer, second run, lost write or wrong order. Findings
    `servers_come_back_with_corrupt_disks`, seed 3043698602. The bit was in byte 63 of a log file, in the header's
    alignment field. That has no checksum, and `raft-engine` allocates as much as it says. `fe2bbb1` requires bytes 61 to
    68 to be zero before the log is opened. That ends the abort, but causes the next finding.
-5. **That check sets sound logs aside. Open at `fe2bbb1`.** A kill, a power cut or a full disk can leave the last file
+5. **That check set sound logs aside. Fixed in `091adaa`.** A kill, a power cut or a full disk can leave the last file
    without a header. The library then starts it again in its first format, whose header ends at byte 61. The first
    batch lies where the check looks, so the start after that calls the log corrupt. To repeat it: add an empty last
    file, open, write, and open again. The same steps pass before `fe2bbb1`. A header in the second format, also that of
-   a recycled file, always has zeros there.
-6. **A full disk and a later kill can set a sound log aside. Open at `fe2bbb1`, and older than it.** A rotation creates
+   a recycled file, always has zeros there. The check now looks only at headers of the second format.
+6. **A full disk and a later kill could set a sound log aside. Fixed in `091adaa`, but for finding 7.** A rotation creates
    the next file, fails to write its header, and the library goes on in the old file. After a kill that one ends in
    zeros, which are forgiven only in the last file. To repeat it: add zeros to a log's file, and an empty file after it.
+   A last file whose header is short or all zeros is now removed before the log is opened.
+7. **Finding 6 remains if the next file is a recycled one. Open at `71c011c`.** A rotation on a full disk renames an old
+   file, and may then fail to open it or to write over its header. That file keeps its old, valid header, so it is not
+   removed, and the one before it is condemned as in finding 6. It takes a file system that needs space to overwrite,
+   such as btrfs or ZFS, or a second fault, such as no free file descriptor. It was found by reading the library, and
+   no fault test has shown it. Files made by hand do: add zeros to a log's file, and put a copy of it as the next one.
+   The log is moved, not deleted. One such replica is repaired from the others; two stop the shard.
+
+The fix was read against the source of `raft-engine` 0.4.2. It removes no data that the library would have kept: a file
+shorter than 69 bytes holds no batch, and the library itself empties a last file whose header is zeros. So damage to the
+last file's header still loses all that file's writes on that replica, and the log opens without an error. That was
+tried with the fix and without it. It is the limit of promise 2 on a log whose end is corrupt.
 
 Four changed fault tests were reviewed and found as strict as before: the cap on granted bytes in the protocol's tests,
 the simulation's operator for a shard that never formed, the test of whether a killed node is gone, and the model's rule
@@ -81,6 +94,14 @@ the old port put back into that commit, seeds 3167 and 4752 pass, so their failu
 7,000 fails in the same way, 6127, and passes with the new port. It shows that when every full send loses its tail, a
 call can miss its deadline. Which call that was, and where its time went, was not traced.
 
+## The run after findings 5 and 6
+
+**Commit `71c011c`: clean.** All 20 scenarios ran once with each of four seeds, as root, and none was skipped. Seeds
+3043698602 and 2201 had failed before. Seeds 1129210283 and 1216631141 were drawn at random. The tests and the checker
+are unchanged since `fe2bbb1`. The machine's load average passed 100, so these runs say nothing of the promised times.
+
+    ONCUE_SEED=2201 cargo test -p oncue-faults --no-fail-fast -- --nocapture
+
 ## The run after finding 4
 
 **Commit `fe2bbb1`: not clean.** All 20 scenarios ran once with each seed, as root.
@@ -92,8 +113,7 @@ call can miss its deadline. Which call that was, and where its time went, was no
 | 2202 | none | |
 
 In each failure the shards stopped, and the test gave up waiting before it checked its record. That breaks promise 2 of
-the store. `servers_come_back_with_corrupt_disks` passed with all three seeds. The whole check must be repeated once
-findings 5 and 6 are fixed.
+the store. `servers_come_back_with_corrupt_disks` passed with all three seeds.
 
 ## The run before finding 4
 
@@ -119,7 +139,7 @@ many seconds without a saved write. No answer was wrong.
 ## Not covered
 
 One machine, so one monotonic clock and no drift. Disks that hang or fail a flush, and one-way partitions, only in the
-simulations if at all. Stores of more than a few megabytes.
+simulations if at all. Stores of more than a few megabytes. A full disk on a copy-on-write file system.
 The 1 ms wait for a core and the SLO are left to their own tests and to the benchmark.
 The test node links the shipped crates; it is not
 `oncue serve` itself.
