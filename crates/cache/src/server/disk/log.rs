@@ -34,8 +34,10 @@ impl Log {
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.into(),
             target_file_size: ReadableSize::mb(16),
-            // The library keeps half as much again, as files to write over.
             purge_threshold: ReadableSize::mb(96),
+            // A reused file whose header could not be rewritten looks begun, and condemns the one
+            // before it. See `headers.rs`.
+            enable_log_recycle: false,
             // Compressing would add to the time of every large write.
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
