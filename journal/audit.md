@@ -44,7 +44,7 @@ successor, which the transport all but rules out. Only tests without real proces
 ## Findings
 
 No record showed a wrong answer, second run, lost write or wrong order. Findings 5 and 6 did put saved writes out of reach.
-Finding 7 still can, and is open.
+Finding 7 could have. All seven are fixed.
 
 1. **A lost packet was nearly always a timeout.** With 1% loss, 1.9% of calls timed out; with 5%, 9.6%; with none, 2 of
    163,000. A caller took each repaired loss for a slow server and waited longer before its next probe, until it waited
@@ -69,14 +69,22 @@ Finding 7 still can, and is open.
    the next file, fails to write its header, and the library goes on in the old file. After a kill that one ends in
    zeros, which are forgiven only in the last file. To repeat it: add zeros to a log's file, and an empty file after it.
    A last file whose header is short or all zeros is now removed before the log is opened.
-7. **Finding 6 remains if the next file is a recycled one. Open at `71c011c`.** A rotation on a full disk renames an old
+7. **Finding 6 remained if the next file was a recycled one. Fixed in `1dfeb4e`.** A rotation on a full disk renames an old
    file, and may then fail to open it or to write over its header. That file keeps its old, valid header, so it is not
    removed, and the one before it is condemned as in finding 6. It takes a file system that needs space to overwrite,
    such as btrfs or ZFS, or a second fault, such as no free file descriptor. It was found by reading the library, and
    no fault test has shown it. Files made by hand do: add zeros to a log's file, and put a copy of it as the next one.
    The log is moved, not deleted. One such replica is repaired from the others; two stop the shard.
+   Files are no longer recycled.
 
-The fix was read against the source of `raft-engine` 0.4.2. It removes no data that the library would have kept: a file
+The fix of finding 7 was read against the source of `raft-engine` 0.4.2. With recycling off, a purge deletes its files,
+and a start deletes the spares that an older build left. So a rotation always creates its file. If it cannot write the
+header, that file is short or all zeros, which the fix of finding 6 removes. New files keep the second format and its
+signed batches, which are a separate setting. The log keeps no spare files now, so the bounds on disk use still hold.
+The fix removes the cause only: a log that is already in that state, like the files made by hand, is still set aside.
+No test fails if recycling is turned on again. What the change does to the time of a write was not measured here.
+
+The fix of findings 5 and 6 was read against the same source. It removes no data that the library would have kept: a file
 shorter than 69 bytes holds no batch, and the library itself empties a last file whose header is zeros. So damage to the
 last file's header still loses all that file's writes on that replica, and the log opens without an error. That was
 tried with the fix and without it. It is the limit of promise 2 on a log whose end is corrupt.
@@ -93,6 +101,14 @@ dropped fewer. At 70% load with 64 KB the exact queue dropped 9,266, the new por
 the old port put back into that commit, seeds 3167 and 4752 pass, so their failures were not seen again. One seed of
 7,000 fails in the same way, 6127, and passes with the new port. It shows that when every full send loses its tail, a
 call can miss its deadline. Which call that was, and where its time went, was not traced.
+
+## The run after finding 7
+
+**Commit `1dfeb4e`: clean.** All 20 scenarios ran once with each of the seeds 3043698602, 2201 and 1142771, as root. The
+last seed is new. The tests and the checker are unchanged since `fe2bbb1`. The machine's load average passed 100, so
+these runs say nothing of the promised times.
+
+    ONCUE_SEED=1142771 cargo test -p oncue-faults
 
 ## The run after findings 5 and 6
 
