@@ -21,7 +21,7 @@ const PATIENCE_MAX_NS: u32 = 2_000_000_000;
 struct Estimate {
     /// The mean response. Zero until one has come.
     response_bytes: AtomicU32,
-    /// How long a healthy server can stay quiet about one call: about the 99.5th percentile.
+    /// How long a healthy server can stay quiet about one call: about the 99.9th percentile.
     patience_ns: AtomicU32,
     /// Each method has its own, so that a flood of one leaves the others theirs.
     extras: Extras,
