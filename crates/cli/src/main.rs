@@ -6,7 +6,7 @@ mod node;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{bench, demo, gateway, keys, serve, shard, up};
+use commands::{bench, config, demo, gateway, keys, serve, shard, up};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
@@ -29,6 +29,9 @@ enum Command {
     Up(up::Arguments),
     /// Runs one server of the store.
     Serve(serve::Arguments),
+    /// Checks a server's configuration file.
+    #[command(subcommand)]
+    Config(config::Command),
     /// Runs a gateway that speaks the memcached text protocol.
     Gateway(gateway::Arguments),
     /// Prints a key's value.
@@ -47,6 +50,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::BenchNode => oncue_bench::node::main(),
         Command::Up(arguments) => up::run(arguments),
         Command::Serve(arguments) => serve::run(arguments),
+        Command::Config(command) => config::run(command),
         Command::Gateway(arguments) => gateway::run(arguments),
         Command::Get(arguments) => keys::get(arguments),
         Command::Set(arguments) => keys::set(arguments),
@@ -55,7 +59,8 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    match run(CommandLine::parse().command) {
+    let command_line = serve::file::expand(std::env::args_os().collect());
+    match command_line.and_then(|words| run(CommandLine::parse_from(words).command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -38,6 +38,9 @@ pub(crate) struct HostFlags {
     /// Pins a polling thread to each of these cores instead, for the lowest latency.
     #[arg(long, value_name = "0,1,..", value_delimiter = ',', conflicts_with = "threads")]
     pin: Vec<usize>,
+    /// Pins a polling thread to every CPU that the process's cgroup gives it.
+    #[arg(long, conflicts_with_all = ["threads", "pin"])]
+    dedicated: bool,
     /// The network's largest IP packet [default: 1500].
     #[arg(long, value_name = "BYTES")]
     mtu: Option<usize>,
@@ -49,10 +52,10 @@ pub(crate) struct HostFlags {
 impl HostFlags {
     pub(crate) fn config(&self, listen: SocketAddr) -> Config {
         let mut config = Config::new(listen);
-        config.cores = if self.pin.is_empty() {
-            Cores::Floating(self.threads)
-        } else {
-            Cores::Pinned(self.pin.clone())
+        config.cores = match &self.pin[..] {
+            [] if self.dedicated => Cores::all(),
+            [] => Cores::Floating(self.threads).within_cgroup(),
+            cpus => Cores::Pinned(cpus.into()).within_cgroup(),
         };
         config.mtu = self.mtu.unwrap_or(config.mtu);
         config.link_gbit = self.link_gbit.unwrap_or(config.link_gbit);

@@ -21,9 +21,28 @@ pub enum Cores {
 }
 
 impl Cores {
-    /// Pins a thread to every CPU that this process may use.
+    /// Pins a thread to every CPU that this process may use, [within its cgroup](Self::within_cgroup).
     pub fn all() -> Self {
-        Self::Pinned(os::allowed_cpus())
+        Self::Pinned(os::allowed_cpus()).within_cgroup()
+    }
+
+    /// No more threads than the process's CPUs and its cgroup's quota can run. Pinned ones that
+    /// would use up the quota float instead: polling would have the kernel stop them all for tens
+    /// of milliseconds at a time.
+    pub fn within_cgroup(self) -> Self {
+        let allowed = os::allowed_cpus().len();
+        let paid_for = std::thread::available_parallelism().map_or(allowed, usize::from);
+        match self {
+            Self::Floating(count) => Self::Floating(count.min(paid_for)),
+            Self::Pinned(cpus) if paid_for < allowed && cpus.len() >= paid_for => {
+                tracing::warn!(
+                    quota = paid_for,
+                    "under a CPU quota, threads float and do not poll"
+                );
+                Self::Floating(paid_for)
+            }
+            pinned => pinned,
+        }
     }
 
     /// How many there are.
@@ -86,7 +105,8 @@ impl Config {
         Settings { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max }
     }
 
-    pub(crate) fn check(&self) -> Result<(), Error> {
+    /// Says what is wrong, if a host could not start with this.
+    pub fn check(&self) -> Result<(), Error> {
         let require = |holds: bool, what: &str, value: &dyn std::fmt::Debug, advice: &str| {
             let error = || Error::Invalid(format!("{what} is {value:?}; {advice}"));
             holds.then_some(()).ok_or_else(error)

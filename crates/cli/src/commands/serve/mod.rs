@@ -1,5 +1,6 @@
 //! `oncue serve`: one server of the store.
 
+pub(crate) mod file;
 mod http;
 mod metrics;
 
@@ -9,14 +10,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use oncue::Host;
+use oncue::{Config, Host};
 use oncue_bench::node::{guest_read_hook, guest_service};
-use oncue_cache::{Server, ServerConfig};
+use oncue_cache::{Server, ServerConfig, ShardMap};
 
 use crate::node::{self, HostFlags, MapFlag};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    /// A TOML file whose keys are these flags, such as deploy/server.toml. Flags win over it.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     #[command(flatten)]
     map: MapFlag,
     /// Which of the map's servers this is. It takes calls on the map's address for it.
@@ -41,6 +45,22 @@ pub(crate) struct Arguments {
     host: HostFlags,
 }
 
+impl Arguments {
+    /// All that can be read and checked without taking a port or a folder.
+    pub(crate) fn resolve(&self) -> Result<(ShardMap, Config)> {
+        let (map, name) = (self.map.load()?, &self.name);
+        let entry = map.servers.iter().find(|server| server.name == *name).with_context(|| {
+            let names: Vec<_> = map.servers.iter().map(|server| &*server.name).collect();
+            format!("the map has no server {name}; give --name one of {}", names.join(", "))
+        })?;
+        let mut config = self.host.config(entry.address);
+        config.core_wait_max =
+            self.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
+        config.check()?;
+        Ok((map, config))
+    }
+}
+
 /// A server that has loaded its disk and takes calls.
 struct Running {
     host: Host,
@@ -61,15 +81,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
-    let (map, name) = (arguments.map.load()?, &arguments.name);
-    let entry = map.servers.iter().find(|server| server.name == *name).with_context(|| {
-        let names: Vec<_> = map.servers.iter().map(|server| &*server.name).collect();
-        format!("the map has no server {name}; give --name one of {}", names.join(", "))
-    })?;
-
-    let mut config = arguments.host.config(entry.address);
-    config.core_wait_max =
-        arguments.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
+    let ((map, config), name) = (arguments.resolve()?, &arguments.name);
     let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
