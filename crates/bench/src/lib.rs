@@ -9,6 +9,7 @@ mod load;
 pub mod measure;
 pub mod node;
 pub mod payload;
+pub mod peer;
 pub mod plan;
 pub mod run;
 pub mod workload;

@@ -24,6 +24,24 @@ pub(super) enum Origin {
     Incast,
 }
 
+/// One calling host, of oncue or of a system that it is compared with.
+pub(super) trait Calls: Send + Sync + 'static {
+    /// Starts `calls` together, as part of the page `page_id`.
+    fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin);
+}
+
+impl Opening {
+    pub(super) fn of(call: &Call, intended_ns: u64, origin: Origin) -> Self {
+        let class = match (origin, call.operation) {
+            (Origin::Incast, _) => Class::Incast,
+            (_, Operation::Write(_)) => Class::Write,
+            _ => Class::Service(call.service),
+        };
+        let page = if let Origin::Page(page) = origin { Some(page) } else { None };
+        Self { offer: Offer { intended_ns, class }, page }
+    }
+}
+
 /// Where the calls to each service go. Many callers share one.
 pub(super) struct Reach {
     shards: Vec<Vec<SocketAddr>>,
@@ -91,19 +109,14 @@ impl Caller {
         }
         Ok(Self { services, client, ledger: ledger.clone(), shards })
     }
+}
 
-    /// Starts `calls` together, as part of the page `page_id`.
-    pub(super) fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin) {
+impl Calls for Caller {
+    fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin) {
         let client = self.client.with_page(page_id);
         let mut batch = client.batch();
         for call in calls {
-            let class = match (origin, call.operation) {
-                (Origin::Incast, _) => Class::Incast,
-                (_, Operation::Write(_)) => Class::Write,
-                _ => Class::Service(call.service),
-            };
-            let page = if let Origin::Page(page) = origin { Some(page) } else { None };
-            let opening = Opening { offer: Offer { intended_ns, class }, page };
+            let opening = Opening::of(call, intended_ns, origin);
             match (&self.services[call.service], call.operation) {
                 (&Route::Compute(method), Operation::Compute(request)) => {
                     let mut payload = Buffer::new();

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crossbeam_utils::CachePadded;
-use oncue::{Binding, Poller, Time};
+use oncue::{Binding, Client, Poller, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::caller::{Caller, Origin, Reach};
+use super::caller::{Caller, Calls, Origin, Reach};
 use super::ledger::{Ledger, Pulse};
 use crate::clock::RunClock;
 use crate::measure::Tally;
@@ -32,7 +32,7 @@ pub(crate) struct Generator {
     clock: RunClock,
     pub(super) ledger: Arc<Ledger>,
     /// The hosts that build pages: one, or on a slice thousands.
-    builders: Vec<Caller>,
+    builders: Vec<Box<dyn Calls>>,
     /// One for each core.
     streams: Vec<Stream>,
     incasts: Vec<Incast>,
@@ -49,7 +49,7 @@ struct Stream {
 
 struct Incast {
     event: usize,
-    senders: Vec<Caller>,
+    senders: Vec<Box<dyn Calls>>,
     /// Counts the starts of all occurrences. Every core takes from it, to send them close together.
     next: CachePadded<AtomicU64>,
 }
@@ -62,16 +62,33 @@ impl Generator {
         spec: &BuilderSpec,
         binding: &Binding,
     ) -> Result<Self> {
-        let cores = node.cores.count();
-        let ledger = Arc::new(Ledger::new(plan.clone(), clock.clone(), node, spec));
-        let reach = Reach::new(&plan, node, (!plan.size.whole_pages).then_some(0))?;
+        let ledger = Arc::new(Ledger::new(plan.clone(), clock, node, spec));
+        let callers = |clients: &[Client], only_server| {
+            let reach = Reach::new(&plan, node, only_server)?;
+            let boxed = |caller| Box::new(caller) as Box<dyn Calls>;
+            let caller = |client: &Client| Caller::new(client.clone(), &reach, &ledger).map(boxed);
+            clients.iter().map(caller).collect::<Result<Vec<_>>>()
+        };
         let mut clients: Vec<_> = spec.builders.iter().map(|&ip| binding.client_from(ip)).collect();
         if clients.is_empty() {
             clients.push(binding.client());
         }
-        let builders = clients.into_iter().map(|client| Caller::new(client, &reach, &ledger));
-        let builders: Vec<_> = builders.collect::<Result<_>>()?;
+        let builders = callers(&clients, (!plan.size.whole_pages).then_some(0))?;
+        let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
+        Self::with_callers(ledger.clone(), node, spec, builders, |senders, shard| {
+            callers(&extra[..senders], Some(shard))
+        })
+    }
 
+    /// `incast_callers` makes that many of the incasts' hosts, which all call that server.
+    pub(super) fn with_callers(
+        ledger: Arc<Ledger>,
+        node: &NodeSpec,
+        spec: &BuilderSpec,
+        builders: Vec<Box<dyn Calls>>,
+        incast_callers: impl Fn(usize, usize) -> Result<Vec<Box<dyn Calls>>>,
+    ) -> Result<Self> {
+        let (plan, clock, cores) = (ledger.plan.clone(), ledger.clock.clone(), node.cores.count());
         let streams = (0..cores as u64).map(|core| {
             let stream = u64::from(spec.number) << 32 | core;
             let arrivals = Arrivals::new(&plan, stream, spec.page_share / cores as f64);
@@ -85,19 +102,12 @@ impl Generator {
         });
         let streams = streams.collect();
 
-        let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
         let mut incasts = Vec::new();
-        for (event, each, _) in plan.events().filter(|_| !extra.is_empty()) {
+        for (event, each, _) in plan.events().filter(|_| !spec.incast_senders.is_empty()) {
             let Effect::Incast(incast) = &each.effect else { continue };
             let shard = IncastStart { event, occurrence: 0, sender: 0 }.call(&plan).shard;
-            let reach = Reach::new(&plan, node, Some(shard))?;
-            let senders = extra[..incast.senders].iter();
-            let senders = senders.map(|client| Caller::new(client.clone(), &reach, &ledger));
-            incasts.push(Incast {
-                event,
-                senders: senders.collect::<Result<_>>()?,
-                next: <_>::default(),
-            });
+            let senders = incast_callers(incast.senders, shard)?;
+            incasts.push(Incast { event, senders, next: <_>::default() });
         }
         Ok(Self { plan, clock, ledger, builders, streams, incasts })
     }

@@ -8,6 +8,7 @@ mod generator;
 mod lanes;
 mod ledger;
 mod pages;
+mod peer;
 mod probes;
 mod recorder;
 #[cfg(test)]
@@ -15,5 +16,6 @@ mod tests;
 
 pub(crate) use generator::Generator;
 pub use ledger::Pulse;
+pub use peer::{Answer, PeerClient, Request, Ticket};
 pub(crate) use probes::probe_writes;
 pub(crate) use recorder::load_history;

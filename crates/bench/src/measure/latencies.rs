@@ -4,6 +4,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 const LATENCY_US_MAX: u64 = 100_000_000;
+const TAIL_STEPS_PER_DECADE: f64 = 10.0;
 
 /// Latencies in microseconds, to within 1%. Recording never allocates.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +41,15 @@ impl Latencies {
     pub fn quantiles(&self, offered: u64) -> Quantiles {
         let at = |thousandths: u64| self.at_rank((offered * thousandths).div_ceil(1000));
         Quantiles { p50: at(500), p99: at(990), p999: at(999), max: at(1000) }
+    }
+
+    /// Pairs of a share of `offered` calls and the latency that all others kept to. The shares fall
+    /// from 1 in even steps on a logarithmic scale, as far as calls were answered.
+    pub fn tail(&self, offered: u64) -> Vec<(f64, u64)> {
+        let shares = (0..).map(|step| 0.1_f64.powf(f64::from(step) / TAIL_STEPS_PER_DECADE));
+        let shares = shares.take_while(|share| share * offered as f64 >= 1.0);
+        let at = |share: f64| self.at_rank(offered - (share * offered as f64) as u64);
+        shares.map_while(|share| Some((share, at(share)?))).collect()
     }
 
     fn at_rank(&self, rank: u64) -> Option<u64> {

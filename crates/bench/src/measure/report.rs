@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use super::tally::{Group, Tenth};
-use super::{Check, Quantiles, Slo, Tally};
+use super::{Check, Quantiles, ServerTimeline, Slo, Tally, Try};
 use crate::plan::Plan;
 
 /// Everything that one run measured. Serialized, it is the file that `--json` names.
@@ -25,6 +25,8 @@ pub struct Report {
     pub slo_checks: Vec<Check>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub capacity: Option<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tries: Vec<Try>,
     #[serde(flatten)]
     pub servers: ServerFigures,
     #[serde(flatten)]
@@ -34,6 +36,7 @@ pub struct Report {
 /// What really ran.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Setting {
+    pub system: &'static str,
     pub rig: &'static str,
     pub servers: usize,
     pub cores: usize,
@@ -86,6 +89,8 @@ pub struct ServerFigures {
     pub server_rss_mb: f64,
     pub server_counters: BTreeMap<String, u64>,
     pub builder_counters: BTreeMap<String, u64>,
+    pub server_timeline: ServerTimeline,
+    pub not_measured: &'static [&'static str],
 }
 
 /// Shares of the hosts' cores.
@@ -122,6 +127,7 @@ pub struct CallFigures {
     pub writes_within_10ms: f64,
     pub pages_whole_5ms: f64,
     pub latency_us: Quantiles,
+    pub latency_tail_us: Vec<(f64, u64)>,
     pub write_latency_us: Quantiles,
     pub page_latency_us: Option<Quantiles>,
     pub generator_lateness_us: Quantiles,
@@ -175,9 +181,17 @@ impl Report {
             slo_held: calls.offered > 0 && slo_checks.iter().all(|check| check.held),
             slo_checks,
             capacity: None,
+            tries: Vec::new(),
             servers,
             calls,
         }
+    }
+
+    /// The file that `--json` names. What was not measured is `null` there.
+    pub fn to_json(&self) -> serde_json::Value {
+        let mut json = serde_json::to_value(self).expect("a report is plain data");
+        self.servers.not_measured.iter().for_each(|&field| drop(json[field].take()));
+        json
     }
 }
 
@@ -213,6 +227,7 @@ impl CallFigures {
                 false => implied_pages_whole(plan, &tally.timeline),
             },
             latency_us: all.quantiles(),
+            latency_tail_us: all.latencies.tail(all.offered),
             write_latency_us: tally.writes.quantiles(),
             page_latency_us: whole_pages.then(|| tally.pages.quantiles()),
             generator_lateness_us: tally.lateness.quantiles(tally.offered),

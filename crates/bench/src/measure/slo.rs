@@ -75,6 +75,11 @@ impl Slo {
             bound("wrong answers", calls.wrong, 0, ""),
             bound("calls with no outcome", calls.unresolved, 0, ""),
             bound("slowest outcome", calls.outcome_max_us, OUTCOME_LIMIT_NS / 1000, " µs"),
+        ]);
+        if servers.not_measured.contains(&"core_wait_max_us") {
+            return checks;
+        }
+        checks.extend([
             bound("longest wait for a core", servers.core_wait_max_us, CORE_WAIT_US_MAX, " µs"),
             bound("admitted, then refused", servers.refused_after_admission, late_refusals_max, ""),
         ]);

@@ -11,18 +11,18 @@ const SPIN_STEP_NS_MAX: u64 = 1000;
 
 /// Does one service's work on one server.
 #[derive(Default)]
-pub(super) struct Worker {
+pub struct Worker {
     clock: RunClock,
     slowdowns: Vec<(Window, f64)>,
 }
 
 impl Worker {
-    pub(super) fn new(plan: &Plan, clock: &RunClock, service: usize, server: usize) -> Self {
+    pub(crate) fn new(plan: &Plan, clock: &RunClock, service: usize, server: usize) -> Self {
         Self { clock: clock.clone(), slowdowns: plan.slowdowns(service, server) }
     }
 
     /// Uses that much of a core. Time for which the core is taken away does not count as work.
-    pub(super) fn spin(&self, work_ns: u32) {
+    pub fn spin(&self, work_ns: u32) {
         let on = self.slowdowns.iter().filter(|(window, _)| window.contains(self.clock.now_ns()));
         let mut left_ns =
             on.fold(f64::from(work_ns), |work_ns, (_, factor)| work_ns * factor) as u64;

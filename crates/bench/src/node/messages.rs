@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Usage;
 use crate::load::Pulse;
-use crate::measure::{Slo, Tally};
+use crate::measure::{ServerTimeline, Slo, Tally};
 use crate::plan::Size;
 use crate::workload::Workload;
 
@@ -95,6 +95,8 @@ pub(crate) struct Status {
     /// On a builder's last one.
     pub(crate) tally: Option<Tally>,
     pub(crate) write_gap_max_ns: Option<u64>,
+    /// On the last one.
+    pub(crate) timeline: ServerTimeline,
 }
 
 impl CoreSpec {

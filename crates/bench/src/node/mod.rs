@@ -4,6 +4,7 @@ mod caches;
 mod compute;
 mod guest;
 mod messages;
+mod reporter;
 mod usage;
 
 use std::io::{stdin, stdout};
@@ -16,12 +17,14 @@ use oncue_cache::Server;
 use serde::de::DeserializeOwned;
 
 pub(crate) use caches::{shard_map, work_order};
+pub use compute::Worker;
 pub(crate) use compute::compute_method;
 pub(crate) use guest::{GUEST_SERVICE, STATS};
 pub use guest::{guest_read_hook, guest_service};
 pub(crate) use messages::{
     BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec, Start, Status, Visit, send,
 };
+pub(crate) use reporter::Reporter;
 pub(crate) use usage::Usage;
 
 use crate::clock::RunClock;
@@ -29,12 +32,11 @@ use crate::load::{Generator, probe_writes};
 use crate::plan::{OUTCOME_LIMIT_NS, Plan};
 use crate::workload::ServiceKind;
 use caches::start_store;
-use compute::{Worker, compute_service};
+use compute::compute_service;
 
 /// On shared cores the kernel alone makes a request wait for milliseconds. To refuse it for that
 /// would lose pages and help nobody. The report still holds the wait against 1 ms.
 pub(crate) const SHARED_CORE_WAIT_MAX: Duration = Duration::from_millis(10);
-const STATUS_PERIOD: Duration = Duration::from_millis(50);
 
 /// Takes a node's orders from standard input, and carries them out until it is killed.
 pub fn main() -> Result<()> {
@@ -49,7 +51,14 @@ pub fn main() -> Result<()> {
         let probes_writes = spec.builder.as_ref().is_some_and(|builder| builder.probes_writes);
         if probes_writes { probe_writes(&plan, &clock, &spec, &client) } else { Ok(None) }
     });
-    let last = node.report_until_finished()?;
+    let reporter = Reporter {
+        plan: &node.plan,
+        clock: &node.clock,
+        stats: &|| node.host.stats(),
+        is_ready: &|| node.store.as_ref().is_none_or(Server::is_ready),
+        generator: node.generator.as_deref(),
+    };
+    let last = reporter.report_until_finished(OUTCOME_LIMIT_NS)?;
     let write_gap_max_ns = prober.join().expect("probing does not panic")?;
     send(&mut stdout(), &Status { write_gap_max_ns, ..last })?;
     // Other nodes may still need this one.
@@ -58,7 +67,7 @@ pub fn main() -> Result<()> {
     }
 }
 
-fn receive<T: DeserializeOwned>() -> Result<T> {
+pub(crate) fn receive<T: DeserializeOwned>() -> Result<T> {
     let mut line = String::new();
     stdin().read_line(&mut line)?;
     Ok(serde_json::from_str(&line)?)
@@ -99,42 +108,6 @@ impl Node {
             generator = Some(made);
         }
         Ok(Self { plan, clock, host: binding.start()?, store, generator })
-    }
-
-    /// Returns the last status, which is still to be sent.
-    fn report_until_finished(&self) -> Result<Status> {
-        let reading = || (oncue::now(), self.host.stats());
-        let nothing = || Usage::between(&reading(), &reading());
-        self.report_until(self.plan.measure_from_ns(), nothing)?;
-        let first = reading();
-        self.report_until(self.plan.end_ns(), || Usage::between(&first, &reading()))?;
-        let (end, mut totals) = reading();
-        self.clock.sleep_until(self.plan.end_ns() + OUTCOME_LIMIT_NS);
-        let tally = self.generator.as_ref().map(|generator| generator.finish()).transpose()?;
-        // The promises also cover the calls that started last.
-        let after = self.host.stats();
-        totals.core_wait_max_ns = after.core_wait_max_ns;
-        totals.refused_after_admission = after.refused_after_admission;
-        let status = self.status(Usage::between(&first, &(end, totals)));
-        Ok(Status { is_finished: true, tally, ..status })
-    }
-
-    fn report_until(&self, end_ns: u64, usage: impl Fn() -> Usage) -> Result<()> {
-        while !self.clock.until(end_ns).is_zero() {
-            send(&mut stdout(), &self.status(usage()))?;
-            std::thread::sleep(self.clock.until(end_ns).min(STATUS_PERIOD));
-        }
-        Ok(())
-    }
-
-    fn status(&self, usage: Usage) -> Status {
-        Status {
-            at_ns: self.clock.now_ns(),
-            is_ready: self.store.as_ref().is_none_or(Server::is_ready),
-            usage,
-            pulse: self.generator.as_ref().map(|generator| generator.pulse()).unwrap_or_default(),
-            ..Status::default()
-        }
     }
 }
 

@@ -81,6 +81,13 @@ impl Layout {
         Self::new(Size { servers: 1, cores, whole_pages: false }, seats, allotter, usable, notes)
     }
 
+    /// The same slice without the two other replicas, since a peer keeps one copy.
+    pub(super) fn for_peer(mut self) -> Self {
+        self.seats.drain(1..REPLICAS);
+        self.notes.push("this system neither encrypts nor replicates, and saves nothing".into());
+        self
+    }
+
     pub(super) fn cluster(workload: &Workload, asked: Option<usize>, usable: &[usize]) -> Self {
         let mut notes = Vec::new();
         // Every server has a store whose threads need a spare core now and then.

@@ -19,7 +19,7 @@ use oncue::{Grants, Lending, Prefix};
 use oncue_rig::Launch;
 
 pub use crate::load::Pulse;
-use crate::measure::{CapacitySearch, Report, Slo};
+use crate::measure::{CapacitySearch, Report, Slo, Try};
 use crate::plan::{Plan, REPLICAS};
 use crate::workload::{Effect, Workload};
 use fleet::Fleet;
@@ -62,6 +62,9 @@ pub struct Options {
     pub lending: Lending,
     /// A command that runs [`crate::node::main`].
     pub node_command: Launch,
+    /// The name of a system to measure in oncue's place, on a slice. The command must then run
+    /// [`crate::peer::main`].
+    pub peer: Option<&'static str>,
 }
 
 /// What a run is doing.
@@ -105,7 +108,7 @@ impl Options {
     /// The shipped defaults.
     pub fn new(rig: Rig, node_command: Launch) -> Self {
         let (slo, grants, prefix, lending) = Default::default();
-        Self { rig, shape: true, slo, grants, prefix, lending, node_command }
+        Self { rig, shape: true, slo, grants, prefix, lending, node_command, peer: None }
     }
 }
 
@@ -123,6 +126,7 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
             let cluster = running.insert(RunningCluster::join(path)?);
             Layout::visit(cluster.file.servers.len(), cluster.cores, &usable)
         }
+        Rig::Slice if options.peer.is_some() => Layout::slice(workload, &usable).for_peer(),
         Rig::Slice => Layout::slice(workload, &usable),
         Rig::Cluster(servers) => {
             let is_enough = servers.is_none_or(|count| count >= REPLICAS);
@@ -147,21 +151,23 @@ pub fn find_capacity(
     observer: Observer,
 ) -> Result<Report> {
     let mut search = CapacitySearch::new(workload.pages_per_server_per_second);
-    let mut chosen: Option<Report> = None;
+    let (mut chosen, mut tries) = (None::<Report>, Vec::new());
     while let Some(rate) = search.next_rate() {
         let report =
             measure(&Workload { pages_per_server_per_second: rate, ..workload.clone() }, observer)?;
         observer(Progress::Tried(&report));
         search.record(rate, report.slo_held);
+        tries.push(Try::from(&report));
         // A broken promise is no matter of load, and a later run must not hide it.
         if report.calls.wrong > 0 {
-            return Ok(Report { capacity: Some(0.0), ..report });
+            return Ok(Report { capacity: Some(0.0), tries, ..report });
         }
         if report.slo_held || chosen.as_ref().is_none_or(|chosen| !chosen.slo_held) {
             chosen = Some(report);
         }
     }
-    Ok(Report { capacity: Some(search.capacity()), ..chosen.expect("a search makes a first run") })
+    let chosen = chosen.expect("a search makes a first run");
+    Ok(Report { capacity: Some(search.capacity()), tries, ..chosen })
 }
 
 fn conduct(

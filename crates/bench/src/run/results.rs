@@ -1,5 +1,7 @@
 //! Gathers what the nodes and the rig counted into a report.
 
+use std::cmp::Reverse;
+
 use anyhow::{Context, Result};
 use oncue_rig::Process;
 
@@ -12,6 +14,22 @@ use super::member::Member;
 use crate::load::load_history;
 use crate::measure::{Report, Setting, Slo, Tally};
 use crate::node::{CoreSpec, Usage};
+
+/// The fields of a report that only oncue's own hosts can fill in.
+const NOT_MEASURED_OF_PEERS: &[&str] = &[
+    "grants",
+    "prefix",
+    "lending",
+    "core_wait_max_us",
+    "refused_after_admission",
+    "calls_per_send",
+    "core_moves_per_second",
+    "stall_share",
+    "socket_drops",
+    "server_rss_mb",
+    "server_counters",
+    "builder_counters",
+];
 
 /// What was seen from outside the run's own nodes.
 pub(super) struct Watched {
@@ -43,7 +61,16 @@ impl Fleet {
             figures.port_drops = links.port_drops;
             figures.socket_drops = links.socket_drops;
         }
-        Ok(Report::new(&self.plan, options.slo, self.setting(layout, faults), &tally, figures))
+        // A server that was killed has lost the start of its own.
+        let timelines = self.servers().map(|server| server.status(|it| it.timeline.clone()));
+        figures.server_timeline =
+            timelines.min_by_key(|it| Reverse(it.seconds.len())).unwrap_or_default();
+        let mut setting = self.setting(layout, faults);
+        if let Some(peer) = options.peer {
+            (setting.system, setting.encrypted) = (peer, false);
+            figures.not_measured = NOT_MEASURED_OF_PEERS;
+        }
+        Ok(Report::new(&self.plan, options.slo, setting, &tally, figures))
     }
 
     fn server_rss_bytes_max(&self) -> u64 {
@@ -82,6 +109,7 @@ impl Fleet {
         let builders =
             layout.seats.iter().filter(|seat| seat.page_weight > 0 && !seat.holds_replicas);
         Setting {
+            system: "oncue",
             rig: if size.whole_pages { "cluster" } else { "slice" },
             servers: size.servers,
             cores: size.cores,

@@ -79,6 +79,7 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
     let builder_hosts = if world.builders.start > 0 { world.builders.len() } else { 0 };
     let builders = fleet.hosts().skip(world.builders.start).take(builder_hosts);
     Setting {
+        system: "oncue",
         rig: "sim",
         servers: size.servers,
         cores: size.cores,

@@ -167,7 +167,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         }
     };
     if let Some(path) = &arguments.json {
-        write(path, serde_json::to_string_pretty(&report)? + "\n")?;
+        write(path, serde_json::to_string_pretty(&report.to_json())? + "\n")?;
     }
     println!("{report}");
     Ok(())
