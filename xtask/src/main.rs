@@ -1,5 +1,6 @@
-//! The project's own checks: `cargo xtask test` and `cargo xtask swarm`.
+//! The project's own checks: `cargo xtask test`, `swarm` and `fuzz`.
 
+mod fuzz;
 mod packages;
 
 use std::process::Command;
@@ -21,6 +22,8 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Searches for input that breaks a parser, guided by coverage. Needs a C++ compiler.
+    Fuzz(fuzz::Arguments),
 }
 
 /// Cargo's arguments for each step, and what to do when it fails.
@@ -34,6 +37,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test => test(),
         Task::Swarm { arguments } => swarm(&arguments),
+        Task::Fuzz(arguments) => fuzz::run(arguments),
     }
 }
 

@@ -1,0 +1,63 @@
+//! The gateway's parser takes any bytes, holds a bounded number of them, passes on nothing that
+//! the store would refuse, and finds the same requests however the bytes are split.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use oncue_cache::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use oncue_gateway::parser::{BUFFERED_BYTES_MAX, Command, Parser, Request};
+
+const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+/// The limits are far above the size of an input, so this byte and the next stand for a long run
+/// of `x`: 2 to the power of the next byte, less one.
+const LONG_RUN: u8 = 0xff;
+const LONG_RUNS_MAX: usize = 3;
+
+/// The first byte is the size of the pieces in which the rest arrives.
+pub(crate) fn run(input: &[u8]) {
+    let Some((&piece_bytes, stream)) = input.split_first() else { return };
+    let piece_bytes = (usize::from(piece_bytes) + 1) * (stream.len() / 4096 + 1);
+    let requests = parse(stream, piece_bytes);
+    assert!(requests == parse(stream, usize::MAX), "the split changed the requests");
+    requests.iter().for_each(check);
+}
+
+/// A target of its own, since a megabyte takes a thousand times as long as the usual input.
+pub(crate) fn run_with_long_runs(text: &[u8]) {
+    let mut parts = text.splitn(LONG_RUNS_MAX + 1, |&byte| byte == LONG_RUN);
+    let mut stream = parts.next().unwrap_or_default().to_vec();
+    for (power, rest) in parts.filter_map(<[u8]>::split_first) {
+        stream.resize(stream.len() + (1 << (power % 21)) - 1, b'x');
+        stream.extend_from_slice(rest);
+    }
+    run(&stream);
+}
+
+fn parse(stream: &[u8], piece_bytes: usize) -> Vec<Request> {
+    let (mut parser, mut buffer, mut requests) = (Parser::default(), BytesMut::new(), Vec::new());
+    for piece in stream.chunks(piece_bytes) {
+        buffer.extend_from_slice(piece);
+        requests.extend(std::iter::from_fn(|| parser.next(&mut buffer, UNIX_TIME)));
+        assert!(buffer.len() <= BUFFERED_BYTES_MAX);
+    }
+    requests
+}
+
+fn check(request: &Request) {
+    let check_key = |key: &[u8]| {
+        assert!((1..=KEY_BYTES_MAX).contains(&key.len()));
+        assert!(!key.contains(&b' ') && !key.contains(&b'\n'), "a key could forge a reply");
+    };
+    match &request.command {
+        Command::Get { keys, .. } => {
+            assert!(!keys.is_empty() && !request.noreply);
+            keys.iter().for_each(|key| check_key(key));
+        }
+        Command::Write(write) => {
+            check_key(&write.key);
+            assert!(write.value_bytes() <= VALUE_BYTES_MAX);
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,24 @@
+//! Coverage-guided fuzzers for everything that reads bytes from outside.
+//!
+//! A target is a function that takes any bytes, and panics if a promise is broken.
+//!
+//! ```text
+//! cargo xtask fuzz gateway_parser --seconds 600      # search; a failing input lands in inputs/
+//! cargo xtask fuzz gateway_parser --keep             # add what reached new code to inputs/
+//! cargo test --package oncue-fuzz                    # run everything in inputs/
+//! ```
+//!
+//! To add one, write its module, list it in [`TARGETS`], and put a first input in `inputs/NAME/`.
+//! Words that help the search go in `dictionaries/NAME.txt`.
+
+mod gateway_parser;
+
+/// Runs one input.
+pub type Target = fn(&[u8]);
+
+/// Every target, by name.
+pub const TARGETS: &[(&str, Target)] = &[
+    // The memcached text protocol.
+    ("gateway_parser", gateway_parser::run),
+    ("gateway_limits", gateway_parser::run_with_long_runs),
+];

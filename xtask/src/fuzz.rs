@@ -1,0 +1,54 @@
+//! Builds `fuzz/` with coverage counters, which the stable compiler can do, and runs libFuzzer.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+/// What tells libFuzzer which branches an input took, and what they compared.
+const COVERAGE_FLAGS: &str = "-Cpasses=sancov-module \
+    -Cllvm-args=-sanitizer-coverage-level=4 \
+    -Cllvm-args=-sanitizer-coverage-inline-8bit-counters \
+    -Cllvm-args=-sanitizer-coverage-pc-table \
+    -Cllvm-args=-sanitizer-coverage-trace-compares";
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// One of the folders in fuzz/inputs.
+    target: String,
+    /// How long to search.
+    #[arg(long, default_value_t = 600)]
+    seconds: u32,
+    /// Do not search, but keep the inputs of earlier searches that reach code which no kept one does.
+    #[arg(long)]
+    keep: bool,
+    /// Passed to libFuzzer, such as `-- -fork=4 -max_len=512`.
+    #[arg(last = true)]
+    libfuzzer: Vec<String>,
+}
+
+pub(crate) fn run(Arguments { target, seconds, keep, libfuzzer }: Arguments) -> Result<()> {
+    std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
+    let kept = format!("fuzz/inputs/{target}/");
+    ensure!(Path::new(&kept).is_dir(), "there is no {kept}; name one of the folders beside it");
+    let found = format!("target/fuzz/found/{target}/");
+    fs::create_dir_all(&found)?;
+
+    let mut cargo = crate::cargo();
+    // Naming the machine keeps the flags away from build scripts, which cannot link with them.
+    cargo.args("run --package oncue-fuzz --features libfuzzer --target host-tuple".split(' '));
+    cargo.args(["--target-dir", "target/fuzz", "--", &format!("-artifact_prefix={kept}")]);
+    cargo.env("RUSTFLAGS", COVERAGE_FLAGS).env("ONCUE_FUZZ_TARGET", &target);
+    cargo.env("CARGO_INCREMENTAL", "0").env("CARGO_PROFILE_DEV_CODEGEN_UNITS", "1");
+    if keep {
+        cargo.args(["-set_cover_merge=1", "-use_counters=0"]).args(libfuzzer).args([&kept, &found]);
+    } else {
+        let dictionary = format!("fuzz/dictionaries/{target}.txt");
+        cargo.args(Path::new(&dictionary).exists().then(|| format!("-dict={dictionary}")));
+        cargo.args([&format!("-max_total_time={seconds}"), "-print_final_stats=1"]);
+        cargo.args(libfuzzer).args([&found, &kept]);
+    }
+    let passed = cargo.status().context("cannot run cargo")?.success();
+    ensure!(passed, "see above; a failing input is now in {kept}, where the tests will run it");
+    Ok(())
+}
