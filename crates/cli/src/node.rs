@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use oncue::{Config, Cores, Host};
+use oncue::{Config, Cores, Host, Secret};
 use oncue_cache::{Cache, Session, ShardMap};
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
@@ -14,18 +14,30 @@ use tracing_subscriber::EnvFilter;
 /// The one cache that `oncue up` makes.
 pub(crate) const DEFAULT_CACHE: &str = "default";
 
-/// Where a cluster's shards are.
+/// What the secret's file is called, beside the map.
+pub(crate) const SECRET_FILE: &str = "secret";
+
+/// Where a cluster's shards are, and the secret to reach them with.
 #[derive(clap::Args)]
 pub(crate) struct MapFlag {
     /// The shard map. `oncue up` writes one to DIR/map.toml.
     #[arg(long, value_name = "FILE")]
     map: PathBuf,
+    /// The cluster's secret, which only its owner may read [default: `secret`, beside the map].
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
 }
 
 impl MapFlag {
     pub(crate) fn load(&self) -> Result<ShardMap> {
         ShardMap::load(&self.map)
             .context("point --map at a shard map, such as DIR/map.toml of `oncue up`")
+    }
+
+    /// It keeps up with its file, so a rotation needs no restart.
+    pub(crate) fn secret(&self) -> Result<Secret> {
+        let beside_map = || self.map.with_file_name(SECRET_FILE);
+        Ok(Secret::follow(self.secret_file.clone().unwrap_or_else(beside_map))?)
     }
 }
 
@@ -83,7 +95,7 @@ impl CacheFlags {
         let map = self.map.load()?;
         let cache = Cache::new(&map, &self.cache).context("change --cache")?;
         let [read, write] = [read_timeout_ms, write_timeout_ms].map(Duration::from_millis);
-        let host = calling_host(&map, config)?;
+        let host = calling_host(&map, self.map.secret()?, config)?;
         let session = cache.with_timeouts(read, write).session(host.client());
         Ok((host, session))
     }
@@ -92,10 +104,12 @@ impl CacheFlags {
 /// A host that only calls the servers of `map`.
 pub(crate) fn calling_host(
     map: &ShardMap,
+    secret: Secret,
     config: impl FnOnce(SocketAddr) -> Config,
 ) -> Result<Host> {
     let server = map.servers.first().context("the map has no servers; change --map")?;
-    Ok(Host::bind(config((address_facing(server.address)?, 0).into()))?.start()?)
+    let config = config((address_facing(server.address)?, 0).into());
+    Ok(Host::bind(Config { secret, ..config })?.start()?)
 }
 
 /// The range that a flag in milliseconds may have.

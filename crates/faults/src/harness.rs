@@ -8,12 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use oncue::Secret;
 use oncue_rig::{Launch, Process, Scratch};
 use oncue_testing::wait_until;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 const LOG_LINES_SHOWN: usize = 20;
+const SECRET_FILE: &str = "secret";
 
 /// The source of all of a test's choices. It prints its seed, which a failed test then shows.
 pub fn random() -> SmallRng {
@@ -45,7 +47,10 @@ pub struct Nodes {
 
 impl Default for Nodes {
     fn default() -> Self {
-        Self { processes: Vec::new(), killed: Vec::new(), scratch: Scratch::new().unwrap() }
+        let nodes =
+            Self { processes: Vec::new(), killed: Vec::new(), scratch: Scratch::new().unwrap() };
+        Secret::of_this_process().save(nodes.path(SECRET_FILE)).unwrap();
+        nodes
     }
 }
 
@@ -55,8 +60,9 @@ impl Nodes {
         self.scratch.path().join(name)
     }
 
-    /// Starts the next node.
+    /// Starts the next node, with the same secret as the test's own hosts.
     pub fn add(&mut self, launch: Launch) {
+        let launch = launch.args(["--secret"]).args([self.path(SECRET_FILE)]);
         self.processes.push(launch.piped().log_to(self.log(self.processes.len())).spawn().unwrap());
         self.killed.push(false);
     }

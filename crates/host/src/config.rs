@@ -6,7 +6,7 @@ use std::time::Duration;
 use oncue_proto::{Grants, MTU_RANGE, Prefix, Settings, TIMEOUT_MAX};
 use oncue_sched::Lending;
 
-use crate::{Error, os};
+use crate::{Error, Secret, os};
 
 const CORES_MAX: usize = 1024;
 const PORT_BUFFER_BYTES_MIN: usize = 64 << 10;
@@ -63,6 +63,11 @@ impl Cores {
 pub struct Config {
     /// The UDP address to answer on, and to call from. Port 0 picks a free one.
     pub listen: SocketAddr,
+    /// What encrypts every datagram. By default only hosts in this process have it.
+    pub secret: Secret,
+    /// Other addresses that callers know this host by, as through a NAT. A call is sealed for the
+    /// address that it was made to, and a host opens only what was sealed for itself.
+    pub aliases: Vec<SocketAddr>,
     /// The cores for services and transport together.
     pub cores: Cores,
     /// Whether services may use each other's idle cores.
@@ -89,6 +94,8 @@ impl Config {
         let (cores, lending) = (Cores::Floating(2), Lending::default());
         Self {
             listen,
+            secret: Secret::of_this_process(),
+            aliases: Vec::new(),
             cores,
             lending,
             grants,

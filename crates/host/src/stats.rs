@@ -93,6 +93,10 @@ oncue_proto::with_counters! {
         panics: u64::wrapping_add,
         /// Datagrams that the kernel dropped because a socket was full.
         socket_drops: u64::wrapping_add,
+        /// Datagrams dropped because they were not sealed for this host with its secret.
+        unauthentic: u64::wrapping_add,
+        /// Datagrams dropped because they seemed to be of another version of the wire format.
+        wrong_version: u64::wrapping_add,
     }
 }
 

@@ -3,6 +3,8 @@
 //! A [`Host`] owns some cores and a UDP port. It runs [`Service`]s, and its [`Client`] calls those
 //! of other hosts. Every call ends in exactly one [`Outcome`]: a response, `Busy` or `Timeout`.
 //!
+//! Every datagram is encrypted. Hosts in different processes need the same [`Secret`].
+//!
 //! ```
 //! use oncue::{Config, Host, Method, Service};
 //!
@@ -31,8 +33,8 @@ pub use client::{Batch, Client, FanOut, Pending, Shard};
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_host::{
-    CallError, Config, Cores, Error, ErrorKind, Outcome, Poller, ServiceStats, Sink, Stats,
-    Unanswered, now,
+    CallError, Config, Cores, Error, ErrorKind, Outcome, Poller, Rotation, Secret, ServiceStats,
+    Sink, Stats, Unanswered, now,
 };
 pub use oncue_proto::{Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Time, UnknownChoice};
 pub use oncue_sched::Lending;

@@ -25,7 +25,10 @@ pub use method::MethodId;
 pub use server::{Answer, Claim, Commitment, Job, RequestHandle, Server, Target, Workers};
 pub use settings::{MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX};
 pub use support::{Buffer, Time, UnknownChoice};
-pub use wire::{Address, Direction, LANE_OFFSET, Status, Transmit, address_of, frame_table};
+pub use wire::{
+    Address, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Rejection, Status, Transmit,
+    WIRE_VERSION, address_of, frame_table,
+};
 
 /// Where and when a datagram came in.
 #[derive(Clone, Copy, Debug)]
@@ -43,13 +46,14 @@ pub struct Arrival {
 /// Any input can change [`due_at`](Machine::due_at). Whenever that time has come, call
 /// [`handle_timers`](Machine::handle_timers) and then [`poll_transmit`](Machine::poll_transmit).
 pub trait Machine {
-    /// Takes one datagram. Anything malformed or unexpected is counted and ignored.
+    /// Takes one datagram that [`Keys::open`] has passed. Anything malformed or unexpected is counted and ignored.
     fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]);
 
     /// Does whatever has fallen due.
     fn handle_timers(&mut self, now: Time);
 
-    /// Fills `transmit` with datagrams for one peer, or returns `false` if there are none.
+    /// Fills `transmit` with datagrams for one peer, to be [sealed](Keys::seal) and sent, or
+    /// returns `false` if there are none.
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool;
 
     /// When there is next something to do; in the past while there is something to send.

@@ -34,6 +34,7 @@ impl Builder {
         let (size, folder) =
             (Size { servers: 1, cores: 1, whole_pages: false }, tempfile::tempdir().unwrap());
         let node = NodeSpec {
+            secret_file: Default::default(),
             workload: WORKLOAD.parse().unwrap(),
             size,
             slo: Slo::default(),

@@ -21,6 +21,7 @@ pub(crate) struct NodeSpec {
     pub(crate) slo: Slo,
     pub(crate) policies: Policies,
     pub(crate) listen: SocketAddr,
+    pub(crate) secret_file: PathBuf,
     pub(crate) cores: CoreSpec,
     /// For its threads that do not poll.
     pub(crate) spare_cores: Vec<usize>,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use oncue::{Config, Cores, Host, Time};
+use oncue::{Config, Cores, Host, Secret, Time};
 use oncue_cache::Server;
 use serde::de::DeserializeOwned;
 
@@ -114,6 +114,7 @@ impl Node {
 /// The shipped defaults, but for the workload's link and the policies under test.
 fn config(spec: &NodeSpec) -> Result<Config> {
     let (fleet, mut config) = (&spec.workload.fleet, Config::new(spec.listen));
+    config.secret = Secret::load(&spec.secret_file)?;
     config.cores = match spec.cores.clone() {
         CoreSpec::Pinned(cores) => Cores::Pinned(cores),
         CoreSpec::Floating(count) => Cores::Floating(count),

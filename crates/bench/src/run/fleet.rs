@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
+use oncue::Secret;
 use oncue_rig::{Link, Network, Role, Scratch};
 
 use super::Options;
@@ -45,6 +46,9 @@ impl Fleet {
             prefix: options.prefix.to_string(),
             lending: options.lending.to_string(),
         };
+        let secret_file = scratch.path().join("secret");
+        let secret = running.as_ref().map_or_else(Secret::generate, |it| it.secret.clone());
+        secret.save(&secret_file)?;
         let mut members = Vec::new();
         for (index, (seat, node)) in seats().enumerate() {
             let name = match index.checked_sub(servers.len()) {
@@ -60,6 +64,7 @@ impl Fleet {
                     Role::Host if visit.is_none() => SocketAddr::new(node.ip(), PORT),
                     _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
                 },
+                secret_file: secret_file.clone(),
                 cores: seat.cores.clone(),
                 spare_cores: layout.spare_cores.clone(),
                 servers: servers.clone(),

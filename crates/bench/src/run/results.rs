@@ -121,8 +121,8 @@ impl Fleet {
                     .running
                     .as_ref()
                     .is_some_and(|cluster| cluster.file.servers[0].netns.is_some()),
-            // The transport has no encryption yet.
-            encrypted: false,
+            // A host has no way to send in clear.
+            encrypted: true,
             grants: spec.policies.grants.clone(),
             prefix: spec.policies.prefix.clone(),
             lending: spec.policies.lending.clone(),

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use oncue::{Buffer, Config, Host, Outcome, Stats, Time};
+use oncue::{Buffer, Config, Host, Outcome, Secret, Stats, Time};
 use oncue_cache::{Cache, Reply, ShardMap, Write};
 use oncue_rig::ClusterFile;
 
@@ -25,6 +25,7 @@ pub(super) struct RunningCluster {
     pub(super) file: ClusterFile,
     /// Of each server.
     pub(super) cores: usize,
+    pub(super) secret: Secret,
     map: ShardMap,
     host: Host,
 }
@@ -40,8 +41,10 @@ impl RunningCluster {
                 && map.caches.first().is_some_and(|cache| cache.shards == ring),
             "give --cluster the cluster.json of an `oncue up` with at least {REPLICAS} servers"
         );
-        let host = Host::bind(Config::new((Ipv4Addr::UNSPECIFIED, 0).into()))?.start()?;
-        let mut cluster = Self { file, cores: 0, map, host };
+        let secret = Secret::load(path.with_file_name("secret"))?;
+        let config = Config::new((Ipv4Addr::UNSPECIFIED, 0).into());
+        let host = Host::bind(Config { secret: secret.clone(), ..config })?.start()?;
+        let mut cluster = Self { file, cores: 0, secret, map, host };
         cluster.cores = cluster.read_stats()?[0].1.cores;
         Ok(cluster)
     }

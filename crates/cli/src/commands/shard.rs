@@ -50,7 +50,7 @@ fn parse_shard(text: &str) -> Result<(String, usize), &'static str> {
 pub(crate) fn run(command: Command) -> Result<()> {
     let (Command::Status(cluster) | Command::Trust { cluster, .. }) = &command;
     let (map, timeout) = (cluster.map.load()?, Duration::from_millis(cluster.timeout_ms));
-    let host = node::calling_host(&map, Config::new)?;
+    let host = node::calling_host(&map, cluster.map.secret()?, Config::new)?;
     let caller = Caller {
         client: host.client().with_timeout(timeout),
         give_up_at: Instant::now() + timeout,

@@ -8,14 +8,22 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use oncue::{Binding, Config, Host};
+use oncue::{Binding, Config, Host, Secret};
 use oncue_cache::{Cache, Server, ServerConfig, ShardMap};
 use oncue_faults::errand;
 
 #[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    role: Role,
+    #[arg(long, global = true, default_value = "secret")]
+    secret: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
 enum Role {
     /// A plain service.
-    Errand { listen: SocketAddr, trace: PathBuf },
+    Errand { listen: SocketAddr, trace: PathBuf, aliases: Vec<SocketAddr> },
     /// A server of the store.
     Store { map: PathBuf, index: usize, data: PathBuf, memory_limit_bytes: u64 },
     /// A gateway to the map's first cache.
@@ -28,14 +36,19 @@ fn main() -> Result<()> {
         .with_max_level(tracing::Level::WARN)
         .init();
     std::thread::spawn(clock::follow_input);
-    match Role::parse() {
-        Role::Errand { listen, trace } => {
-            run(Host::bind(Config::new(listen))?.service(errand::service(&trace)?).start()?)
+    let Arguments { role, secret } = Arguments::parse();
+    let secret = Secret::load(secret)?;
+    let config = |listen| Config { secret, ..Config::new(listen) };
+    match role {
+        Role::Errand { listen, trace, aliases } => {
+            run(Host::bind(Config { aliases, ..config(listen) })?
+                .service(errand::service(&trace)?)
+                .start()?)
         }
         Role::Store { map, index, data, memory_limit_bytes } => {
             let map = ShardMap::load(&map)?;
             let entry = map.servers[index].clone();
-            let binding = Host::bind(Config::new(entry.address))?;
+            let binding = Host::bind(config(entry.address))?;
             let config =
                 ServerConfig { memory_limit_bytes, ..ServerConfig::new(map, &entry.name, data) };
             let server = Server::start(config, binding.client())?;
@@ -47,7 +60,7 @@ fn main() -> Result<()> {
             if let Some(timeout) = timeout_ms.map(Duration::from_millis) {
                 cache = cache.with_timeouts(timeout, timeout);
             }
-            let host = Host::bind(Config::new((listen.ip(), 0).into()))?.start()?;
+            let host = Host::bind(config((listen.ip(), 0).into()))?.start()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let listener = runtime.block_on(tokio::net::TcpListener::bind(listen))?;
             runtime.block_on(oncue_gateway::serve(listener, cache.session(host.client()), 100))

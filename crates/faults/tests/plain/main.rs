@@ -39,9 +39,10 @@ impl Trial {
             let address = SocketAddr::new(place.ip(), PORT);
             let launch = Launch::new(env!("CARGO_BIN_EXE_oncue-fault-node")).on(place);
             let trace = nodes.path(&format!("trace{server}"));
-            nodes.add(launch.args(["errand", &address.to_string()]).args([trace]));
             relays
                 .extend(is_relayed.then(|| Relay::start(address, SmallRng::from_rng(&mut random))));
+            let alias = relays.last().map(|relay: &Relay| relay.address().to_string());
+            nodes.add(launch.args(["errand", &address.to_string()]).args([trace]).args(alias));
             addresses.push(relays.last().map_or(address, Relay::address));
         }
         let home = &network.nodes()[SERVERS];

@@ -1,5 +1,6 @@
 //! The loop that every core runs. There is no other kind of thread.
 
+mod cipher;
 mod idle;
 mod meter;
 mod network;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use oncue_proto::{Time, Transmit};
 use oncue_sched::Picker;
 
+use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
 use self::network::Network;
 pub(crate) use self::shared::Shared;
@@ -28,6 +30,7 @@ struct Core<'a> {
     figures: &'a CoreFigures,
     meter: Meter<'a>,
     network: Network,
+    cipher: Cipher,
     transmit: Transmit,
     picker: Picker,
     /// A lane whose core needs help with its queue.
@@ -71,6 +74,7 @@ impl<'a> Core<'a> {
             figures,
             meter: Meter::new(figures, &shared.presences[index].time),
             network: Network::new(),
+            cipher: Cipher::new(shared),
             transmit: Transmit::default(),
             picker: Picker::new(&shared.scheduler, index),
             helping: None,

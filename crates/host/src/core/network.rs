@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_proto::{Direction, Ending, Job, Time, address_of};
+use oncue_proto::{Direction, Ending, Job, Time};
 use oncue_sched::rhythm::{BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, SENDS_A_VISIT, Watch};
 
 use super::{Core, lanes_in};
@@ -88,12 +88,12 @@ impl Core<'_> {
                 self.figures.socket_drops.add(drops.into());
                 shared.dialer.link.note_drops(now);
             }
-            for datagram in received.datagrams() {
-                // What has no address is the server's to count as ignored.
-                let address = address_of(datagram);
-                let lane = address.map_or(index, |address| address.lane % shared.lanes.len());
+            for sealed in received.datagrams() {
+                let opened = self.cipher.open(received.arrival, sealed, self.figures);
+                let Some((address, datagram)) = opened else { continue };
+                let lane = address.lane % shared.lanes.len();
                 addressed_lanes |= 1 << lane;
-                if address.is_some_and(|address| address.direction == Direction::ToCaller) {
+                if address.direction == Direction::ToCaller {
                     shared.dialer.callers[lane].deliver(now, received.arrival, datagram);
                 } else {
                     shared.lanes[lane].server.deliver(now, received.arrival, datagram);
@@ -159,6 +159,7 @@ impl Core<'_> {
     /// A send that fails is a loss, which the protocol recovers from.
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
+        self.cipher.seal(&mut self.transmit);
         let Err(error) = os::send(&self.shared.lanes[lane].socket, &self.transmit) else { return };
         self.figures.send_errors.add(1);
         if now >= self.network.warn_at {

@@ -74,16 +74,13 @@ impl Sessions {
             }
             _ if header.server != 0 => {
                 if self.resets.len() < RESETS_MAX {
-                    self.resets.push_back((header.answer(header.server), path));
+                    // Under the incarnation that was asked for, it would repeat that one's nonce.
+                    self.resets.push_back((header.answer(new_incarnation(random)), path));
                 }
                 Lookup::Stale
             }
             _ if self.slab.len() >= SESSIONS_MAX => Lookup::Full,
-            _ => Lookup::Found(self.open(
-                now,
-                header.answer(random.random_range(1..=u128::MAX)),
-                path,
-            )),
+            _ => Lookup::Found(self.open(now, header.answer(new_incarnation(random)), path)),
         }
     }
 
@@ -123,6 +120,10 @@ impl Sessions {
             }
         }
     }
+}
+
+fn new_incarnation(random: &mut impl Rng) -> Incarnation {
+    random.random_range(1..=Incarnation::MAX)
 }
 
 impl Index<usize> for Sessions {

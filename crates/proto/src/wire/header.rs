@@ -2,7 +2,8 @@
 
 use super::field::{Field, code, record};
 
-const VERSION: u8 = 1;
+/// The version of the wire format. Hosts of different versions do not talk.
+pub const VERSION: u8 = 2;
 
 /// Where the lane is in a datagram, so that the kernel can steer it to that lane's socket.
 pub const LANE_OFFSET: usize = 2;
@@ -28,7 +29,7 @@ record! {
         lane: u8,
         /// The lane that the sender wants its answers on.
         reply_lane: u8,
-        /// Counts this direction's datagrams in this session: an AEAD's nonce.
+        /// Counts this direction's datagrams in this session. It is part of the nonce.
         number: u64,
         caller: Incarnation,
         server: Incarnation,
@@ -48,6 +49,10 @@ impl Header {
         Self { direction: Direction::ToCaller, lane, reply_lane, number: 0, server, ..*self }
     }
 
+    pub(super) fn address(&self) -> Address {
+        Address { direction: self.direction, lane: self.lane.into() }
+    }
+
     pub(super) fn parse(input: &mut &[u8]) -> Option<Self> {
         Self::read(input).filter(|header| header.version == VERSION)
     }
@@ -64,6 +69,5 @@ pub struct Address {
 
 /// Says who a datagram is for, or `None` if it is not of this protocol and version.
 pub fn address_of(mut datagram: &[u8]) -> Option<Address> {
-    let header = Header::parse(&mut datagram)?;
-    Some(Address { direction: header.direction, lane: header.lane.into() })
+    Header::parse(&mut datagram).map(|header| header.address())
 }

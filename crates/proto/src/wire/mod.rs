@@ -4,18 +4,20 @@ mod field;
 mod frame;
 mod header;
 mod packer;
+mod seal;
 
 pub(crate) use frame::{Announce, Frame, Frames, Kind, Reason, Report};
 pub use frame::{Status, frame_table};
-pub use header::{Address, Direction, LANE_OFFSET, address_of};
+pub use header::{Address, Direction, LANE_OFFSET, VERSION as WIRE_VERSION, address_of};
 pub(crate) use header::{Header, Incarnation};
 pub(crate) use packer::Packer;
 pub use packer::Transmit;
+pub use seal::{KEYS_MAX, Key, Keys, Rejection};
 
-/// Kept free, and zero, for an AEAD tag. The header is laid out to be the associated data.
+/// Machines leave room here for the tag that sealing adds.
 const TRAILER_BYTES: usize = 16;
 
-/// Splits a datagram into its header and its frames.
+/// Splits a datagram that is in clear into its header and its frames.
 pub(crate) fn open(datagram: &[u8], direction: Direction) -> Option<(Header, Frames<'_>)> {
     let mut body = &datagram[..datagram.len().checked_sub(TRAILER_BYTES)?];
     let header = Header::parse(&mut body).filter(|header| header.direction == direction)?;

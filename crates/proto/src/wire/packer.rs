@@ -47,6 +47,10 @@ impl Transmit {
     pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
         self.bytes().chunks(self.datagram_bytes)
     }
+
+    pub(super) fn datagrams_mut(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        self.storage[..self.len].chunks_mut(self.datagram_bytes)
+    }
 }
 
 pub(crate) struct Packer<'a> {

@@ -26,6 +26,9 @@ pub(crate) struct Arguments {
     /// Which of the map's servers this is. It takes calls on the map's address for it.
     #[arg(long)]
     name: String,
+    /// Other addresses that callers know it by, as through a NAT.
+    #[arg(long, value_name = "IP:PORT,..", value_delimiter = ',')]
+    alias: Vec<SocketAddr>,
     /// Where it keeps its data.
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
@@ -54,6 +57,7 @@ impl Arguments {
             format!("the map has no server {name}; give --name one of {}", names.join(", "))
         })?;
         let mut config = self.host.config(entry.address);
+        (config.secret, config.aliases) = (self.map.secret()?, self.alias.clone());
         config.core_wait_max =
             self.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
         config.check()?;

@@ -4,11 +4,12 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use oncue::Secret;
 use oncue_cache::{ServerEntry, ShardMap};
 use oncue_rig::Node;
 
 use super::member::{server_address, server_name};
-use crate::node::DEFAULT_CACHE;
+use crate::node::{DEFAULT_CACHE, SECRET_FILE};
 
 pub(super) struct Folder {
     /// Absolute, so that a node's command works from anywhere.
@@ -42,6 +43,16 @@ impl Folder {
 
     pub(super) fn data_dir(&self, name: &str) -> PathBuf {
         self.path.join(name)
+    }
+
+    /// An earlier run's is kept, since clients may have copies.
+    pub(super) fn write_secret(&self) -> Result<()> {
+        let path = self.path.join(SECRET_FILE);
+        Ok(if path.exists() {
+            Secret::load(&path).map(drop)
+        } else {
+            Secret::generate().save(&path)
+        }?)
     }
 
     /// Addresses are new in each run. Shards stay where an earlier run put them.

@@ -25,7 +25,7 @@ pub(crate) struct Arguments {
     /// How many servers. Each shard has three replicas, if there are that many.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
     servers: u8,
-    /// Holds each server's data, map.toml and cluster.json. Use it again to get the data back.
+    /// Holds each server's data, the secret, map.toml and cluster.json. Use it again to get the data back.
     #[arg(long)]
     dir: PathBuf,
     /// Gives each node a network namespace and a 10 Gbit/s port. Needs root.
@@ -46,6 +46,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let network = build_network(&arguments)?;
     let (servers, gateways) = network.nodes().split_at(arguments.servers.into());
     folder.write_map(servers)?;
+    folder.write_secret()?;
 
     let mut file = ClusterFile::default();
     let mut members = Vec::new();

@@ -1,0 +1,160 @@
+//! The cluster's secret: its file, and how a change to that reaches the cores.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, Weak};
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, Cache};
+use oncue_proto::{KEYS_MAX, Key, Keys};
+
+use crate::Error;
+use crate::runtime::fresh_seed;
+
+const FILE_BYTES_MAX: u64 = 4096;
+const PREAMBLE: &str = "# An oncue cluster's secret. The first key seals, and any opens.\n";
+
+/// One core's view of a secret. Reading it costs one load while the keys stay the same.
+pub(crate) type KeysView = Cache<Arc<ArcSwap<Keys>>, Arc<Keys>>;
+
+/// What hosts must share to talk to each other. Clones follow the same keys.
+#[derive(Clone, Debug)]
+pub struct Secret(Arc<ArcSwap<Keys>>);
+
+/// The steps that replace a secret without a failed call, in order. Every host must have taken one
+/// before any takes the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rotation {
+    /// Accept a new key as well.
+    Add,
+    /// Seal with the new key.
+    Switch,
+    /// Stop accepting the old key.
+    Retire,
+}
+
+impl Secret {
+    /// How often [`follow`](Self::follow) reads its file.
+    pub const FOLLOW_EVERY: Duration = Duration::from_millis(250);
+
+    /// A new secret, which nobody else has.
+    pub fn generate() -> Self {
+        Self::new(Keys::new(&[fresh_seed()]).expect("one key is enough"))
+    }
+
+    /// A random secret that is the same throughout this process. It is every host's default.
+    pub fn of_this_process() -> Self {
+        static SECRET: LazyLock<Secret> = LazyLock::new(Secret::generate);
+        SECRET.clone()
+    }
+
+    /// Reads a secret's file, which must be closed to all but its owner.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
+        read(path.as_ref()).map(Self::new)
+    }
+
+    /// As [`load`](Self::load), and then keeps up with changes to the file, on a thread of its own.
+    pub fn follow(path: impl Into<PathBuf>) -> Result<Self, Error> {
+        let path = path.into();
+        let secret = Self::load(&path)?;
+        let keys = Arc::downgrade(&secret.0);
+        let thread = std::thread::Builder::new().name("oncue-secret".into());
+        let started = thread.spawn(move || keep_up(&path, &keys));
+        started.map(|_| secret).map_err(|error| Error::System("start a thread", error))
+    }
+
+    /// Writes the secret to a file that only its owner can read. Readers see all of it or none.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), Error> {
+        let (path, keys) = (path.as_ref(), self.0.load());
+        let lines: String = keys.expose().iter().map(|key| hex::encode(key) + "\n").collect();
+        replace(path, &format!("{PREAMBLE}{lines}"))
+            .map_err(|error| unusable(path, &format!("{error}; check its folder")))
+    }
+
+    /// Takes one step of a rotation, for every host that was given this secret or a clone.
+    pub fn rotate(&self, step: Rotation) -> Result<(), Error> {
+        let refuse = |advice: &str| Err(Error::Invalid(advice.into()));
+        let keys = match (step, self.0.load().expose()) {
+            (Rotation::Add, &[old]) => vec![old, fresh_seed()],
+            (Rotation::Switch, &[old, new]) => vec![new, old],
+            (Rotation::Retire, &[new, _]) => vec![new],
+            (Rotation::Add, _) => return refuse("the secret has two keys; retire one first"),
+            _ => return refuse("the secret has one key; add another first"),
+        };
+        self.0.store(Keys::new(&keys).expect("there are one or two").into());
+        Ok(())
+    }
+
+    /// A public name for each key, the one that seals first. Hosts that agree show the same.
+    pub fn fingerprints(&self) -> Vec<String> {
+        self.0.load().fingerprints().map(|fingerprint| format!("{fingerprint:08x}")).collect()
+    }
+
+    pub(crate) fn view(&self) -> KeysView {
+        Cache::new(Arc::clone(&self.0))
+    }
+
+    fn new(keys: Keys) -> Self {
+        Self(Arc::new(ArcSwap::from_pointee(keys)))
+    }
+}
+
+/// A file that has become unusable leaves the keys as they were.
+fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keys>>) {
+    let mut was_usable = true;
+    while let Some(keys) = keys.upgrade() {
+        let latest = read(path);
+        match &latest {
+            Ok(latest) if *latest != **keys.load() => {
+                tracing::info!(keys = ?latest, "the secret has changed");
+                keys.store(latest.clone().into());
+            }
+            Err(error) if was_usable => tracing::warn!(%error, "keeping the last secret"),
+            _ => {}
+        }
+        was_usable = latest.is_ok();
+        std::thread::sleep(Secret::FOLLOW_EVERY);
+    }
+}
+
+fn read(path: &Path) -> Result<Keys, Error> {
+    let open = || {
+        let (file, mut text) = (File::open(path)?, String::new());
+        let mode = file.metadata()?.mode() & 0o777;
+        file.take(FILE_BYTES_MAX).read_to_string(&mut text).map(|_| (mode, text))
+    };
+    let copy = "copy the cluster's there, or make one with `oncue secret new`";
+    let (mode, text) = open().map_err(|error| unusable(path, &format!("{error}; {copy}")))?;
+    if mode & 0o077 != 0 {
+        let problem = format!("its mode is {mode:o}, which lets others in; run `chmod 600` on it");
+        return Err(unusable(path, &problem));
+    }
+    let problem = format!("it is not 1 to {KEYS_MAX} lines of 64 hexadecimal digits; {copy}");
+    parse(&text).ok_or_else(|| unusable(path, &problem))
+}
+
+fn parse(text: &str) -> Option<Keys> {
+    let lines = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
+    let keys: Option<Vec<Key>> = lines.map(|line| hex::FromHex::from_hex(line).ok()).collect();
+    Keys::new(&keys?)
+}
+
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let _ = fs::remove_file(&draft);
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+    // When root rotates a service's secret, the service must still be able to read it.
+    if let Ok(old) = fs::metadata(path) {
+        std::os::unix::fs::fchown(&file, Some(old.uid()), None)?;
+    }
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(&draft, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+fn unusable(path: &Path, problem: &str) -> Error {
+    Error::Invalid(format!("cannot use the secret {}: {problem}", path.display()))
+}

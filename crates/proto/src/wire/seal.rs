@@ -1,0 +1,145 @@
+//! Encrypts and authenticates datagrams, with AEGIS-256. `docs/security.md` has the reasoning.
+//!
+//! The nonce is wide enough for the sender's whole incarnation, so one key serves every session.
+//! Sealing and opening therefore touch no session, and a host does both outside its locks.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+
+use aegis::aegis256::Aegis256;
+use arrayvec::ArrayVec;
+
+use super::field::Field;
+use super::header::VERSION;
+use super::{Address, Direction, Header, TRAILER_BYTES, Transmit};
+
+/// 256 random bits.
+pub type Key = [u8; 32];
+
+/// The most keys that a host holds: the old and the new, during a rotation.
+pub const KEYS_MAX: usize = 2;
+
+/// An IPv6 address and a port.
+const NAME_BYTES: usize = 18;
+
+/// A cluster's keys. The first seals, and any opens.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Keys(ArrayVec<Key, KEYS_MAX>);
+
+/// Why a datagram was not opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// It looks like this protocol, of that other version.
+    Version(u8),
+    /// It was not sealed with one of these keys for this host, or has been changed since.
+    Unauthentic,
+}
+
+impl Keys {
+    /// `None` unless there are one or two.
+    pub fn new(keys: &[Key]) -> Option<Self> {
+        keys.try_into().ok().filter(|_| !keys.is_empty()).map(Self)
+    }
+
+    /// The keys themselves, the one that seals first.
+    pub fn expose(&self) -> &[Key] {
+        &self.0
+    }
+
+    /// A short public name for each key. Its nonce has no direction, so no datagram shares it.
+    pub fn fingerprints(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|key| {
+            let tag = Aegis256::<TRAILER_BYTES>::new(key, &[0; 32]).encrypt_in_place(&mut [], &[]);
+            u32::from_be_bytes([tag[0], tag[1], tag[2], tag[3]])
+        })
+    }
+
+    /// Encrypts what a machine has packed, in place. Do it once for each fill of `transmit`.
+    pub fn seal(&self, transmit: &mut Transmit) {
+        let remote = transmit.remote;
+        for datagram in transmit.datagrams_mut() {
+            let header = Header::parse(&mut &*datagram).expect("a machine packed it");
+            let (head, body, tag) = split(datagram);
+            let cipher = Aegis256::new(&self.0[0], &nonce(&header));
+            *tag = cipher.encrypt_in_place(body, &associated(head, &header, remote));
+        }
+    }
+
+    /// Decrypts `sealed` into `room`, and returns it for a machine. `names` are the addresses by
+    /// which callers may know this host. Nothing of a datagram that fails is given out.
+    pub fn open<'a>(
+        &self,
+        sealed: &[u8],
+        names: impl Iterator<Item = SocketAddr>,
+        room: &'a mut Vec<u8>,
+    ) -> Result<(Address, &'a [u8]), Rejection> {
+        let header = header_of(sealed)?;
+        let tries = if header.direction == Direction::ToServer { usize::MAX } else { 1 };
+        for name in names.take(tries) {
+            for key in &self.0 {
+                // A failed try wipes its copy.
+                room.clear();
+                room.extend_from_slice(sealed);
+                let (head, body, tag) = split(room);
+                let cipher = Aegis256::new(key, &nonce(&header));
+                if cipher.decrypt_in_place(body, tag, &associated(head, &header, name)).is_ok() {
+                    return Ok((header.address(), room));
+                }
+            }
+        }
+        Err(Rejection::Unauthentic)
+    }
+}
+
+impl fmt::Debug for Keys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = self.fingerprints().map(|fingerprint| format!("{fingerprint:08x}"));
+        write!(formatter, "Keys({})", names.collect::<Vec<_>>().join(", "))
+    }
+}
+
+/// Every version starts with its number and the direction.
+fn header_of(sealed: &[u8]) -> Result<Header, Rejection> {
+    match *sealed {
+        _ if sealed.len() < Header::BYTES + TRAILER_BYTES => Err(Rejection::Unauthentic),
+        [version, 1 | 2, ..] if version != VERSION => Err(Rejection::Version(version)),
+        _ => Header::parse(&mut &*sealed).ok_or(Rejection::Unauthentic),
+    }
+}
+
+fn split(datagram: &mut [u8]) -> (&[u8], &mut [u8], &mut [u8; TRAILER_BYTES]) {
+    let (head, rest) = datagram.split_at_mut(Header::BYTES);
+    let (body, tag) = rest.split_last_chunk_mut().expect("a datagram has a trailer");
+    (head, body, tag)
+}
+
+/// Only the end that drew an incarnation sends under it, and it counts what it sends.
+fn nonce(header: &Header) -> [u8; 32] {
+    let sender = match header.direction {
+        Direction::ToServer => header.caller,
+        Direction::ToCaller => header.server,
+    };
+    let mut nonce = [0; 32];
+    let out = &mut &mut nonce[..];
+    sender.write(out);
+    header.number.write(out);
+    header.direction.write(out);
+    nonce
+}
+
+/// The header, and toward a server the address that was called, so that no other server can be
+/// given a copy and answer it. An answer is tied to its caller by that one's incarnation.
+fn associated(head: &[u8], header: &Header, to: SocketAddr) -> [u8; Header::BYTES + NAME_BYTES] {
+    let mut data = [0; Header::BYTES + NAME_BYTES];
+    data[..Header::BYTES].copy_from_slice(head);
+    if header.direction == Direction::ToServer {
+        let ip = match to.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let out = &mut &mut data[Header::BYTES..];
+        ip.to_bits().write(out);
+        to.port().write(out);
+    }
+    data
+}
