@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::thread::JoinHandle;
+use std::thread::{JoinHandle, sleep};
+use std::time::Duration;
 
-use oncue_proto::{Downlink, MethodId, Server};
+use oncue_proto::{Downlink, Drain, MethodId, Server};
 use oncue_sched::{Scheduler, ServiceSpec};
 use rand::TryRngCore;
 use socket2::Socket;
@@ -14,6 +15,11 @@ use crate::core::{self, Shared};
 use crate::lane::Lane;
 use crate::sleep::Sleep;
 use crate::{Config, Dialer, Error, Hosted, Poller, Stats, os};
+
+/// Time for callers to hear that a host is leaving, and for the calls that they had sent to end.
+const DRAIN_NOTICE: Duration = Duration::from_millis(250);
+/// A host stays this long after its last answer, to send that again if it was lost.
+const DRAIN_LINGER: Duration = Duration::from_millis(25);
 
 /// One host's sockets and threads. Dropping it stops them, and ends its open calls.
 pub struct Runtime {
@@ -76,6 +82,23 @@ impl Runtime {
             self.threads.push(thread.map_err(|error| Error::System("start a thread", error))?);
         }
         Ok(())
+    }
+
+    /// Sends callers elsewhere, and waits up to `limit` for the requests that are left to end. Says
+    /// whether they did.
+    pub fn drain(&self, limit: Duration) -> bool {
+        let Some(shared) = &self.shared else { return true };
+        shared.drain(Drain::Leaving);
+        sleep(DRAIN_NOTICE);
+        shared.drain(Drain::Closed);
+        let give_up_at = os::now() + limit;
+        loop {
+            let is_drained = !shared.has_unfinished_requests();
+            sleep(DRAIN_LINGER);
+            if is_drained || os::now() >= give_up_at {
+                return is_drained;
+            }
+        }
     }
 
     /// The totals so far.

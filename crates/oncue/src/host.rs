@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use oncue_host::Runtime;
 
@@ -11,7 +12,8 @@ use crate::{Client, Config, Error, Poller, Service, Stats};
 
 /// Cores and a UDP port, shared by services and clients. A process usually has one.
 ///
-/// Dropping it stops its threads and frees its port. Its open calls end as timeouts.
+/// Dropping it stops its threads and frees its port. Its open calls end as timeouts. To stop
+/// without failing any, [`drain`](Self::drain) it first.
 pub struct Host {
     runtime: Runtime,
     client: Client,
@@ -48,6 +50,13 @@ impl Host {
     /// is cheapest to start on that core.
     pub fn client_from(&self, source: IpAddr) -> Client {
         Client::new(self.runtime.dialer(), Some(source), self.identities.fetch_add(1, Relaxed))
+    }
+
+    /// Gets ready to stop. Callers are told to prefer other replicas, and a quarter of a second later
+    /// new requests are declined. It then blocks for up to `limit`, until the requests that it has
+    /// taken are answered, and says whether they were. The host's own calls go on working.
+    pub fn drain(&self, limit: Duration) -> bool {
+        self.runtime.drain(limit)
     }
 
     /// What it has done so far.

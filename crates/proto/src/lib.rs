@@ -22,7 +22,7 @@ pub use caller::{Call, Caller, Ending, Origin, REPLICAS_MAX, Replicas, Route};
 pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix};
 pub use method::MethodId;
-pub use server::{Answer, Claim, Commitment, Job, RequestHandle, Server, Target, Workers};
+pub use server::{Answer, Claim, Commitment, Drain, Job, RequestHandle, Server, Target, Workers};
 pub use settings::{MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX};
 pub use support::{Buffer, Time, UnknownChoice};
 pub use wire::{

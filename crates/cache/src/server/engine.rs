@@ -216,6 +216,9 @@ impl Engine {
             if member.stirred || due_at(member) <= now {
                 member.run(|replica| {
                     replica.set_room(room);
+                    if self.shared.is_handing_over.load(Ordering::Relaxed) {
+                        replica.prepare_to_stop();
+                    }
                     replica.advance(now);
                 });
                 member.stirred = false;

@@ -24,6 +24,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 pub use config::{Preload, ReadHook, ServerConfig};
 use nix::sched::{CpuSet, sched_setaffinity};
@@ -38,6 +39,8 @@ use self::shared::{Shared, Slot};
 use self::workers::Worker;
 use crate::wire::STORE_SERVICE;
 use crate::{Error, ReplicaStatus};
+
+const HANDOVER_POLL: Duration = Duration::from_millis(100);
 
 /// The replicas that a map gives to one server. Its threads stop when it is dropped.
 ///
@@ -124,6 +127,21 @@ impl Server {
     /// Whether every replica on it has caught up, and answers reads.
     pub fn is_ready(&self) -> bool {
         self.shared.slots.iter().all(Slot::is_readable)
+    }
+
+    /// Gives the lead of its shards to other servers for good, as a server should before it stops.
+    /// It blocks for up to `limit`, and says whether they all took it.
+    pub fn hand_over(&self, limit: Duration) -> bool {
+        self.shared.is_handing_over.store(true, Ordering::Relaxed);
+        let give_up_at = oncue::now() + limit;
+        loop {
+            // First, since a handover to this server may be under way.
+            thread::sleep(HANDOVER_POLL);
+            let is_done = self.status().iter().all(|replica| !replica.leads);
+            if is_done || oncue::now() >= give_up_at {
+                return is_done;
+            }
+        }
     }
 
     /// How each replica on it is doing.

@@ -61,6 +61,7 @@ pub(super) struct Shared {
     /// In the order of their ids.
     pub(super) slots: Vec<Slot>,
     pub(super) stopping: AtomicBool,
+    pub(super) is_handing_over: AtomicBool,
     pub(super) disk_has_room: AtomicBool,
     pub(super) engine: OnceLock<Thread>,
     inbox: ArrayQueue<Input>,
@@ -92,6 +93,7 @@ impl Shared {
         Arc::new(Self {
             slots,
             stopping: AtomicBool::new(false),
+            is_handing_over: AtomicBool::new(false),
             disk_has_room: AtomicBool::new(true),
             engine: OnceLock::new(),
             inbox: ArrayQueue::new(INBOX_INPUTS_MAX),

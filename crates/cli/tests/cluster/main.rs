@@ -2,6 +2,7 @@
 
 mod errors;
 mod gateway;
+mod restart;
 mod shard;
 mod support;
 mod up;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use crossbeam_utils::CachePadded;
-use oncue_proto::Time;
+use oncue_proto::{Drain, Time};
 use oncue_sched::Scheduler;
 
 use super::review::{Presence, Review};
@@ -63,6 +63,18 @@ impl Shared {
     pub(super) fn enqueue(&self, now: Time, first: usize, work: Work) -> Option<Work> {
         let mut lanes = self.lanes[first..].iter().chain(&self.lanes[..first]);
         lanes.try_fold(work, |work, lane| lane.queue.push(now, work).err())
+    }
+
+    pub(crate) fn drain(&self, stage: Drain) {
+        for lane in &self.lanes {
+            lane.server.visit(|server| server.drain(stage));
+            lane.server.kick();
+            self.dialer.sleep.wake_one();
+        }
+    }
+
+    pub(crate) fn has_unfinished_requests(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.server.visit(|server| server.has_unfinished_requests()))
     }
 
     pub(crate) fn stats(&self) -> Stats {

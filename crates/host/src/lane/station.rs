@@ -120,6 +120,11 @@ impl<M: Half> Station<M> {
     }
 
     /// This waits for the lock, so it is not for a core to call.
+    pub(crate) fn visit<T>(&self, visit: impl FnOnce(&mut M) -> T) -> T {
+        visit(&mut self.machine.lock())
+    }
+
+    /// As [`visit`](Self::visit).
     pub(crate) fn counters(&self) -> Counters {
         self.machine.lock().counters()
     }

@@ -4,6 +4,7 @@
 //! wait for a core. They check what happens, not how fast.
 
 mod calls;
+mod drain;
 mod runtime;
 
 use std::time::Duration;

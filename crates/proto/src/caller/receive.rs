@@ -31,6 +31,10 @@ impl<T> Caller<T> {
                 self.on_reset(now, key);
                 break;
             }
+            if frame == (Frame::Leaving {}) {
+                // It is avoided like a dead server, until it answers a ping without saying this.
+                self.sessions[key].route.note_silence(now);
+            }
             let attempts = &self.sessions[key].attempts;
             if let Some(attempt) = frame.attempt().and_then(|number| attempts.get(number)) {
                 self.on_frame(now, attempt, frame, bytes);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::request::{Arriving, Request, Stage};
-use super::{Commitment, Job, RequestHandle, Server, Target};
+use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::message::Inbound;
 use crate::wire::{Announce, Kind, Reason};
 use crate::{MESSAGE_BYTES_MAX, Status, TIMEOUT_MAX, Time};
@@ -31,6 +31,10 @@ impl Server {
         let Some(target) = self.requests[key].target.filter(|it| it.is_write == is_write) else {
             return self.reject_method(key);
         };
+        if self.drain == Drain::Closed {
+            self.discard(key, Reason::Declined);
+            return self.send(key);
+        }
         let size = announce.size as usize;
         if size > MESSAGE_BYTES_MAX || self.held_bytes + size > HELD_BYTES_MAX {
             self.counters.turned_away += 1;

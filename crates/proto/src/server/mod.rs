@@ -5,6 +5,7 @@
 //! says all that on the wire. The server never retransmits by itself: callers probe.
 
 mod admit;
+mod drain;
 mod grant;
 mod receive;
 mod request;
@@ -19,6 +20,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use slab::Slab;
 
+pub use self::drain::Drain;
 use self::grant::Line;
 use self::request::{Request, Stage};
 use self::session::Sessions;
@@ -43,6 +45,7 @@ pub struct Server {
     jobs: VecDeque<Job>,
     held_bytes: usize,
     next_serial: u64,
+    drain: Drain,
     counters: Counters,
 }
 
@@ -69,6 +72,7 @@ impl Server {
             jobs: VecDeque::new(),
             held_bytes: 0,
             next_serial: 0,
+            drain: Drain::Staying,
             counters: Counters::default(),
         }
     }

@@ -102,6 +102,10 @@ impl Sessions {
         key
     }
 
+    pub(super) fn make_all_ready(&mut self) {
+        self.slab.iter().for_each(|(key, _)| self.ready.join(key));
+    }
+
     pub(super) fn due_at(&self) -> Time {
         let is_quiet = self.ready.is_empty() && self.resets.is_empty();
         if is_quiet { self.expiries.next() } else { Time::ZERO }

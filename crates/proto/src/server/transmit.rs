@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::request::{Request, Stage};
-use super::{Commitment, Server, Target, Workers};
+use super::{Commitment, Drain, Server, Target, Workers};
 use crate::credit::prefix_budget;
 use crate::wire::{Frame, Packer, Reason, Report};
 use crate::{Settings, Time, Transmit};
@@ -51,6 +51,9 @@ impl Server {
         let session = &mut self.sessions[key];
         let datagram_bytes = self.settings.datagram_bytes(session.path.0);
         let mut packer = Packer::new(transmit, &mut session.header, session.path, datagram_bytes);
+        if self.drain != Drain::Staying {
+            packer.frame(Frame::Leaving {});
+        }
         if std::mem::take(&mut session.owes_pong) {
             packer.frame(Frame::Pong {});
         }

@@ -126,6 +126,7 @@ frames! {
     10 => Pong {},
     11 => Reset {},
     12 => Running { attempt: u64 },
+    13 => Leaving {},
 }
 
 impl Frame {

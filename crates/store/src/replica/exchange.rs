@@ -169,6 +169,7 @@ impl Replica {
             led: self.is_led_within(PRESENCE),
             disk: self.promises.disk,
             room: self.own_room(),
+            stopping: self.stopping,
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,

@@ -143,9 +143,13 @@ impl Replica {
     fn should_hand_over_to(&mut self, rank: usize) -> bool {
         let peer = &self.peers[rank];
         let able = peer.followed_within(PRESENCE, self.now)
-            && peer.standing.is_some_and(|standing| standing.trusted && standing.room.disk);
+            && peer.standing.is_some_and(|standing| {
+                standing.trusted && standing.room.disk && !standing.stopping
+            });
         let near = self.progress_of(rank).matched + 16 >= self.node.raft.raft_log.committed;
-        able && near && self.is_replicating_to(rank) && (rank == 0 || !self.own_room().disk)
+        able && near
+            && self.is_replicating_to(rank)
+            && (rank == 0 || !self.own_room().disk || self.stopping)
     }
 
     /// Extends the time for which reads are answered, if the replica has just shown itself to be up to date.

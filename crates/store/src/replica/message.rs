@@ -49,6 +49,8 @@ pub(super) struct Standing {
     pub(super) led: bool,
     pub(super) disk: Disk,
     pub(super) room: Room,
+    /// Its server is about to stop.
+    pub(super) stopping: bool,
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
     pub(super) commit: u64,

@@ -63,6 +63,7 @@ pub struct Replica {
     /// The term, vote and commit in here are as last saved. The library has the current ones.
     promises: Promises,
     room: Room,
+    stopping: bool,
     now: Time,
     next_beat: Time,
     /// By rank. Our own slot stays empty.
@@ -92,6 +93,7 @@ impl Replica {
             state,
             promises,
             room: Room { disk: true, memory: true },
+            stopping: false,
             now,
             next_beat: now,
             peers: Default::default(),
@@ -108,6 +110,11 @@ impl Replica {
     /// Tells the replica whether its host can take more.
     pub fn set_room(&mut self, room: Room) {
         self.room = room;
+    }
+
+    /// Tells the replica that its host is about to stop, so that another should lead.
+    pub fn prepare_to_stop(&mut self) {
+        self.stopping = true;
     }
 
     /// Acts on the inputs so far, and on the time.

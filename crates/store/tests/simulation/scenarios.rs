@@ -161,6 +161,20 @@ fn a_leader_whose_disk_fills_or_hangs_hands_over() {
 }
 
 #[test]
+fn a_leader_that_is_about_to_stop_hands_over_for_good() {
+    let mut world = World::new(1, 3);
+    world.run_until("the first leads", |world| leader(world) == Some(0));
+    world.replica(0).prepare_to_stop();
+    world.run_until("another leads", |world| leader(world) == Some(1));
+    for _ in 0..300 {
+        world.run_ms(10);
+        assert_eq!(leader(&world), Some(1));
+    }
+    world.crash(0);
+    assert!(world.await_write() < Duration::from_millis(40));
+}
+
+#[test]
 fn full_disks_or_memory_refuse_writes_and_keep_reads() {
     let (no_disk, no_memory) =
         (Room { disk: false, memory: true }, Room { disk: true, memory: false });

@@ -1,5 +1,6 @@
 //! `/ready` and `/metrics`.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
@@ -31,7 +32,10 @@ fn loaded(running: &Shared) -> Result<&Running, Unavailable> {
 }
 
 async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailable> {
-    let server = &loaded(&running)?.server;
+    let Running { server, is_draining, .. } = loaded(&running)?;
+    if is_draining.load(Relaxed) {
+        return Err(unavailable("draining\n".into()));
+    }
     if server.is_ready() {
         return Ok("ready\n");
     }
@@ -40,7 +44,7 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
 }
 
 async fn scrape(State(running): State<Shared>) -> Result<impl IntoResponse, Unavailable> {
-    let Running { host, server } = loaded(&running)?;
+    let Running { host, server, .. } = loaded(&running)?;
     let text = metrics::render(&host.stats(), &server.status())
         .map_err(|error| unavailable(error.to_string()))?;
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))

@@ -1,5 +1,6 @@
 //! `oncue serve`: one server of the store.
 
+mod drain;
 pub(crate) mod file;
 mod http;
 mod metrics;
@@ -7,6 +8,7 @@ mod metrics;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -69,19 +71,22 @@ impl Arguments {
 struct Running {
     host: Host,
     server: Server,
+    is_draining: AtomicBool,
 }
 
-/// Runs until it is killed. Whatever it has confirmed is on disk, so it needs no farewell.
+/// Runs until it is told to stop. Whatever it has confirmed is on disk, so killing it is safe too.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     node::start_logging();
     let runtime = node::runtime(1)?;
     // First, so that `/ready` says "not yet" while a large disk loads.
     let listener = runtime.block_on(node::listen(arguments.http, "--http"))?;
     let running = http::Shared::default();
-    let serving = runtime.spawn(http::serve(listener, running.clone()));
+    runtime.spawn(http::serve(listener, running.clone()));
     let started = start(arguments, running.clone())?;
-    running.get_or_init(|| started);
-    runtime.block_on(serving)?.context("cannot serve HTTP")
+    drain::on_signal(running.get_or_init(|| started))?;
+    // Freeing every key, one by one, would take seconds.
+    std::mem::forget(running);
+    Ok(())
 }
 
 fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
@@ -100,5 +105,5 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let server = Server::start(config, binding.client())?;
     let binding =
         server.services().into_iter().fold(binding, |binding, service| binding.service(service));
-    Ok(Running { host: binding.start()?, server })
+    Ok(Running { host: binding.start()?, server, is_draining: AtomicBool::new(false) })
 }

@@ -1,0 +1,32 @@
+//! Stopping without failing a call.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use super::Running;
+
+/// Enough for a few tries at each handover. A shard with no healthy follower has nobody to hand to.
+const HANDOVER_TIME_MAX: Duration = Duration::from_secs(2);
+/// For requests that have started.
+const FINISH_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Waits for SIGTERM or SIGINT, and then moves first the lead and then the calls to other servers.
+/// Until this is called, those signals end the process at once.
+pub(super) fn on_signal(Running { host, server, is_draining }: &Running) -> Result<()> {
+    Signals::new([SIGTERM, SIGINT]).context("cannot catch signals")?.forever().next();
+    let started = Instant::now();
+    is_draining.store(true, Relaxed);
+    tracing::info!("draining");
+    if !server.hand_over(HANDOVER_TIME_MAX) {
+        tracing::warn!("a shard has no other replica that can lead, so it stops with this server");
+    }
+    if !host.drain(FINISH_TIME_MAX) {
+        tracing::warn!("some handlers did not finish, so their callers will time out");
+    }
+    tracing::info!(took_ms = started.elapsed().as_millis() as u64, "drained");
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! A host that stops on purpose.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use oncue::Outcome;
+use oncue_testing::wait_until;
+
+use super::*;
+
+const COUNT: RawMethod = Method::raw_write("test", "count");
+
+/// Writes are never hedged, so any that went to the stopped host would time out.
+#[tokio::test]
+async fn writes_move_to_the_other_replica_and_none_fails_or_runs_twice() {
+    let runs = Arc::new(AtomicU64::new(0));
+    let counter = || {
+        let runs = Arc::clone(&runs);
+        Service::new("test").handle(COUNT, move |_, request| {
+            runs.fetch_add(1, SeqCst);
+            Ok(request)
+        })
+    };
+    let staying = Pair::new(counter());
+    let leaving = Host::bind(config()).unwrap().service(counter()).start().unwrap();
+    let shard = staying.client.shard(&[staying.server.address(), leaving.address()]).unwrap();
+    let stopping = std::thread::spawn(move || {
+        wait_until("it has had calls", || leaving.stats().calls_answered > 100);
+        assert!(leaving.drain(PATIENCE));
+    });
+    let (mut calls, mut rounds_after) = (0, 0);
+    while rounds_after < 50 {
+        rounds_after += u32::from(stopping.is_finished());
+        for outcome in staying.client.fan_out(COUNT, (0..8).map(|_| (&shard, pattern(8)))).await {
+            assert_eq!(outcome.into_result().unwrap(), pattern(8));
+            calls += 1;
+        }
+    }
+    stopping.join().unwrap();
+    assert_eq!(runs.load(SeqCst), calls);
+}
+
+#[tokio::test]
+async fn a_started_call_is_finished_and_a_later_one_is_refused() {
+    let (release, released) = tokio::sync::oneshot::channel::<()>();
+    let released = Arc::new(std::sync::Mutex::new(Some(released)));
+    let for_handler = Arc::clone(&released);
+    let pair = Pair::new(echo().handle_async(COUNT, move |_, request| {
+        let released = for_handler.lock().unwrap().take();
+        async move { Ok(released.unwrap().await.map(|()| request).unwrap()) }
+    }));
+    let started = pair.client.call(&pair.shard, COUNT, pattern(500_000));
+    wait_until("it runs", || released.lock().unwrap().is_none());
+
+    assert!(!pair.server.drain(Duration::ZERO));
+    assert_eq!(pair.client.call(&pair.shard, ECHO, pattern(8)).await, Outcome::Busy);
+    release.send(()).unwrap();
+    assert!(pair.server.drain(PATIENCE));
+    assert_eq!(started.await.into_result().unwrap(), pattern(500_000));
+}
