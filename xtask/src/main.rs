@@ -1,6 +1,7 @@
-//! The project's own checks: `cargo xtask test`, `swarm` and `fuzz`.
+//! The project's own checks: `cargo xtask test`, `swarm`, `fuzz` and `interleavings`.
 
 mod fuzz;
+mod interleavings;
 mod packages;
 
 use std::process::Command;
@@ -24,6 +25,12 @@ enum Task {
     },
     /// Searches for input that breaks a parser, guided by coverage. Needs a C++ compiler.
     Fuzz(fuzz::Arguments),
+    /// Tests the structures that cores share under many schedules, as `test` also does.
+    Interleavings {
+        /// Plants one bug after another, and checks that the tests catch each.
+        #[arg(long)]
+        planted: bool,
+    },
 }
 
 /// Cargo's arguments for each step, and what to do when it fails.
@@ -31,6 +38,7 @@ const STEPS: &[(&str, &str)] = &[
     ("fmt --all --check", "run `cargo fmt --all`"),
     ("clippy --workspace --all-targets -- --deny warnings", "mend the warnings above"),
     ("test --workspace --no-fail-fast", "the failed tests are named above"),
+    ("xtask interleavings", "the failed tests are named above"),
 ];
 
 fn main() -> Result<()> {
@@ -38,6 +46,8 @@ fn main() -> Result<()> {
         Task::Test => test(),
         Task::Swarm { arguments } => swarm(&arguments),
         Task::Fuzz(arguments) => fuzz::run(arguments),
+        Task::Interleavings { planted: false } => interleavings::run(),
+        Task::Interleavings { planted: true } => interleavings::plant_bugs(),
     }
 }
 

@@ -1,10 +1,25 @@
 //! The core crates take the time and an input and give back outputs, so that one seed replays
-//! any run of them. This test keeps out whatever would break that.
+//! any run of them. One test keeps out whatever would break that. Another keeps `unsafe` in its place.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 const CORE_CRATES: &[&str] = &["proto", "sched", "store"];
+
+/// The only modules that may hold `unsafe`. Clippy sees to it that each block gives its reason.
+const UNSAFE_MODULES: &[&str] = &[
+    // A test node's stand-ins for two of libc's functions, which make its clock jump.
+    "crates/faults/src/node/clock.rs",
+    // System calls that no library wraps.
+    "crates/host/src/os/calls.rs",
+    // Batches of datagrams, with their control messages.
+    "crates/host/src/os/datagrams.rs",
+    // Child processes and TUN devices, for tests and benchmarks.
+    "crates/rig/src/sys.rs",
+];
+
+/// Short enough for a reviewer to hold all of one in mind.
+const UNSAFE_MODULE_LINES_MAX: usize = 300;
 
 /// Names that may not appear, and what to use in their place.
 const BANS: &[(&[&str], &str)] = &[
@@ -91,4 +106,22 @@ fn bans_catch_code_but_not_comments_or_longer_names() {
     for allowed in ["// not an Instant", "rand::rngs::SmallRng", "FxHashMap::new()", "refs::all"] {
         assert!(complaints(allowed).is_empty(), "{allowed}");
     }
+}
+
+#[test]
+fn unsafe_code_stays_in_a_few_small_modules() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    let mut found = Vec::new();
+    for file in ["crates", "examples", "fuzz"].iter().flat_map(|name| rust_files(&root.join(name)))
+    {
+        let source = fs::read_to_string(&file).unwrap();
+        let mut code = source.lines().map(|line| line.split("//").next().unwrap_or_default());
+        if code.any(|line| mentions(line, "unsafe") || mentions(line, "unsafe_code")) {
+            let name = file.strip_prefix(root).unwrap().display().to_string();
+            assert!(source.lines().count() <= UNSAFE_MODULE_LINES_MAX, "split {name}");
+            found.push(name);
+        }
+    }
+    found.sort();
+    assert_eq!(found, UNSAFE_MODULES, "move the code, or list it in order, with its reason");
 }

@@ -2,10 +2,11 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use oncue_proto::{Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Settings, Status};
+use oncue_sync::atomic::AtomicBool;
 
 use crate::Sink;
 use crate::lane::{Command, Completion, HostCaller, Station};

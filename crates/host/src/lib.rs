@@ -14,6 +14,8 @@ mod core;
 mod dialer;
 mod error;
 mod handler;
+#[cfg(all(test, shuttle))]
+mod interleavings;
 mod lane;
 mod os;
 mod outcome;

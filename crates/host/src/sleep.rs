@@ -1,14 +1,14 @@
 //! Where cores wait when there is nothing to do.
 
 use std::io;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
-use parking_lot::Mutex;
+use oncue_sync::Mutex;
+use oncue_sync::atomic::AtomicUsize;
 
 use crate::lane::Lane;
 use crate::os;
@@ -60,6 +60,12 @@ impl Sleep {
             *is_watching = false;
             lanes.iter().for_each(|lane| _ = self.epoll.delete(&lane.socket));
         }
+    }
+
+    /// Whether a core that is asleep now would be woken.
+    #[cfg(all(test, shuttle))]
+    pub(crate) fn has_rung(&self) -> bool {
+        self.bell.read().is_ok()
     }
 
     /// Whoever finds the lock taken stays awake for another turn.

@@ -43,6 +43,8 @@ macro_rules! stats {
             pub cores: usize,
             $($(#[$core_doc])* pub $core: u64,)*
             $($(#[$protocol_doc])* pub $protocol: u64,)*
+            /// Calls, answers and datagrams that found a lane's mail full or stuck.
+            pub mail_turned_away: u64,
             /// The bytes that it has granted and not yet received.
             pub granted_bytes: u64,
             /// Each service, in the order added.

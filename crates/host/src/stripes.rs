@@ -1,11 +1,11 @@
 //! A bounded queue for many threads, in which nobody ever waits for another.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
+use oncue_sync::atomic::AtomicU64;
+use oncue_sync::{Mutex, MutexGuard};
 
 /// Long enough to outlast a holder that is running, which needs some tens of nanoseconds.
 pub(crate) const QUEUE_SPINS: usize = 32;
@@ -30,6 +30,7 @@ pub(crate) struct Stripes<T> {
     /// One bit for each stripe with something in it, changed under that stripe's lock.
     occupied: CachePadded<AtomicU64>,
     stripe_len_max: usize,
+    turned_away: AtomicU64,
 }
 
 impl<T> Stripes<T> {
@@ -39,6 +40,7 @@ impl<T> Stripes<T> {
             stripes: (0..count).map(|_| CachePadded::default()).collect(),
             occupied: CachePadded::default(),
             stripe_len_max: len_max.div_ceil(count),
+            turned_away: AtomicU64::new(0),
         }
     }
 
@@ -59,7 +61,12 @@ impl<T> Stripes<T> {
             }
             return Ok(());
         }
+        self.turned_away.fetch_add(1, Relaxed);
         Err(item)
+    }
+
+    pub(crate) fn turned_away(&self) -> u64 {
+        self.turned_away.load(Relaxed)
     }
 
     /// Takes from stripe `first` or a later one.
@@ -98,6 +105,7 @@ mod tests {
             [None, None, None, Some('e')]
         );
         assert_eq!(std::iter::from_fn(|| stripes.pop(0)).collect::<String>(), "bcd");
+        assert_eq!(stripes.turned_away(), 1);
         drop(stalled_holder);
         assert_eq!(stripes.pop(2), Some('a'));
         assert!(stripes.is_empty());

@@ -1,10 +1,10 @@
 //! Sums of work that every core changes and every core reads.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::Commitment;
+use oncue_sync::atomic::{AtomicI64, AtomicU64};
 
 /// A lane keeps changes smaller than this to itself. One cheap request coming and going then
 /// touches no shared memory, and a sum is out by at most this much for each lane that has work.

@@ -7,6 +7,8 @@
 
 mod capacity;
 mod cost;
+#[cfg(all(test, shuttle))]
+mod interleavings;
 mod ledger;
 mod picker;
 mod presence;

@@ -80,7 +80,10 @@ impl Shared {
     pub(crate) fn stats(&self) -> Stats {
         let servers = self.lanes.iter().map(|lane| lane.server.counters());
         let callers = self.dialer.callers.iter().map(|caller| caller.counters());
+        let turned_away = (self.lanes.iter().map(|lane| lane.server.mail_turned_away()))
+            .chain(self.dialer.callers.iter().map(|caller| caller.mail_turned_away()));
         Stats {
+            mail_turned_away: turned_away.sum(),
             granted_bytes: self.dialer.link.granted_bytes().into(),
             services: self.scheduler.loads().map(Into::into).collect(),
             ..Stats::gather(self.figures.iter().map(|it| &**it), servers.chain(callers).sum())

@@ -5,12 +5,12 @@ mod queue;
 mod station;
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Server, Time};
 use oncue_sched::rhythm::IDLE_WATCH;
+use oncue_sync::atomic::{AtomicU32, AtomicU64};
 use socket2::Socket;
 
 pub(crate) use self::halves::{Command, Completion, HostCaller};

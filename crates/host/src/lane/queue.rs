@@ -1,14 +1,14 @@
 //! The requests that a lane's core has taken in, by service.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use async_task::Runnable;
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Claim, Job, Time};
 use oncue_sched::rhythm::SHARE_QUEUE_AFTER;
-use parking_lot::Mutex;
+use oncue_sync::Mutex;
+use oncue_sync::atomic::AtomicU64;
 
 use crate::stripes::{QUEUE_SPINS, lock_briefly};
 

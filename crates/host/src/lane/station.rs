@@ -1,11 +1,11 @@
 //! A protocol machine that any core may drive, and that none waits for.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Arrival, Buffer, Counters, Machine, Time, Transmit};
-use parking_lot::{Mutex, MutexGuard};
+use oncue_sync::atomic::{AtomicBool, AtomicU64};
+use oncue_sync::{Mutex, MutexGuard};
 
 use crate::stripes::{Stripes, lock_briefly};
 
@@ -119,6 +119,10 @@ impl<M: Half> Station<M> {
         Some(has_transmit)
     }
 
+    pub(crate) fn mail_turned_away(&self) -> u64 {
+        self.mail.turned_away()
+    }
+
     /// This waits for the lock, so it is not for a core to call.
     pub(crate) fn visit<T>(&self, visit: impl FnOnce(&mut M) -> T) -> T {
         visit(&mut self.machine.lock())
@@ -139,7 +143,10 @@ impl<M: Half> Station<M> {
 
     pub(crate) fn drop_mail(&self) {
         while !self.mail.is_empty() {
-            drop(self.mail.pop(0));
+            if self.mail.pop(0).is_none() {
+                // It is in a stripe whose holder needs a CPU.
+                oncue_sync::yield_now();
+            }
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Making calls.
 
 mod batch;
+#[cfg(all(test, shuttle))]
+mod interleavings;
 mod pending;
 mod shard;
 

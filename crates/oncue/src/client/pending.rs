@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use oncue_host::Dialer;
-use parking_lot::Mutex;
+use oncue_sync::Mutex;
 
 use crate::method::Codec;
 use crate::{Buffer, CallError, ErrorKind, Outcome, Sink};
@@ -16,8 +16,11 @@ use crate::{Buffer, CallError, ErrorKind, Outcome, Sink};
 const SPARE_SLOTS_MAX: usize = 4096;
 const IDS_A_BLOCK: u64 = 1 << 20;
 
-thread_local! {
+oncue_sync::thread_local! {
     static SPARE_SLOTS: RefCell<Vec<Arc<Slot>>> = const { RefCell::new(Vec::new()) };
+}
+
+thread_local! {
     static NEXT_ID: Cell<u64> = const { Cell::new(0) };
 }
 

@@ -1,10 +1,10 @@
 //! The budget of one host's incoming link, shared by its lanes without a lock.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use oncue_sync::atomic::{AtomicU32, AtomicU64};
 
 use super::Rank;
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;

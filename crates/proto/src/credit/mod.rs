@@ -1,6 +1,8 @@
 //! Who may send what, and when: the link's budget, the prefix and the grant policies.
 
 mod downlink;
+#[cfg(all(test, shuttle))]
+mod interleavings;
 mod policy;
 mod prefix;
 
