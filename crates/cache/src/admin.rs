@@ -28,12 +28,21 @@ pub struct ReplicaStatus {
     pub log_end: (u64, u64),
     /// The index of the last entry that it applied.
     pub applied: u64,
+    /// Entries that are known to be committed, and that it has not applied.
+    pub lag: u64,
     /// How many keys it holds.
     pub keys: u64,
     /// What its keys and values take, overhead included.
     pub memory_bytes: u64,
     /// What keeps it from reads or writes, and what to do about that.
     pub problem: Option<String>,
+}
+
+impl ReplicaStatus {
+    /// Whether it has hit an internal error, and does nothing until its server is restarted.
+    pub fn has_stopped(&self) -> bool {
+        self.problem.as_deref() == Some(crate::server::STOPPED)
+    }
 }
 
 impl fmt::Display for ReplicaStatus {

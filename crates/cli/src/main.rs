@@ -1,6 +1,7 @@
 //! The `oncue` command.
 
 mod commands;
+mod logging;
 mod node;
 
 use std::process::ExitCode;

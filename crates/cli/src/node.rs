@@ -1,6 +1,6 @@
 //! What the commands that join a cluster have in common.
 
-use std::io::{ErrorKind, IsTerminal};
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,7 +9,6 @@ use anyhow::{Context, Result, anyhow};
 use oncue::{Config, Cores, Host, Secret};
 use oncue_cache::{Cache, Session, ShardMap};
 use tokio::net::TcpListener;
-use tracing_subscriber::EnvFilter;
 
 /// The one cache that `oncue up` makes.
 pub(crate) const DEFAULT_CACHE: &str = "default";
@@ -139,15 +138,6 @@ pub(crate) async fn listen(address: SocketAddr, flag: &str) -> Result<TcpListene
         }
         _ => anyhow!("cannot listen on {address}: {error}; change {flag}"),
     })
-}
-
-/// Warnings go to standard error. `RUST_LOG=info` shows more.
-pub(crate) fn start_logging() {
-    // The log store warns of the unused end of its last file at every start.
-    let filter =
-        EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,raft_engine=error".into());
-    let format = tracing_subscriber::fmt().with_ansi(std::io::stderr().is_terminal());
-    format.with_env_filter(filter).with_writer(std::io::stderr).init();
 }
 
 /// A tokio runtime for TCP. Calls have threads of their own.

@@ -4,8 +4,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use oncue_proto::Counters;
-use oncue_sched::ServiceLoad;
 use serde::{Deserialize, Serialize};
+
+use crate::ServiceStats;
 
 /// A figure that one core writes and any thread reads.
 #[derive(Default)]
@@ -28,8 +29,8 @@ impl Figure {
 /// Declares each figure once: the cores' own, with how they combine, and the protocol's.
 macro_rules! stats {
     (
-        cores { $($(#[$core_doc:meta])* $core:ident: $combine:expr,)* }
-        protocol { $($(#[$protocol_doc:meta])* $protocol:ident,)* }
+        cores { $($(#[doc = $core_doc:literal])* $core:ident: $combine:expr,)* }
+        protocol { $($(#[doc = $protocol_doc:literal])* $protocol:ident,)* }
     ) => {
         #[derive(Default)]
         pub(crate) struct CoreFigures {
@@ -41,8 +42,8 @@ macro_rules! stats {
         pub struct Stats {
             /// How many cores it has.
             pub cores: usize,
-            $($(#[$core_doc])* pub $core: u64,)*
-            $($(#[$protocol_doc])* pub $protocol: u64,)*
+            $($(#[doc = $core_doc])* pub $core: u64,)*
+            $($(#[doc = $protocol_doc])* pub $protocol: u64,)*
             /// Calls, answers and datagrams that found a lane's mail full or stuck.
             pub mail_turned_away: u64,
             /// The bytes that it has granted and not yet received.
@@ -52,6 +53,14 @@ macro_rules! stats {
         }
 
         impl Stats {
+            /// Each total and maximum, with its field's name and what it means.
+            pub fn figures(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
+                [
+                    $((stringify!($core), concat!($($core_doc),*), self.$core),)*
+                    $((stringify!($protocol), concat!($($protocol_doc),*), self.$protocol),)*
+                ].into_iter()
+            }
+
             pub(crate) fn gather<'a>(
                 cores: impl Iterator<Item = &'a CoreFigures>,
                 counters: Counters,
@@ -99,25 +108,5 @@ oncue_proto::with_counters! {
         unauthentic: u64::wrapping_add,
         /// Datagrams dropped because they seemed to be of another version of the wire format.
         wrong_version: u64::wrapping_add,
-    }
-}
-
-/// How one service is doing.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ServiceStats {
-    /// Its name.
-    pub name: String,
-    /// The cores that it can count on now. Its grants and refusals follow from this.
-    pub cores: f64,
-    /// The work that is granted, queued or running.
-    pub backlog_ns: u64,
-    /// The core time that it has used, the sending of its answers included.
-    pub used_ns: u64,
-}
-
-impl From<ServiceLoad> for ServiceStats {
-    fn from(load: ServiceLoad) -> Self {
-        let (backlog_ns, used_ns) = (load.backlog.as_nanos() as u64, load.used.as_nanos() as u64);
-        Self { name: load.name.into(), cores: load.cores, backlog_ns, used_ns }
     }
 }

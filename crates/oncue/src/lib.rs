@@ -34,7 +34,7 @@ pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_host::{
     CallError, Config, Cores, Error, ErrorKind, Outcome, Poller, Rotation, Secret, ServiceStats,
-    Sink, Stats, Unanswered, now,
+    Sink, Stats, Times, Unanswered, now,
 };
 pub use oncue_proto::{Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Time, UnknownChoice};
 pub use oncue_sched::Lending;

@@ -20,9 +20,11 @@ use std::net::{IpAddr, SocketAddr};
 
 pub use caller::{Call, Caller, Ending, Origin, REPLICAS_MAX, Replicas, Route};
 pub use counters::Counters;
-pub use credit::{Downlink, Grants, Prefix};
+pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;
-pub use server::{Answer, Claim, Commitment, Drain, Job, RequestHandle, Server, Target, Workers};
+pub use server::{
+    Answer, Claim, Commitment, Drain, Histogram, Job, RequestHandle, Server, Tally, Target, Workers,
+};
 pub use settings::{MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX};
 pub use support::{Buffer, Time, UnknownChoice};
 pub use wire::{

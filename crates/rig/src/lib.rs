@@ -23,6 +23,7 @@ mod error;
 mod network;
 mod process;
 mod sys;
+mod usage;
 
 pub use cleanup::clean_up_on_signals;
 pub use cluster_file::{ClusterFile, GatewayEntry, ServerEntry};
@@ -31,3 +32,4 @@ pub use disk::{Disk, DiskState, Scratch};
 pub use error::{Error, Result};
 pub use network::{Counters, Link, Loss, Network, Node, Role};
 pub use process::{Launch, Process, peak_rss_bytes};
+pub use usage::OwnUsage;

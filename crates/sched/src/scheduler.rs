@@ -44,6 +44,8 @@ pub struct ServiceLoad {
     pub cores: f64,
     /// The work that is granted, queued or running.
     pub backlog: Duration,
+    /// When one more request would start.
+    pub start_in: Duration,
     /// The core time that it has used in all.
     pub used: Duration,
 }
@@ -133,8 +135,26 @@ impl Scheduler {
             backlog: Duration::from_nanos(
                 self.ledger.backlog_ns(service, Commitment::Committed) as u64
             ),
+            start_in: self.predict(service, 0.0, Commitment::Announced),
             used: Duration::from_nanos(self.ledger.used_ns(service)),
         })
+    }
+
+    /// When a request would start, if those before it take `cost_ns` each.
+    fn predict(&self, service: usize, cost_ns: f32, behind: Commitment) -> Duration {
+        let mut backlog_ns = self.ledger.backlog_ns(service, Commitment::Committed);
+        if behind == Commitment::Announced {
+            backlog_ns += self.ledger.backlog_ns(service, Commitment::Announced);
+        }
+        // A request starts when one core is free, not when all are.
+        let start_ns =
+            |work_ns: f32, cores: f32| (work_ns - (cores.ceil() - 1.0) * cost_ns) / cores;
+        let mut latest_ns = start_ns(backlog_ns, self.cores[service].get());
+        if self.lending == Lending::Lent && latest_ns > 0.0 {
+            let work_ns = backlog_ns + self.interleaved_ns(service, backlog_ns);
+            latest_ns = latest_ns.max(start_ns(work_ns, self.capacity.get()));
+        }
+        Duration::from_nanos(latest_ns as u64)
     }
 
     /// The neighbours' committed work that fair sharing will run before `service` has worked off
@@ -162,20 +182,7 @@ impl Workers for Scheduler {
     }
 
     fn start_in(&self, target: Target, behind: Commitment) -> Duration {
-        let mut backlog_ns = self.ledger.backlog_ns(target.service, Commitment::Committed);
-        if behind == Commitment::Announced {
-            backlog_ns += self.ledger.backlog_ns(target.service, Commitment::Announced);
-        }
-        // A request starts when one core is free, not when all are.
-        let cost_ns = self.costs[target.method].mean_ns() as f32;
-        let start_ns =
-            |work_ns: f32, cores: f32| (work_ns - (cores.ceil() - 1.0) * cost_ns) / cores;
-        let mut latest_ns = start_ns(backlog_ns, self.cores[target.service].get());
-        if self.lending == Lending::Lent && latest_ns > 0.0 {
-            let work_ns = backlog_ns + self.interleaved_ns(target.service, backlog_ns);
-            latest_ns = latest_ns.max(start_ns(work_ns, self.capacity.get()));
-        }
-        Duration::from_nanos(latest_ns as u64)
+        self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind)
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

@@ -40,8 +40,10 @@ const MEMCACHED_TOOLS: Package =
 const PYMEMCACHE: Package =
     Package { name: "python3-pymemcache", probe: &[PYTHON, "-c", "import pymemcache"] };
 
+const PROMETHEUS: Package = Package { name: "prometheus", probe: &["promtool", "--version"] };
+
 /// Every package that the tests use.
-pub const PACKAGES: &[Package] = &[IPROUTE, NFTABLES, MEMCACHED_TOOLS, PYMEMCACHE];
+pub const PACKAGES: &[Package] = &[IPROUTE, NFTABLES, MEMCACHED_TOOLS, PYMEMCACHE, PROMETHEUS];
 
 impl Package {
     /// Whether the tests can use it now.
@@ -63,6 +65,8 @@ pub enum Need {
     Memccapable,
     /// The `pymemcache` module, for [`PYTHON`].
     Pymemcache,
+    /// The `promtool` program.
+    Promtool,
 }
 
 impl Need {
@@ -78,6 +82,7 @@ impl Need {
                 return (!succeeds(&["sh", "-c", probe])).then_some("root and a loop device");
             }
             Need::Memccapable => &[MEMCACHED_TOOLS],
+            Need::Promtool => &[PROMETHEUS],
             Need::Pymemcache => &[PYMEMCACHE],
         };
         packages.iter().find(|package| !package.is_installed()).map(|package| package.name)

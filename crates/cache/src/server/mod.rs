@@ -36,6 +36,7 @@ use self::disk::Disk;
 use self::engine::{Engine, Queues};
 use self::links::Links;
 use self::shared::{Shared, Slot};
+pub(crate) use self::status::STOPPED;
 use self::workers::Worker;
 use crate::wire::STORE_SERVICE;
 use crate::{Error, ReplicaStatus};

@@ -5,7 +5,7 @@ use oncue_store::{Problem, Status};
 use super::shared::{Shared, Slot};
 use crate::ReplicaStatus;
 
-pub(super) const STOPPED: &str = "the replica stopped on an internal error; see the server's \
+pub(crate) const STOPPED: &str = "the replica stopped on an internal error; see the server's \
     output, and restart it, with an empty data folder if that happens again";
 
 pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
@@ -30,6 +30,7 @@ fn describe(slot: &Slot) -> ReplicaStatus {
         disk: status.disk,
         log_end: (status.last_term, status.last_index),
         applied: status.applied,
+        lag: status.lag,
         keys: status.keys,
         memory_bytes: status.memory_bytes,
         problem,

@@ -5,6 +5,7 @@ use std::num::NonZero;
 
 use anyhow::Result;
 
+use crate::logging::LogFlags;
 use crate::node::{self, CacheFlags, HostFlags};
 
 /// For reads and for writes. A write may wait behind the rest of its pipeline.
@@ -28,10 +29,12 @@ pub(crate) struct Arguments {
     timeout_ms: Option<u64>,
     #[command(flatten)]
     host: HostFlags,
+    #[command(flatten)]
+    log: LogFlags,
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    node::start_logging();
+    arguments.log.start();
     let runtime = node::runtime(arguments.connection_threads.get())?;
     let listener = runtime.block_on(node::listen(arguments.listen, "--listen"))?;
     let timeouts_ms = arguments.timeout_ms.map_or(TIMEOUTS_MS, |both| (both, both));

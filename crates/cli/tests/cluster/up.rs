@@ -89,4 +89,20 @@ fn metrics_count_the_keys_and_the_calls() {
     };
     wait_until("every replica has every key", || total("oncue_replica_keys") == 50.0);
     assert!(total("oncue_calls_answered_total") > 0.0);
+    let answered = r#"oncue_service_requests_total{service="default",outcome="answered"}"#;
+    assert!(total(answered) > 0.0);
+    assert_eq!(total(r#"oncue_service_latency_seconds_count{service="default"}"#), total(answered));
+    assert_eq!(
+        total(r#"oncue_service_core_wait_seconds_count{service="default"}"#),
+        total(answered)
+    );
+    assert!(cluster.http(0, "/healthz").starts_with("HTTP/1.0 200"));
+
+    if require(Need::Promtool) {
+        let page = folder.path().join("metrics");
+        std::fs::write(&page, cluster.http(0, "/metrics").split_once("\r\n\r\n").unwrap().1)
+            .unwrap();
+        let input = std::fs::File::open(page).unwrap();
+        printed(Command::new("promtool").args(["check", "metrics"]).stdin(input).output().unwrap());
+    }
 }

@@ -1,5 +1,6 @@
 //! All that a host's cores have in common.
 
+use std::iter::zip;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -9,8 +10,9 @@ use oncue_sched::Scheduler;
 
 use super::review::{Presence, Review};
 use crate::lane::{Lane, Work};
+use crate::service_stats::CoreWaits;
 use crate::stats::CoreFigures;
-use crate::{Config, Dialer, Handler, Poller, Stats};
+use crate::{Config, Dialer, Handler, Poller, ServiceStats, Stats};
 
 pub(crate) struct Shared {
     pub(super) config: Config,
@@ -25,6 +27,8 @@ pub(crate) struct Shared {
     pub(super) review: Review,
     pub(super) presences: Box<[CachePadded<Presence>]>,
     pub(super) figures: Box<[CachePadded<CoreFigures>]>,
+    /// By core, then by service.
+    pub(super) waits: Box<[Box<[CoreWaits]>]>,
 }
 
 impl Shared {
@@ -37,7 +41,9 @@ impl Shared {
         pollers: Vec<Arc<dyn Poller>>,
     ) -> Self {
         let cores = config.cores.count();
+        let waits = |_| scheduler.loads().map(|_| CoreWaits::default()).collect();
         Self {
+            waits: (0..cores).map(waits).collect(),
             tasks: handlers.iter().map(|_| CachePadded::default()).collect(),
             handlers: handlers.into_iter().flatten().collect(),
             pollers: pollers.into(),
@@ -77,6 +83,21 @@ impl Shared {
         self.lanes.iter().any(|lane| lane.server.visit(|server| server.has_unfinished_requests()))
     }
 
+    fn service_stats(&self) -> Vec<ServiceStats> {
+        let settings = self.config.settings();
+        let mut services: Vec<_> =
+            self.scheduler.loads().map(|load| ServiceStats::new(load, &settings)).collect();
+        for lane in &self.lanes {
+            lane.server.visit(|server| {
+                zip(&mut services, server.tallies()).for_each(|(it, tally)| it.add_lane(tally))
+            });
+        }
+        for waits in &self.waits {
+            zip(&mut services, waits).for_each(|(it, waits)| it.add_core(waits));
+        }
+        services
+    }
+
     pub(crate) fn stats(&self) -> Stats {
         let servers = self.lanes.iter().map(|lane| lane.server.counters());
         let callers = self.dialer.callers.iter().map(|caller| caller.counters());
@@ -85,7 +106,7 @@ impl Shared {
         Stats {
             mail_turned_away: turned_away.sum(),
             granted_bytes: self.dialer.link.granted_bytes().into(),
-            services: self.scheduler.loads().map(Into::into).collect(),
+            services: self.service_stats(),
             ..Stats::gather(self.figures.iter().map(|it| &**it), servers.chain(callers).sum())
         }
     }

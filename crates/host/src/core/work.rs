@@ -109,6 +109,7 @@ impl Core<'_> {
         });
         let longest_ns = &self.figures.core_wait_max_ns;
         longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
+        shared.waits[self.index][claim.target.service].record(waited.as_nanos() as u64);
         shared.presences[self.index].calls.add(1);
         (claim, true)
     }

@@ -11,8 +11,7 @@ use std::time::Duration;
 pub use downlink::Downlink;
 pub use policy::Grants;
 pub(crate) use policy::{Candidate, Outlook, Rank};
-pub use prefix::Prefix;
-pub(crate) use prefix::prefix_budget;
+pub use prefix::{Prefix, prefix_budget};
 
 /// How soon a lane looks again at messages that it could not grant. What they wait for, a core or
 /// room on the link, is freed on other lanes without a word.

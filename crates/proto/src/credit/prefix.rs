@@ -21,7 +21,7 @@ pub enum Prefix {
 crate::spelled!(Prefix { Adaptive => "adaptive", Fixed => "fixed" });
 
 /// The prefix for a service whose next request would start in `start_in`.
-pub(crate) fn prefix_budget(settings: &Settings, start_in: Duration) -> u32 {
+pub fn prefix_budget(settings: &Settings, start_in: Duration) -> u32 {
     if settings.prefix == Prefix::Fixed {
         return settings.packet_prefix_bytes();
     }

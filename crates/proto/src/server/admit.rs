@@ -136,6 +136,7 @@ impl Server {
             target: self.workers.find(announce.method),
             start_in: Duration::ZERO,
             response_grant: announce.response_grant,
+            timed_from: Some(at),
             forget_at,
             held_bytes: 0,
             is_sending: false,

@@ -135,6 +135,7 @@ impl Server {
             self.workers.release(announced.expect("a request in line has a claim"));
         }
         self.counters.grants += 1;
+        self.tallies.count(self.requests[key].target, |tally| tally.grants += 1);
         self.renew_lease(now, key);
         self.send(key);
     }

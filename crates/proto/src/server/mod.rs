@@ -10,6 +10,7 @@ mod grant;
 mod receive;
 mod request;
 mod session;
+mod tally;
 mod transmit;
 mod workers;
 
@@ -24,6 +25,8 @@ pub use self::drain::Drain;
 use self::grant::Line;
 use self::request::{Request, Stage};
 use self::session::Sessions;
+use self::tally::Tallies;
+pub use self::tally::{Histogram, Tally};
 pub use self::workers::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
 use crate::support::Timers;
 use crate::wire::Reason;
@@ -47,6 +50,7 @@ pub struct Server {
     next_serial: u64,
     drain: Drain,
     counters: Counters,
+    tallies: Tallies,
 }
 
 impl Server {
@@ -74,6 +78,7 @@ impl Server {
             next_serial: 0,
             drain: Drain::Staying,
             counters: Counters::default(),
+            tallies: Tallies::default(),
         }
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Request {
     /// response reports that, which saves a second look at what all cores share.
     pub(super) start_in: Duration,
     pub(super) response_grant: u32,
+    /// When its announcement reached the kernel, until its latency has been counted.
+    pub(super) timed_from: Option<Time>,
     pub(super) forget_at: Time,
     pub(super) held_bytes: usize,
     /// Whether it is in its session's queue of things to send.
@@ -80,6 +82,10 @@ impl Server {
             );
             return self.respond(key, Status::TooLarge, message.into_bytes().into());
         }
+        self.tallies.count(self.requests[key].target, |tally| match status {
+            Status::Ok => tally.answered += 1,
+            _ => tally.failed += 1,
+        });
         let outbound = Outbound::new(body.len() as u32, self.requests[key].response_grant);
         self.hold_bytes(key, body.len());
         self.enter(key, Stage::Answered(Answered { status, body, outbound, owes_reply: true }));
@@ -93,6 +99,11 @@ impl Server {
 
     /// Frees all but the record that the attempt has been here.
     pub(super) fn discard(&mut self, key: usize, reason: Reason) {
+        self.tallies.count(self.requests[key].target, |tally| match reason {
+            Reason::Busy => tally.refused += 1,
+            Reason::Declined | Reason::Deflected => tally.redirected += 1,
+            Reason::Forgotten => {}
+        });
         self.hold_bytes(key, 0);
         self.enter(key, Stage::Refused(reason));
     }

@@ -65,6 +65,11 @@ impl Server {
         {
             let Some(request) = session.requests.get(attempt) else { continue };
             let request = &mut self.requests[request];
+            if matches!(request.stage, Stage::Answered(_))
+                && let Some(from) = request.timed_from.take()
+            {
+                self.tallies.count(request.target, |tally| tally.latency.record(now - from));
+            }
             request.is_sending =
                 !pack_request(request, &mut packer, &reporter, &mut self.counters.resends);
             if request.is_sending {

@@ -18,6 +18,8 @@ pub struct Status {
     pub last_index: u64,
     /// The index of the last entry that it applied.
     pub applied: u64,
+    /// Entries that a peer, or its own log, has shown to be committed, and that it has not applied.
+    pub lag: u64,
     /// How many keys it holds.
     pub keys: u64,
     /// What its keys and values take, overhead included.
@@ -57,10 +59,18 @@ impl Replica {
             last_term: self.log_end().term,
             last_index: self.log_end().index,
             applied: self.state.summary.index,
+            lag: self.highest_commit().saturating_sub(self.state.summary.index),
             keys: self.state.table.keys(),
             memory_bytes: self.memory_bytes(),
             problem: self.problem(ready),
         }
+    }
+
+    fn highest_commit(&self) -> u64 {
+        let standings = self.peers.iter().filter_map(|peer| peer.standing);
+        let commits =
+            standings.filter(|it| it.history == self.promises.history).map(|it| it.commit);
+        commits.fold(self.node.raft.raft_log.committed, u64::max)
     }
 
     fn problem(&self, ready: bool) -> Option<Problem> {

@@ -16,7 +16,7 @@ const FINISH_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Waits for SIGTERM or SIGINT, and then moves first the lead and then the calls to other servers.
 /// Until this is called, those signals end the process at once.
-pub(super) fn on_signal(Running { host, server, is_draining }: &Running) -> Result<()> {
+pub(super) fn on_signal(Running { host, server, is_draining, .. }: &Running) -> Result<()> {
     Signals::new([SIGTERM, SIGINT]).context("cannot catch signals")?.forever().next();
     let started = Instant::now();
     is_draining.store(true, Relaxed);

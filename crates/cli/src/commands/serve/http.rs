@@ -1,4 +1,4 @@
-//! `/ready` and `/metrics`.
+//! `/healthz`, `/ready`, `/metrics` and `/stats`.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -19,7 +19,11 @@ pub(super) type Shared = Arc<OnceLock<Running>>;
 type Unavailable = (StatusCode, String);
 
 pub(super) async fn serve(listener: TcpListener, running: Shared) -> std::io::Result<()> {
-    let routes = Router::new().route("/ready", get(ready)).route("/metrics", get(scrape));
+    let routes = Router::new()
+        .route("/healthz", get(healthy))
+        .route("/ready", get(ready))
+        .route("/metrics", get(scrape))
+        .route("/stats", get(stats));
     axum::serve(listener, routes.with_state(running)).await
 }
 
@@ -29,6 +33,16 @@ fn unavailable(reason: String) -> Unavailable {
 
 fn loaded(running: &Shared) -> Result<&Running, Unavailable> {
     running.get().ok_or_else(|| unavailable("loading its disk\n".into()))
+}
+
+/// Fails only if a restart would help. A server that is loading, or that waits for its peers, must
+/// be left alone: each restart makes its replicas suspect again.
+async fn healthy(State(running): State<Shared>) -> Result<&'static str, Unavailable> {
+    let replicas = running.get().map(|running| running.server.status()).unwrap_or_default();
+    match replicas.iter().find(|replica| replica.has_stopped()) {
+        Some(replica) => Err(unavailable(format!("{replica}\n"))),
+        None => Ok("ok\n"),
+    }
 }
 
 async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailable> {
@@ -44,8 +58,12 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
 }
 
 async fn scrape(State(running): State<Shared>) -> Result<impl IntoResponse, Unavailable> {
-    let Running { host, server, .. } = loaded(&running)?;
-    let text = metrics::render(&host.stats(), &server.status())
-        .map_err(|error| unavailable(error.to_string()))?;
-    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
+    let text = metrics::render(&loaded(&running)?.snapshot());
+    Ok(([(CONTENT_TYPE, oncue_metrics::CONTENT_TYPE)], text))
+}
+
+/// The same figures as JSON, for `oncue top`.
+async fn stats(State(running): State<Shared>) -> Result<impl IntoResponse, Unavailable> {
+    let json = serde_json::to_string(&loaded(&running)?.snapshot());
+    Ok(([(CONTENT_TYPE, "application/json")], json.expect("a snapshot is plain data")))
 }

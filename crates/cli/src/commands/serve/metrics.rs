@@ -1,83 +1,37 @@
-//! A server's figures, in Prometheus's text format.
+//! What a server of the store adds to its host's figures.
 
-use oncue::Stats;
 use oncue_cache::ReplicaStatus;
-use prometheus::{Counter, CounterVec, Gauge, GaugeVec, Opts, Registry, Result, TextEncoder};
+use oncue_metrics::Page;
 
-/// The host keeps its own totals, so the registry lasts for one scrape.
-pub(super) fn render(stats: &Stats, replicas: &[ReplicaStatus]) -> Result<String> {
-    let registry = Registry::new_custom(Some("oncue".into()), None)?;
-    add_host(&registry, stats)?;
-    add_replicas(&registry, replicas)?;
-    TextEncoder::new().encode_to_string(&registry.gather())
+use super::Snapshot;
+
+pub(super) fn render(snapshot: &Snapshot) -> String {
+    let mut page = Page::of(&snapshot.host);
+    let version = [("version", env!("CARGO_PKG_VERSION"))];
+    page.gauge("build_info", "The version that is running.", &version, 1.0);
+    page.gauge("draining", "1 once it has been told to stop.", &[], snapshot.is_draining.into());
+    let help = "The fingerprints of the secret's keys. The first one seals.";
+    page.gauge("secret_info", help, &[("keys", &snapshot.secret_keys.join(" "))], 1.0);
+    let help = "The process's resident memory.";
+    page.gauge("resident_memory_bytes", help, &[], snapshot.process.resident_bytes as f64);
+    let help = "The CPU time of all the process's threads.";
+    page.counter("process_cpu_seconds", help, &[], snapshot.process.cpu_ns as f64 / 1e9);
+    snapshot.replicas.iter().for_each(|replica| add_replica(&mut page, replica));
+    page.to_string()
 }
 
-fn seconds(nanoseconds: u64) -> f64 {
-    nanoseconds as f64 / 1e9
-}
-
-fn add_host(registry: &Registry, stats: &Stats) -> Result<()> {
-    let counters = [
-        ("calls_answered_total", "Calls that this host answered.", stats.calls_answered as f64),
-        ("sends_total", "Sends, single or segmented.", stats.sends as f64),
-        ("core_moves_total", "Moves of a core between services.", stats.core_moves as f64),
-        (
-            "refused_after_admission_total",
-            "Calls refused for having waited too long.",
-            stats.refused_after_admission as f64,
-        ),
-        ("socket_drops_total", "Datagrams that found a socket full.", stats.socket_drops as f64),
-        (
-            "stalled_seconds_total",
-            "Time in which a polling core did not run.",
-            seconds(stats.stalled_ns),
-        ),
-    ];
-    for (name, help, value) in counters {
-        let counter = Counter::new(name, help)?;
-        counter.inc_by(value);
-        registry.register(Box::new(counter))?;
-    }
-
-    let gauges = [
-        ("cores", "Threads that carry calls.", stats.cores as f64),
-        (
-            "core_wait_max_seconds",
-            "The longest wait for a core so far.",
-            seconds(stats.core_wait_max_ns),
-        ),
-    ];
-    for (name, help, value) in gauges {
-        let gauge = Gauge::new(name, help)?;
-        gauge.set(value);
-        registry.register(Box::new(gauge))?;
-    }
-
-    let cpu =
-        CounterVec::new(Opts::new("cpu_seconds_total", "The cores' time, by use."), &["use"])?;
-    let uses = [
-        ("handlers", stats.handlers_ns),
-        ("transport", stats.transport_ns),
-        ("polling", stats.polling_ns),
-    ];
-    for (name, nanoseconds) in uses {
-        cpu.with_label_values(&[name]).inc_by(seconds(nanoseconds));
-    }
-    registry.register(Box::new(cpu))
-}
-
-fn add_replicas(registry: &Registry, replicas: &[ReplicaStatus]) -> Result<()> {
-    let add = |name: &str, help: &str, value: fn(&ReplicaStatus) -> f64| {
-        let gauges = GaugeVec::new(Opts::new(name, help), &["cache", "shard"])?;
-        for replica in replicas {
-            let labels = [replica.cache.to_string(), replica.shard.to_string()];
-            gauges.with_label_values(&labels).set(value(replica));
-        }
-        registry.register(Box::new(gauges))
+fn add_replica(page: &mut Page, replica: &ReplicaStatus) {
+    let shard = replica.shard.to_string();
+    let labels = [("cache", &*replica.cache), ("shard", &shard)];
+    let mut add = |name: &str, help, value: u64| {
+        page.gauge(&format!("replica_{name}"), help, &labels, value as f64)
     };
-    add("replica_ready", "1 once it has caught up.", |replica| replica.ready.into())?;
-    add("replica_leads", "1 while it leads its shard.", |replica| replica.leads.into())?;
-    add("replica_applied_index", "The last log entry applied.", |replica| replica.applied as f64)?;
-    add("replica_keys", "Keys held.", |replica| replica.keys as f64)?;
-    add("replica_memory_bytes", "Memory that its keys take.", |replica| replica.memory_bytes as f64)
+    add("ready", "1 once it has caught up.", replica.ready.into());
+    add("leads", "1 while it leads its shard.", replica.leads.into());
+    add("problem", "1 while `oncue shard status` has advice.", replica.problem.is_some().into());
+    add("term", "The term of its last entry, which rises with elections.", replica.log_end.0);
+    add("applied_index", "The last log entry applied.", replica.applied);
+    add("lag_entries", "Entries known to be committed and not yet applied.", replica.lag);
+    add("keys", "Keys held.", replica.keys);
+    add("memory_bytes", "Memory that its keys take.", replica.memory_bytes);
 }

@@ -1,9 +1,11 @@
 //! `oncue serve`: one server of the store.
 
 mod drain;
+mod events;
 pub(crate) mod file;
 mod http;
 mod metrics;
+mod snapshot;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,10 +14,12 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use oncue::{Config, Host};
+use oncue::{Config, Host, Secret};
 use oncue_bench::node::{guest_read_hook, guest_service};
 use oncue_cache::{Server, ServerConfig, ShardMap};
 
+pub(crate) use self::snapshot::Snapshot;
+use crate::logging::LogFlags;
 use crate::node::{self, HostFlags, MapFlag};
 
 #[derive(clap::Args)]
@@ -34,7 +38,7 @@ pub(crate) struct Arguments {
     /// Where it keeps its data.
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// Where it serves /ready and /metrics.
+    /// Where it serves /metrics, /ready and /healthz.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     http: SocketAddr,
     /// Writes are refused beyond this much data [default: 4096].
@@ -48,6 +52,8 @@ pub(crate) struct Arguments {
     benchmarks: bool,
     #[command(flatten)]
     host: HostFlags,
+    #[command(flatten)]
+    log: LogFlags,
 }
 
 impl Arguments {
@@ -69,6 +75,8 @@ impl Arguments {
 
 /// A server that has loaded its disk and takes calls.
 struct Running {
+    name: String,
+    secret: Secret,
     host: Host,
     server: Server,
     is_draining: AtomicBool,
@@ -76,14 +84,16 @@ struct Running {
 
 /// Runs until it is told to stop. Whatever it has confirmed is on disk, so killing it is safe too.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    node::start_logging();
+    arguments.log.start();
     let runtime = node::runtime(1)?;
     // First, so that `/ready` says "not yet" while a large disk loads.
     let listener = runtime.block_on(node::listen(arguments.http, "--http"))?;
     let running = http::Shared::default();
     runtime.spawn(http::serve(listener, running.clone()));
     let started = start(arguments, running.clone())?;
-    drain::on_signal(running.get_or_init(|| started))?;
+    let started = running.get_or_init(|| started);
+    runtime.spawn(events::log_changes(running.clone()));
+    drain::on_signal(started)?;
     // Freeing every key, one by one, would take seconds.
     std::mem::forget(running);
     Ok(())
@@ -91,6 +101,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
 fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let ((map, config), name) = (arguments.resolve()?, &arguments.name);
+    let (secret, version) = (config.secret.clone(), env!("CARGO_PKG_VERSION"));
+    tracing::info!(name, version, address = %config.listen, cores = ?config.cores, "starting");
     let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
@@ -105,5 +117,6 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let server = Server::start(config, binding.client())?;
     let binding =
         server.services().into_iter().fold(binding, |binding, service| binding.service(service));
-    Ok(Running { host: binding.start()?, server, is_draining: AtomicBool::new(false) })
+    let (host, is_draining) = (binding.start()?, AtomicBool::new(false));
+    Ok(Running { name: name.clone(), secret, host, server, is_draining })
 }

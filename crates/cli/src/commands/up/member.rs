@@ -44,7 +44,7 @@ pub(super) fn server_address(node: &Node) -> SocketAddr {
 fn launch(subcommand: &str, folder: &Folder, node: &Node) -> Result<Launch> {
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let arguments: [OsString; 3] = [subcommand.into(), "--map".into(), folder.map_file().into()];
-    Ok(Launch::new(program).args(arguments).on(node))
+    Ok(Launch::new(program).args(arguments).args(["--log-level=warn"]).on(node))
 }
 
 impl<'a> Member<'a> {

@@ -1,0 +1,55 @@
+//! Logs what changes. It looks once a second from outside, so no call ever waits for a log.
+
+use std::time::Duration;
+
+use oncue::Stats;
+use oncue_cache::ReplicaStatus;
+
+use super::{Snapshot, http};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Overload lasts, and a line for each second of it would bury the rest.
+const LOOKS_A_SUMMARY: u64 = 10;
+
+pub(super) async fn log_changes(running: http::Shared) {
+    let Some(running) = running.get() else { return };
+    let (mut replicas, mut summarised) = (Vec::new(), Snapshot::default());
+    for look in 1.. {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let before = std::mem::replace(&mut replicas, running.server.status());
+        replicas.iter().filter(|it| !before.iter().any(|old| is_alike(it, old))).for_each(log_role);
+        if look % LOOKS_A_SUMMARY == 0 {
+            let before = std::mem::replace(&mut summarised, running.snapshot());
+            log_trouble(&before.host, &summarised.host);
+        }
+    }
+}
+
+fn is_alike(one: &ReplicaStatus, other: &ReplicaStatus) -> bool {
+    (&one.cache, one.shard, one.leads, &one.problem)
+        == (&other.cache, other.shard, other.leads, &other.problem)
+}
+
+fn log_role(ReplicaStatus { cache, shard, leads, log_end, problem, .. }: &ReplicaStatus) {
+    match problem {
+        Some(problem) => tracing::warn!(cache, shard, problem, "a replica has a problem"),
+        None => tracing::info!(cache, shard, leads, term = log_end.0, "a replica is ready"),
+    }
+}
+
+fn log_trouble(before: &Stats, after: &Stats) {
+    let drops = after.socket_drops - before.socket_drops;
+    if drops > 0 {
+        tracing::warn!(drops, "sockets overflowed; run `oncue doctor`");
+    }
+    for (index, service) in after.services.iter().enumerate() {
+        let refused = service.refused - before.services.get(index).map_or(0, |it| it.refused);
+        if refused > 0 {
+            tracing::info!(
+                service = service.name,
+                refused,
+                "requests were refused; see `oncue top`"
+            );
+        }
+    }
+}

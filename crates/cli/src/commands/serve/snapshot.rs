@@ -1,0 +1,36 @@
+//! All that a server says of itself.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use oncue::Stats;
+use oncue_cache::ReplicaStatus;
+use oncue_rig::OwnUsage;
+use serde::{Deserialize, Serialize};
+
+use super::Running;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub(crate) name: String,
+    /// On the server's monotonic clock.
+    pub(crate) at_ns: u64,
+    pub(crate) is_draining: bool,
+    pub(crate) secret_keys: Vec<String>,
+    pub(crate) process: OwnUsage,
+    pub(crate) host: Stats,
+    pub(crate) replicas: Vec<ReplicaStatus>,
+}
+
+impl Running {
+    pub(super) fn snapshot(&self) -> Snapshot {
+        Snapshot {
+            name: self.name.clone(),
+            at_ns: oncue::now().as_nanos(),
+            is_draining: self.is_draining.load(Relaxed),
+            secret_keys: self.secret.fingerprints(),
+            process: OwnUsage::now(),
+            host: self.host.stats(),
+            replicas: self.server.status(),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! How each of a host's services is doing.
+
+use std::time::Duration;
+
+use oncue_proto::{Histogram, Settings, Tally, prefix_budget};
+use oncue_sched::ServiceLoad;
+use serde::{Deserialize, Serialize};
+
+use crate::stats::Figure;
+
+/// How one service is doing now, and its totals since the host started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServiceStats {
+    /// Its name.
+    pub name: String,
+    /// The cores that it can count on now. Its grants and refusals follow from this.
+    pub cores: f64,
+    /// The work that is granted, queued or running.
+    pub backlog_ns: u64,
+    /// When one more request would start.
+    pub predicted_start_ns: u64,
+    /// How much of a request its callers are told to send without a grant.
+    pub prefix_bytes: u32,
+    /// The core time that it has used, the sending of its answers included.
+    pub used_ns: u64,
+    /// Requests that its handlers answered.
+    pub answered: u64,
+    /// Requests that were answered with an error.
+    pub failed: u64,
+    /// Requests that were refused for overload.
+    pub refused: u64,
+    /// Requests that were sent on to another replica.
+    pub redirected: u64,
+    /// Grants given for its requests' bytes.
+    pub grants: u64,
+    /// From a request's first datagram reaching the kernel to its response being sent.
+    pub latency: Times,
+    /// From a request's last byte reaching the kernel to its handler starting.
+    pub core_wait: Times,
+}
+
+/// Counts of times, in buckets that double.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Times {
+    /// One for each of [`Times::bounds`], and a last for all that is longer.
+    pub counts: [u64; Histogram::BUCKETS],
+    /// All of them, added up.
+    pub sum_ns: u64,
+}
+
+impl Times {
+    /// Where each bucket ends.
+    pub fn bounds() -> impl Iterator<Item = Duration> {
+        Histogram::bounds()
+    }
+
+    fn add(&mut self, counts: impl IntoIterator<Item = u64>, sum_ns: u64) {
+        self.counts.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+        self.sum_ns = self.sum_ns.wrapping_add(sum_ns);
+    }
+}
+
+/// How long one service's requests waited for one core, which is the only one to write here.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct CoreWaits {
+    counts: [Figure; Histogram::BUCKETS],
+    sum_ns: Figure,
+}
+
+impl CoreWaits {
+    pub(crate) fn record(&self, wait_ns: u64) {
+        self.counts[Histogram::bucket_of(wait_ns)].add(1);
+        self.sum_ns.add(wait_ns);
+    }
+}
+
+impl ServiceStats {
+    pub(crate) fn new(load: ServiceLoad, settings: &Settings) -> Self {
+        Self {
+            name: load.name.into(),
+            cores: load.cores,
+            backlog_ns: load.backlog.as_nanos() as u64,
+            predicted_start_ns: load.start_in.as_nanos() as u64,
+            prefix_bytes: prefix_budget(settings, load.start_in),
+            used_ns: load.used.as_nanos() as u64,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn add_lane(&mut self, tally: &Tally) {
+        self.answered += tally.answered;
+        self.failed += tally.failed;
+        self.refused += tally.refused;
+        self.redirected += tally.redirected;
+        self.grants += tally.grants;
+        self.latency.add(tally.latency.counts, tally.latency.sum_ns);
+    }
+
+    pub(crate) fn add_core(&mut self, waits: &CoreWaits) {
+        self.core_wait.add(waits.counts.iter().map(Figure::get), waits.sum_ns.get());
+    }
+}

@@ -1,0 +1,63 @@
+//! The names of a host's figures.
+
+use oncue::{ServiceStats, Stats};
+
+use crate::{Page, seconds};
+
+impl Page {
+    /// All that a host knows of itself and of its services.
+    pub fn of(stats: &Stats) -> Self {
+        let mut page = Self::default();
+        page.gauge("cores", "Threads that carry calls.", &[], stats.cores as f64);
+        let help = "Bytes granted and not yet received.";
+        page.gauge("granted_bytes", help, &[], stats.granted_bytes as f64);
+        for (name, help, value) in stats.figures() {
+            let (name, value) = match name.strip_suffix("_ns") {
+                Some(stem) => (format!("{stem}_seconds"), seconds(value)),
+                None => (name.into(), value as f64),
+            };
+            let add = if name.contains("_max") { Self::gauge } else { Self::counter };
+            add(&mut page, &name, help.trim(), &[], value);
+        }
+        for service in &stats.services {
+            page.add_state(service);
+            page.add_totals(service);
+        }
+        page
+    }
+
+    fn add_state(&mut self, service: &ServiceStats) {
+        let mut add = |name: &str, help, value| {
+            self.gauge(&format!("service_{name}"), help, &[("service", &service.name)], value)
+        };
+        add("cores", "The cores that it can count on now.", service.cores);
+        add("backlog_seconds", "Work granted, queued or running.", seconds(service.backlog_ns));
+        let start = seconds(service.predicted_start_ns);
+        add("predicted_start_seconds", "When one more request would start.", start);
+        let prefix = service.prefix_bytes.into();
+        add("prefix_bytes", "How much of a request may come without a grant.", prefix);
+    }
+
+    fn add_totals(&mut self, service: &ServiceStats) {
+        let label = ("service", &*service.name);
+        let outcomes = [
+            ("answered", service.answered),
+            ("failed", service.failed),
+            ("refused", service.refused),
+            ("redirected", service.redirected),
+        ];
+        for (outcome, count) in outcomes {
+            let labels = [label, ("outcome", outcome)];
+            self.counter("service_requests", "Requests, by how they ended.", &labels, count as f64);
+        }
+        let help = "Grants given for its requests' bytes.";
+        self.counter("service_grants", help, &[label], service.grants as f64);
+        let help = "Core time used. Its rate is the cores that the service holds.";
+        self.counter("service_cpu_seconds", help, &[label], seconds(service.used_ns));
+        let help =
+            "From a request's first datagram reaching the kernel to its response being sent.";
+        self.histogram("service_latency_seconds", help, &[label], &service.latency);
+        let help = "From a request's last byte reaching the kernel to its handler starting.";
+        self.histogram("service_core_wait_seconds", help, &[label], &service.core_wait);
+    }
+}
