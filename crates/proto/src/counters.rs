@@ -41,8 +41,20 @@ macro_rules! with_counters {
             deflected,
             /// Requests refused once they were whole.
             refused_whole,
-            /// Requests, calls and peers turned away because a table was full.
+            /// Requests, calls and sessions turned away because a table, or their peer's share of it, was full.
             turned_away,
+            /// Requests refused because their peer keeps sending nothing for its grants.
+            refused_on_probation,
+            /// Announcements and replies of more than the largest message.
+            oversized,
+            /// Pieces of data dropped for lying beyond their grant, or for leaving too many gaps.
+            stray_pieces,
+            /// Datagrams dropped because they had been here before, or were too late to tell.
+            replayed,
+            /// Datagrams dropped because their lane was busy and had no room for more mail.
+            mail_dropped,
+            /// Resets and refusals left unsent because too many were waiting.
+            unanswered,
             /// Calls refused by their own caller, because their servers have been overloaded for a while.
             shed,
             /// Probes sent for attempts that made no progress.

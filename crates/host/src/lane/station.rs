@@ -37,6 +37,7 @@ pub(crate) struct Station<M: Half> {
     machine: Mutex<M>,
     /// For whoever next holds the lock.
     mail: Stripes<Mail<M::Input>>,
+    mail_dropped: AtomicU64,
     due: CachePadded<Due>,
 }
 
@@ -51,7 +52,12 @@ struct Due {
 impl<M: Half> Station<M> {
     pub(crate) fn new(machine: M) -> Self {
         let due = Due { at_ns: AtomicU64::new(u64::MAX), is_kicked: AtomicBool::new(false) };
-        Self { machine: Mutex::new(machine), mail: Stripes::new(4, MAIL_MAX), due: due.into() }
+        Self {
+            machine: Mutex::new(machine),
+            mail: Stripes::new(4, MAIL_MAX),
+            mail_dropped: AtomicU64::new(0),
+            due: due.into(),
+        }
     }
 
     pub(crate) fn due_at(&self) -> Time {
@@ -87,7 +93,9 @@ impl<M: Half> Station<M> {
             machine.handle_datagram(now, arrival, datagram);
             self.due.at_ns.store(0, Relaxed);
         } else {
-            let _ = self.mail.push(0, Mail::Datagram(arrival, datagram.into()));
+            if self.mail.push(0, Mail::Datagram(arrival, datagram.into())).is_err() {
+                self.mail_dropped.fetch_add(1, Relaxed);
+            }
             self.kick();
         }
     }
@@ -130,7 +138,7 @@ impl<M: Half> Station<M> {
 
     /// As [`visit`](Self::visit).
     pub(crate) fn counters(&self) -> Counters {
-        self.machine.lock().counters()
+        Counters { mail_dropped: self.mail_dropped.load(Relaxed), ..self.machine.lock().counters() }
     }
 
     /// Drops all mail, and the machine in favour of `empty`. For when the cores have stopped.

@@ -65,7 +65,12 @@ impl<T> Caller<T> {
         let session_key = self.sessions.find_or_open(now, (route, detour), from, &mut self.random);
         let session = &mut self.sessions[session_key];
 
-        let (prefix_bytes, first_grant) = unscheduled(&self.settings, now, call, route);
+        let (prefix_bytes, mut first_grant) = unscheduled(&self.settings, now, call, route);
+        if !session.is_bound() && !call.is_write {
+            // A server cannot tell a first contact from a recording of one, with any source address.
+            first_grant.bytes =
+                first_grant.bytes.min(prefix_budget(&self.settings, Duration::ZERO));
+        }
         let patience = origin.patience(call.method, call.deadline - now);
         // A server may hold an announcement without a word, and then it is least in need of a hedge.
         let is_held = (prefix_bytes as usize) < call.payload.len();

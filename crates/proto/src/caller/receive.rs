@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Caller, Ending};
-use crate::message::Inbound;
+use crate::message::{Inbound, Piece};
 use crate::wire::{self, Direction, Frame, Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
 
@@ -18,11 +18,17 @@ impl<T> Caller<T> {
         let (header, frames) = wire::open(datagram, Direction::ToCaller)?;
         // Our incarnation is a nonce: whoever echoes it has heard from this very session.
         let key = self.sessions.find(header.caller).filter(|_| header.server != 0)?;
-        self.sessions[key].heard_at = now;
-        self.sessions[key].route.note_heard();
-        if !self.sessions[key].is_bound() {
+        let session = &mut self.sessions[key];
+        let is_another = session.is_bound() && session.header.server != header.server;
+        if !is_another && !session.seen.is_first(header.number) {
+            self.counters.replayed += 1;
+            return Some(());
+        }
+        session.heard_at = now;
+        session.route.note_heard();
+        if !session.is_bound() {
             self.bind(key, header.server);
-        } else if self.sessions[key].header.server != header.server {
+        } else if is_another {
             self.on_reset(now, key);
             return Some(());
         }
@@ -66,18 +72,19 @@ impl<T> Caller<T> {
                 attempt.request.resend(start..end);
                 self.send(key);
             }
-            Frame::Reply { status, size, report, .. }
-                if attempt.response.is_none() && size as usize <= MESSAGE_BYTES_MAX =>
-            {
+            Frame::Reply { size, .. } if size as usize > MESSAGE_BYTES_MAX => {
+                self.counters.oversized += 1;
+            }
+            Frame::Reply { status, size, report, .. } if attempt.response.is_none() => {
                 self.note_report(now, key, report, None);
                 self.on_reply(now, key, status, size);
             }
             Frame::Data { offset, .. } => {
                 let link = &self.calls[attempt.call].call.replicas.origin.link;
-                if let Some((_, inbound)) = &mut attempt.response
-                    && inbound.insert(offset, bytes, link)
-                {
-                    self.on_response_progress(now, key);
+                match attempt.response.as_mut().map(|(_, it)| it.insert(offset, bytes, link)) {
+                    Some(Piece::New) => self.on_response_progress(now, key),
+                    Some(Piece::Stray) => self.counters.stray_pieces += 1,
+                    Some(Piece::Repeated) | None => {}
                 }
             }
             Frame::Refuse { reason, retry_after, report, .. } => {

@@ -12,7 +12,7 @@ use slab::Slab;
 
 use super::Route;
 use crate::Time;
-use crate::support::{Rota, Timers, Window};
+use crate::support::{Rota, Seen, Timers, Window};
 use crate::wire::{Header, Incarnation};
 
 /// Shorter than a server keeps an idle session.
@@ -33,6 +33,7 @@ pub(super) struct Session {
     pub(super) cancels: Vec<u64>,
     pub(super) owes_ping: bool,
     pub(super) heard_at: Time,
+    pub(super) seen: Seen,
     /// How many lanes past the route's own this session reaches the server on.
     detour: u8,
 }
@@ -85,6 +86,7 @@ impl Sessions {
                 cancels: Vec::new(),
                 owes_ping: false,
                 heard_at: Time::ZERO,
+                seen: Seen::default(),
                 detour,
             });
             self.key_of_incarnation.insert(header.caller, key);

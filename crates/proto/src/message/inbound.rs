@@ -10,6 +10,16 @@ use crate::{Buffer, Time};
 /// Pieces that would leave more gaps than this are dropped, and asked for again later.
 const ISLANDS_MAX: usize = 128;
 
+/// What became of a piece of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Piece {
+    /// Some of it had not come before.
+    New,
+    Repeated,
+    /// It was not granted, or it would leave too many gaps.
+    Stray,
+}
+
 pub(crate) struct Inbound {
     bytes: Buffer,
     size: u32,
@@ -61,15 +71,18 @@ impl Inbound {
         std::mem::take(&mut self.bytes)
     }
 
-    /// Stores a piece and returns its credit. Says whether any of it was new.
-    pub(crate) fn insert(&mut self, offset: u32, piece: &[u8], link: &Downlink) -> bool {
+    /// Stores a piece and returns its credit.
+    pub(crate) fn insert(&mut self, offset: u32, piece: &[u8], link: &Downlink) -> Piece {
         let (start, end) = (offset as usize, offset as usize + piece.len());
-        if piece.is_empty() || end > self.granted as usize || end <= self.contiguous as usize {
-            return false;
+        if piece.is_empty() || end > self.granted as usize {
+            return Piece::Stray;
+        }
+        if end <= self.contiguous as usize {
+            return Piece::Repeated;
         }
         let missing_before = self.missing_bytes();
         if !self.mark(offset..end as u32) {
-            return false;
+            return Piece::Stray;
         }
         self.bytes.reserve(self.granted as usize - self.bytes.len());
         if start == self.bytes.len() {
@@ -79,7 +92,7 @@ impl Inbound {
             self.bytes[start..end].copy_from_slice(piece);
         }
         self.hold(self.credit.min(self.outstanding_bytes()), link);
-        self.missing_bytes() < missing_before
+        if self.missing_bytes() < missing_before { Piece::New } else { Piece::Repeated }
     }
 
     /// The credit that a grant would take now; zero while a further grant is not worth a send.
@@ -178,7 +191,7 @@ mod tests {
             for (start, length) in pieces {
                 let range = start..start + length;
                 let is_news = arrived.get(range.clone()).is_some_and(|flags| flags.contains(&false));
-                prop_assert_eq!(inbound.insert(start as u32, &message[range.clone()], &link), is_news);
+                prop_assert_eq!(inbound.insert(start as u32, &message[range.clone()], &link) == Piece::New, is_news);
                 if is_news {
                     arrived[range].fill(true);
                 }

@@ -3,7 +3,7 @@
 mod inbound;
 mod outbound;
 
-pub(crate) use inbound::Inbound;
+pub(crate) use inbound::{Inbound, Piece};
 pub(crate) use outbound::Outbound;
 
 /// How many missing ranges are asked for, and remembered by the sender, at once.

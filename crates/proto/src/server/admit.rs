@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::peers::is_within_share;
 use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::message::Inbound;
@@ -35,14 +36,13 @@ impl Server {
             self.discard(key, Reason::Declined);
             return self.send(key);
         }
-        let size = announce.size as usize;
-        if size > MESSAGE_BYTES_MAX || self.held_bytes + size > HELD_BYTES_MAX {
-            self.counters.turned_away += 1;
+        let (size, prefix) = (announce.size as usize, announce.prefix.min(self.prefix_bytes_max()));
+        let needs_grant = prefix < announce.size;
+        if !self.has_room_for(session, size) || needs_grant && !self.may_claim(now, session) {
             return self.refuse(key);
         }
-        let needs_grant = announce.prefix < announce.size;
         if needs_grant {
-            self.link.book_unscheduled(now, announce.prefix);
+            self.link.book_unscheduled(now, prefix);
         }
         if announce.kind == Kind::MovableRead && self.deflects(key, target) {
             return;
@@ -53,7 +53,7 @@ impl Server {
         }
         self.hold_bytes(key, size);
         self.requests[key].stage = Stage::Arriving(Arriving {
-            inbound: Inbound::new(announce.size, announce.prefix),
+            inbound: Inbound::new(announce.size, prefix),
             target,
             priority: announce.priority,
             announced_at: now,
@@ -61,6 +61,7 @@ impl Server {
             claim: None,
             is_in_line: false,
             was_granted: false,
+            granted_at: Time::ZERO,
             held: Duration::ZERO,
             timed_grant: None,
         });
@@ -91,6 +92,26 @@ impl Server {
         self.jobs.push_back(Job { handle, claim, payload, arrived_at, deadline, priority });
     }
 
+    /// The most that a caller with these settings would send unasked. The rest needs a grant,
+    /// whatever the announcement claims.
+    fn prefix_bytes_max(&self) -> u32 {
+        if !self.settings.grants.policy().is_scheduled() {
+            return u32::MAX;
+        }
+        self.settings.standing_prefix_bytes().max(self.settings.packet_prefix_bytes())
+    }
+
+    fn has_room_for(&mut self, session: usize, bytes: usize) -> bool {
+        if bytes > MESSAGE_BYTES_MAX {
+            self.counters.oversized += 1;
+            return false;
+        }
+        let held_bytes = self.sessions.peer(session).held_bytes;
+        let has_room = is_within_share(held_bytes, bytes, (self.held_bytes, HELD_BYTES_MAX));
+        self.counters.turned_away += u64::from(!has_room);
+        has_room
+    }
+
     /// Sends a read on to another replica, if it would wait long here.
     fn deflects(&mut self, key: usize, target: Target) -> bool {
         let start_in = self.workers.start_in(target, Commitment::Announced);
@@ -117,12 +138,14 @@ impl Server {
 
     /// Makes the attempt's record, or turns it away if it may not have one.
     fn record(&mut self, at: Time, session_key: usize, announce: &Announce) -> Option<usize> {
+        let held = self.sessions.peer(session_key).requests;
+        let has_room = is_within_share(held, 1, (self.requests.len(), REQUESTS_MAX));
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         // The last number is never used, so that the watermark can always pass a used one.
         if attempt < session.forgotten_before || attempt == u64::MAX {
             return self.turn_away(session_key, attempt, Reason::Forgotten);
         }
-        if self.requests.len() >= REQUESTS_MAX || session.requests.len() >= REQUESTS_A_SESSION_MAX {
+        if !has_room || session.requests.len() >= REQUESTS_A_SESSION_MAX {
             session.forgotten_before = attempt + 1;
             self.counters.turned_away += 1;
             return self.turn_away(session_key, attempt, Reason::Busy);
@@ -143,6 +166,7 @@ impl Server {
             stage: Stage::Refused(Reason::Busy),
         });
         session.requests.insert(attempt, key);
+        self.sessions.peer(session_key).requests += 1;
         self.timers.set(key, forget_at);
         Some(key)
     }
@@ -151,6 +175,8 @@ impl Server {
         let refusals = &mut self.sessions[session].turned_away;
         if refusals.len() < TURNED_AWAY_MAX {
             refusals.push((attempt, reason));
+        } else {
+            self.counters.unanswered += 1;
         }
         self.sessions.ready.join(session);
         None

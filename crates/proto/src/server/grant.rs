@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::request::{Arriving, Stage};
+use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Server, Target};
 use crate::Time;
 use crate::credit::{Candidate, Outlook, RECONSIDER_AFTER, Rank};
@@ -15,6 +15,9 @@ const LINE_MAX: usize = 1024;
 const EARLY_BY: Duration = Duration::from_micros(50);
 
 const LEASE_MIN: Duration = Duration::from_micros(500);
+
+/// New bytes renew a grant's lease this often at most, so that a trickle cannot keep its credit.
+const LEASES_A_GRANT_MAX: u32 = 8;
 
 pub(super) struct Line {
     keys: Vec<usize>,
@@ -51,17 +54,21 @@ impl Line {
 
 impl Server {
     pub(super) fn join_line(&mut self, now: Time, key: usize) {
-        let forget_at = self.requests[key].forget_at;
-        let arriving = self.requests[key].arriving();
-        if arriving.is_in_line {
+        let Request { session, forget_at, .. } = self.requests[key];
+        if self.requests[key].arriving().is_in_line {
             return;
         }
+        if self.requests[key].arriving().claim.is_none() && !self.may_claim(now, session) {
+            return self.refuse(key);
+        }
+        let arriving = self.requests[key].arriving();
         if self.line.keys.len() >= LINE_MAX {
             self.counters.turned_away += 1;
             return self.refuse(key);
         }
         arriving.is_in_line = true;
         if arriving.claim.is_none() {
+            self.sessions.peer(session).claims += 1;
             arriving.claim =
                 Some(self.workers.claim(self.lane, arriving.target, Commitment::Announced));
         }
@@ -71,6 +78,12 @@ impl Server {
         }
         self.line.keys.push(key);
         self.line.reconsider_at = now;
+    }
+
+    pub(super) fn may_claim(&mut self, now: Time, session: usize) -> bool {
+        let may_claim = self.sessions.peer(session).may_claim(now);
+        self.counters.refused_on_probation += u64::from(!may_claim);
+        may_claim
     }
 
     /// Grants the best requests in line, for as long as the policy and the link allow.
@@ -124,7 +137,7 @@ impl Server {
     fn give_grant(&mut self, now: Time, key: usize) {
         self.line.leave(key);
         let arriving = self.requests[key].arriving();
-        arriving.is_in_line = false;
+        (arriving.is_in_line, arriving.granted_at) = (false, now);
         arriving.inbound.grant(now, &self.link);
         if !std::mem::replace(&mut arriving.was_granted, true) {
             (arriving.timed_grant, arriving.held) = (Some(now), now - arriving.announced_at);
@@ -146,8 +159,11 @@ impl Server {
         if let Some(granted_at) = arriving.timed_grant.take() {
             self.line.measure(now - granted_at);
         }
-        if !arriving.was_granted || arriving.inbound.is_whole() {
+        if !arriving.was_granted {
             return;
+        }
+        if arriving.inbound.is_whole() {
+            return self.sessions.peer(self.requests[key].session).note_granted_request_whole();
         }
         let inbound = &arriving.inbound;
         let wants_more = !inbound.is_all_granted() && inbound.credit_wanted(&self.link) > 0;
@@ -158,22 +174,28 @@ impl Server {
     }
 
     fn renew_lease(&mut self, now: Time, key: usize) {
-        self.timers.set(key, self.requests[key].forget_at.min(now + self.line.lease()));
+        let (request, lease) = (&mut self.requests[key], self.line.lease());
+        let latest = request.arriving().granted_at + LEASES_A_GRANT_MAX * lease;
+        self.timers.set(key, request.forget_at.min(latest).min(now + lease));
     }
 
     /// An announcement has been held too long, or a lease has run out.
-    pub(super) fn stop_waiting(&mut self, key: usize) {
-        self.timers.set(key, self.requests[key].forget_at);
+    pub(super) fn stop_waiting(&mut self, now: Time, key: usize) {
+        let Request { session, forget_at, .. } = self.requests[key];
+        self.timers.set(key, forget_at);
         let arriving = self.requests[key].arriving();
         if !arriving.was_granted {
             self.counters.refused_early += 1;
             return self.refuse(key);
         }
-        self.counters.leases_expired += u64::from(arriving.inbound.holds_credit());
+        if arriving.inbound.holds_credit() {
+            self.counters.leases_expired += 1;
+            self.sessions.peer(session).note_wasted_grant(now);
+        }
         arriving.inbound.release(&self.link);
         // If it is in line then the wait is ours, not the sender's.
         if let Some(claim) = arriving.claim.take_if(|_| !arriving.is_in_line) {
-            self.workers.release(claim);
+            self.release_claim(key, claim);
         }
     }
 }

@@ -3,10 +3,12 @@
 //! A request moves through the stages in `request.rs`. `receive.rs` moves it on a caller's frames,
 //! `admit.rs` decides whether it may run, `grant.rs` when its bytes may come, and `transmit.rs`
 //! says all that on the wire. The server never retransmits by itself: callers probe.
+//! `peers.rs` keeps any one caller from taking it all.
 
 mod admit;
 mod drain;
 mod grant;
+mod peers;
 mod receive;
 mod request;
 mod session;
@@ -111,6 +113,11 @@ impl Server {
         self.requests.len()
     }
 
+    /// How many callers are remembered.
+    pub fn open_sessions(&self) -> usize {
+        self.sessions.len()
+    }
+
     /// The bytes of the requests and responses that are held.
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
@@ -129,7 +136,7 @@ impl Machine for Server {
             if self.requests[key].forget_at <= now {
                 self.forget(key);
             } else {
-                self.stop_waiting(key);
+                self.stop_waiting(now, key);
             }
         }
         self.sessions.expire(now);

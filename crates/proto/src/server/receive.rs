@@ -3,6 +3,7 @@
 use super::Server;
 use super::request::Stage;
 use super::session::Lookup;
+use crate::message::Piece;
 use crate::wire::{self, Announce, Direction, Frame, Kind, Reason};
 use crate::{Arrival, Time};
 
@@ -11,7 +12,14 @@ impl Server {
         let (header, frames) = wire::open(datagram, Direction::ToServer)?;
         let session = match self.sessions.look_up(now, &header, arrival, &mut self.random) {
             Lookup::Found(session) => session,
-            Lookup::Stale => return None,
+            Lookup::Replayed => {
+                self.counters.replayed += 1;
+                return Some(());
+            }
+            Lookup::Stale { is_reset } => {
+                self.counters.unanswered += u64::from(!is_reset);
+                return None;
+            }
             Lookup::Full => {
                 self.counters.turned_away += 1;
                 return None;
@@ -28,6 +36,7 @@ impl Server {
                 _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
             }
         }
+        self.sessions.trim_if_large(now, session);
         Some(())
     }
 
@@ -42,7 +51,9 @@ impl Server {
         let key = self.sessions[session].requests.get(frame.attempt()?)?;
         match (frame, &mut self.requests[key].stage) {
             (Frame::Data { offset, .. }, Stage::Arriving(arriving)) => {
-                if !arriving.inbound.insert(offset, bytes, &self.link) {
+                let piece = arriving.inbound.insert(offset, bytes, &self.link);
+                if piece != Piece::New {
+                    self.counters.stray_pieces += u64::from(piece == Piece::Stray);
                     return None;
                 }
                 let is_whole = arriving.inbound.is_whole();

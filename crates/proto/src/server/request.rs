@@ -50,6 +50,8 @@ pub(super) struct Arriving {
     pub(super) claim: Option<Claim>,
     pub(super) is_in_line: bool,
     pub(super) was_granted: bool,
+    /// When it was last granted.
+    pub(super) granted_at: Time,
     /// How long it waited for its first grant.
     pub(super) held: Duration,
     /// When the first grant was given, until the first byte answers it.
@@ -113,6 +115,7 @@ impl Server {
         self.discard(key, Reason::Forgotten);
         self.timers.cancel(key);
         let request = self.requests.remove(key);
+        self.sessions.peer(request.session).requests -= 1;
         let session = &mut self.sessions[request.session];
         session.requests.remove(request.attempt);
         session.forgotten_before = session.forgotten_before.max(request.attempt.saturating_add(1));
@@ -136,16 +139,24 @@ impl Server {
     fn release(&mut self, key: usize, arriving: &mut Arriving) {
         arriving.inbound.release(&self.link);
         if let Some(claim) = arriving.claim.take() {
-            self.workers.release(claim);
+            self.release_claim(key, claim);
         }
         if arriving.is_in_line {
             self.line.leave(key);
         }
     }
 
+    pub(super) fn release_claim(&mut self, key: usize, claim: Claim) {
+        self.sessions.peer(self.requests[key].session).claims -= 1;
+        self.workers.release(claim);
+    }
+
     pub(super) fn hold_bytes(&mut self, key: usize, bytes: usize) {
-        self.held_bytes -= std::mem::replace(&mut self.requests[key].held_bytes, bytes);
-        self.held_bytes += bytes;
+        let request = &mut self.requests[key];
+        let before = std::mem::replace(&mut request.held_bytes, bytes);
+        let peer = self.sessions.peer(request.session);
+        peer.held_bytes = peer.held_bytes - before + bytes;
+        self.held_bytes = self.held_bytes - before + bytes;
     }
 
     /// Queues the request to say whatever its stage has to say.

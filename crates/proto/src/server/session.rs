@@ -9,7 +9,8 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::support::{Rota, Timers, Window};
+use super::peers::{Peer, Peers, is_within_share};
+use crate::support::{Rota, Seen, Timers, Window};
 use crate::wire::{Header, Incarnation, Reason};
 use crate::{Arrival, Time};
 
@@ -18,6 +19,11 @@ const RESETS_MAX: usize = 64;
 
 /// Longer than a caller keeps an idle session, so that a live caller is never surprised.
 const IDLE_MAX: Duration = Duration::from_secs(90);
+
+/// A session's queues that have grown beyond this many entries are trimmed after a while, or else
+/// every session could keep the memory of its largest burst.
+const ENTRIES_KEPT: usize = 64;
+const TRIM_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) type Path = (SocketAddr, Option<IpAddr>);
 
@@ -37,12 +43,22 @@ pub(super) struct Session {
     pub(super) turned_away: Vec<(u64, Reason)>,
     pub(super) owes_pong: bool,
     heard_at: Time,
+    seen: Seen,
+    peer: usize,
+    is_due_a_trim: bool,
+}
+
+impl Session {
+    fn is_large(&self) -> bool {
+        self.requests.capacity().max(self.sending.capacity()) > ENTRIES_KEPT
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Sessions {
     slab: Slab<Session>,
     key_of_caller: FxHashMap<Incarnation, usize>,
+    peers: Peers,
     expiries: Timers,
     /// Sessions with something to send, served in turn.
     pub(super) ready: Rota,
@@ -52,7 +68,11 @@ pub(super) struct Sessions {
 
 pub(super) enum Lookup {
     Found(usize),
-    Stale,
+    Replayed,
+    /// It is for another incarnation.
+    Stale {
+        is_reset: bool,
+    },
     Full,
 }
 
@@ -69,19 +89,46 @@ impl Sessions {
         let known = self.key_of_caller.get(&header.caller).copied();
         match known {
             Some(key) if header.server == 0 || header.server == self[key].header.server => {
+                if !self[key].seen.is_first(header.number) {
+                    return Lookup::Replayed;
+                }
                 self[key].heard_at = now;
                 Lookup::Found(key)
             }
             _ if header.server != 0 => {
-                if self.resets.len() < RESETS_MAX {
+                let is_reset = self.resets.len() < RESETS_MAX;
+                if is_reset {
                     // Under the incarnation that was asked for, it would repeat that one's nonce.
                     self.resets.push_back((header.answer(new_incarnation(random)), path));
                 }
-                Lookup::Stale
+                Lookup::Stale { is_reset }
             }
-            _ if self.slab.len() >= SESSIONS_MAX => Lookup::Full,
-            _ => Lookup::Found(self.open(now, header.answer(new_incarnation(random)), path)),
+            _ if !self.has_room_for(path.0.ip()) => Lookup::Full,
+            _ => {
+                let key = self.open(now, header.answer(new_incarnation(random)), path);
+                self[key].seen.is_first(header.number);
+                Lookup::Found(key)
+            }
         }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.slab.len()
+    }
+
+    /// The machine that a session is with.
+    pub(super) fn peer(&mut self, key: usize) -> &mut Peer {
+        &mut self.peers[self.slab[key].peer]
+    }
+
+    pub(super) fn trim_if_large(&mut self, now: Time, key: usize) {
+        if self[key].is_large() && !std::mem::replace(&mut self[key].is_due_a_trim, true) {
+            self.expiries.set(key, now + TRIM_AFTER);
+        }
+    }
+
+    fn has_room_for(&self, address: IpAddr) -> bool {
+        is_within_share(self.peers.sessions_of(address), 1, (self.slab.len(), SESSIONS_MAX))
     }
 
     fn open(&mut self, now: Time, header: Header, path: Path) -> usize {
@@ -96,6 +143,9 @@ impl Sessions {
             turned_away: Vec::new(),
             owes_pong: false,
             heard_at: now,
+            seen: Seen::default(),
+            peer: self.peers.add_session(path.0.ip()),
+            is_due_a_trim: false,
         });
         self.key_of_caller.insert(header.caller, key);
         self.expiries.set(key, now + IDLE_MAX);
@@ -113,14 +163,21 @@ impl Sessions {
 
     pub(super) fn expire(&mut self, now: Time) {
         while let Some(key) = self.expiries.pop_due(now) {
-            let session = &self[key];
-            if session.heard_at + IDLE_MAX > now {
+            let session = &mut self.slab[key];
+            session.requests.shrink_to(ENTRIES_KEPT);
+            session.sending.shrink_to(ENTRIES_KEPT);
+            session.is_due_a_trim = session.is_large();
+            if session.is_due_a_trim {
+                self.expiries.set(key, now + TRIM_AFTER);
+            } else if session.heard_at + IDLE_MAX > now {
                 self.expiries.set(key, session.heard_at + IDLE_MAX);
             } else if session.requests.len() > 0 {
                 self.expiries.set(key, now + IDLE_MAX);
             } else {
                 self.ready.leave(key);
-                self.key_of_caller.remove(&self.slab.remove(key).header.caller);
+                let session = self.slab.remove(key);
+                self.key_of_caller.remove(&session.header.caller);
+                self.peers.remove_session(session.peer);
             }
         }
     }

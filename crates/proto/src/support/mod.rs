@@ -3,6 +3,7 @@
 mod buffer;
 mod choice;
 mod rota;
+mod seen;
 mod time;
 mod timers;
 mod window;
@@ -10,6 +11,7 @@ mod window;
 pub use buffer::Buffer;
 pub use choice::UnknownChoice;
 pub(crate) use rota::Rota;
+pub(crate) use seen::Seen;
 pub use time::Time;
 pub(crate) use timers::Timers;
 pub(crate) use window::Window;

@@ -11,6 +11,14 @@ impl Window {
         self.0.len()
     }
 
+    pub(crate) fn capacity(&self) -> usize {
+        self.0.capacity()
+    }
+
+    pub(crate) fn shrink_to(&mut self, capacity: usize) {
+        self.0.shrink_to(capacity);
+    }
+
     pub(crate) fn oldest(&self) -> Option<(u64, usize)> {
         self.0.front().copied()
     }

@@ -5,6 +5,7 @@
 
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 
 use aegis::aegis256::Aegis256;
 use arrayvec::ArrayVec;
@@ -12,12 +13,15 @@ use arrayvec::ArrayVec;
 use super::field::Field;
 use super::header::VERSION;
 use super::{Address, Direction, Header, TRAILER_BYTES, Transmit};
+use crate::MTU_RANGE;
 
 /// 256 random bits.
 pub type Key = [u8; 32];
 
 /// The most keys that a host holds: the old and the new, during a rotation.
 pub const KEYS_MAX: usize = 2;
+
+const DATAGRAM_BYTES: RangeInclusive<usize> = Header::BYTES + TRAILER_BYTES..=*MTU_RANGE.end();
 
 /// An IPv6 address and a port.
 const NAME_BYTES: usize = 18;
@@ -101,7 +105,7 @@ impl fmt::Debug for Keys {
 /// Every version starts with its number and the direction.
 fn header_of(sealed: &[u8]) -> Result<Header, Rejection> {
     match *sealed {
-        _ if sealed.len() < Header::BYTES + TRAILER_BYTES => Err(Rejection::Unauthentic),
+        _ if !DATAGRAM_BYTES.contains(&sealed.len()) => Err(Rejection::Unauthentic),
         [version, 1 | 2, ..] if version != VERSION => Err(Rejection::Version(version)),
         _ => Header::parse(&mut &*sealed).ok_or(Rejection::Unauthentic),
     }

@@ -25,7 +25,7 @@ fn unscheduled_bytes(world: &mut World) -> usize {
 fn a_small_call_is_one_datagram_each_way_even_on_first_contact() {
     let mut world = world(Grants::Cpu, 1);
     for (count, method) in (1..).zip([READ, WRITE, READ]) {
-        let call = world.call(0, method, (100, 1200));
+        let call = world.call(0, method, (100, if count == 1 { 600 } else { 1200 }));
         world.run_for(micros(70));
         assert!(world.is_answered(call));
         world.run_for(micros(100_000));
