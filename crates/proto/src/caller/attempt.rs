@@ -42,6 +42,7 @@ pub(super) struct Attempt {
     pub(super) may_be_repaired: bool,
     /// How often it has been overdue since the last progress.
     rounds: u32,
+    first_gap: Option<u32>,
 }
 
 impl Attempt {
@@ -97,6 +98,7 @@ impl<T> Caller<T> {
             has_progressed: false,
             may_be_repaired: false,
             rounds: 0,
+            first_gap: None,
         });
         session.attempts.insert(session.next_attempt, key);
         session.next_attempt += 1;
@@ -133,6 +135,25 @@ impl<T> Caller<T> {
             if !attempt.request.is_all_sent() || attempt.response.is_some() {
                 self.sessions.ready.join(attempt.session);
             }
+        }
+    }
+
+    /// Ends any backing off, which brings the next probe forward.
+    pub(super) fn note_progress(&mut self, now: Time, key: usize) {
+        let attempt = &mut self.attempts[key];
+        let had_backed_off = attempt.rounds > 0;
+        attempt.note_progress(now);
+        if had_backed_off {
+            self.set_timer(self.attempts[key].call);
+        }
+    }
+
+    /// A first gap that is further on than the last shows that the request is getting through.
+    pub(super) fn note_gap(&mut self, now: Time, key: usize, start: u32) {
+        let attempt = &mut self.attempts[key];
+        if attempt.rounds > 0 && Some(start) > attempt.first_gap {
+            attempt.first_gap = Some(start);
+            self.note_progress(now, key);
         }
     }
 

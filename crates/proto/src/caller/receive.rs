@@ -63,13 +63,14 @@ impl<T> Caller<T> {
         match frame {
             _ if !attempt.was_announced => {}
             Frame::Grant { limit, .. } if attempt.request.grant(limit) => {
-                attempt.note_progress(now);
+                self.note_progress(now, key);
                 self.send(key);
             }
             // The request was there before the probe was.
             Frame::Running { .. } => attempt.may_be_repaired = false,
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
+                self.note_gap(now, key, start);
                 self.send(key);
             }
             Frame::Reply { size, .. } if size as usize > MESSAGE_BYTES_MAX => {
@@ -125,8 +126,8 @@ impl<T> Caller<T> {
     }
 
     fn on_response_progress(&mut self, now: Time, key: usize) {
+        self.note_progress(now, key);
         let attempt = &mut self.attempts[key];
-        attempt.note_progress(now);
         let (status, inbound) = attempt.response.as_mut().expect("a response has begun");
         if inbound.is_whole() {
             let (status, body) = (*status, inbound.take_bytes());

@@ -80,6 +80,10 @@ impl<'a> Packer<'a> {
         self.datagrams_left > 0
     }
 
+    pub(crate) fn datagram_bytes(&self) -> usize {
+        self.transmit.datagram_bytes
+    }
+
     pub(crate) fn frame(&mut self, frame: Frame) {
         assert!(self.make_room(frame.encoded_bytes()), "has_room was not checked");
         frame.write(&mut self.advance(frame.encoded_bytes()));
