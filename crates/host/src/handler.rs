@@ -10,6 +10,8 @@ use oncue_sched::ServiceSpec;
 pub struct Request {
     /// Its bytes.
     pub payload: Buffer,
+    /// Whether they end with a trace context.
+    pub is_traced: bool,
     /// When its caller stops waiting.
     pub deadline: Time,
     /// Its page's priority.

@@ -28,8 +28,9 @@ mod client;
 mod host;
 mod method;
 mod service;
+mod trace;
 
-pub use client::{Batch, Client, FanOut, Pending, Shard};
+pub use client::{Answering, Batch, Client, Endpoint, FanOut, Pending, Shard};
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_host::{
@@ -39,3 +40,4 @@ pub use oncue_host::{
 pub use oncue_proto::{Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Time, UnknownChoice};
 pub use oncue_sched::Lending;
 pub use service::{Context, Failure, Service};
+pub use trace::Trace;

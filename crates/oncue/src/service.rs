@@ -8,7 +8,7 @@ use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
 use crate::method::Codec;
-use crate::{Client, Error, Method, Time, Unanswered};
+use crate::{Client, Error, Method, Time, Trace, Unanswered};
 
 /// Why a handler gives no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +33,7 @@ pub struct Context {
     client: Arc<Client>,
     deadline: Time,
     priority: u8,
+    trace: Option<Arc<Trace>>,
 }
 
 impl Context {
@@ -41,9 +42,14 @@ impl Context {
         self.deadline
     }
 
-    /// A client whose calls have this one's deadline and page.
+    /// The trace context that came with the call, if any did.
+    pub fn trace(&self) -> Option<&Trace> {
+        self.trace.as_deref()
+    }
+
+    /// A client whose calls have this one's deadline, page and trace context.
     pub fn client(&self) -> Client {
-        self.client.nested(self.deadline, self.priority)
+        self.client.nested(self.deadline, self.priority, self.trace.clone())
     }
 
     /// Lets other requests have this core. A handler that computes for long should do this every
@@ -121,11 +127,12 @@ impl Service {
             self.stray = Some(format!("{method:?}"));
         }
         self.spec.methods.push(MethodSpec { name: method.name, is_write: method.is_write });
-        self.handlers.push(Box::new(move |context, payload| match (method.request.decode)(payload) {
-            Ok(request) => start(context, request),
-            Err(error) => {
-                let text = format!("{method:?} cannot read the request ({error}); give both sides the same types");
-                Started::Done(Answer::Response(Status::Undecodable, text.into_bytes().into()))
+        self.handlers.push(Box::new(move |context, payload| {
+            match (method.request.decode)(payload) {
+                Ok(request) => start(context, request),
+                Err(error) => undecodable(format!(
+                    "{method:?} cannot read the request ({error}); give both sides the same types"
+                )),
             }
         }));
         self
@@ -140,14 +147,24 @@ impl Service {
         }
         let bind = |handler: Unbound| -> Handler {
             let client = client.clone();
-            Box::new(move |RawRequest { payload, deadline, priority }| {
+            Box::new(move |RawRequest { mut payload, is_traced, deadline, priority }| {
+                let trace = match is_traced.then(|| Trace::split_from(&mut payload)) {
+                    Some(None) => {
+                        return undecodable("the request's trace context is malformed".into());
+                    }
+                    trace => trace.flatten().map(Arc::new),
+                };
                 let client =
                     CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
-                handler(Context { client, deadline, priority }, payload)
+                handler(Context { client, deadline, priority, trace }, payload)
             })
         };
         Ok(Hosted { spec: self.spec, handlers: self.handlers.into_iter().map(bind).collect() })
     }
+}
+
+fn undecodable(text: String) -> Started {
+    Started::Done(Answer::Response(Status::Undecodable, text.into_bytes().into()))
 }
 
 fn answer<T>(result: Result<T, Failure>, codec: Codec<T>) -> Answer {

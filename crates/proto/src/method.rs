@@ -10,6 +10,9 @@ pub struct MethodId {
 }
 
 impl MethodId {
+    /// Every host answers this itself, with a line for each service that it runs.
+    pub const SERVICES: Self = Self::new("oncue", "services");
+
     /// The identifier of `method` in `service`.
     pub const fn new(service: &str, method: &str) -> Self {
         Self { service: fnv1a(service), method: fnv1a(method) }

@@ -7,6 +7,7 @@
 
 mod capacity;
 mod cost;
+mod directory;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod ledger;
@@ -17,6 +18,7 @@ mod scheduler;
 mod shares;
 
 pub use capacity::Reviewer;
+pub use directory::{Describe, list_methods};
 pub use picker::Picker;
 pub use presence::Presence;
 pub use scheduler::{MethodSpec, Scheduler, ServiceLoad, ServiceSpec};

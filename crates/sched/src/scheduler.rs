@@ -9,6 +9,7 @@ use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
 
 use crate::Lending;
 use crate::cost::Cost;
+use crate::directory::{Describe, Directory};
 use crate::ledger::Ledger;
 use crate::shares::{fixed_pools, shares};
 
@@ -78,21 +79,14 @@ pub struct Scheduler {
     pub(crate) cores: Vec<Cores>,
     pub(crate) capacity: Cores,
     names: Vec<&'static str>,
-    methods: Vec<(MethodId, Target)>,
+    directory: Directory,
     costs: Vec<CachePadded<Cost>>,
-    catalogue: String,
 }
 
 impl Scheduler {
     /// Schedules `services` on `cores`. Methods are numbered in the order given, across services.
     pub fn new(services: &[ServiceSpec], cores: usize, lending: Lending) -> Self {
-        let mut methods = Vec::new();
-        for (service, spec) in services.iter().enumerate() {
-            for &MethodSpec { name, is_write } in &spec.methods {
-                let target = Target { service, method: methods.len(), is_write };
-                methods.push((MethodId::new(spec.name, name), target));
-            }
-        }
+        let directory = Directory::new(services);
         let guarantees: Vec<_> = services.iter().map(|spec| spec.guaranteed_cores).collect();
         let shares = shares(&guarantees, cores);
         let pools = match lending {
@@ -101,11 +95,15 @@ impl Scheduler {
         };
         let (ledger, capacity) = (Ledger::new(services.len(), cores), Cores::new(cores as f64));
         let cores = shares.iter().copied().map(Cores::new).collect();
-        let costs = methods.iter().map(|_| Cost::new().into()).collect();
-        methods.sort_by_key(|(id, _)| (id.service, id.method));
+        let costs = (0..directory.methods()).map(|_| Cost::new().into()).collect();
         let names = services.iter().map(|spec| spec.name).collect();
-        let catalogue = catalogue(services);
-        Self { lending, shares, pools, ledger, cores, capacity, names, methods, costs, catalogue }
+        Self { lending, shares, pools, ledger, cores, capacity, names, directory, costs }
+    }
+
+    /// Lets calls to any method of `service` in, since its code comes and goes while the host runs.
+    pub fn open(&mut self, service: usize, describe: Describe) {
+        self.directory.open(service, describe);
+        self.costs.resize_with(self.directory.methods(), || Cost::new().into());
     }
 
     /// What one turn of `target` is expected to take.
@@ -171,14 +169,12 @@ impl Scheduler {
 }
 
 impl Workers for Scheduler {
-    fn find(&self, method: MethodId) -> Option<Target> {
-        let key = |id: &MethodId| (id.service, id.method);
-        let position = self.methods.binary_search_by_key(&key(&method), |(id, _)| key(id)).ok()?;
-        Some(self.methods[position].1)
+    fn find(&self, method: MethodId, is_write: bool) -> Option<Target> {
+        self.directory.find(method, is_write)
     }
 
-    fn catalogue(&self) -> &str {
-        &self.catalogue
+    fn catalogue(&self) -> String {
+        self.directory.catalogue()
     }
 
     fn start_in(&self, target: Target, behind: Commitment) -> Duration {
@@ -199,15 +195,4 @@ impl Workers for Scheduler {
             -(claim.cost_ns as i64),
         );
     }
-}
-
-fn catalogue(services: &[ServiceSpec]) -> String {
-    let describe = |spec: &ServiceSpec| {
-        let kind = |method: &MethodSpec| if method.is_write { " (write)" } else { "" };
-        let methods =
-            spec.methods.iter().map(|it| format!("{}/{}{}", spec.name, it.name, kind(it)));
-        methods.collect::<Vec<_>>()
-    };
-    let all: Vec<_> = services.iter().flat_map(describe).collect();
-    if all.is_empty() { "no services".into() } else { all.join(", ") }
 }

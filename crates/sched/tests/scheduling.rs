@@ -14,7 +14,8 @@ fn scheduler(lending: Lending) -> (Scheduler, [Target; 2]) {
         ServiceSpec { name, guaranteed_cores, methods }
     };
     let scheduler = Scheduler::new(&[spec("big", 6.0), spec("small", 2.0)], 8, lending);
-    let targets = ["big", "small"].map(|name| scheduler.find(MethodId::new(name, "run")).unwrap());
+    let targets =
+        ["big", "small"].map(|name| scheduler.find(MethodId::new(name, "run"), false).unwrap());
     for &target in targets.iter().cycle().take(1000) {
         scheduler.settle(scheduler.claim(0, target, Commitment::Committed), COST);
     }

@@ -74,6 +74,7 @@ pub(crate) fn plain_call(
         priority: u8::MAX,
         may_hedge: false,
         may_retry: false,
+        is_traced: false,
         cancel_id: None,
     }
 }

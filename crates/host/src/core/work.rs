@@ -89,7 +89,7 @@ impl Core<'_> {
 
     /// Runs a request's handler, unless it has waited too long. Says whether it ran.
     fn start(&mut self, lane: usize, job: Job) -> (Claim, bool) {
-        let Job { handle, claim, payload, arrived_at, deadline, priority } = job;
+        let Job { handle, claim, payload, is_traced, arrived_at, deadline, priority, .. } = job;
         let (shared, now) = (self.shared, self.meter.now());
         let waited = now - arrived_at;
         let is_late = waited > shared.config.core_wait_max || now >= deadline;
@@ -99,8 +99,9 @@ impl Core<'_> {
             return (claim, false);
         }
         let handler = &shared.handlers[claim.target.method];
-        let started =
-            catch_unwind(AssertUnwindSafe(|| handler(Request { payload, deadline, priority })));
+        let started = catch_unwind(AssertUnwindSafe(|| {
+            handler(Request { payload, is_traced, deadline, priority })
+        }));
         self.end_turn(match started.unwrap_or_else(|panic| Started::Done(panicked(&*panic))) {
             Started::Done(answer) => Some(Finished { lane, handle, answer }),
             Started::Later(future) => {

@@ -58,7 +58,7 @@ impl<'a> Batch<'a> {
         &self,
         shard: &Shard,
         method: &Method<Request, Response>,
-        payload: Buffer,
+        mut payload: Buffer,
     ) -> Call {
         let Client { timeout, deadline, priority, may_hedge, may_retry, .. } = *self.client;
         Call {
@@ -66,6 +66,7 @@ impl<'a> Batch<'a> {
             replicas: Arc::clone(&shard.0),
             method: method.id,
             is_write: method.is_write,
+            is_traced: self.client.trace.as_ref().is_some_and(|it| it.append_to(&mut payload)),
             payload,
             deadline: deadline.min(self.now + timeout),
             priority,

@@ -1,6 +1,7 @@
 //! Making calls.
 
 mod batch;
+mod endpoint;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod pending;
@@ -14,10 +15,11 @@ use oncue_host::Dialer;
 use oncue_proto::TIMEOUT_MAX;
 
 pub use self::batch::Batch;
+pub use self::endpoint::{Answering, Endpoint};
 pub use self::pending::{FanOut, Pending};
 use self::shard::Identity;
 pub use self::shard::Shard;
-use crate::{Error, Method, Time};
+use crate::{Error, Method, Time, Trace};
 
 /// Leaves room under the promised 50 ms for a core that stalls just as the deadline falls due.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -32,6 +34,7 @@ pub struct Client {
     priority: u8,
     may_hedge: bool,
     may_retry: bool,
+    trace: Option<Arc<Trace>>,
 }
 
 impl Client {
@@ -43,11 +46,12 @@ impl Client {
             priority: u8::MAX,
             may_hedge: true,
             may_retry: true,
+            trace: None,
         }
     }
 
-    pub(crate) fn nested(&self, deadline: Time, priority: u8) -> Self {
-        Self { timeout: TIMEOUT_MAX, deadline, priority, ..self.clone() }
+    pub(crate) fn nested(&self, deadline: Time, priority: u8, trace: Option<Arc<Trace>>) -> Self {
+        Self { timeout: TIMEOUT_MAX, deadline, priority, trace, ..self.clone() }
     }
 
     /// Gives each call this long instead of 20 ms, up to a minute.
@@ -69,6 +73,12 @@ impl Client {
         // The top bits of this product are evenly spread, even for pages numbered in order.
         let priority = (page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
         Self { priority, ..self.clone() }
+    }
+
+    /// Sends `trace` with each call. Handlers pass it on to the calls that they make.
+    #[must_use]
+    pub fn with_trace(&self, trace: Trace) -> Self {
+        Self { trace: Some(trace.into()), ..self.clone() }
     }
 
     /// Whether a slow read is started again on another replica. It is, within a budget of 5%.
@@ -110,6 +120,15 @@ impl Client {
     {
         let mut batch = self.batch();
         calls.into_iter().map(|(shard, request)| batch.call(shard, method, request)).collect()
+    }
+
+    /// One method of one shard, as a [`tower_service::Service`].
+    pub fn endpoint<Request, Response>(
+        &self,
+        shard: &Shard,
+        method: Method<Request, Response>,
+    ) -> Endpoint<Request, Response> {
+        Endpoint { client: self.clone(), shard: shard.clone(), method }
     }
 
     /// Gathers calls of any methods, so that those to one host share datagrams.

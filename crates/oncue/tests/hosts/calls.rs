@@ -75,7 +75,7 @@ async fn mistakes_get_errors_that_say_what_to_change() {
         .handle(TYPED, |_, text| Ok(text));
     let pair = Pair::new(service);
     for (method, len, kind, advice) in [
-        (Method::raw_read("tset", "echo"), 5000, ErrorKind::UnknownMethod, "It runs test/echo"),
+        (Method::raw_read("tset", "echo"), 5000, ErrorKind::UnknownMethod, "test: echo, grow"),
         (Method::raw_write("test", "echo"), 0, ErrorKind::UnknownMethod, "make them agree"),
         (Method::raw_read("test", "typed"), 9, ErrorKind::Undecodable, "the same types"),
         (ECHO, MESSAGE_BYTES_MAX + 1, ErrorKind::TooLarge, "send it in parts"),

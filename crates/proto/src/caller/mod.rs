@@ -48,6 +48,8 @@ pub struct Call {
     pub is_write: bool,
     /// The request, of at most [`MESSAGE_BYTES_MAX`](crate::MESSAGE_BYTES_MAX).
     pub payload: Buffer,
+    /// Whether the request ends with a trace context, which the transport does not read.
+    pub is_traced: bool,
     /// When to give up, at most [`TIMEOUT_MAX`](crate::TIMEOUT_MAX) away.
     pub deadline: Time,
     /// The page's priority. The lowest are refused first.

@@ -73,12 +73,16 @@ fn pack_attempt(
             response_grant: attempt.first_grant.bytes,
             timeout: call.deadline - now,
         };
+        let frame = match call.is_traced {
+            true => Frame::AnnounceTraced { announce },
+            false => Frame::Announce { announce },
+        };
         // A probe repeats one packet of the prefix. If the announcement was lost then so was the
         // rest, and it takes a second announcement to make the server ask for that.
         if attempt.may_be_repaired && attempt.prefix_bytes as usize > packer.datagram_bytes() {
-            packer.frame(Frame::Announce { announce });
+            packer.frame(frame);
         }
-        packer.head(Frame::Announce { announce }, attempt.prefix_bytes);
+        packer.head(frame, attempt.prefix_bytes);
     }
     attempt.request.pack(packer, attempt.number, &call.payload)
 }

@@ -7,7 +7,7 @@ use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::message::Inbound;
 use crate::wire::{Announce, Kind, Reason};
-use crate::{MESSAGE_BYTES_MAX, Status, TIMEOUT_MAX, Time};
+use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
 const REQUESTS_MAX: usize = 1 << 16;
 const REQUESTS_A_SESSION_MAX: usize = 1 << 14;
@@ -26,11 +26,18 @@ const MOVE_WAIT_SHARE: f32 = 0.3;
 
 impl Server {
     /// Takes an attempt's first announcement.
-    pub(super) fn open(&mut self, now: Time, at: Time, session: usize, announce: &Announce) {
+    pub(super) fn open(
+        &mut self,
+        now: Time,
+        at: Time,
+        session: usize,
+        announce: &Announce,
+        is_traced: bool,
+    ) {
         let Some(key) = self.record(at, session, announce) else { return };
         let is_write = announce.kind == Kind::Write;
         let Some(target) = self.requests[key].target.filter(|it| it.is_write == is_write) else {
-            return self.reject_method(key);
+            return self.reject_method(key, announce.method);
         };
         if self.drain == Drain::Closed {
             self.discard(key, Reason::Declined);
@@ -55,6 +62,8 @@ impl Server {
         self.requests[key].stage = Stage::Arriving(Arriving {
             inbound: Inbound::new(announce.size, prefix),
             target,
+            method: announce.method.method,
+            is_traced,
             priority: announce.priority,
             announced_at: now,
             deadline: at + announce.timeout,
@@ -76,7 +85,7 @@ impl Server {
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
         let serial = self.requests[key].serial;
         let arriving = self.requests[key].arriving();
-        let Arriving { target, priority, deadline, held, .. } = *arriving;
+        let Arriving { target, method, is_traced, priority, deadline, held, .. } = *arriving;
         let payload = arriving.inbound.take_bytes();
         self.enter(key, Stage::Running);
 
@@ -89,7 +98,16 @@ impl Server {
         }
         let claim = self.workers.claim(self.lane, target, Commitment::Committed);
         let handle = RequestHandle { key, serial };
-        self.jobs.push_back(Job { handle, claim, payload, arrived_at, deadline, priority });
+        self.jobs.push_back(Job {
+            handle,
+            claim,
+            method,
+            payload,
+            is_traced,
+            arrived_at,
+            deadline,
+            priority,
+        });
     }
 
     /// The most that a caller with these settings would send unasked. The rest needs a grant,
@@ -156,7 +174,7 @@ impl Server {
             session: session_key,
             attempt,
             serial: self.next_serial,
-            target: self.workers.find(announce.method),
+            target: self.workers.find(announce.method, announce.kind == Kind::Write),
             start_in: Duration::ZERO,
             response_grant: announce.response_grant,
             timed_from: Some(at),
@@ -182,12 +200,15 @@ impl Server {
         None
     }
 
-    fn reject_method(&mut self, key: usize) {
+    fn reject_method(&mut self, key: usize, method: MethodId) {
+        if method == MethodId::SERVICES {
+            return self.respond(key, Status::Ok, self.workers.catalogue().into_bytes().into());
+        }
         let problem = match self.requests[key].target {
             None => "the host has no such service or method; check the name and the address",
             Some(_) => "one side declares the method a read and the other a write; make them agree",
         };
-        let message = format!("{problem}. It runs {}", self.workers.catalogue());
+        let message = format!("{problem}. It runs:\n{}", self.workers.catalogue());
         self.respond(key, Status::UnknownMethod, message.into_bytes().into());
     }
 }

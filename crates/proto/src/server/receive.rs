@@ -28,9 +28,12 @@ impl Server {
         for (frame, bytes) in frames {
             match frame {
                 // A write must name this incarnation, or a copy could run again after a restart.
-                Frame::Announce { announce }
+                Frame::Announce { announce } | Frame::AnnounceTraced { announce }
                     if announce.kind == Kind::Write && header.server == 0 => {}
-                Frame::Announce { announce } => self.on_announce(now, arrival, session, &announce),
+                Frame::Announce { announce } | Frame::AnnounceTraced { announce } => {
+                    let is_traced = matches!(frame, Frame::AnnounceTraced { .. });
+                    self.on_announce(now, arrival, session, &announce, is_traced);
+                }
                 Frame::Floor { attempt } => self.on_floor(session, attempt),
                 Frame::Ping {} => self.pong(session),
                 _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
@@ -76,11 +79,18 @@ impl Server {
         Some(())
     }
 
-    fn on_announce(&mut self, now: Time, arrival: Arrival, session: usize, announce: &Announce) {
+    fn on_announce(
+        &mut self,
+        now: Time,
+        arrival: Arrival,
+        session: usize,
+        announce: &Announce,
+        is_traced: bool,
+    ) {
         match self.sessions[session].requests.get(announce.attempt) {
             Some(key) => self.on_probe(now, key),
             None if announce.attempt < self.sessions[session].floor => {}
-            None => self.open(now, arrival.at, session, announce),
+            None => self.open(now, arrival.at, session, announce, is_traced),
         }
     }
 

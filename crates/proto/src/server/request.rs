@@ -44,6 +44,8 @@ pub(super) enum Stage {
 pub(super) struct Arriving {
     pub(super) inbound: Inbound,
     pub(super) target: Target,
+    pub(super) method: u32,
+    pub(super) is_traced: bool,
     pub(super) priority: u8,
     pub(super) announced_at: Time,
     pub(super) deadline: Time,

@@ -40,11 +40,12 @@ pub struct Claim {
 
 /// The scheduler, as the transport sees it. Every lane shares one, so none of this may block.
 pub trait Workers: Send + Sync {
-    /// Looks a method up.
-    fn find(&self, method: MethodId) -> Option<Target>;
+    /// Looks a method up. `is_write` is its caller's word, which holds only where the host does
+    /// not know the service's methods.
+    fn find(&self, method: MethodId, is_write: bool) -> Option<Target>;
 
-    /// What the host does run, in words, for a caller who asked for something else.
-    fn catalogue(&self) -> &str;
+    /// What the host does run, in words: a line for each service.
+    fn catalogue(&self) -> String;
 
     /// When one more request would start, behind all work that is at least as sure as `behind`.
     fn start_in(&self, target: Target, behind: Commitment) -> Duration;
@@ -70,8 +71,12 @@ pub struct Job {
     pub handle: RequestHandle,
     /// What to run, and the time set aside for it.
     pub claim: Claim,
+    /// The hash of the method's name, for a service whose methods the host does not know.
+    pub method: u32,
     /// The request.
     pub payload: Buffer,
+    /// Whether `payload` ends with a trace context.
+    pub is_traced: bool,
     /// When its last byte reached the kernel.
     pub arrived_at: Time,
     /// When its caller stops waiting.

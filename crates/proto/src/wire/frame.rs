@@ -127,6 +127,7 @@ frames! {
     11 => Reset {},
     12 => Running { attempt: u64 },
     13 => Leaving {},
+    14 => AnnounceTraced { announce: Announce },
 }
 
 impl Frame {

@@ -18,7 +18,7 @@ pub(crate) struct FakeWorkers {
 
 impl FakeWorkers {
     pub(crate) fn set_start_us(&self, method: MethodId, micros: u64) {
-        self.start_in_us[self.find(method).unwrap().service].store(micros, Relaxed);
+        self.start_in_us[self.find(method, false).unwrap().service].store(micros, Relaxed);
     }
 
     pub(crate) fn open_claims(&self) -> i64 {
@@ -27,13 +27,13 @@ impl FakeWorkers {
 }
 
 impl Workers for FakeWorkers {
-    fn find(&self, id: MethodId) -> Option<Target> {
+    fn find(&self, id: MethodId, _: bool) -> Option<Target> {
         let method = [READ, WRITE, OTHER_READ].iter().position(|&known| known == id)?;
         Some(Target { service: method / 2, method, is_write: id == WRITE })
     }
 
-    fn catalogue(&self) -> &str {
-        "two services"
+    fn catalogue(&self) -> String {
+        "two services".into()
     }
 
     fn start_in(&self, target: Target, _: Commitment) -> Duration {

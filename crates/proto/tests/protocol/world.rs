@@ -152,6 +152,7 @@ impl World {
             priority: u8::MAX,
             may_hedge: true,
             may_retry: true,
+            is_traced: false,
             cancel_id: Some(id as u64),
         };
         self.clients[client].caller.start(self.now, change(call), id);

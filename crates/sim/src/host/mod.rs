@@ -166,7 +166,7 @@ impl Host {
     pub(crate) fn queues(&self) -> impl Iterator<Item = (Duration, Duration)> {
         let scheduler = &self.process.scheduler;
         scheduler.loads().map(|load| {
-            let target = scheduler.find(MethodId::new(load.name, METHODS[0].name));
+            let target = scheduler.find(MethodId::new(load.name, METHODS[0].name), false);
             let start_in =
                 scheduler.start_in(target.expect("every service has it"), Commitment::Announced);
             (start_in, load.backlog.div_f64(load.cores))

@@ -1,0 +1,81 @@
+//! From a method's name on the wire to its number on this host.
+
+use oncue_proto::{MethodId, Target};
+
+use crate::{MethodSpec, ServiceSpec};
+
+/// An open service's methods are numbered by their hashes, so that nothing has to change when a
+/// new version brings more. Two that collide only share an estimate of their cost.
+const NUMBERS_AN_OPEN_SERVICE: usize = 251;
+
+/// Says what an open service can do now. It must not block.
+pub type Describe = Box<dyn Fn() -> String + Send + Sync>;
+
+struct Entry {
+    name: &'static str,
+    describe: Describe,
+}
+
+/// A service whose methods the host does not know.
+struct Open {
+    hash: u32,
+    service: usize,
+    first_method: usize,
+}
+
+pub(crate) struct Directory {
+    entries: Vec<Entry>,
+    /// In the order of their hashes.
+    known: Vec<(MethodId, Target)>,
+    open: Vec<Open>,
+}
+
+impl Directory {
+    pub(crate) fn new(services: &[ServiceSpec]) -> Self {
+        let (mut entries, mut known) = (Vec::new(), Vec::new());
+        for (service, spec) in services.iter().enumerate() {
+            for &MethodSpec { name, is_write } in &spec.methods {
+                let target = Target { service, method: known.len(), is_write };
+                known.push((MethodId::new(spec.name, name), target));
+            }
+            let methods = list_methods(spec.methods.iter().map(|it| (it.name, it.is_write)));
+            let describe = Box::new(move || format!("{methods} [linked]"));
+            entries.push(Entry { name: spec.name, describe });
+        }
+        known.sort_by_key(|(id, _)| (id.service, id.method));
+        Self { entries, known, open: Vec::new() }
+    }
+
+    /// How many numbers are in use.
+    pub(crate) fn methods(&self) -> usize {
+        self.known.len() + self.open.len() * NUMBERS_AN_OPEN_SERVICE
+    }
+
+    pub(crate) fn open(&mut self, service: usize, describe: Describe) {
+        let hash = MethodId::new(self.entries[service].name, "").service;
+        self.open.push(Open { hash, service, first_method: self.methods() });
+        self.entries[service].describe = describe;
+    }
+
+    pub(crate) fn find(&self, method: MethodId, is_write: bool) -> Option<Target> {
+        let key = |id: &MethodId| (id.service, id.method);
+        if let Ok(position) = self.known.binary_search_by_key(&key(&method), |(id, _)| key(id)) {
+            return Some(self.known[position].1);
+        }
+        let open = self.open.iter().find(|open| open.hash == method.service)?;
+        let method = open.first_method + method.method as usize % NUMBERS_AN_OPEN_SERVICE;
+        Some(Target { service: open.service, method, is_write })
+    }
+
+    pub(crate) fn catalogue(&self) -> String {
+        let line = |entry: &Entry| format!("{}: {}", entry.name, (entry.describe)());
+        let lines: Vec<_> = self.entries.iter().map(line).collect();
+        if lines.is_empty() { "no services".into() } else { lines.join("\n") }
+    }
+}
+
+/// Methods as a catalogue shows them, given each one's name and whether it is a write.
+pub fn list_methods<'a>(methods: impl Iterator<Item = (&'a str, bool)>) -> String {
+    let describe = |(name, is_write)| format!("{name}{}", if is_write { " (write)" } else { "" });
+    methods.map(describe).collect::<Vec<_>>().join(", ")
+}
