@@ -7,7 +7,7 @@ mod node;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{bench, config, demo, gateway, keys, serve, shard, up};
+use commands::{bench, config, demo, gateway, keys, serve, shard, up, verify};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
@@ -30,7 +30,7 @@ enum Command {
     Up(up::Arguments),
     /// Runs one server of the store.
     Serve(serve::Arguments),
-    /// Checks a server's configuration file.
+    /// Checks a server's configuration file, or makes a shard map.
     #[command(subcommand)]
     Config(config::Command),
     /// Runs a gateway that speaks the memcached text protocol.
@@ -42,6 +42,8 @@ enum Command {
     /// Shows how shards are doing, and restarts one that cannot safely go on.
     #[command(subcommand)]
     Shard(shard::Command),
+    /// Calls a running cluster while you break it, and checks the record against the promises.
+    Verify(verify::Arguments),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -56,6 +58,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Get(arguments) => keys::get(arguments),
         Command::Set(arguments) => keys::set(arguments),
         Command::Shard(command) => shard::run(command),
+        Command::Verify(arguments) => verify::run(arguments),
     }
 }
 

@@ -91,12 +91,17 @@ impl CacheFlags {
         (read_timeout_ms, write_timeout_ms): (u64, u64),
         config: impl FnOnce(SocketAddr) -> Config,
     ) -> Result<(Host, Session)> {
-        let map = self.map.load()?;
-        let cache = Cache::new(&map, &self.cache).context("change --cache")?;
+        let (host, cache) = self.open(config)?;
         let [read, write] = [read_timeout_ms, write_timeout_ms].map(Duration::from_millis);
-        let host = calling_host(&map, self.map.secret()?, config)?;
         let session = cache.with_timeouts(read, write).session(host.client());
         Ok((host, session))
+    }
+
+    /// For a process with several sessions.
+    pub(crate) fn open(&self, config: impl FnOnce(SocketAddr) -> Config) -> Result<(Host, Cache)> {
+        let map = self.map.load()?;
+        let cache = Cache::new(&map, &self.cache).context("change --cache")?;
+        Ok((calling_host(&map, self.map.secret()?, config)?, cache))
     }
 }
 

@@ -58,6 +58,11 @@ impl ClusterFile {
         serde_json::from_slice(&fs::read(path).to(&action)?).to(action)
     }
 
+    /// `None` for a file of another kind, such as a shard map.
+    pub fn read_if_json(path: &Path) -> Result<Option<ClusterFile>> {
+        path.extension().filter(|&kind| kind == "json").map(|_| Self::read(path)).transpose()
+    }
+
     /// Replaces the file at `path` in one step, so that no reader sees half of it.
     pub fn write(&self, path: impl AsRef<Path>) -> Result<()> {
         let action = format!("write the cluster file {}", path.as_ref().display());

@@ -87,6 +87,8 @@ pub struct ServerFigures {
     pub stall_share: f64,
     pub steal_share: Option<f64>,
     pub server_rss_mb: f64,
+    /// Of a running cluster: all its processes' CPU time, over the calls that they answered.
+    pub server_cpu_us_per_call: Option<f64>,
     pub server_counters: BTreeMap<String, u64>,
     pub builder_counters: BTreeMap<String, u64>,
     pub server_timeline: ServerTimeline,

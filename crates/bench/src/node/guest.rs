@@ -1,19 +1,20 @@
 //! What an ordinary server adds, so that `oncue bench --cluster` can measure it.
 
 use oncue::{Buffer, Context, Failure, Method, RawMethod, Service, Stats};
+use oncue_rig::OwnUsage;
 
 use super::compute::{Worker, compute_service};
 
 /// It stands for every compute service of a workload.
 pub(crate) const GUEST_SERVICE: &str = "bench";
-/// Answers with the host's [`Stats`], as JSON.
+/// Answers with the host's [`Stats`] and the process's [`OwnUsage`], as JSON.
 pub(crate) const STATS: RawMethod = Method::raw_read(GUEST_SERVICE, "stats");
 
 /// A service that spins for as long as its callers ask, so it is for test clusters only.
 /// `stats` gives those of the host, once that has started.
 pub fn guest_service(stats: impl Fn() -> Option<Stats> + Send + Sync + 'static) -> Service {
     compute_service(GUEST_SERVICE, Worker::default()).handle(STATS, move |_: &Context, _| {
-        let json = serde_json::to_vec(&stats().ok_or(Failure::Busy)?);
+        let json = serde_json::to_vec(&(stats().ok_or(Failure::Busy)?, OwnUsage::now()));
         json.map(Buffer::from).map_err(|error| Failure::Error(error.to_string()))
     })
 }

@@ -69,7 +69,8 @@ impl KeySpace {
 impl Plan {
     /// Every key of one shard of a cache.
     pub fn keys(&self, service: usize, shard: usize) -> impl Iterator<Item = Key> + use<> {
-        (0..self.key_space(service).keys_per_shard)
+        let first = self.workload.portion.first_key();
+        (first..first + self.key_space(service).keys_per_shard)
             .map(move |index| Key::new(service, shard, index))
     }
 
@@ -85,14 +86,14 @@ impl Plan {
     pub(super) fn draw_key(&self, service: usize, at_ns: u64, random: &mut impl Rng) -> Key {
         if let Some(event) = self.draw_hot_key_event(service, at_ns, random) {
             let mut random = self.random(Purpose::EventServers, event as u64, 0);
-            return Key::new(service, random.random_range(0..self.size.servers), 0);
+            return self.key(service, random.random_range(0..self.size.servers), 0);
         }
         let (space, shards) = (self.key_space(service), self.size.servers);
         let rank = random.sample(space.ranks) as usize - 1;
         match space.over {
             // The offset keeps the most popular keys of different caches on different shards.
-            ZipfOver::Fleet => Key::new(service, (rank + service) % shards, rank / shards),
-            ZipfOver::Shard => Key::new(service, random.random_range(0..shards), rank),
+            ZipfOver::Fleet => self.key(service, (rank + service) % shards, rank / shards),
+            ZipfOver::Shard => self.key(service, random.random_range(0..shards), rank),
         }
     }
 
@@ -102,7 +103,7 @@ impl Plan {
         shard: usize,
         random: &mut impl Rng,
     ) -> Key {
-        Key::new(service, shard, random.random_range(0..self.key_space(service).keys_per_shard))
+        self.key(service, shard, random.random_range(0..self.key_space(service).keys_per_shard))
     }
 
     fn draw_hot_key_event(&self, cache: usize, at_ns: u64, random: &mut impl Rng) -> Option<usize> {
@@ -112,6 +113,10 @@ impl Plan {
             }
             _ => false,
         })
+    }
+
+    fn key(&self, service: usize, shard: usize, rank: usize) -> Key {
+        Key::new(service, shard, self.workload.portion.first_key() + rank)
     }
 
     fn key_space(&self, service: usize) -> &KeySpace {

@@ -6,6 +6,7 @@ mod fleet;
 mod layout;
 mod links;
 mod member;
+mod muster;
 mod results;
 mod running;
 mod steal;
@@ -41,7 +42,7 @@ pub enum Rig {
     Slice,
     /// Small servers that answer whole pages: this many, or as many as fit, up to 8.
     Cluster(Option<usize>),
-    /// The cluster of `oncue up` that has this `cluster.json`.
+    /// A running cluster: the `cluster.json` of `oncue up`, or the shard map of any.
     Running(PathBuf),
 }
 
@@ -124,7 +125,7 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
     let layout = match options.rig {
         Rig::Running(ref path) => {
             let cluster = running.insert(RunningCluster::join(path)?);
-            Layout::visit(cluster.file.servers.len(), cluster.cores, &usable)
+            Layout::visit(cluster.map.servers.len(), cluster.cores, &usable)
         }
         Rig::Slice if options.peer.is_some() => Layout::slice(workload, &usable).for_peer(),
         Rig::Slice => Layout::slice(workload, &usable),

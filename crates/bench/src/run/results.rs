@@ -11,6 +11,7 @@ use super::fleet::Fleet;
 use super::layout::Layout;
 use super::links::LinkFigures;
 use super::member::Member;
+use super::running::Visited;
 use crate::load::load_history;
 use crate::measure::{Report, Setting, Slo, Tally};
 use crate::node::{CoreSpec, Usage};
@@ -37,7 +38,7 @@ pub(super) struct Watched {
     pub(super) steal_share: Option<f64>,
     pub(super) faults: FaultLog,
     /// What the servers of a running cluster did.
-    pub(super) visited: Option<Usage>,
+    pub(super) visited: Option<Visited>,
 }
 
 impl Fleet {
@@ -48,13 +49,20 @@ impl Fleet {
         Watched { links, steal_share, faults, visited }: Watched,
     ) -> Result<Report> {
         let tally = self.checked_tally(options.slo)?;
-        let mut figures = self.servers().map(Member::usage).chain(visited).sum::<Usage>().figures();
+        let mut figures = self
+            .servers()
+            .map(Member::usage)
+            .chain(visited.iter().map(|it| it.usage.clone()))
+            .sum::<Usage>()
+            .figures();
         let builders: Usage = self.builders().map(Member::usage).sum();
         (figures.builder_cpu, figures.builder_counters) = (builders.cpu(), builders.totals);
-        figures.server_rss_mb = self.server_rss_bytes_max() as f64 / f64::from(1 << 20);
+        figures.server_rss_mb =
+            self.server_rss_bytes_max(visited.as_ref()) as f64 / f64::from(1 << 20);
         let gaps_ns =
             self.builders().filter_map(|builder| builder.status(|status| status.write_gap_max_ns));
         figures.write_gap_max_ms = gaps_ns.max().map(|gap_ns| gap_ns as f64 / 1e6);
+        figures.server_cpu_us_per_call = visited.map(|visited| visited.cpu_us_per_call);
         figures.steal_share = steal_share;
         if let Some(links) = links {
             figures.link = links.shares;
@@ -73,12 +81,9 @@ impl Fleet {
         Ok(Report::new(&self.plan, options.slo, setting, &tally, figures))
     }
 
-    fn server_rss_bytes_max(&self) -> u64 {
+    fn server_rss_bytes_max(&self, visited: Option<&Visited>) -> u64 {
         let own = self.servers().map(|server| server.with_process(Process::peak_rss_bytes));
-        let visited = self.running.iter().flat_map(|cluster| &cluster.file.servers);
-        own.chain(visited.filter_map(|server| oncue_rig::peak_rss_bytes(server.pid)))
-            .max()
-            .unwrap_or(0)
+        own.chain(visited.map(|visited| visited.rss_bytes_max)).max().unwrap_or(0)
     }
 
     /// All builders' tallies, with whatever the history checker finds in their records.
@@ -117,10 +122,7 @@ impl Fleet {
             builder_cores: builders.map(|seat| seat.cores.count()).sum(),
             pinned: matches!(spec.cores, CoreSpec::Pinned(_)),
             shaped: self.network.is_shaped()
-                || self
-                    .running
-                    .as_ref()
-                    .is_some_and(|cluster| cluster.file.servers[0].netns.is_some()),
+                || self.running.as_ref().is_some_and(|cluster| cluster.is_shaped),
             // A host has no way to send in clear.
             encrypted: true,
             grants: spec.policies.grants.clone(),

@@ -1,6 +1,7 @@
-//! A cluster that `oncue up` started, and that a run only visits.
+//! A cluster that is running already, on this machine or on others, and that a run only visits.
 
 use std::collections::VecDeque;
+use std::iter::zip;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::mpsc;
@@ -9,11 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use oncue::{Buffer, Config, Host, Outcome, Secret, Stats, Time};
 use oncue_cache::{Cache, Reply, ShardMap, Write};
-use oncue_rig::ClusterFile;
+use oncue_rig::{ClusterFile, OwnUsage};
 
-use super::{Observer, Progress};
+use super::{Observer, Progress, muster};
 use crate::clock::RunClock;
-use crate::node::{STATS, Usage, Visit};
+use crate::node::{GUEST_SERVICE, STATS, Usage, Visit};
 use crate::plan::{Key, PRELOADED, Placement, Plan, REPLICAS};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,30 +23,45 @@ const WRITES_IN_FLIGHT: usize = 128;
 const FAILED_WRITES_MAX: usize = 10 * WRITES_IN_FLIGHT;
 
 pub(super) struct RunningCluster {
-    pub(super) file: ClusterFile,
+    pub(super) is_shaped: bool,
     /// Of each server.
     pub(super) cores: usize,
     pub(super) secret: Secret,
-    map: ShardMap,
+    pub(super) map: ShardMap,
     host: Host,
+}
+
+/// What its servers did.
+pub(super) struct Visited {
+    pub(super) usage: Usage,
+    pub(super) cpu_us_per_call: f64,
+    pub(super) rss_bytes_max: u64,
+}
+
+struct Reading {
+    host: (Time, Stats),
+    process: OwnUsage,
 }
 
 impl RunningCluster {
     pub(super) fn join(path: &Path) -> Result<Self> {
-        let (file, map) =
-            (ClusterFile::read(path)?, ShardMap::load(&path.with_file_name("map.toml"))?);
+        let file = ClusterFile::read_if_json(path)?;
+        let map_path = if file.is_some() { &path.with_file_name("map.toml") } else { path };
+        let map = ShardMap::load(map_path)?;
+        let is_shaped = file.is_some_and(|file| file.servers.iter().any(|it| it.netns.is_some()));
         let placement = Placement { servers: map.servers.len() };
         let ring: Vec<_> = (0..placement.servers).map(|shard| placement.replicas(shard)).collect();
         ensure!(
             placement.servers >= REPLICAS
                 && map.caches.first().is_some_and(|cache| cache.shards == ring),
-            "give --cluster the cluster.json of an `oncue up` with at least {REPLICAS} servers"
+            "--cluster needs {REPLICAS} or more servers, with shard s of the first cache on \
+             servers s, s + 1 and s + 2, as `oncue up` and `oncue config map` place them"
         );
         let secret = Secret::load(path.with_file_name("secret"))?;
         let config = Config::new((Ipv4Addr::UNSPECIFIED, 0).into());
         let host = Host::bind(Config { secret: secret.clone(), ..config })?.start()?;
-        let mut cluster = Self { file, cores: 0, secret, map, host };
-        cluster.cores = cluster.read_stats()?[0].1.cores;
+        let mut cluster = Self { is_shaped, cores: 0, secret, map, host };
+        cluster.cores = cluster.read_stats()?[0].host.1.cores;
         Ok(cluster)
     }
 
@@ -89,22 +105,34 @@ impl RunningCluster {
                 observer(Progress::Loading { saved, keys: total });
             }
         }
+        if plan.workload.portion.count > 1 {
+            muster::wait_for_all(&session, plan.workload.portion, observer)?;
+        }
         Ok(Visit { map: self.map.clone(), position: session.position().to_string() })
     }
 
     /// What the servers did in the measured time. Takes until the end of the run.
-    pub(super) fn watch(&self, plan: &Plan, clock: &RunClock) -> Result<Usage> {
+    pub(super) fn watch(&self, plan: &Plan, clock: &RunClock) -> Result<Visited> {
         clock.sleep_until(plan.measure_from_ns());
         let first = self.read_stats()?;
         clock.sleep_until(plan.end_ns());
-        Ok(first
-            .iter()
-            .zip(&self.read_stats()?)
-            .map(|(first, last)| Usage::between(first, last))
-            .sum())
+        let last = self.read_stats()?;
+        let grown = |figure: &dyn Fn(&Reading) -> u64| -> u64 {
+            zip(&first, &last).map(|(from, to)| figure(to).saturating_sub(figure(from))).sum()
+        };
+        let called = [GUEST_SERVICE, &self.map.caches[0].name];
+        let calls = grown(&|reading| {
+            let services = reading.host.1.services.iter();
+            services.filter(|it| called.contains(&&*it.name)).map(|it| it.answered).sum()
+        });
+        Ok(Visited {
+            usage: zip(&first, &last).map(|(from, to)| Usage::between(&from.host, &to.host)).sum(),
+            cpu_us_per_call: grown(&|it| it.process.cpu_ns) as f64 / 1e3 / calls.max(1) as f64,
+            rss_bytes_max: last.iter().map(|it| it.process.resident_bytes_max).max().unwrap_or(0),
+        })
     }
 
-    fn read_stats(&self) -> Result<Vec<(Time, Stats)>> {
+    fn read_stats(&self) -> Result<Vec<Reading>> {
         let client = self.host.client().with_timeout(TIMEOUT);
         let read = |address| {
             let shard = client.shard(&[address])?;
@@ -116,7 +144,8 @@ impl RunningCluster {
                 .unwrap_or(Outcome::Busy)
                 .into_result()
                 .map_err(|error| anyhow!("{error}"))?;
-            anyhow::Ok((oncue::now(), serde_json::from_slice(&json)?))
+            let (stats, process) = serde_json::from_slice(&json)?;
+            anyhow::Ok(Reading { host: (oncue::now(), stats), process })
         };
         let servers = self.map.servers.iter().map(|server| {
             read(server.address).with_context(|| {

@@ -3,6 +3,7 @@
 mod distribution;
 mod event;
 mod parse;
+mod portion;
 mod section;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use distribution::Distribution;
 pub use event::{Disk, Effect, Event, Fault, Incast, Loss};
+pub use portion::Portion;
 pub use section::WorkloadError;
 
 /// A fleet, the pages that it serves, and what happens to it meanwhile.
@@ -34,6 +36,8 @@ pub struct Workload {
     pub services: Vec<Service>,
     /// Changes of load, and faults.
     pub events: Vec<Event>,
+    /// Which part of a larger load this is.
+    pub portion: Portion,
 }
 
 /// The hosts of a workload, at full size.

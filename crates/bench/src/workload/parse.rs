@@ -42,6 +42,7 @@ fn workload(root: &Section) -> Result<Workload> {
     let events = root.optional("event", |entry| entry.sections())?.unwrap_or_default();
     let events = events.iter().map(|section| event(section, &fleet, &services));
     Ok(Workload {
+        portion: super::Portion::WHOLE,
         name: root.get("name")?.text()?.into(),
         about: root.optional("about", |entry| entry.text())?.unwrap_or_default().into(),
         seed: root.count("seed", 0..=usize::MAX)?.unwrap_or(1) as u64,

@@ -8,3 +8,4 @@ pub(crate) mod keys;
 pub(crate) mod serve;
 pub(crate) mod shard;
 pub(crate) mod up;
+pub(crate) mod verify;

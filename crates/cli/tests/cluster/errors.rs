@@ -20,7 +20,7 @@ fn bad_flags_and_taken_ports_and_folders() {
     let (http, memcached) = (cluster.nodes.servers[0].http, cluster.nodes.gateways[0].memcached);
     let serve = format!("serve --map {map} --data-dir {dir}/spare");
 
-    assert_advises(&format!("up --servers 0 --dir {dir}"), "1..=64");
+    assert_advises(&format!("up --servers 0 --dir {dir}"), "1..=250");
     assert_advises(&format!("up --dir {dir}"), "stop it, or change --dir");
     assert_advises(
         &format!("gateway --map {map} --listen {memcached}"),

@@ -53,6 +53,7 @@ impl Scenario {
         events.extend((0..random.random_range(0..4)).map(|_| event(&fleet, random)));
         let workload = Workload {
             name: "swarm".into(),
+            portion: oncue_bench::workload::Portion::WHOLE,
             about: String::new(),
             seed,
             warmup_seconds: 0.0,

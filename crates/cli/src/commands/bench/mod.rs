@@ -12,7 +12,7 @@ use clap::{Args, ValueEnum};
 use oncue::{Grants, Lending, Prefix};
 use oncue_bench::measure::{Report, Slo};
 use oncue_bench::run::{self, Observer, Options, Rig};
-use oncue_bench::workload::Workload;
+use oncue_bench::workload::{Portion, Workload};
 use oncue_rig::{ClusterFile, Launch};
 use oncue_sim::{Balance, Costs};
 use screen::Screen;
@@ -31,9 +31,16 @@ pub(crate) struct Arguments {
     /// How many servers run. [default: on a cluster as many as fit, up to 8; simulated, all]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
-    /// Measures the running cluster of this cluster.json, and leaves the workload's keys in it.
+    /// Measures the running cluster of this cluster.json or map.toml, and leaves the workload's keys in it.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["servers", "grants", "prefix", "cores"])]
     cluster: Option<PathBuf>,
+    /// This is machine I, from 0, of N that offer the load together. Each waits for the others, and
+    /// then makes and reports its part.
+    #[arg(long, value_name = "I/N", requires = "cluster", conflicts_with = "find_capacity")]
+    builder: Option<Portion>,
+    /// Multiplies the number of keys.
+    #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
+    scale_keys: f64,
     /// Multiplies the page rate.
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
     scale: f64,
@@ -102,6 +109,8 @@ impl Arguments {
         workload.pages_per_server_per_second *= self.scale;
         workload.seed = self.seed.unwrap_or(workload.seed);
         workload.set_seconds(self.seconds.unwrap_or(workload.seconds));
+        workload.scale_keys(self.scale_keys);
+        workload.take_portion(self.builder.unwrap_or(Portion::WHOLE));
         Ok(workload)
     }
 
@@ -175,7 +184,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
 /// A shaped cluster is reached only from its own namespaces, so this starts again in a gateway's.
 fn enter_namespace_of(cluster: &Path) -> Result<()> {
-    let gateways = ClusterFile::read(cluster)?.gateways;
+    let gateways = ClusterFile::read_if_json(cluster)?.unwrap_or_default().gateways;
     let Some(name) = gateways.last().and_then(|gateway| gateway.netns.as_ref()) else {
         return Ok(());
     };
