@@ -10,6 +10,7 @@ mod codec;
 pub mod link;
 mod replica;
 mod request;
+mod roster;
 mod state;
 mod table;
 mod write;
@@ -22,6 +23,7 @@ pub use replica::{
     Status, TrustError, Urgency,
 };
 pub use request::{Answer, Progress, Refusal, WriteRequest};
+pub use roster::{Member, Move, Roster};
 pub use state::{Snapshot, SnapshotReader, View};
 pub use table::{ItemRef, Table, TableBuilder};
 pub use write::{

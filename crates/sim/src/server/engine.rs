@@ -96,7 +96,10 @@ impl Engine {
                 });
                 let preloaded = TableBuilder::new(context.random.random()).build();
                 let limits = world.options.limits;
-                let settings = Settings { rank, replicas: REPLICAS, preloaded, limits };
+                // Shards never move here, so a member's server can simply be its rank.
+                let roster = oncue_store::Roster::founding(0..REPLICAS as u32);
+                let (replicas, member) = (REPLICAS, roster.members[rank]);
+                let settings = Settings { rank, replicas, member, roster, preloaded, limits };
                 let files = disk.files.get(&members.len()).cloned().unwrap_or_default();
                 let (incarnation, now) = (context.random.random(), context.store_now());
                 members.push(Member {
@@ -199,7 +202,7 @@ impl Engine {
             match output {
                 Output::Send(to, envelope) => {
                     let sender = (member.shard_id.into(), member.rank);
-                    self.peers[member.links[to]].link.push(sender, &envelope);
+                    self.peers[member.links[to.server as usize]].link.push(sender, &envelope);
                 }
                 Output::Save(save) => disk.write(slot, save),
                 Output::SaveSnapshot(snapshot) => {

@@ -7,7 +7,7 @@ use super::message::{Body, Kind, RaftMessage, Standing};
 use super::peer::Peer;
 use super::settings::{LOYALTY, PRESENCE};
 use super::{Disk, Envelope, Output, Replica, raft_id};
-use crate::Time;
+use crate::{Member, Time};
 
 /// A body, bound to the incarnation that it was made for.
 pub(super) struct Letter {
@@ -26,6 +26,9 @@ impl Replica {
     ) {
         self.now = now;
         if from >= self.settings.replicas || from == self.settings.rank {
+            return;
+        }
+        if !self.compare_rosters(from, &sender) {
             return;
         }
         if sender.history > self.promises.history && sender.disk == Disk::Whole {
@@ -59,7 +62,7 @@ impl Replica {
     }
 
     /// Forgets what a peer's last incarnation acknowledged: the next may not have it.
-    fn forget(&mut self, rank: usize) {
+    pub(super) fn forget(&mut self, rank: usize) {
         self.peers[rank] = Peer::default();
         let next_index = self.log_end().index + 1;
         self.node.raft.msgs.retain(|message| message.to != raft_id(rank));
@@ -79,7 +82,8 @@ impl Replica {
             Kind::Append => self.can_queue_flushes(),
             Kind::AppendResponse | Kind::HeartbeatResponse => self.counts(from),
             Kind::PreVote => self.restart.trusted && !self.is_led_within(LOYALTY),
-            Kind::Vote | Kind::PreVoteResponse | Kind::VoteResponse => self.restart.trusted,
+            Kind::Vote => self.restart.trusted,
+            Kind::PreVoteResponse | Kind::VoteResponse => self.may_take_vote_of(from),
             Kind::TimeoutNow => self.may_campaign(),
         };
         // To the library, term 0 marks a message from itself.
@@ -135,6 +139,10 @@ impl Replica {
     }
 
     pub(super) fn post(&mut self, Letter { to, addressee, body }: Letter) {
+        self.post_to(self.roster().members[to], addressee, body);
+    }
+
+    pub(super) fn post_to(&mut self, to: Member, addressee: Option<u128>, body: Body) {
         // Others discard their data when they hear of a new history, so it must be on our disk first.
         if self.restart.history_is_saved {
             self.envelopes_sent += 1;
@@ -162,11 +170,14 @@ impl Replica {
 
     pub(super) fn standing(&self) -> Standing {
         Standing {
+            member: self.settings.member,
+            roster: self.roster(),
             incarnation: self.restart.incarnation,
             number: self.envelopes_sent,
             history: self.promises.history,
             trusted: self.restart.trusted,
             led: self.is_led_within(PRESENCE),
+            spurns: self.peer_ranks().find(|&rank| self.is_leaving(rank)),
             disk: self.promises.disk,
             room: self.own_room(),
             stopping: self.stopping,
@@ -177,7 +188,7 @@ impl Replica {
     }
 
     pub(super) fn progress_of(&mut self, rank: usize) -> &mut raft::Progress {
-        self.node.raft.mut_prs().get_mut(raft_id(rank)).expect("a shard's replicas never change")
+        self.node.raft.mut_prs().get_mut(raft_id(rank)).expect("a shard's ranks never change")
     }
 
     pub(super) fn is_replicating_to(&mut self, rank: usize) -> bool {

@@ -104,6 +104,9 @@ impl Replica {
                 ..Leading::default()
             };
             self.abandon_waiting();
+            if self.leads() {
+                self.look_for_move();
+            }
             for peer in &mut self.peers {
                 (peer.followed_at, peer.transfer) = (None, None);
             }
@@ -141,15 +144,19 @@ impl Replica {
 
     /// The map spreads leaders by making each shard's first replica lead. And a leader needs a disk that works.
     fn should_hand_over_to(&mut self, rank: usize) -> bool {
+        let must_go = !self.own_room().disk || self.stopping || self.is_due_to_leave(self.settings.rank);
+        (rank == 0 || must_go) && !self.is_due_to_leave(rank) && self.is_in_step(rank)
+    }
+
+    /// As leader, whether this peer follows closely, and can save what comes next.
+    pub(super) fn is_in_step(&mut self, rank: usize) -> bool {
         let peer = &self.peers[rank];
         let able = peer.followed_within(PRESENCE, self.now)
             && peer.standing.is_some_and(|standing| {
                 standing.trusted && standing.room.disk && !standing.stopping
             });
         let near = self.progress_of(rank).matched + 16 >= self.node.raft.raft_log.committed;
-        able && near
-            && self.is_replicating_to(rank)
-            && (rank == 0 || !self.own_room().disk || self.stopping)
+        able && near && self.counts(rank) && self.is_replicating_to(rank)
     }
 
     /// Extends the time for which reads are answered, if the replica has just shown itself to be up to date.

@@ -5,6 +5,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::{Disk, Room};
+use crate::{Member, Roster};
 
 /// A message between two replicas of a shard. It may be lost, repeated or late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +41,8 @@ impl Envelope {
 /// How the sender is doing; on every envelope.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Standing {
+    pub(super) member: Member,
+    pub(super) roster: Roster,
     pub(super) incarnation: u128,
     /// Orders the standings of one incarnation.
     pub(super) number: u64,
@@ -47,6 +50,8 @@ pub(super) struct Standing {
     pub(super) trusted: bool,
     /// It leads, or has just heard from a leader.
     pub(super) led: bool,
+    /// The rank whose votes it does not take, because its log would replace that member.
+    pub(super) spurns: Option<usize>,
     pub(super) disk: Disk,
     pub(super) room: Room,
     /// Its server is about to stop.

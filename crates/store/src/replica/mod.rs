@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `exchange` | which messages are believed, and who is sent what |
 //! | `restart` | every start is suspect: admission, reform, and the operator's choice |
+//! | `moving` | handing a rank to another server |
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `serving` | writes, read barriers, log time and applying |
 //! | `saving` | flushes, what waits for them, and compaction |
@@ -13,6 +14,7 @@ mod exchange;
 mod leading;
 mod log;
 mod message;
+mod moving;
 mod peer;
 mod recovery;
 mod restart;
@@ -36,14 +38,14 @@ use self::message::LogEnd;
 use self::peer::Peer;
 use self::settings::{BEAT, next_multiple};
 use crate::state::State;
-use crate::{Answer, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
+use crate::{Answer, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
 
 const GARBAGE_MAX: usize = 4;
 
 /// What a [`Replica`] asks of its host.
 pub enum Output {
-    /// Send this to the replica of that rank.
-    Send(usize, Envelope),
+    /// Send this to that member, and say that it is from our rank.
+    Send(Member, Envelope),
     /// Flush this, then call [`Replica::handle_saved`].
     Save(Save),
     /// Atomically replace the snapshot on disk and flush it, then call [`Replica::handle_snapshot_saved`].
@@ -70,6 +72,7 @@ pub struct Replica {
     peers: [Peer; REPLICAS_MAX],
     envelopes_sent: u64,
     restart: restart::Restart,
+    moving: moving::Moving,
     leading: leading::Leading,
     serving: serving::Serving,
     saving: saving::Saving,
@@ -99,6 +102,7 @@ impl Replica {
             peers: Default::default(),
             envelopes_sent: 0,
             restart: restart::Restart::new(incarnation),
+            moving: moving::Moving::default(),
             leading: leading::Leading::default(),
             saving: saving::Saving::new(log_is_void, bytes_since_snapshot),
             transfers: transfer::Transfers::default(),
@@ -134,7 +138,10 @@ impl Replica {
     fn beat(&mut self) {
         if self.leads() {
             self.lead();
+            self.move_if_due();
             self.tick_if_due();
+        } else {
+            self.look_for_move();
         }
         self.greet_peers();
         self.reform_if_needed();

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::Settings;
 use super::log::{Log, entry_bytes};
 use super::message::LogEnd;
-use crate::Snapshot;
 use crate::state::State;
+use crate::{Roster, Snapshot};
 
 /// What a disk is known to be. An old copy cannot be told from a `Whole` one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Promises {
     /// The history for which this replica last discarded its data. Snapshots from before then are void.
     pub(super) discarded_for: u64,
     pub(super) disk: Disk,
+    /// The latest that it has heard of.
+    pub(super) roster: Roster,
 }
 
 /// A change to the log on disk. It must be atomic, and flushed after all earlier ones.
@@ -140,6 +142,9 @@ impl Recovery {
         }
         let applied = self.log.applied;
         self.promises.commit = applied.index;
+        let saved = std::mem::replace(&mut self.promises.roster, self.settings.roster);
+        self.promises.roster.catch_up(saved);
+        self.promises.roster.catch_up(self.state.summary.roster);
         if applied.term > self.promises.term {
             (self.promises.term, self.promises.vote) = (applied.term, raft::INVALID_ID);
         }

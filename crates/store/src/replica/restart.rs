@@ -73,7 +73,7 @@ impl Replica {
     /// Whether a leader may send to this peer and count its acknowledgements.
     pub(super) fn counts(&self, rank: usize) -> bool {
         let peer = &self.peers[rank];
-        peer.standing.is_some_and(|standing| {
+        peer.standing.filter(|_| !self.is_leaving(rank)).is_some_and(|standing| {
             let admitted = self.state.summary.admitted[rank] == Some(standing.incarnation);
             standing.history == self.promises.history
                 && (standing.trusted || admitted || peer.reform_term == Some(self.term()))
@@ -99,6 +99,7 @@ impl Replica {
 
     /// Called whenever the applied state changes.
     pub(super) fn notice_admission(&mut self) {
+        self.adopt(self.state.summary.roster);
         let admitted =
             self.state.summary.admitted[self.settings.rank] == Some(self.restart.incarnation);
         if admitted && !self.restart.admitted {
@@ -111,7 +112,7 @@ impl Replica {
 
     pub(super) fn become_trusted(&mut self) {
         // An operator's choice during the flush made a new incarnation, which is not the one admitted.
-        self.restart.trusted = self.restart.admitted;
+        self.restart.trusted = self.restart.admitted && self.is_member();
         self.postpone_election();
     }
 
@@ -126,10 +127,11 @@ impl Replica {
         peers.chain([(self.settings.rank, self.standing())]).collect()
     }
 
-    /// Whether a majority is trusted, or is being caught up by a leader.
+    /// Whether a majority is trusted, or is being caught up by a leader. One that may be leaving is of no help.
     pub(super) fn has_healthy_majority(&self, attendance: &[(usize, Standing)]) -> bool {
-        attendance.iter().filter(|(_, standing)| standing.trusted || standing.led).count()
-            >= self.majority()
+        let is_spurned = |rank| attendance.iter().any(|(_, other)| other.spurns == Some(rank));
+        let healthy = attendance.iter().filter(|(_, standing)| standing.trusted || standing.led);
+        healthy.filter(|(rank, _)| !is_spurned(*rank)).count() >= self.majority()
     }
 
     /// Whether a saved write may have been only on disks that are known to be lost.
@@ -138,7 +140,7 @@ impl Replica {
         let used = attendance
             .iter()
             .any(|(_, standing)| standing.log_end.index > 0 || standing.disk == Disk::Damaged);
-        used && lost >= self.majority()
+        (used || self.roster().version > 0) && lost >= self.majority()
     }
 
     pub(super) fn reform_if_needed(&mut self) {
@@ -151,6 +153,7 @@ impl Replica {
             .iter()
             .max_by_key(|(rank, standing)| (standing.log_end, std::cmp::Reverse(*rank)));
         if self.now < self.restart.reform_after
+            || !self.is_member()
             || !self.is_flushed()
             || attendance.len() < self.reform_votes_needed()
             || best.is_some_and(|(rank, _)| *rank != self.settings.rank) && !self.restart.chosen
@@ -229,6 +232,7 @@ impl Replica {
         let complete =
             attendance.len() == self.settings.replicas && !self.has_lost_majority(&attendance);
         if complete
+            || !self.is_member()
             || self.has_healthy_majority(&attendance)
             || attendance.iter().any(|(_, standing)| standing.led)
         {
@@ -258,12 +262,12 @@ impl Replica {
     pub(super) fn discard_for(&mut self, history: u64) {
         self.abandon_waiting();
         let (term, vote) = (self.term(), self.node.raft.vote);
-        let promises =
-            Promises { term, vote, commit: 0, history, discarded_for: history, disk: Disk::Empty };
+        let (discarded_for, disk, roster) = (history, Disk::Empty, self.roster());
+        let promises = Promises { term, vote, commit: 0, history, discarded_for, disk, roster };
         let recovery = Recovery::new(self.settings.clone(), Some(promises), None);
         let old = std::mem::replace(self, Self::new(recovery, self.next_incarnation(), self.now));
         self.saving = old.saving.start_over();
-        (self.outputs, self.room) = (old.outputs, old.room);
+        (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
         self.let_go(old.state.table);
     }
 

@@ -95,6 +95,11 @@ impl Replica {
         }
     }
 
+    /// Saves the promises as they are now, before any later vote or acknowledgement is sent.
+    pub(super) fn save_promises(&mut self) {
+        self.saving.needed = true;
+    }
+
     /// Saves the promises as they are now, and then takes `step`.
     pub(super) fn save_then(&mut self, step: AfterFlush) {
         self.saving.needed = true;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Table, Time};
+use crate::{Member, Roster, Table, Time};
 
 /// Heartbeats fall on multiples of this, so that those of all the shards on a host leave together.
 pub(super) const BEAT: Duration = Duration::from_millis(40);
@@ -37,6 +37,10 @@ pub struct Settings {
     pub rank: usize,
     /// How many replicas the shard has, up to [`REPLICAS_MAX`](crate::REPLICAS_MAX).
     pub replicas: usize,
+    /// Who it is.
+    pub member: Member,
+    /// The roster in the shard map. The disk or a peer may know a later one.
+    pub roster: Roster,
     /// The keys that the shard started with.
     pub preloaded: Table,
     /// Its bounds.

@@ -1,7 +1,7 @@
 //! How a replica is doing, and what stands in its way.
 
 use super::{Disk, Replica};
-use crate::Time;
+use crate::{Roster, Time};
 
 /// How a replica is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,6 +24,10 @@ pub struct Status {
     pub keys: u64,
     /// What its keys and values take, overhead included.
     pub memory_bytes: u64,
+    /// The latest roster that it knows.
+    pub roster: Roster,
+    /// If it leads, the ranks that it does not hear.
+    pub unheard: Vec<usize>,
     /// What keeps it from reads or writes.
     pub problem: Option<Problem>,
 }
@@ -31,6 +35,10 @@ pub struct Status {
 /// What keeps a replica from reads or writes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Problem {
+    /// It is to take over a rank, and the shard has not agreed yet.
+    Joining,
+    /// Its rank has moved to another server, or the move to it was called off.
+    RuledOut,
     /// It has what it needs, and will soon be ready.
     CatchingUp,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
@@ -52,6 +60,7 @@ impl Replica {
     /// How it was doing at the last [`Replica::advance`].
     pub fn status(&self, now: Time) -> Status {
         let ready = now < self.readable_until();
+        let is_unheard = |&rank: &usize| self.leads() && self.peers[rank].present(now).is_none();
         Status {
             ready,
             leads: self.leads(),
@@ -62,6 +71,8 @@ impl Replica {
             lag: self.highest_commit().saturating_sub(self.state.summary.index),
             keys: self.state.table.keys(),
             memory_bytes: self.memory_bytes(),
+            roster: self.roster(),
+            unheard: self.peer_ranks().filter(is_unheard).collect(),
             problem: self.problem(ready),
         }
     }
@@ -76,7 +87,11 @@ impl Replica {
     fn problem(&self, ready: bool) -> Option<Problem> {
         let attendance = self.attendance();
         let healthy = self.has_healthy_majority(&attendance);
-        if !self.own_room().disk {
+        if self.roster().rules_out(self.settings.member) {
+            Some(Problem::RuledOut)
+        } else if !self.is_member() {
+            Some(Problem::Joining)
+        } else if !self.own_room().disk {
             Some(Problem::DiskFull)
         } else if !healthy && self.has_lost_majority(&attendance) {
             let lost = attendance.iter().filter(|(_, standing)| standing.disk != Disk::Whole);

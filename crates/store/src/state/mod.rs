@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::table::{NEVER_MS, PRELOADED_CAS};
-use crate::{ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Table, WriteRequest, decode};
+use crate::{ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode};
 
 /// More than one request can add, so that sweeping keeps up.
 const SWEPT_PER_ENTRY_MAX: usize = 256;
@@ -35,6 +35,8 @@ pub(crate) enum Action {
         incarnation: u128,
     },
     Write(WriteRequest),
+    /// Changes who holds a rank; see `replica::moving`.
+    Seat(Roster),
 }
 
 /// What became of a request in the log.
@@ -51,6 +53,8 @@ pub(crate) struct Summary {
     pub(crate) term: u64,
     pub(crate) time_ms: u64,
     pub(crate) admitted: [Option<u128>; REPLICAS_MAX],
+    /// The latest in the log, or the default.
+    pub(crate) roster: Roster,
     last_cas: u64,
     flush_ms: u64,
 }
@@ -90,6 +94,7 @@ impl State {
             term: 0,
             time_ms: 0,
             admitted,
+            roster: Roster::default(),
             last_cas: PRELOADED_CAS,
             flush_ms: NEVER_MS,
         };
@@ -122,6 +127,7 @@ impl State {
             Action::Admit { replica, incarnation } => {
                 *self.summary.admitted.get_mut(replica).ok_or(Malformed)? = Some(incarnation);
             }
+            Action::Seat(roster) => self.summary.roster.catch_up(roster),
             Action::Write(request) => {
                 let result =
                     self.settled(&request).unwrap_or_else(|| Ok(self.run_request(&request)));

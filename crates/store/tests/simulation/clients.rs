@@ -114,7 +114,7 @@ impl Clients {
         if random.random_bool(0.05) {
             self.last_ticket += 1;
             self.barriers.insert(self.last_ticket, self.everyone.clone());
-            let to = random.random_range(0..servers.len());
+            let to = servers[random.random_range(0..servers.len())].rank;
             network.send(CLIENTS, to, Packet::Barrier { ticket: self.last_ticket }, now, random);
         }
         if random.random_bool(0.01) {

@@ -6,6 +6,7 @@
 mod clients;
 mod disk;
 mod faults;
+mod moves;
 mod network;
 mod scenarios;
 mod server;
@@ -51,25 +52,35 @@ fn seeds() -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-#[test]
-fn random_faults_break_no_promise_and_progress_resumes() {
+/// Runs every seed, and demands that each thing counted happened more than once a run on average.
+fn search<const COUNTS: usize>(what: &str, run: fn(u64) -> [u64; COUNTS]) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let run_or_name = |seed| {
         std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
     };
-    let runs: Vec<Totals> = std::thread::scope(|scope| {
+    let runs: Vec<_> = std::thread::scope(|scope| {
         let share = |thread| {
             scope.spawn(move || seeds().skip(thread).step_by(threads).map(run_or_name).collect())
         };
         let shares: Vec<_> = (0..threads).map(share).collect();
         shares.into_iter().flat_map(|share| -> Vec<_> { share.join().unwrap() }).collect()
     });
-    let totals: Totals = std::array::from_fn(|column| runs.iter().map(|run| run[column]).sum());
-    println!("saved, reads, linearizable reads, snapshots, bad disks, packets: {totals:?}");
+    let totals: [u64; COUNTS] = std::array::from_fn(|column| runs.iter().map(|run| run[column]).sum());
+    println!("{what}: {totals:?}");
     assert!(
         runs.len() < 100 || totals.iter().all(|&total| total > runs.len() as u64),
         "the runs test too little"
     );
+}
+
+#[test]
+fn random_faults_break_no_promise_and_progress_resumes() {
+    search("saved, reads, linearizable reads, snapshots, bad disks, packets", run);
+}
+
+#[test]
+fn random_moves_under_faults_break_no_promise_and_are_settled() {
+    search("moves made, moves called off, saved", moves::run);
 }
 
 #[test]

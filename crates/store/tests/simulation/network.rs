@@ -1,6 +1,6 @@
 //! A network that loses, repeats, delays and reorders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use oncue_store::{Answer, Time, WriteRequest};
@@ -8,7 +8,8 @@ use rand::prelude::*;
 
 #[derive(Clone)]
 pub(crate) enum Packet {
-    Envelope { from: usize, bytes: Vec<u8> },
+    /// From a rank, to a server.
+    Envelope { from: usize, to: usize, bytes: Vec<u8> },
     Write { ticket: u64, request: WriteRequest },
     Barrier { ticket: u64 },
     Answer { ticket: u64, answer: Answer },
@@ -23,6 +24,8 @@ pub(crate) struct Network {
     pub(crate) harm: f64,
     /// By sender, then receiver.
     pub(crate) cut: [[bool; 4]; 4],
+    /// Pairs of servers, whatever their ranks, between which envelopes are lost. The sender is first.
+    pub(crate) severed: BTreeSet<(usize, usize)>,
     pub(crate) sent: u64,
     in_flight: BTreeMap<(Time, u64), (usize, Packet)>,
 }

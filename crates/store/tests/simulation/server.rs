@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use oncue_store::{
-    Limits, Output, Replica, Save, Settings, Snapshot, TableBuilder, Time, View, decode, encode,
+    Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, TableBuilder, Time, View, decode, encode,
 };
 use rand::prelude::*;
 
@@ -21,6 +21,9 @@ const LIMITS: Limits = Limits {
     waiting_bytes: 1 << 20,
 };
 
+/// What the shard map says of the shard.
+pub(crate) type Map = (Roster, Option<Move>);
+
 pub(crate) struct Process {
     pub(crate) replica: Replica,
     inbox: VecDeque<Packet>,
@@ -29,8 +32,11 @@ pub(crate) struct Process {
 }
 
 pub(crate) struct Server {
-    rank: usize,
+    pub(crate) rank: usize,
     replicas: usize,
+    /// Its `server` is the index in the world.
+    pub(crate) member: Member,
+    pub(crate) map: Map,
     pub(crate) process: Option<Process>,
     pub(crate) disk: Disk,
     pub(crate) clock_offset: Duration,
@@ -42,9 +48,12 @@ pub(crate) struct Server {
 impl Server {
     pub(crate) fn new(rank: usize, replicas: usize) -> Self {
         let (disk, clock_offset, paused_until, disk_hangs_until) = Default::default();
+        let roster = Roster::founding(0..replicas as u32);
         Self {
             rank,
             replicas,
+            member: roster.members[rank],
+            map: (roster, None),
             process: None,
             disk,
             clock_offset,
@@ -54,6 +63,16 @@ impl Server {
         }
     }
 
+    /// The server that the map's move is to.
+    pub(crate) fn newcomer(rank: usize, map: Map) -> Self {
+        Self { member: map.1.unwrap().to, map, ..Self::new(rank, 3) }
+    }
+
+    pub(crate) fn take_map(&mut self, map: Map) {
+        self.map = map;
+        self.process.iter_mut().for_each(|process| process.replica.handle_map(map.0, map.1));
+    }
+
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
         self.clock_offset = Duration::from_micros(random.random_range(0..1 << 40));
         let mut table = TableBuilder::new(random.random());
@@ -61,6 +80,8 @@ impl Server {
         let settings = Settings {
             rank: self.rank,
             replicas: self.replicas,
+            member: self.member,
+            roster: self.map.0,
             preloaded: table.build(),
             limits: LIMITS,
         };
@@ -68,6 +89,7 @@ impl Server {
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
         let (inbox, unflushed) = Default::default();
         self.process = Some(Process { replica, inbox, unflushed, unsaved_snapshot: None });
+        self.take_map(self.map);
     }
 
     /// A power cut. Some of what was written may have reached the disk unannounced.
@@ -98,7 +120,7 @@ impl Server {
         let mut stirred = !process.inbox.is_empty();
         for packet in process.inbox.drain(..) {
             match packet {
-                Packet::Envelope { from, bytes } => {
+                Packet::Envelope { from, bytes, .. } => {
                     replica.handle_envelope(from, decode(&bytes).unwrap(), clock)
                 }
                 Packet::Write { ticket, request } => replica.handle_write(ticket, request, clock),
@@ -133,13 +155,12 @@ impl Server {
             let from = self.rank;
             match output {
                 Output::Send(to, envelope) => {
-                    network.send(
-                        from,
-                        to,
-                        Packet::Envelope { from, bytes: encode(&envelope) },
-                        now,
-                        random,
-                    );
+                    let to = to.server as usize;
+                    let packet = Packet::Envelope { from, to, bytes: encode(&envelope) };
+                    if !network.severed.contains(&(self.member.server as usize, to)) {
+                        // `cut` is only used where a server's index is its rank.
+                        network.send(from, to % 3, packet, now, random);
+                    }
                 }
                 Output::Answer(ticket, answer) => {
                     network.send(from, CLIENTS, Packet::Answer { ticket, answer }, now, random);

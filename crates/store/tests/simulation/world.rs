@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_store::{Ending, Replica, Status, Time};
+use oncue_store::{Ending, Replica, Roster, Status, Time};
 use rand::prelude::*;
 
 use crate::clients::Clients;
@@ -15,6 +15,8 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) servers: Vec<Server>,
     pub(crate) clients: Clients,
+    /// The one in the map.
+    pub(crate) roster: Roster,
 }
 
 impl World {
@@ -30,8 +32,8 @@ impl World {
         let mut random = StdRng::seed_from_u64(seed);
         let servers = (0..replicas).map(|rank| Server::new(rank, replicas)).collect();
         let clients = Clients::new(replicas, &mut random);
-        let mut world =
-            Self { now: Time::ZERO, random, network: Network::default(), servers, clients };
+        let (network, roster) = (Network::default(), Roster::founding(0..replicas as u32));
+        let mut world = Self { now: Time::ZERO, random, network, servers, clients, roster };
         (0..replicas).for_each(|rank| world.start(rank));
         world
     }
@@ -64,7 +66,11 @@ impl World {
             while let Some((to, packet)) = self.network.receive(self.now) {
                 match packet {
                     Packet::Answer { ticket, answer } => self.clients.deliver(ticket, answer),
-                    packet => self.servers[to].deliver(packet),
+                    Packet::Envelope { to, .. } => self.servers[to].deliver(packet),
+                    packet => {
+                        let to = self.believed_holder(to);
+                        self.servers[to].deliver(packet);
+                    }
                 }
             }
             for server in &mut self.servers {
@@ -72,6 +78,17 @@ impl World {
             }
             self.clients.step(self.now, &self.servers, &mut self.network, &mut self.random);
         }
+    }
+
+    /// The server that a client takes to hold a rank. Once ranks move, it is often wrong.
+    fn believed_holder(&mut self, rank: usize) -> usize {
+        let holder = self.roster.members[rank].server as usize;
+        if self.servers.len() <= 3 || self.random.random_bool(0.7) {
+            return holder;
+        }
+        let claims = |server: &Server| server.rank == rank && server.process.is_some();
+        let claimants = (0..self.servers.len()).filter(|&index| claims(&self.servers[index]));
+        claimants.choose(&mut self.random).unwrap_or(holder)
     }
 
     /// Runs until `done`, and says how long that took.

@@ -1,0 +1,148 @@
+//! Moving one of a shard's three ranks to another server. `docs/store.md` explains the rule, and
+//! `tests/restart_model` checks it.
+//!
+//! 1. The leader appends the next [`Roster`]. Whoever has that entry takes no vote and no acknowledgement from the
+//!    member that is leaving, so **the two that stay commit it between themselves**. Everything that the leaver ever
+//!    helped to save is then on both their disks.
+//! 2. Every envelope carries its sender's roster, and a later one is saved before anything is acknowledged under it.
+//!    Nothing else is believed from a sender whose roster is older.
+//! 3. To the others, the newcomer is that rank restarted with an empty disk, and the restart rule lets it in.
+
+use raft::{GetEntriesContext, StateRole};
+
+use super::message::{Body, Standing};
+use super::settings::PRESENCE;
+use super::Replica;
+use crate::state::{Action, Command};
+use crate::{Move, REPLICAS_MAX, Roster, Time, decode};
+
+#[derive(Default)]
+pub(super) struct Moving {
+    wish: Option<Move>,
+    newcomer_heard_at: Option<Time>,
+    /// A roster that was in the log, and not known to be committed, when it last looked or proposed one.
+    proposed: Option<Roster>,
+}
+
+impl Replica {
+    /// Takes what the shard map says: a roster, and a move that is wanted.
+    pub fn handle_map(&mut self, roster: Roster, wish: Option<Move>) {
+        self.adopt(roster);
+        if wish != self.moving.wish {
+            (self.moving.wish, self.moving.newcomer_heard_at) = (wish, None);
+        }
+    }
+
+    /// The latest roster that it knows.
+    pub fn roster(&self) -> Roster {
+        self.promises.roster
+    }
+
+    /// False for a newcomer until its move is committed, and for a replica that has been replaced.
+    pub(super) fn is_member(&self) -> bool {
+        self.roster().members[self.settings.rank] == self.settings.member
+    }
+
+    /// Takes a roster that is known to be committed.
+    pub(super) fn adopt(&mut self, roster: Roster) {
+        let before = self.roster();
+        if roster.version <= before.version {
+            return;
+        }
+        self.promises.roster = roster;
+        self.save_promises();
+        // A candidate may hold a vote that no longer counts.
+        if !self.leads() && self.node.raft.state != StateRole::Follower || !self.is_member() {
+            self.node.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
+        if !self.is_member() {
+            self.restart.trusted = false;
+            return self.serving.stop_reads();
+        }
+        for rank in self.peer_ranks().filter(|&rank| roster.members[rank] != before.members[rank]) {
+            self.forget(rank);
+            // So that it stops answering reads at once.
+            self.post_to(before.members[rank], None, Body::Hello);
+        }
+    }
+
+    /// Whether the sender and this replica are members under one roster. Whichever was behind is told.
+    pub(super) fn compare_rosters(&mut self, from: usize, sender: &Standing) -> bool {
+        self.adopt(sender.roster);
+        let roster = self.roster();
+        if self.moving.wish.is_some_and(|wish| wish.to == sender.member) {
+            self.moving.newcomer_heard_at = Some(self.now);
+        }
+        if sender.roster.version < roster.version {
+            self.post_to(sender.member, None, Body::Hello);
+        }
+        sender.roster == roster && roster.members[from] == sender.member && self.is_member()
+    }
+
+    /// A roster in the log that is not known to be committed. There is at most one, since a leader proposes the next
+    /// only under the last.
+    fn roster_in_log(&self) -> Option<Roster> {
+        let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
+        let entries = self.node.raft.raft_log.entries(first, None, context);
+        let entries = entries.expect("entries are kept until they are applied");
+        entries.iter().find_map(|entry| match decode::<Command>(&entry.data).ok()?.action {
+            Action::Seat(roster) if roster.version > self.roster().version => Some(roster),
+            _ => None,
+        })
+    }
+
+    fn replaces(&self, next: Option<Roster>, rank: usize) -> bool {
+        let roster = self.roster();
+        next.is_some_and(|next| {
+            next.version > roster.version && next.members[rank] != roster.members[rank]
+        })
+    }
+
+    /// Called on taking the lead, before anything is sent, and at each beat of a replica that does not lead.
+    pub(super) fn look_for_move(&mut self) {
+        let is_following = !self.leads() && self.is_led_within(PRESENCE);
+        self.moving.proposed = if is_following { None } else { self.roster_in_log() };
+    }
+
+    /// Unless it follows a leader, whether its log would replace this peer.
+    pub(super) fn is_leaving(&self, rank: usize) -> bool {
+        self.replaces(self.moving.proposed, rank)
+    }
+
+    /// As candidate, whether it may count this peer's vote.
+    pub(super) fn may_take_vote_of(&self, rank: usize) -> bool {
+        self.restart.trusted && !self.replaces(self.roster_in_log(), rank)
+    }
+
+    /// Whether the map wants this rank moved, so that it should not lead.
+    pub(super) fn is_due_to_leave(&self, rank: usize) -> bool {
+        let next = self.moving.wish.and_then(|wish| self.roster().after(wish));
+        self.replaces(next, rank)
+    }
+
+    /// As leader, proposes the roster that settles the map's wish, once that would be committed at once.
+    pub(super) fn move_if_due(&mut self) {
+        let Some(wish) = self.moving.wish else { return };
+        let Some(next) = self.roster().after(wish) else { return };
+        let settled = self.restart.trusted
+            && self.state.summary.term == self.term()
+            && self.moving.proposed.is_none_or(|last| last.version <= self.roster().version);
+        if self.leads()
+            && settled
+            && (wish.is_called_off || self.can_spare(wish.rank))
+            && self.propose(Action::Seat(next)).is_some()
+        {
+            self.moving.proposed = Some(next);
+        }
+    }
+
+    /// No promise rests on this. It only keeps a move from stopping the shard.
+    fn can_spare(&mut self, leaver: usize) -> bool {
+        let newcomer_is_up =
+            self.moving.newcomer_heard_at.is_some_and(|heard_at| self.now <= heard_at + PRESENCE);
+        self.settings.replicas == REPLICAS_MAX
+            && leaver != self.settings.rank
+            && newcomer_is_up
+            && self.peer_ranks().all(|rank| rank == leaver || self.is_in_step(rank))
+    }
+}

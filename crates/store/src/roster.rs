@@ -1,0 +1,69 @@
+//! Who holds a shard's replicas.
+
+use serde::{Deserialize, Serialize};
+
+use crate::REPLICAS_MAX;
+
+/// One server's stay at one rank of a shard. A server that leaves and comes back is another member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    /// The host's name for the server.
+    pub server: u32,
+    /// The version of the first roster that lists it.
+    pub since: u32,
+}
+
+/// A shard's members, by rank.
+///
+/// Each version after the first is committed in the shard's log before anyone hears of it. So a roster is a fact: it
+/// may be out of date, but never wrong, and of any two the later wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// How many moves have been made or called off.
+    pub version: u32,
+    /// Ranks that the shard does not have hold the default.
+    pub members: [Member; REPLICAS_MAX],
+}
+
+/// A wish that another server hold one of a shard's ranks. The shard's log decides what comes of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    /// The rank.
+    pub rank: usize,
+    /// Its `since` is the version of the roster that settles this move, one way or the other.
+    pub to: Member,
+    /// It should not be made, unless it has been already.
+    pub is_called_off: bool,
+}
+
+impl Roster {
+    /// The roster of a new shard.
+    pub fn founding(servers: impl IntoIterator<Item = u32>) -> Self {
+        let mut roster = Self::default();
+        for (member, server) in roster.members.iter_mut().zip(servers) {
+            member.server = server;
+        }
+        roster
+    }
+
+    /// Whether it shows that `member` is out for good: replaced, or never let in.
+    pub fn rules_out(&self, member: Member) -> bool {
+        self.version > 0 && self.version >= member.since && !self.members.contains(&member)
+    }
+
+    /// The roster that would settle `wish`, unless that is settled already or is not the next.
+    pub(crate) fn after(mut self, wish: Move) -> Option<Self> {
+        self.version += 1;
+        if !wish.is_called_off {
+            *self.members.get_mut(wish.rank)? = wish.to;
+        }
+        (self.version == wish.to.since).then_some(self)
+    }
+
+    /// Keeps the later of the two.
+    pub(crate) fn catch_up(&mut self, other: Self) {
+        if other.version > self.version {
+            *self = other;
+        }
+    }
+}
