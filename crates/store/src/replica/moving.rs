@@ -10,9 +10,9 @@
 
 use raft::{GetEntriesContext, StateRole};
 
+use super::Replica;
 use super::message::{Body, Standing};
 use super::settings::PRESENCE;
-use super::Replica;
 use crate::state::{Action, Command};
 use crate::{Move, REPLICAS_MAX, Roster, Time, decode};
 

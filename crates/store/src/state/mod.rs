@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::table::{NEVER_MS, PRELOADED_CAS};
-use crate::{ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode};
+use crate::{
+    ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
+};
 
 /// More than one request can add, so that sweeping keeps up.
 const SWEPT_PER_ENTRY_MAX: usize = 256;

@@ -1,14 +1,25 @@
-//! One replica in the model: Raft at its barest, and the restart rule.
+//! One replica in the model: Raft at its barest, the restart rule, and the rule for moves.
 
 use arrayvec::ArrayVec;
 
 use crate::Rule;
 
+/// It takes the leaver's place. In the model it has a rank of its own.
+pub(crate) const NEWCOMER: u8 = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Entry {
     pub(crate) term: u8,
-    /// A rank and an incarnation. Otherwise the entry is a client's write.
-    pub(crate) admits: Option<(u8, u8)>,
+    pub(crate) deed: Deed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Deed {
+    Write,
+    /// A rank and an incarnation.
+    Admit((u8, u8)),
+    /// The newcomer replaces this rank.
+    Replace(u8),
 }
 
 pub(crate) type Log = ArrayVec<Entry, 4>;
@@ -46,6 +57,7 @@ pub(crate) struct Message {
     pub(crate) from: (u8, u8),
     pub(crate) to: (u8, u8),
     pub(crate) trusted: bool,
+    pub(crate) replaced: Option<u8>,
     pub(crate) term: u8,
     pub(crate) body: Body,
 }
@@ -56,6 +68,8 @@ pub(crate) struct Replica {
     pub(crate) term: u8,
     pub(crate) vote: Option<u8>,
     pub(crate) log: Log,
+    /// Its roster: the rank that it knows to be replaced.
+    pub(crate) replaced: Option<u8>,
     // In memory.
     pub(crate) rank: u8,
     pub(crate) incarnation: u8,
@@ -63,7 +77,7 @@ pub(crate) struct Replica {
     pub(crate) role: Role,
     /// Only a leader's matters.
     pub(crate) commit: u8,
-    pub(crate) peers: [Peer; 3],
+    pub(crate) peers: [Peer; 4],
 }
 
 impl Replica {
@@ -76,6 +90,7 @@ impl Replica {
             from: (self.rank, self.incarnation),
             to,
             trusted: self.trusted,
+            replaced: self.replaced,
             term: self.term,
             body,
         }
@@ -86,21 +101,42 @@ impl Replica {
     }
 
     fn has_admitted(&self, replica: (u8, u8), commit: u8) -> bool {
-        self.log[..commit.into()].iter().any(|entry| entry.admits == Some(replica))
+        self.log[..commit.into()].iter().any(|entry| entry.deed == Deed::Admit(replica))
+    }
+
+    pub(crate) fn lists(&self, rank: u8) -> bool {
+        rank != self.replaced.unwrap_or(NEWCOMER)
+    }
+
+    fn is_leaving(&self, rank: u8) -> bool {
+        self.log.iter().any(|entry| entry.deed == Deed::Replace(rank))
+    }
+
+    pub(crate) fn adopt(&mut self, replaced: Option<u8>) {
+        let Some(leaver) = replaced.filter(|_| self.replaced.is_none()) else { return };
+        (self.replaced, self.peers[usize::from(leaver)]) = (replaced, Peer::default());
+        self.trusted &= self.rank != leaver;
+        if self.role != Role::Leader || self.rank == leaver {
+            self.become_follower();
+        }
     }
 
     /// Whether a leader sends to this follower and counts its acknowledgements.
     pub(crate) fn counts(&self, rank: u8, rule: Rule) -> bool {
         let peer = self.peers[usize::from(rank)];
-        peer.trusted
+        let is_trusted = peer.trusted
             || peer.voted_for_reform
             || self.has_admitted((rank, peer.incarnation), self.commit)
-            || rule == Rule::SuspectsAcknowledge
+            || rule == Rule::SuspectsAcknowledge;
+        is_trusted
+            && self.lists(rank)
+            && (!self.is_leaving(rank) || rule == Rule::LeaverAcknowledges)
     }
 
     /// Whether a delayed message could still do more than a `Hello`, now or later.
     pub(crate) fn could_use(&self, message: &Message) -> bool {
         message.to.1 == self.incarnation
+            && message.replaced >= self.replaced
             && message.term >= self.term
             && match message.body {
                 Body::Vote => matches!(self.role, Role::Candidate { .. }),
@@ -112,6 +148,10 @@ impl Replica {
     /// Returns the reply, if there is one.
     pub(crate) fn receive(&mut self, message: &Message, rule: Rule) -> Option<Message> {
         let (from, incarnation) = message.from;
+        self.adopt(message.replaced);
+        if message.replaced != self.replaced || !self.lists(from) || !self.lists(self.rank) {
+            return None;
+        }
         if self.role == Role::Leader || message.body == Body::Vote && self.could_use(message) {
             let peer = &mut self.peers[usize::from(from)];
             if peer.incarnation != incarnation {
@@ -160,7 +200,8 @@ impl Replica {
 
     fn count_vote(&mut self, vote: &Message, rule: Rule) -> Option<Body> {
         let Role::Candidate { reform } = self.role else { return None };
-        if vote.term == self.term {
+        let is_spurned = !reform && self.is_leaving(vote.from.0) && rule != Rule::LeaverVotes;
+        if vote.term == self.term && !is_spurned {
             self.peers[usize::from(vote.from.0)].voted_for_reform = reform;
             let all = self.peers.iter().filter(|peer| peer.voted_for_reform).count() == 2;
             if !reform || all || rule == Rule::MajorityReforms {
@@ -188,6 +229,10 @@ impl Replica {
         if counted && length > self.commit && self.log[usize::from(length) - 1].term == self.term {
             self.commit = length;
             self.trusted |= self.has_admitted((self.rank, self.incarnation), length);
+            let replaces = |&rank: &u8| {
+                self.log[..length.into()].iter().any(|entry| entry.deed == Deed::Replace(rank))
+            };
+            self.adopt((0..NEWCOMER).find(replaces));
         }
         None
     }

@@ -1,16 +1,16 @@
-//! Three replicas, a network, and everything that can happen to them.
+//! Three replicas and a newcomer, a network, and everything that can happen to them.
 
 use arrayvec::ArrayVec;
 use stateright::{Model, Property};
 
-use crate::replica::{Body, Entry, Log, Message, Peer, Replica, Role};
+use crate::replica::{Body, Deed, Entry, Log, Message, NEWCOMER, Peer, Replica, Role};
 use crate::{Bounds, Rule};
 
 pub(crate) const SAFETY: &str = "one leader a term, and no committed entry lost";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct State {
-    replicas: [Replica; 3],
+    replicas: [Replica; 4],
     /// Messages that may arrive at any later time, any number of times. Others arrive at once.
     delayed: ArrayVec<Message, 2>,
     bad_disk: Option<u8>,
@@ -24,6 +24,7 @@ pub(crate) struct State {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Action {
     /// With `entries` of its log, and no later term or vote than those imply; or else with all its disk.
+    /// A bad disk also has the first roster.
     Restart {
         rank: u8,
         entries: Option<u8>,
@@ -35,7 +36,7 @@ pub(crate) enum Action {
     },
     Propose {
         rank: u8,
-        admits: Option<(u8, u8)>,
+        deed: Deed,
     },
     Send(Message, Fate),
 }
@@ -51,6 +52,15 @@ pub(crate) enum Fate {
 pub(crate) struct Shard {
     pub(crate) rule: Rule,
     pub(crate) bounds: Bounds,
+    /// The rank that may be replaced.
+    pub(crate) leaver: Option<u8>,
+}
+
+impl State {
+    /// Such a replica's disk is no longer one of the shard's three.
+    fn is_replaced(&self, rank: u8) -> bool {
+        self.committed.iter().any(|entry| entry.deed == Deed::Replace(rank))
+    }
 }
 
 impl Shard {
@@ -60,7 +70,10 @@ impl Shard {
             < self.bounds.restarts
         {
             actions.push(Action::Restart { rank, entries: None });
-            if state.bad_disk.is_none_or(|bad| bad == rank) || self.rule == Rule::TwoBadDisks {
+            if state.bad_disk.is_none_or(|bad| bad == rank)
+                || state.is_replaced(rank)
+                || self.rule == Rule::TwoBadDisks
+            {
                 let lengths = 0..=replica.log.len() as u8;
                 actions.extend(
                     lengths.map(|entries| Action::Restart { rank, entries: Some(entries) }),
@@ -71,6 +84,9 @@ impl Shard {
 
     fn initiatives(&self, replica: &Replica, actions: &mut Vec<Action>) {
         let rank = replica.rank;
+        if !replica.lists(rank) {
+            return;
+        }
         // The code reforms only when it must. The model may at any time, which asks more of the rule.
         for term in replica.term + 1..=self.bounds.terms {
             actions.push(Action::Campaign { rank, term, reform: true });
@@ -87,12 +103,17 @@ impl Shard {
             let peers = (0..)
                 .zip(replica.peers)
                 .map(|(other, peer)| (other, if other == rank { own } else { peer }));
-            let suspects = peers.filter(|(_, peer)| !peer.trusted && peer.incarnation > 0);
-            let admissions = suspects.map(|(other, peer)| Some((other, peer.incarnation)));
+            let suspects = peers.filter(|&(other, peer)| {
+                replica.lists(other) && !peer.trusted && (peer.incarnation > 0 || other == NEWCOMER)
+            });
+            let admissions = suspects.map(|(other, peer)| Deed::Admit((other, peer.incarnation)));
+            // The code also waits until the move would go smoothly.
+            let may_go = |&leaver: &u8| leaver != rank && replica.replaced.is_none();
+            let replacement = self.leaver.filter(may_go).map(Deed::Replace);
             // A second entry just like one before it would show nothing new.
-            let is_new = |&admits: &_| !replica.log.contains(&Entry { term: replica.term, admits });
-            let entries = admissions.chain([None]).filter(is_new);
-            actions.extend(entries.map(|admits| Action::Propose { rank, admits }));
+            let is_new = |&deed: &_| !replica.log.contains(&Entry { term: replica.term, deed });
+            let deeds = admissions.chain([Deed::Write]).chain(replacement).filter(is_new);
+            actions.extend(deeds.map(|deed| Action::Propose { rank, deed }));
         }
     }
 
@@ -140,10 +161,12 @@ impl Shard {
         }
         state.broken |= !state.committed.starts_with(committed);
         state.bad_disk.take_if(|bad| *bad == replica.rank && replica.trusted);
+        state.bad_disk = state.bad_disk.filter(|&bad| !state.is_replaced(bad));
         reply
     }
 
     fn restart(&self, state: &mut State, rank: u8, entries: Option<u8>) {
+        let is_replaced = state.is_replaced(rank);
         let replica = &mut state.replicas[usize::from(rank)];
         replica.become_follower();
         replica.incarnation += 1;
@@ -151,7 +174,10 @@ impl Shard {
         if let Some(entries) = entries {
             replica.log.truncate(entries.into());
             (replica.term, replica.vote) = (replica.log_end().0, None);
-            state.bad_disk = Some(rank);
+            state.bad_disk = if is_replaced { state.bad_disk } else { Some(rank) };
+        }
+        if entries.is_some() || self.rule == Rule::RosterIsNotSaved {
+            replica.replaced = None;
         }
     }
 }
@@ -162,19 +188,20 @@ impl Model for Shard {
 
     /// A healthy shard, in which replica 0 has just won the first term.
     fn init_states(&self) -> Vec<State> {
-        let mut replicas = [0, 1, 2].map(|rank| Replica {
+        let mut replicas = [0, 1, 2, NEWCOMER].map(|rank| Replica {
             term: 1,
             vote: None,
             log: Log::new(),
+            replaced: None,
             rank,
             incarnation: 0,
-            trusted: true,
+            trusted: rank != NEWCOMER,
             role: Role::Follower,
             commit: 0,
             peers: Default::default(),
         });
         replicas[0].role = Role::Leader;
-        replicas[0].peers[1..].fill(Peer { trusted: true, ..Peer::default() });
+        replicas[0].peers[1..3].fill(Peer { trusted: true, ..Peer::default() });
         let (delayed, committed) = Default::default();
         vec![State {
             replicas,
@@ -188,15 +215,16 @@ impl Model for Shard {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let mut messages = state.delayed.to_vec();
-        for from in &state.replicas {
+        // Until it hears of its roster, the newcomer has nothing to lose and nothing to say.
+        let is_awake = |it: &&Replica| it.rank != NEWCOMER || it.lists(NEWCOMER);
+        for from in state.replicas.iter().filter(is_awake) {
             self.faults(state, from, actions);
             self.initiatives(from, actions);
             for to in state.replicas.iter().filter(|to| to.rank != from.rank) {
-                messages.extend(self.message(from, to));
+                messages.extend(self.message(from, to).filter(|_| from.lists(to.rank)));
                 let hello = from.message((to.rank, to.incarnation), Body::Hello);
-                actions.extend(
-                    (to.role == Role::Leader).then_some(Action::Send(hello, Fate::ReplyLost)),
-                );
+                let is_news = to.role == Role::Leader || from.replaced > to.replaced;
+                actions.extend(is_news.then_some(Action::Send(hello, Fate::ReplyLost)));
             }
         }
         let fates = [Fate::Answered, Fate::ReplyLost, Fate::Delayed, Fate::ReplyDelayed];
@@ -219,9 +247,12 @@ impl Model for Shard {
                 (replica.term, replica.vote, replica.role) =
                     (term, Some(rank), Role::Candidate { reform });
             }
-            Action::Propose { rank, admits } => {
+            Action::Propose { rank, deed } => {
                 let leader = &mut state.replicas[usize::from(rank)];
-                leader.log.push(Entry { term: leader.term, admits });
+                leader.log.push(Entry { term: leader.term, deed });
+                if let (Deed::Replace(leaver), Rule::RosterNeedsNoCommit) = (deed, self.rule) {
+                    leader.adopt(Some(leaver));
+                }
             }
             Action::Send(message, Fate::Delayed) => state.delayed.push(message),
             Action::Send(message, fate) => match (self.deliver(&mut state, &message), fate) {
@@ -260,7 +291,15 @@ impl Model for Shard {
                 && state.terms_led > 1 << 1
                 && state.committed.iter().all(|entry| entry.term > 1)
         });
+        let moved = Property::sometimes("the newcomer leads", |_, state: &State| {
+            let newcomer = &state.replicas[usize::from(NEWCOMER)];
+            newcomer.trusted && newcomer.role == Role::Leader
+        });
         // A weaker rule's search may stop at its first counterexample.
-        if self.rule == Rule::Shipped { vec![safety, admission, reform] } else { vec![safety] }
+        match (self.rule, self.leaver) {
+            (Rule::Shipped, None) => vec![safety, admission, reform],
+            (Rule::Shipped, Some(_)) => vec![safety, moved],
+            _ => vec![safety],
+        }
     }
 }

@@ -65,7 +65,8 @@ fn search<const COUNTS: usize>(what: &str, run: fn(u64) -> [u64; COUNTS]) {
         let shares: Vec<_> = (0..threads).map(share).collect();
         shares.into_iter().flat_map(|share| -> Vec<_> { share.join().unwrap() }).collect()
     });
-    let totals: [u64; COUNTS] = std::array::from_fn(|column| runs.iter().map(|run| run[column]).sum());
+    let totals: [u64; COUNTS] =
+        std::array::from_fn(|column| runs.iter().map(|run| run[column]).sum());
     println!("{what}: {totals:?}");
     assert!(
         runs.len() < 100 || totals.iter().all(|&total| total > runs.len() as u64),

@@ -160,8 +160,11 @@ impl Mover {
 fn operate_if_stopped(world: &mut World) {
     let stopped = |index| {
         let status = world.status(index)?;
-        matches!(status.problem, Some(Problem::DisksLost(_)))
-            .then_some((status.last_term, status.last_index, index))
+        matches!(status.problem, Some(Problem::DisksLost(_))).then_some((
+            status.last_term,
+            status.last_index,
+            index,
+        ))
     };
     let stopped: Vec<_> = (0..world.servers.len()).filter_map(stopped).collect();
     if let Some(&(.., index)) = stopped.iter().max().filter(|_| stopped.len() == 3) {

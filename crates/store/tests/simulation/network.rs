@@ -9,10 +9,22 @@ use rand::prelude::*;
 #[derive(Clone)]
 pub(crate) enum Packet {
     /// From a rank, to a server.
-    Envelope { from: usize, to: usize, bytes: Vec<u8> },
-    Write { ticket: u64, request: WriteRequest },
-    Barrier { ticket: u64 },
-    Answer { ticket: u64, answer: Answer },
+    Envelope {
+        from: usize,
+        to: usize,
+        bytes: Vec<u8>,
+    },
+    Write {
+        ticket: u64,
+        request: WriteRequest,
+    },
+    Barrier {
+        ticket: u64,
+    },
+    Answer {
+        ticket: u64,
+        answer: Answer,
+    },
 }
 
 /// The address of all clients. Those of the replicas are their ranks.

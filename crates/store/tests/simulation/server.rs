@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use oncue_store::{
-    Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, TableBuilder, Time, View, decode, encode,
+    Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, TableBuilder, Time,
+    View, decode, encode,
 };
 use rand::prelude::*;
 
