@@ -21,7 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (keys, value_bytes): (usize, usize) = (argument(1, 10_000_000)?, argument(2, 30)?);
 
     let binding = Host::bind(Config::new("127.0.0.1:0".parse()?))?;
-    let entry = ServerEntry { name: "s0".into(), address: binding.address() };
+    let entry = ServerEntry::new("s0", binding.address());
     let (map, folder) = (ShardMap::spread(vec![entry], &["keys"], 3), tempfile::tempdir()?);
     let server =
         Server::start(ServerConfig::new(map.clone(), "s0", folder.path()), binding.client())?;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
-use oncue_store::{Disk, decode, encode};
+use oncue_store::{Disk, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{STATUS, TRUST, call_error, undecodable};
@@ -34,6 +34,12 @@ pub struct ReplicaStatus {
     pub keys: u64,
     /// What its keys and values take, overhead included.
     pub memory_bytes: u64,
+    /// The latest roster that it knows.
+    pub roster: Roster,
+    /// That roster lists it. One that is moving in or out has no say, and answers nothing.
+    pub is_member: bool,
+    /// If it leads, the servers of the shard that it does not hear.
+    pub unheard: Vec<String>,
     /// What keeps it from reads or writes, and what to do about that.
     pub problem: Option<String>,
 }

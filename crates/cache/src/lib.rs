@@ -27,9 +27,10 @@ mod wire;
 pub use admin::ReplicaStatus;
 pub use client::{Cache, Item, Position, ReadSink, Reader, Session};
 pub use error::Error;
-pub use map::{CacheEntry, ServerEntry, ShardMap};
+pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 pub use oncue_store::{
-    Change, Disk, ItemRef, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, shard_of,
+    Change, Disk, ItemRef, KEY_BYTES_MAX, REPLICAS_MAX, Reply, Roster, VALUE_BYTES_MAX, Value,
+    Write, shard_of,
 };
 pub use server::{Preload, ReadHook, Server, ServerConfig};
 

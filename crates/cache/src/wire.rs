@@ -1,11 +1,15 @@
 //! The methods of a server, and the layout of their messages.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use oncue::{Buffer, CallError, ErrorKind, MESSAGE_BYTES_MAX, Method, RawMethod};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::{CacheEntry, ShardMap};
 
 /// The service that carries replication and the operator's calls.
 pub(crate) const STORE_SERVICE: &str = "store";
@@ -22,11 +26,11 @@ pub(crate) struct Methods {
     pub(crate) service: &'static str,
     /// [`GetRequest`] and a key; [`GetResponse`].
     pub(crate) get: RawMethod,
-    /// [`Addressed`] and a `WriteRequest`; an `Answer`.
+    /// [`Addressed`] and a `WriteRequest`; an `Answer`, and maybe [`Whereabouts`].
     pub(crate) write: RawMethod,
     /// [`Addressed`] and the end of a request that is too large for `write` alone; nothing.
     pub(crate) stage: RawMethod,
-    /// [`Addressed`]; an `Answer`.
+    /// [`Addressed`]; an `Answer`, and maybe [`Whereabouts`].
     pub(crate) barrier: RawMethod,
 }
 
@@ -78,7 +82,7 @@ pub(crate) const FOUND: u8 = 1;
 pub(crate) const FOUND_START: u8 = 2;
 /// The rest of such a value, after an [`Again`].
 pub(crate) const FOUND_REST: u8 = 3;
-/// This replica is suspect, or behind the caller. An [`Again`] follows.
+/// This replica is suspect, behind the caller, or gone. An [`Again`] follows, and maybe [`Whereabouts`].
 pub(crate) const ELSEWHERE: u8 = 4;
 
 /// What a caller needs in order to ask again. The key follows.
@@ -86,14 +90,32 @@ pub(crate) const ELSEWHERE: u8 = 4;
 #[repr(C)]
 pub(crate) struct Again {
     pub(crate) request: GetRequest,
-    /// The rank of the replica that answers.
+    /// The rank of the replica that answers, or [`NO_RANK`].
     pub(crate) rank: u8,
-    /// The rank of its leader, or [`NO_LEADER`].
+    /// The rank of its leader, or [`NO_RANK`].
     pub(crate) leader: u8,
     pub(crate) key_bytes: u8,
 }
 
-pub(crate) const NO_LEADER: u8 = u8::MAX;
+pub(crate) const NO_RANK: u8 = u8::MAX;
+
+/// Where a shard is. Once it has moved, every response that sends the caller elsewhere says so, and
+/// a caller with an old map needs no other source.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Whereabouts {
+    /// That of its roster.
+    pub(crate) version: u32,
+    /// By rank.
+    pub(crate) addresses: Vec<SocketAddr>,
+}
+
+impl Whereabouts {
+    pub(crate) fn of(map: &ShardMap, cache: &CacheEntry, shard: usize) -> Self {
+        let addresses = cache.shards[shard].iter().map(|&server| map.servers[server].address);
+        let version = cache.rosters.get(&shard).map_or(0, |roster| roster.version);
+        Self { version, addresses: addresses.collect() }
+    }
+}
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]

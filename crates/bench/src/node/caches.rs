@@ -15,10 +15,8 @@ use crate::plan::{PRELOADED, Plan};
 
 /// Each cache has a shard for each measured server, placed as [`crate::plan::Placement`] says.
 pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
-    let entry = |(index, &address): (usize, &SocketAddr)| ServerEntry {
-        name: format!("s{index}"),
-        address,
-    };
+    let entry =
+        |(index, &address): (usize, &SocketAddr)| ServerEntry::new(format!("s{index}"), address);
     let services = &node.workload.services;
     let names: Vec<_> = node.workload.caches().map(|(index, _)| &*services[index].name).collect();
     ShardMap::spread(

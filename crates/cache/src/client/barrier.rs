@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue::{Buffer, Outcome, Time};
-use oncue_store::{Answer, Refusal, decode};
+use oncue_store::{Answer, Refusal};
 use zerocopy::IntoBytes;
 
 use super::pause;
@@ -54,7 +54,7 @@ impl Barrier {
     fn hear(mut self, rank: usize, outcome: Outcome<Buffer>) {
         let place = self.routes.place(self.shard);
         let answer = match outcome {
-            Outcome::Response(Ok(bytes)) => decode(&bytes).unwrap_or(Answer::Unknown),
+            Outcome::Response(Ok(bytes)) => place.read_answer(&bytes),
             Outcome::Response(Err(error)) => {
                 return self.sink.finish(0, Outcome::Response(Err(error)));
             }
@@ -72,7 +72,7 @@ impl Barrier {
             Answer::Refused(Refusal::NotLeader(Some(leader))) => leader,
             Answer::Refused(Refusal::Overloaded) => rank,
             _ => rank + 1,
-        } % place.replicas.len();
+        } % place.replicas;
         place.leader_hint.store(next, Relaxed);
         if self.attempts < ATTEMPTS_WITHOUT_PAUSE {
             self.ask(next);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
-use oncue_store::{Answer, Ending, Refusal, Step, Writer, decode, encode};
+use oncue_store::{Answer, Ending, Refusal, Step, Writer, encode};
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
@@ -39,7 +39,7 @@ enum Next {
 
 impl Lane {
     pub(super) fn new(routes: Arc<Routes>, shard: usize) -> Arc<Self> {
-        let writer = Mutex::new(Writer::new(rand::random(), routes.place(shard).replicas.len()));
+        let writer = Mutex::new(Writer::new(rand::random(), routes.place(shard).replicas));
         Arc::new(Self { routes, shard, writer })
     }
 
@@ -125,7 +125,7 @@ impl Lane {
         self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
             lane.handle(match outcome {
                 Outcome::Response(Ok(bytes)) => {
-                    Input::Answer(decode(&bytes).unwrap_or(Answer::Unknown))
+                    Input::Answer(lane.routes.place(lane.shard).read_answer(&bytes))
                 }
                 Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
                     Input::Error(error)

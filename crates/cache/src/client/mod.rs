@@ -4,23 +4,21 @@
 mod barrier;
 mod lane;
 mod pause;
+mod place;
 mod position;
 mod read;
 mod routes;
 mod session;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use oncue_store::Hints;
 pub use position::Position;
 pub use read::{Item, ReadSink, Reader};
 pub use session::Session;
 
-use crate::wire::Methods;
+use self::place::ShardPlace;
+use crate::wire::{Methods, Whereabouts};
 use crate::{Error, ShardMap};
 
 /// Both leave room under the promised 50 ms for a machine that stalls just as they fall due.
@@ -34,38 +32,6 @@ pub struct Cache {
     shards: Arc<[ShardPlace]>,
     read_timeout: Duration,
     write_timeout: Duration,
-}
-
-/// Where a shard is, and what this process has learned of it. No promise rests on the hints.
-struct ShardPlace {
-    id: u64,
-    replicas: Vec<SocketAddr>,
-    /// The one rank that reads go to, if they are confined.
-    read_rank: Option<usize>,
-    leader_hint: AtomicUsize,
-    time_hint_ms: AtomicU64,
-    /// Zero for never.
-    time_heard_at_ns: AtomicU64,
-}
-
-impl ShardPlace {
-    fn hints(&self) -> Hints {
-        // Read first and written last, so that a log time is never older than it seems.
-        let heard_at_ns = self.time_heard_at_ns.load(Acquire);
-        let heard_at = (heard_at_ns > 0).then(|| Duration::from_nanos(heard_at_ns));
-        Hints {
-            leader: self.leader_hint.load(Relaxed),
-            time_ms: self.time_hint_ms.load(Relaxed),
-            heard_at,
-        }
-    }
-
-    fn share(&self, hints: Hints) {
-        self.leader_hint.store(hints.leader, Relaxed);
-        self.time_hint_ms.fetch_max(hints.time_ms, Relaxed);
-        self.time_heard_at_ns
-            .fetch_max(hints.heard_at.unwrap_or_default().as_nanos() as u64, Release);
-    }
 }
 
 impl Cache {
@@ -83,21 +49,34 @@ impl Cache {
     fn build(map: &ShardMap, name: &str, read_server: Option<usize>) -> Result<Self, Error> {
         map.check()?;
         let cache = map.cache(name)?;
-        let place = |(shard, servers): (usize, &Vec<usize>)| ShardPlace {
-            id: map.shard_id(cache, shard),
-            replicas: servers.iter().map(|&server| map.servers[server].address).collect(),
-            read_rank: servers.iter().position(|&server| Some(server) == read_server),
-            leader_hint: AtomicUsize::new(0),
-            time_hint_ms: AtomicU64::new(0),
-            time_heard_at_ns: AtomicU64::new(0),
+        let read_server = read_server.and_then(|server| Some(map.servers.get(server)?.address));
+        let place = |shard| {
+            ShardPlace::new(cache.shard_id(shard), Whereabouts::of(map, cache, shard), read_server)
         };
         pause::start();
         Ok(Self {
             methods: Methods::of(name),
-            shards: cache.shards.iter().enumerate().map(place).collect(),
+            shards: (0..cache.shards.len()).map(place).collect(),
             read_timeout: READ_TIMEOUT,
             write_timeout: WRITE_TIMEOUT,
         })
+    }
+
+    /// Takes a later map, for all its sessions. They also learn of moves from the servers, so
+    /// this is needed only once none of a shard's servers is where it was.
+    pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
+        map.check()?;
+        let (name, count) = (self.methods.service, self.shards.len());
+        let cache = map.cache(name)?;
+        if cache.shards.len() != count {
+            return Err(Error::Invalid(format!(
+                "{name} has {count} shards; the map must keep that"
+            )));
+        }
+        for (shard, place) in self.shards.iter().enumerate() {
+            place.take_from_map(Whereabouts::of(map, cache, shard));
+        }
+        Ok(())
     }
 
     /// Gives reads and writes this long, instead of 20 and 22 ms. Linearizable reads count as writes.

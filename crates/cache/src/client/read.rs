@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use oncue::{Batch, Buffer, CallError, ErrorKind, Outcome, Sink, Time};
-use oncue_store::check_key;
+use oncue_store::{check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::pause;
 use super::routes::{Routes, Target};
 use crate::ItemRef;
 use crate::wire::{
-    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_LEADER, call_error,
+    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK, call_error,
     join, undecodable,
 };
 
@@ -110,7 +110,7 @@ impl Call {
     ) {
         match self.routes.to_read(to.0, to.1) {
             Ok(route) => {
-                batch.start(route, self.routes.cache.methods.get, request, self.clone(), token)
+                batch.start(&route, self.routes.cache.methods.get, request, self.clone(), token)
             }
             Err(error) => self.end(token, Err(error)),
         }
@@ -124,7 +124,7 @@ impl Call {
     fn hear(&self, token: u64, response: &[u8]) -> Option<()> {
         let (header, rest) = GetResponse::read_from_prefix(response).ok()?;
         let shard = header.shard.get() as usize;
-        self.routes.cache.shards.get(shard)?;
+        let place = self.routes.cache.shards.get(shard)?;
         self.routes.advance(shard, header.position.get());
         let item = |value| ItemRef { value, flags: header.flags.get(), cas: header.cas.get() };
         match header.verdict {
@@ -135,6 +135,9 @@ impl Call {
                 let (key, part) = rest.split_at_checked(again.key_bytes.into())?;
                 let here = Target::Only(again.rank.into());
                 let (target, start) = match (header.verdict, &self.start) {
+                    (ELSEWHERE, _) if decode(part).is_ok_and(|it| place.take_from_server(it)) => {
+                        (Target::Any, None)
+                    }
                     (ELSEWHERE, _) => (self.elsewhere(&again), None),
                     (FOUND_START, _) => (here, Some(item(part).into())),
                     (_, Some(start)) if start.cas == header.cas.get() => {
@@ -152,7 +155,7 @@ impl Call {
 
     /// The others are tried first, since the transport knows which of them is alive.
     fn elsewhere(&self, again: &Again) -> Target {
-        if self.number > 1 && again.leader != NO_LEADER && again.leader != again.rank {
+        if self.number > 1 && again.leader != NO_RANK && again.leader != again.rank {
             Target::Only(again.leader.into())
         } else {
             Target::AllBut(again.rank.into())

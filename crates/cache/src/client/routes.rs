@@ -1,13 +1,18 @@
 //! A session's ways to its shards, and how far it has seen each come.
 
+use std::borrow::Cow;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwapOption;
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, RawMethod, Shard, Sink, Time};
 use parking_lot::Mutex;
 
 use super::{Cache, ShardPlace};
-use crate::wire::call_error;
+use crate::wire::{Whereabouts, call_error};
+
+type Route<'a> = Cow<'a, Shard>;
 
 /// Which of a shard's replicas a call may go to, by rank.
 #[derive(Clone, Copy)]
@@ -24,11 +29,19 @@ pub(super) struct Routes {
     shards: Box<[ShardRoutes]>,
 }
 
-/// Made when first used: most sessions use few of a large cache's shards.
 #[derive(Default)]
 struct ShardRoutes {
     position: AtomicU64,
-    any: OnceLock<Shard>,
+    /// For as long as the shard stays where it was when the cache was made.
+    first: Ways,
+    later: ArcSwapOption<(Arc<Whereabouts>, Ways)>,
+}
+
+/// Made when first used: most sessions use few of a large cache's shards.
+#[derive(Default)]
+struct Ways {
+    /// For a read's first call.
+    usual: OnceLock<Shard>,
     /// By the bit mask of ranks.
     subsets: OnceLock<Box<[OnceLock<Shard>; 8]>>,
 }
@@ -55,31 +68,38 @@ impl Routes {
         }
     }
 
-    /// The route for a read, which the cache may confine to one replica.
-    pub(super) fn to_read(&self, shard: usize, target: Target) -> Result<&Shard, CallError> {
-        self.to(shard, self.place(shard).read_rank.map_or(target, Target::Only))
+    /// The route for a read, which the cache may confine to one server.
+    pub(super) fn to_read(&self, shard: usize, target: Target) -> Result<Route<'_>, CallError> {
+        self.to(shard, target, self.place(shard).read_server)
     }
 
-    fn to(&self, shard: usize, target: Target) -> Result<&Shard, CallError> {
-        let (routes, replicas) = (&self.shards[shard], &self.place(shard).replicas);
-        let all = (1 << replicas.len()) - 1;
-        let ranks: usize = match target {
-            Target::Only(rank) if rank < replicas.len() => 1 << rank,
-            Target::AllBut(rank) if rank < replicas.len() && all > 1 => all ^ (1 << rank),
-            _ => all,
-        };
-        let cell = match ranks == all {
-            true => &routes.any,
-            false => &routes.subsets.get_or_init(Box::default)[ranks],
-        };
-        if let Some(route) = cell.get() {
-            return Ok(route);
+    fn to(
+        &self,
+        shard: usize,
+        target: Target,
+        only: Option<SocketAddr>,
+    ) -> Result<Route<'_>, CallError> {
+        let (routes, place) = (&self.shards[shard], self.place(shard));
+        let has_changed = || place.has_changed.load(Ordering::Acquire);
+        if let (Target::Any, Some(route)) = (target, routes.first.usual.get())
+            && !has_changed()
+        {
+            return Ok(Cow::Borrowed(route));
         }
-        let chosen = (0..replicas.len()).filter(|rank| ranks >> rank & 1 == 1);
-        let addresses: Vec<_> = chosen.map(|rank| replicas[rank]).collect();
-        let route = self.client.shard(&addresses);
-        let route = route.map_err(|error| call_error(ErrorKind::Service, error))?;
-        Ok(cell.get_or_init(|| route))
+        let whereabouts = place.whereabouts.load();
+        if !has_changed() {
+            return routes.first.to(&self.client, &whereabouts, target, only).map(Cow::Borrowed);
+        }
+        let own = |ways: &Ways| ways.to(&self.client, &whereabouts, target, only).cloned();
+        match routes.later.load().as_deref() {
+            Some((made_for, ways)) if Arc::ptr_eq(made_for, &whereabouts) => own(ways),
+            _ => {
+                let later = Arc::new((Arc::clone(&whereabouts), Ways::default()));
+                routes.later.store(Some(Arc::clone(&later)));
+                own(&later.1)
+            }
+        }
+        .map(Cow::Owned)
     }
 
     /// Makes exactly one attempt, on one replica.
@@ -90,14 +110,43 @@ impl Routes {
         deadline: Time,
         then: impl FnOnce(Outcome<Buffer>) + Send + 'static,
     ) {
-        match self.to(shard, Target::Only(rank)) {
+        match self.to(shard, Target::Only(rank), None) {
             Ok(route) => {
                 let client = self.client.with_deadline(deadline).with_hedging(false);
                 let sink = Arc::new(Once(Mutex::new(Some(then))));
-                client.with_retries(false).batch().start(route, method, payload, sink, 0);
+                client.with_retries(false).batch().start(&route, method, payload, sink, 0);
             }
             Err(error) => then(Outcome::Response(Err(error))),
         }
+    }
+}
+
+impl Ways {
+    fn to(
+        &self,
+        client: &Client,
+        Whereabouts { addresses, .. }: &Whereabouts,
+        target: Target,
+        only: Option<SocketAddr>,
+    ) -> Result<&Shard, CallError> {
+        let confined = addresses.iter().position(|&address| Some(address) == only);
+        let all = (1 << addresses.len()) - 1;
+        let ranks: usize = match confined.map_or(target, Target::Only) {
+            Target::Only(rank) if rank < addresses.len() => 1 << rank,
+            Target::AllBut(rank) if rank < addresses.len() && all > 1 => all ^ (1 << rank),
+            _ => all,
+        };
+        let cell = match target {
+            Target::Any => &self.usual,
+            _ => &self.subsets.get_or_init(Box::default)[ranks],
+        };
+        if let Some(route) = cell.get() {
+            return Ok(route);
+        }
+        let chosen = (0..addresses.len()).filter(|rank| ranks >> rank & 1 == 1);
+        let chosen: Vec<_> = chosen.map(|rank| addresses[rank]).collect();
+        let route = client.shard(&chosen).map_err(|error| call_error(ErrorKind::Service, error))?;
+        Ok(cell.get_or_init(|| route))
     }
 }
 

@@ -1,29 +1,27 @@
 //! The thread that runs all of a server's replicas. It never waits for the disk or the network.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender};
-use std::time::Duration;
 
 use futures_channel::oneshot;
 use oncue::Buffer;
 use oncue_store::{
-    Answer, Output, Refusal, Replica, Room, Save, Snapshot, Time, View, WriteRequest, decode,
+    Answer, Output, Refusal, Replica, Room, Save, Snapshot, Time, WriteRequest, decode,
 };
 use zerocopy::FromBytes;
 
+use super::holdings::{Holding, Order};
 use super::links::Links;
-use super::shared::{Input, Shared, Slot};
+use super::resident::Resident;
+use super::shared::{Input, Shared};
 use super::workers::{Finished, Retired};
-use crate::Error;
-use crate::wire::{Addressed, NO_LEADER};
+use crate::wire::{Addressed, NO_RANK};
 
 /// So that timers and answers do not wait behind an endless stream of inputs.
 const INPUTS_A_TURN_MAX: usize = 256;
 const STAGED_MAX: usize = 256;
-const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The engine's ends of the queues to and from its workers. Each replica bounds what it puts in.
 pub(super) struct Queues {
@@ -31,70 +29,13 @@ pub(super) struct Queues {
     pub(super) snapshots: Sender<(usize, Box<Snapshot>)>,
     pub(super) retired: Sender<Retired>,
     pub(super) finished: Receiver<Finished>,
-}
-
-/// One replica, and what the engine keeps beside it.
-struct Member {
-    /// `None` once it has panicked. The server's other shards go on.
-    replica: Option<Replica>,
-    stirred: bool,
-    /// The link to each rank.
-    links: Vec<usize>,
-    waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
-    last_ticket: u64,
-    published: Option<u64>,
-    status_at: Time,
-}
-
-impl Member {
-    fn run<T>(&mut self, work: impl FnOnce(&mut Replica) -> T) -> Option<T> {
-        let replica = self.replica.as_mut()?;
-        self.stirred = true;
-        let result = catch_unwind(AssertUnwindSafe(|| work(replica))).ok();
-        if result.is_none() {
-            self.replica = None;
-            self.waiting.clear();
-        }
-        result
-    }
-
-    fn ask(&mut self, answer: oneshot::Sender<Answer>, question: impl FnOnce(&mut Replica, u64)) {
-        self.last_ticket += 1;
-        let ticket = self.last_ticket;
-        if self.run(|replica| question(replica, ticket)).is_some() {
-            self.waiting.insert(ticket, answer);
-        }
-    }
-
-    /// Shows the host's cores what they may answer from. Returns the view that this replaces.
-    fn publish(&mut self, slot: &Slot, now: Time) -> Option<Arc<View>> {
-        let Some(replica) = &self.replica else {
-            slot.readable_until_ns.store(0, Ordering::Release);
-            slot.status.store(None);
-            return None;
-        };
-        let mut retired = None;
-        if self.published != Some(replica.progress().position)
-            && let Some(view) = replica.view()
-        {
-            self.published = Some(view.position());
-            retired = slot.view.swap(Some(Arc::new(view)));
-        }
-        slot.readable_until_ns.store(replica.readable_until().as_nanos() as u64, Ordering::Release);
-        slot.leader.store(replica.leader().map_or(NO_LEADER, |rank| rank as u8), Ordering::Relaxed);
-        if now >= self.status_at || slot.status.load().as_ref().is_some_and(|status| !status.ready)
-        {
-            self.status_at = now + STATUS_INTERVAL;
-            slot.status.store(Some(Arc::new(replica.status(now))));
-        }
-        retired
-    }
+    pub(super) orders: Receiver<Order>,
 }
 
 pub(super) struct Engine {
     shared: Arc<Shared>,
     /// By slot.
-    members: Vec<Member>,
+    residents: BTreeMap<usize, Resident>,
     links: Links,
     queues: Queues,
     memory_limit_bytes: u64,
@@ -105,29 +46,13 @@ pub(super) struct Engine {
 impl Engine {
     pub(super) fn new(
         shared: Arc<Shared>,
-        replicas: Vec<Replica>,
-        (mut links, queues): (Links, Queues),
+        (links, queues): (Links, Queues),
         memory_limit_bytes: u64,
-    ) -> Result<Self, Error> {
-        let mut members = Vec::new();
-        for (slot, replica) in shared.slots.iter().zip(replicas) {
-            let mut member = Member {
-                replica: Some(replica),
-                stirred: true,
-                links: slot
-                    .servers
-                    .iter()
-                    .map(|server| links.connect(server))
-                    .collect::<Result<_, _>>()?,
-                waiting: BTreeMap::new(),
-                last_ticket: 0,
-                published: None,
-                status_at: Time::ZERO,
-            };
-            member.publish(slot, crate::now());
-            members.push(member);
-        }
-        Ok(Self { shared, members, links, queues, memory_limit_bytes, staged: VecDeque::new() })
+    ) -> Self {
+        let (residents, staged) = Default::default();
+        let mut engine = Self { shared, residents, links, queues, memory_limit_bytes, staged };
+        engine.take_orders(crate::now());
+        engine
     }
 
     pub(super) fn run(mut self) {
@@ -141,15 +66,64 @@ impl Engine {
         }
     }
 
+    fn take_orders(&mut self, now: Time) {
+        while let Ok(order) = self.queues.orders.try_recv() {
+            match order {
+                Order::Join(Holding { slot, rank, roster, wish, .. }, mut replica) => {
+                    replica.handle_map(roster, wish);
+                    let mut resident = Resident::new(*replica, rank);
+                    resident.publish(&self.shared.slots[slot], now);
+                    self.shared.slots[slot].rank.store(rank as u8, Ordering::Relaxed);
+                    self.residents.insert(slot, resident);
+                }
+                Order::Leave { slot, done } => {
+                    self.shared.slots[slot].rank.store(NO_RANK, Ordering::Relaxed);
+                    let resident = self.residents.get_mut(&slot).expect("it joined");
+                    (resident.farewell, resident.stirred) = (Some(done), true);
+                    resident.waiting.clear();
+                    let retired = resident.replica.take().map(|it| Retired::Replica(it.into()));
+                    drop(retired.map(|retired| self.queues.retired.send(retired)));
+                }
+                Order::Heed(holdings) => {
+                    for &Holding { slot, roster, wish, .. } in &holdings {
+                        self.with_replica(slot, |replica| replica.handle_map(roster, wish));
+                    }
+                    self.links.prune(|server| holdings.iter().any(|it| it.involves(server)));
+                }
+            }
+        }
+    }
+
+    fn with_replica<T>(&mut self, slot: usize, work: impl FnOnce(&mut Replica) -> T) {
+        self.residents.get_mut(&slot).and_then(|resident| resident.run(work));
+    }
+
+    fn ask(
+        &mut self,
+        slot: usize,
+        answer: oneshot::Sender<Answer>,
+        question: impl FnOnce(&mut Replica, u64),
+    ) {
+        match self.residents.get_mut(&slot).filter(|resident| resident.farewell.is_none()) {
+            Some(resident) => resident.ask(answer, question),
+            None => drop(answer.send(Answer::Refused(Refusal::NotLeader(None)))),
+        }
+    }
+
     /// Returns whether there may be more.
     fn take_inputs(&mut self, now: Time) -> bool {
+        self.take_orders(now);
         while let Ok(finished) = self.queues.finished.try_recv() {
+            let (Finished::Save { slot, .. } | Finished::Snapshot { slot, .. }) = finished;
+            let resident = self.residents.get_mut(&slot).expect("it stays for its disk work");
             match finished {
-                Finished::Save { slot, number } => {
-                    self.members[slot].run(|replica| replica.handle_saved(number, now))
+                Finished::Save { number, .. } => {
+                    resident.unflushed.take_if(|last| *last == number);
+                    resident.run(|replica| replica.handle_saved(number, now))
                 }
-                Finished::Snapshot { slot, saved } => {
-                    self.members[slot].run(|replica| replica.handle_snapshot_saved(saved, now))
+                Finished::Snapshot { saved, .. } => {
+                    resident.is_saving_snapshot = false;
+                    resident.run(|replica| replica.handle_snapshot_saved(saved, now))
                 }
             };
         }
@@ -166,29 +140,30 @@ impl Engine {
                 self.staged.push_front(payload);
             }
             Input::Write { slot, payload, answer } => match self.read_request(&payload) {
-                Ok(request) => self.members[slot]
-                    .ask(answer, |replica, ticket| replica.handle_write(ticket, request, now)),
+                Ok(request) => self.ask(slot, answer, |replica, ticket| {
+                    replica.handle_write(ticket, request, now)
+                }),
                 Err(refusal) => drop(answer.send(Answer::Refused(refusal))),
             },
             Input::Barrier { slot, answer } => {
-                self.members[slot]
-                    .ask(answer, |replica, ticket| replica.handle_barrier(ticket, now));
+                self.ask(slot, answer, |replica, ticket| replica.handle_barrier(ticket, now));
             }
             Input::Trust { slot, answer } => {
-                self.members[slot].run(|replica| answer.send(replica.trust(now)));
+                self.with_replica(slot, |replica| answer.send(replica.trust(now)));
             }
         }
     }
 
     fn handle_frame(&mut self, frame: &[u8], now: Time) {
         for piece in oncue_store::link::pieces(frame) {
-            let Some(member) = self.shared.find(piece.shard_id).map(|slot| &mut self.members[slot])
-            else {
+            let slot = self.shared.find(piece.shard_id);
+            let Some(resident) = slot.and_then(|slot| self.residents.get_mut(&slot)) else {
                 continue;
             };
-            let Some(&link) = member.links.get(piece.from) else { continue };
-            if let Some(envelope) = self.links.get(link).assemble(&piece) {
-                member.run(|replica| replica.handle_envelope(piece.from, envelope, now));
+            let roster = resident.replica.as_ref().map(Replica::roster).unwrap_or_default();
+            let link = roster.members.get(piece.from).and_then(|from| self.links.to(from.server));
+            if let Some(envelope) = link.and_then(|link| link.assemble(&piece)) {
+                resident.run(|replica| replica.handle_envelope(piece.from, envelope, now));
             }
         }
     }
@@ -205,55 +180,63 @@ impl Engine {
 
     /// Lets each replica act, carries out what it asks, and says when the first next wants a turn.
     fn advance(&mut self, now: Time) -> Time {
-        let replicas = self.members.iter().filter_map(|member| member.replica.as_ref());
+        let replicas = self.residents.values().filter_map(|resident| resident.replica.as_ref());
         let memory = replicas.map(Replica::memory_bytes).sum::<u64>() < self.memory_limit_bytes;
         let room = Room { disk: self.shared.disk_has_room.load(Ordering::Relaxed), memory };
         let (mut saves, mut wake_at) = (Vec::new(), Time::MAX);
-        for index in 0..self.members.len() {
-            let due_at =
-                |member: &Member| member.replica.as_ref().map_or(Time::MAX, Replica::wake_at);
-            let member = &mut self.members[index];
-            if member.stirred || due_at(member) <= now {
-                member.run(|replica| {
+        let due_at = |it: &Resident| it.replica.as_ref().map_or(Time::MAX, Replica::wake_at);
+        self.residents.retain(|&index, resident| {
+            let slot = &self.shared.slots[index];
+            if resident.stirred || due_at(resident) <= now {
+                resident.run(|replica| {
                     replica.set_room(room);
                     if self.shared.is_handing_over.load(Ordering::Relaxed) {
                         replica.prepare_to_stop();
                     }
                     replica.advance(now);
                 });
-                member.stirred = false;
+                resident.stirred = false;
                 // Before any answer, so that a client finds its own write on the leader.
-                let retired = member.publish(&self.shared.slots[index], now);
-                retired
-                    .into_iter()
-                    .for_each(|view| drop(self.queues.retired.send(Retired::View(view))));
-                self.carry_out(index, &mut saves);
+                let retired = resident.publish(slot, now);
+                drop(retired.map(|view| self.queues.retired.send(Retired::View(view))));
+                carry_out((index, slot.id), resident, (&mut self.links, &self.queues), &mut saves);
             }
-            wake_at = wake_at.min(due_at(&self.members[index]));
-        }
+            wake_at = wake_at.min(due_at(resident));
+            !resident.has_left()
+        });
         if !saves.is_empty() {
             drop(self.queues.saves.send(saves));
         }
         wake_at
     }
+}
 
-    fn carry_out(&mut self, index: usize, saves: &mut Vec<(usize, Save)>) {
-        let (member, slot) = (&mut self.members[index], &self.shared.slots[index]);
-        for table in member.replica.iter_mut().flat_map(Replica::take_garbage) {
-            drop(self.queues.retired.send(Retired::Table(table)));
-        }
-        while let Some(output) = member.replica.as_mut().and_then(Replica::poll_output) {
-            match output {
-                Output::Send(to, envelope) => {
-                    self.links.get(member.links[to]).push((slot.id, slot.rank), &envelope);
+fn carry_out(
+    (slot, shard_id): (usize, u64),
+    resident: &mut Resident,
+    (links, queues): (&mut Links, &Queues),
+    saves: &mut Vec<(usize, Save)>,
+) {
+    for table in resident.replica.iter_mut().flat_map(Replica::take_garbage) {
+        drop(queues.retired.send(Retired::Table(table)));
+    }
+    while let Some(output) = resident.replica.as_mut().and_then(Replica::poll_output) {
+        match output {
+            Output::Send(to, envelope) => {
+                if let Some(link) = links.to(to.server) {
+                    link.push((shard_id, resident.rank), &envelope);
                 }
-                Output::Save(save) => saves.push((index, save)),
-                Output::SaveSnapshot(snapshot) => {
-                    drop(self.queues.snapshots.send((index, snapshot)))
-                }
-                Output::Answer(ticket, answer) => {
-                    drop(member.waiting.remove(&ticket).map(|sender| sender.send(answer)));
-                }
+            }
+            Output::Save(save) => {
+                resident.unflushed = Some(save.number);
+                saves.push((slot, save));
+            }
+            Output::SaveSnapshot(snapshot) => {
+                resident.is_saving_snapshot = true;
+                drop(queues.snapshots.send((slot, snapshot)));
+            }
+            Output::Answer(ticket, answer) => {
+                drop(resident.waiting.remove(&ticket).map(|sender| sender.send(answer)));
             }
         }
     }

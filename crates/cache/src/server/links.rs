@@ -1,5 +1,6 @@
 //! Puts the store's links on the transport.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU8};
@@ -10,7 +11,6 @@ use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace};
 
 use super::shared::Shared;
 use crate::wire::REPLICATE;
-use crate::{Error, ServerEntry};
 
 /// No call has ended since the link was last told.
 const NO_NEWS: u8 = 0;
@@ -36,7 +36,8 @@ impl Sink for Receipt {
 }
 
 struct Peer {
-    name: String,
+    server: u32,
+    address: SocketAddr,
     route: Shard,
     link: Link,
     receipt: Arc<Receipt>,
@@ -60,23 +61,34 @@ impl Links {
         }
     }
 
-    /// The number of the link to `server`, made if need be.
-    pub(super) fn connect(&mut self, server: &ServerEntry) -> Result<usize, Error> {
-        if let Some(number) = self.peers.iter().position(|peer| peer.name == server.name) {
-            return Ok(number);
-        }
-        let shared = Arc::clone(&self.shared);
+    /// The link to a server, made if need be. There is none to one that the map does not have.
+    pub(super) fn to(&mut self, server: u32) -> Option<&mut Link> {
+        let known = self.peers.iter().position(|peer| peer.server == server);
+        let number = known.or_else(|| self.connect(server))?;
+        Some(&mut self.peers[number].link)
+    }
+
+    fn connect(&mut self, server: u32) -> Option<usize> {
+        let (shared, address) = (Arc::clone(&self.shared), self.address_of(server)?);
         self.peers.push(Peer {
-            name: server.name.clone(),
-            route: self.client.shard(&[server.address])?,
+            server,
+            address,
+            route: self.client.shard(&[address]).ok()?,
             link: Link::new(rand::random()),
             receipt: Arc::new(Receipt { state: NO_NEWS.into(), awaited: false.into(), shared }),
         });
-        Ok(self.peers.len() - 1)
+        Some(self.peers.len() - 1)
     }
 
-    pub(super) fn get(&mut self, number: usize) -> &mut Link {
-        &mut self.peers[number].link
+    fn address_of(&self, server: u32) -> Option<SocketAddr> {
+        Some(self.shared.directory.load().get(&server)?.address)
+    }
+
+    /// Drops the links to servers that have a new address, or that are not `is_needed`.
+    pub(super) fn prune(&mut self, is_needed: impl Fn(u32) -> bool) {
+        let mut peers = std::mem::take(&mut self.peers);
+        peers.retain(|it| is_needed(it.server) && self.address_of(it.server) == Some(it.address));
+        self.peers = peers;
     }
 
     /// Sends whatever may go now, and says when to be called again if nothing happens before.

@@ -14,13 +14,16 @@
 mod config;
 mod disk;
 mod engine;
+mod holdings;
 mod links;
+mod resident;
 mod services;
 mod shared;
+mod slot;
 mod status;
 mod workers;
 
-use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -30,16 +33,18 @@ pub use config::{Preload, ReadHook, ServerConfig};
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::unistd::Pid;
 use oncue::{Client, Service};
-use oncue_store::{Limits, Replica, Settings, TableBuilder};
+use parking_lot::Mutex;
 
 use self::disk::Disk;
 use self::engine::{Engine, Queues};
+use self::holdings::{Holding, Keeper, holdings, load};
 use self::links::Links;
-use self::shared::{Shared, Slot};
+use self::shared::Shared;
+use self::slot::Slot;
 pub(crate) use self::status::STOPPED;
 use self::workers::Worker;
 use crate::wire::STORE_SERVICE;
-use crate::{Error, ReplicaStatus};
+use crate::{Error, ReplicaStatus, ShardMap};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 
@@ -58,6 +63,7 @@ const HANDOVER_POLL: Duration = Duration::from_millis(100);
 pub struct Server {
     shared: Arc<Shared>,
     config: ServerConfig,
+    keeper: Mutex<Keeper>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -66,28 +72,40 @@ impl Server {
     /// will run [`Server::services`].
     pub fn start(config: ServerConfig, client: Client) -> Result<Self, Error> {
         config.map.check()?;
-        let shared = Shared::new(&config.map, config.map.server_index(&config.name)?);
-        let disk = Arc::new(Disk::open(&config, &shared.slots)?);
-        let replicas = thread::scope(|scope| {
-            let loading =
-                shared.slots.iter().map(|slot| scope.spawn(|| load(&config, &disk, slot)));
-            let loading: Vec<_> = loading.collect();
-            let join = |thread: thread::ScopedJoinHandle<_>| {
-                thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-            };
-            loading.into_iter().map(join).collect::<Result<Vec<_>, Error>>()
+        config.map.server_index(&config.name)?;
+        let shared = Shared::new(&config.map, &config.name);
+        let held = holdings(&config.map, &config.name, &shared);
+        for peer in &config.map.servers {
+            if held.iter().any(|holding| holding.involves(peer.id())) {
+                client.shard(&[peer.address])?;
+            }
+        }
+        let disk = Arc::new(Disk::open(&config)?);
+        disk.carry_out(disk.plan(&config.name, &config.map, &shared.slots, &held)?, &config.map)?;
+        let (order, orders) = mpsc::channel();
+        thread::scope(|scope| {
+            let load =
+                |holding: Holding| load(&config, &disk, &shared.slots[holding.slot], holding);
+            let loading: Vec<_> = held.iter().map(|&it| scope.spawn(move || load(it))).collect();
+            loading.into_iter().try_for_each(|thread| {
+                let loaded = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                loaded.map(|join| drop(order.send(join)))
+            })
         })?;
 
         let (saves, save_queue) = mpsc::channel();
         let (snapshots, snapshot_queue) = mpsc::channel();
         let (retired, retired_queue) = mpsc::channel();
         let (finisher, finished) = mpsc::channel();
-        let ends = (Links::new(&client, &shared), Queues { saves, snapshots, retired, finished });
-        let engine = Engine::new(Arc::clone(&shared), replicas, ends, config.memory_limit_bytes)?;
+        let ends =
+            (Links::new(&client, &shared), Queues { saves, snapshots, retired, finished, orders });
+        let engine = Engine::new(Arc::clone(&shared), ends, config.memory_limit_bytes);
+        let keeper =
+            Keeper { shared: Arc::clone(&shared), disk: Arc::clone(&disk), orders: order, held };
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
         let [flusher, snapshotter, tidier] = [worker.clone(), worker.clone(), worker];
 
-        let mut server = Self { shared, config, threads: Vec::new() };
+        let mut server = Self { shared, config, keeper: keeper.into(), threads: Vec::new() };
         server.spawn("store-engine", move || engine.run())?;
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
@@ -112,22 +130,34 @@ impl Server {
         })
     }
 
-    /// A service for each of its caches, and one for replication. Add them all to the host.
+    /// Takes a later map: takes up the replicas that are moving here, and deletes those that have
+    /// moved away. It blocks while it uses the disk. A new cache, or a new address of its own, needs
+    /// a restart. After an error it goes on as it was, and may be called again.
+    pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
+        map.check()?;
+        self.keeper.lock().follow(&self.config, map)
+    }
+
+    /// Where a server keeps the last map that it used, if that map lives in etcd.
+    pub fn kept_map(data_dir: &Path) -> PathBuf {
+        data_dir.join(disk::MAP_FILE)
+    }
+
+    /// A service for each of the map's caches, and one for replication. Add them all to the host.
     pub fn services(&self) -> Vec<Service> {
-        let caches: BTreeSet<_> =
-            self.shared.slots.iter().map(|slot| slot.cache.as_str()).collect();
+        let caches = self.config.map.caches.iter().map(|cache| cache.name.as_str());
         let hook = &self.config.read_hook;
         let cache = |name| (name, services::cache_service(&self.shared, name, hook.clone()));
         let store = (STORE_SERVICE, services::store_service(&self.shared));
         let guarantee = |(name, service): (&str, Service)| {
             service.guaranteed_cores(self.config.guaranteed_cores.get(name).copied().unwrap_or(0.0))
         };
-        caches.into_iter().map(cache).chain([store]).map(guarantee).collect()
+        caches.map(cache).chain([store]).map(guarantee).collect()
     }
 
     /// Whether every replica on it has caught up, and answers reads.
     pub fn is_ready(&self) -> bool {
-        self.shared.slots.iter().all(Slot::is_readable)
+        self.shared.held_slots().filter(|slot| status::is_member(slot)).all(Slot::is_readable)
     }
 
     /// Gives the lead of its shards to other servers for good, as a server should before it stops.
@@ -161,19 +191,6 @@ impl Drop for Server {
         }
         while self.shared.take_input().is_some() {}
     }
-}
-
-fn load(config: &ServerConfig, disk: &Disk, slot: &Slot) -> Result<Replica, Error> {
-    let (mut table, mut result) = (TableBuilder::new(rand::random()), Ok(()));
-    if let Some(preload) = &config.preload {
-        preload(&slot.cache, slot.shard, &mut |key, value| {
-            result = result.and(table.put(key, value))
-        });
-    }
-    result.map_err(|error| Error::Invalid(format!("cannot preload {}: {error}", slot.cache)))?;
-    let (rank, replicas) = (slot.rank, slot.servers.len());
-    let settings = Settings { rank, replicas, preloaded: table.build(), limits: Limits::default() };
-    Ok(Replica::new(disk.recover(slot.id, settings)?, rand::random(), crate::now()))
 }
 
 /// Confines the calling thread to `cpus`, if any are given.

@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure, Service};
-use oncue_store::{Answer, Malformed, decode, encode};
+use oncue_store::{Answer, Malformed, Refusal, decode, encode};
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use super::shared::{Input, Shared};
+use super::slot::Slot;
 use super::{ReadHook, status};
 use crate::wire::{
     Addressed, Again, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest, GetResponse, MISSING,
@@ -21,8 +22,9 @@ const STAGED_BYTES_MAX: usize = 4096;
 pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<ReadHook>) -> Service {
     let methods = Methods::of(cache);
     let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
+    let first_slot = shared.slots.iter().take_while(|slot| slot.cache != cache).count();
     Service::new(methods.service)
-        .handle(methods.get, move |_, request| get(&for_get, hook.as_ref(), &request))
+        .handle(methods.get, move |_, request| get(&for_get, first_slot, hook.as_ref(), &request))
         .handle_async(methods.write, move |_, payload| {
             ask_engine(&for_write, payload, |slot, payload, answer| Input::Write {
                 slot,
@@ -50,14 +52,20 @@ pub(super) fn store_service(shared: &Arc<Shared>) -> Service {
 }
 
 /// The read path: no lock, no allocation, and no write to memory that another core reads.
-fn get(shared: &Shared, hook: Option<&ReadHook>, request: &[u8]) -> Result<Buffer, Failure> {
+fn get(
+    shared: &Shared,
+    first_slot: usize,
+    hook: Option<&ReadHook>,
+    request: &[u8],
+) -> Result<Buffer, Failure> {
     let (request, key) = GetRequest::read_from_prefix(request).map_err(malformed)?;
     let key_bytes = u8::try_from(key.len()).map_err(malformed)?;
-    let slot = &shared.slots[shared.find(request.shard_id.get()).ok_or_else(not_here)?];
+    let slot = shared.slots.get(first_slot + request.shard.get() as usize);
+    let slot = slot.filter(|slot| slot.id == request.shard_id.get()).ok_or_else(not_here)?;
     let mut header = GetResponse { shard: request.shard, ..GetResponse::new_zeroed() };
-    let with_again = |header: GetResponse, part| {
-        let leader = slot.leader.load(Ordering::Relaxed);
-        let again = Again { request, rank: slot.rank as u8, leader, key_bytes };
+    let with_again = |header: GetResponse, part: &[u8]| {
+        let [rank, leader] = [&slot.rank, &slot.leader].map(|it| it.load(Ordering::Relaxed));
+        let again = Again { request, rank, leader, key_bytes };
         Ok(join(&[header.as_bytes(), again.as_bytes(), key, part]))
     };
 
@@ -66,7 +74,13 @@ fn get(shared: &Shared, hook: Option<&ReadHook>, request: &[u8]) -> Result<Buffe
     let Some(view) =
         view.as_ref().filter(|view| readable && view.position() >= request.position.get())
     else {
-        return with_again(GetResponse { verdict: ELSEWHERE, ..header }, &[]);
+        if slot.was_never_here() {
+            return Err(not_here());
+        }
+        return with_again(
+            GetResponse { verdict: ELSEWHERE, ..header },
+            &whereabouts(shared, slot),
+        );
     };
     if let Some(hook) = hook {
         hook(request.work.get());
@@ -85,25 +99,40 @@ fn get(shared: &Shared, hook: Option<&ReadHook>, request: &[u8]) -> Result<Buffe
     }
 }
 
+fn whereabouts(shared: &Shared, slot: &Slot) -> Vec<u8> {
+    slot.whereabouts(&shared.directory).as_ref().map(encode).unwrap_or_default()
+}
+
 /// It fails only before the engine has the input, so a failure means that nothing was done.
 fn ask_engine(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     payload: Buffer,
     input: fn(usize, Buffer, oneshot::Sender<Answer>) -> Input,
 ) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
     let (sender, receiver) = oneshot::channel();
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
-    let slot = header.and_then(|header| shared.find(header.shard_id.get()).ok_or_else(not_here));
-    let submitted = slot.and_then(|slot| shared.submit(input(slot, payload, sender)));
-    async {
-        submitted?;
-        Ok(encode(&receiver.await.unwrap_or(Answer::Unknown)).into())
+    let submitted = header.and_then(|header| {
+        let slot = shared.find(header.shard_id.get());
+        let slot =
+            slot.filter(|&slot| !shared.slots[slot].was_never_here()).ok_or_else(not_here)?;
+        shared.submit(input(slot, payload, sender)).map(|()| slot)
+    });
+    let shared = Arc::clone(shared);
+    async move {
+        let slot = &shared.slots[submitted?];
+        let answer = receiver.await.unwrap_or(Answer::Unknown);
+        let mut response = encode(&answer);
+        if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
+            response.extend(whereabouts(&shared, slot));
+        }
+        Ok(response.into())
     }
 }
 
 async fn trust(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {
     let (cache, shard): (&str, usize) = decode(&request).map_err(malformed)?;
-    let slot = shared.slots.iter().position(|slot| slot.cache == cache && slot.shard == shard);
+    let is_it = |slot: &Slot| slot.cache == cache && slot.shard == shard && slot.is_held();
+    let slot = shared.slots.iter().position(is_it);
     let (answer, receiver) = oneshot::channel();
     shared.submit(Input::Trust { slot: slot.ok_or_else(not_here)?, answer })?;
     let result = receiver.await.map_err(|_| Failure::Error(status::STOPPED.into()))?;

@@ -1,17 +1,18 @@
 //! What a server's threads and the host's cores share. None of it is behind a lock.
 
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
-use oncue_store::{Answer, Status, TrustError, View};
+use oncue_store::{Answer, TrustError};
 
-use crate::wire::NO_LEADER;
-use crate::{ServerEntry, ShardMap};
+use super::slot::{Directory, Slot, directory};
+use crate::{CacheEntry, ShardMap};
 
 const INBOX_INPUTS_MAX: usize = 8192;
 const INBOX_BYTES_MAX: usize = 64 << 20;
@@ -36,30 +37,12 @@ impl Input {
     }
 }
 
-/// One of this server's replicas, as the engine last published it.
-pub(super) struct Slot {
-    pub(super) id: u64,
-    pub(super) cache: String,
-    pub(super) shard: usize,
-    pub(super) rank: usize,
-    /// By rank.
-    pub(super) servers: Vec<ServerEntry>,
-    pub(super) view: ArcSwapOption<View>,
-    pub(super) readable_until_ns: AtomicU64,
-    pub(super) leader: AtomicU8,
-    /// `None` if the replica has stopped.
-    pub(super) status: ArcSwapOption<Status>,
-}
-
-impl Slot {
-    pub(super) fn is_readable(&self) -> bool {
-        oncue::now().as_nanos() < self.readable_until_ns.load(Ordering::Acquire)
-    }
-}
-
 pub(super) struct Shared {
-    /// In the order of their ids.
+    pub(super) name: String,
+    /// For every shard of the map, in its order. So they stay put as replicas come and go.
     pub(super) slots: Vec<Slot>,
+    by_id: BTreeMap<u64, usize>,
+    pub(super) directory: ArcSwap<Directory>,
     pub(super) stopping: AtomicBool,
     pub(super) is_handing_over: AtomicBool,
     pub(super) disk_has_room: AtomicBool,
@@ -68,30 +51,19 @@ pub(super) struct Shared {
     inbox_bytes: AtomicUsize,
 }
 
+fn shards(cache: &CacheEntry) -> std::ops::Range<usize> {
+    0..cache.shards.len()
+}
+
 impl Shared {
-    pub(super) fn new(map: &ShardMap, server: usize) -> Arc<Self> {
-        let mut slots = Vec::new();
-        for cache in &map.caches {
-            for (shard, servers) in cache.shards.iter().enumerate() {
-                let Some(rank) = servers.iter().position(|&other| other == server) else {
-                    continue;
-                };
-                slots.push(Slot {
-                    id: map.shard_id(cache, shard),
-                    cache: cache.name.clone(),
-                    shard,
-                    rank,
-                    servers: servers.iter().map(|&server| map.servers[server].clone()).collect(),
-                    view: ArcSwapOption::empty(),
-                    readable_until_ns: AtomicU64::new(0),
-                    leader: AtomicU8::new(NO_LEADER),
-                    status: ArcSwapOption::empty(),
-                });
-            }
-        }
-        slots.sort_by_key(|slot| slot.id);
+    pub(super) fn new(map: &ShardMap, name: &str) -> Arc<Self> {
+        let slots_of = |cache| shards(cache).map(move |shard| Slot::new(map, cache, shard));
+        let slots: Vec<_> = map.caches.iter().flat_map(slots_of).collect();
         Arc::new(Self {
+            name: name.into(),
+            by_id: slots.iter().enumerate().map(|(index, slot)| (slot.id, index)).collect(),
             slots,
+            directory: ArcSwap::from_pointee(directory(map)),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),
             disk_has_room: AtomicBool::new(true),
@@ -102,7 +74,11 @@ impl Shared {
     }
 
     pub(super) fn find(&self, shard_id: u64) -> Option<usize> {
-        self.slots.binary_search_by_key(&shard_id, |slot| slot.id).ok()
+        self.by_id.get(&shard_id).copied()
+    }
+
+    pub(super) fn held_slots(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.iter().filter(|slot| slot.is_held())
     }
 
     pub(super) fn is_stopping(&self) -> bool {

@@ -2,29 +2,41 @@
 
 use oncue_store::{Problem, Status};
 
-use super::shared::{Shared, Slot};
+use super::shared::Shared;
+use super::slot::Slot;
 use crate::ReplicaStatus;
 
 pub(crate) const STOPPED: &str = "the replica stopped on an internal error; see the server's \
     output, and restart it, with an empty data folder if that happens again";
 
 pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
-    let mut statuses: Vec<_> = shared.slots.iter().map(describe).collect();
+    let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, slot)).collect();
     statuses.sort_by(|one, other| (&one.cache, one.shard).cmp(&(&other.cache, other.shard)));
     statuses
 }
 
-fn describe(slot: &Slot) -> ReplicaStatus {
+/// A replica that is moving in or out is nothing to wait for.
+pub(super) fn is_member(slot: &Slot) -> bool {
+    let problem = slot.status.load().as_ref().and_then(|status| status.problem.clone());
+    !matches!(problem, Some(Problem::Joining | Problem::RuledOut))
+}
+
+fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
+    let (directory, roster) = (shared.directory.load(), slot.roster());
+    let name = |rank: &usize| match directory.get(&roster.members[*rank].server) {
+        Some(server) => server.name.clone(),
+        None => "a server that is not in this one's map".into(),
+    };
     let published = slot.status.load_full();
     let problem = match &published {
-        Some(status) => status.problem.as_ref().map(|problem| explain(slot, problem)),
+        Some(status) => status.problem.as_ref().map(|problem| explain(slot, problem, name)),
         None => Some(STOPPED.into()),
     };
     let status = published.map_or_else(Status::default, |status| (*status).clone());
     ReplicaStatus {
-        cache: slot.cache.clone(),
+        cache: slot.cache.into(),
         shard: slot.shard,
-        server: slot.servers[slot.rank].name.clone(),
+        server: shared.name.clone(),
         ready: slot.is_readable(),
         leads: status.leads,
         disk: status.disk,
@@ -33,20 +45,24 @@ fn describe(slot: &Slot) -> ReplicaStatus {
         lag: status.lag,
         keys: status.keys,
         memory_bytes: status.memory_bytes,
+        roster,
+        is_member: is_member(slot),
+        unheard: status.unheard.iter().map(name).collect(),
         problem,
     }
 }
 
-fn explain(slot: &Slot, problem: &Problem) -> String {
+fn explain(slot: &Slot, problem: &Problem, name: impl Fn(&usize) -> String) -> String {
     let names = |ranks: &[usize]| {
-        let mut names: Vec<_> =
-            ranks.iter().map(|&rank| slot.servers[rank].name.as_str()).collect();
+        let mut names: Vec<_> = ranks.iter().map(&name).collect();
         names.sort_unstable();
         names.join(" and ")
     };
     let trust =
         format!("`oncue shard trust {}/{} --server NAME --map FILE`", slot.cache, slot.shard);
     match problem {
+        Problem::Joining => "it is moving here, and waits for the shard's consent".into(),
+        Problem::RuledOut => "it has moved away, and is deleted once the map says so".into(),
         Problem::CatchingUp => "it is catching up".into(),
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
-use oncue_store::{Save, Snapshot, Table, View};
+use oncue_store::{Replica, Save, Snapshot, Table, View};
 
 use super::disk::Disk;
 use super::shared::Shared;
@@ -27,6 +27,7 @@ pub(super) enum Finished {
 pub(super) enum Retired {
     View(Arc<View>),
     Table(Table),
+    Replica(Box<Replica>),
 }
 
 #[derive(Clone)]
@@ -116,6 +117,7 @@ impl Worker {
                 match memory {
                     Retired::View(view) => retired.push(view),
                     Retired::Table(table) => drop(table),
+                    Retired::Replica(replica) => drop(replica),
                 }
             }
             retired.retain(|view| Arc::strong_count(view) > 1);

@@ -124,7 +124,7 @@ fn a_folder_refuses_another_server_or_another_placement() {
     let mut cluster = Cluster::new(3, 1);
     cluster.stop_all();
     cluster.map.caches[0].shards[0].reverse();
-    assert!(cluster.try_start(0).unwrap_err().to_string().contains("shards cannot move"));
+    assert!(cluster.try_start(0).unwrap_err().to_string().contains("places differently"));
     cluster.empty(1);
     fs::rename(cluster.folder(0), cluster.folder(1)).unwrap();
     assert!(cluster.try_start(1).unwrap_err().to_string().contains("belongs to the server s0"));

@@ -53,10 +53,8 @@ impl Cluster {
     pub(crate) fn stopped(servers: usize, shards: usize, configure: fn(&mut ServerConfig)) -> Self {
         let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
         let bindings: Vec<_> = (0..servers).map(|_| bind((ip, 0).into())).collect();
-        let entry = |(n, binding): (usize, &Binding)| ServerEntry {
-            name: format!("s{n}"),
-            address: binding.address(),
-        };
+        let entry =
+            |(n, binding): (usize, &Binding)| ServerEntry::new(format!("s{n}"), binding.address());
         let map = ShardMap::spread(
             bindings.iter().enumerate().map(entry).collect(),
             &["test", "other"],
@@ -72,7 +70,7 @@ impl Cluster {
     }
 
     pub(crate) fn try_start(&mut self, server: usize) -> Result<(), Error> {
-        let ServerEntry { name, address } = &self.map.servers[server];
+        let ServerEntry { name, address, .. } = &self.map.servers[server];
         let mut config = ServerConfig::new(self.map.clone(), name, self.folder(server));
         (self.configure)(&mut config);
         let binding = bind(*address);
@@ -116,6 +114,12 @@ impl Cluster {
 
     pub(crate) fn server(&self, server: usize) -> &Server {
         &self.nodes[server].as_ref().expect("it runs").1
+    }
+
+    /// Gives the map a new version, and the version to every server that runs.
+    pub(crate) fn publish(&mut self) {
+        self.map.version += 1;
+        self.nodes.iter().flatten().for_each(|(_, server)| server.follow(&self.map).unwrap());
     }
 
     pub(crate) fn await_problem(&self, server: usize, words: &str) {

@@ -3,3 +3,4 @@
 mod calls;
 mod disks;
 mod harness;
+mod moves;

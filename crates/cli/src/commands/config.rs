@@ -33,7 +33,7 @@ pub(crate) enum Command {
 fn parse_server(text: &str) -> Result<ServerEntry> {
     let (name, address) = text.split_once('=').context("write one such as s0=10.0.0.1:7400")?;
     let address = address.to_socket_addrs()?.next().context("the host has no address")?;
-    Ok(ServerEntry { name: name.into(), address })
+    Ok(ServerEntry::new(name, address))
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {

@@ -87,7 +87,7 @@ impl Caller {
 
 async fn status(map: &ShardMap, caller: &Caller) -> Result<()> {
     let mut calls = JoinSet::new();
-    for ServerEntry { name, address } in map.servers.clone() {
+    for ServerEntry { name, address, .. } in map.servers.clone() {
         let caller = caller.clone();
         calls.spawn(async move {
             let outcome = caller.insist(|| admin::status(&caller.client, address)).await;

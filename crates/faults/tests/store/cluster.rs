@@ -59,9 +59,8 @@ impl Cluster {
         };
         let (network, mut nodes) = (network.unwrap(), Nodes::default());
         let (places, home) = (&network.nodes()[..SERVERS], &network.nodes()[CLIENTS]);
-        let entry = |index: usize| ServerEntry {
-            name: format!("s{index}"),
-            address: (places[index].ip(), SERVER_PORT).into(),
+        let entry = |index: usize| {
+            ServerEntry::new(format!("s{index}"), (places[index].ip(), SERVER_PORT).into())
         };
         let map = ShardMap::spread((0..SERVERS).map(entry).collect(), &[CACHE], SHARDS);
         let map_path = nodes.path("map.toml");

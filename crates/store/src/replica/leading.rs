@@ -144,7 +144,8 @@ impl Replica {
 
     /// The map spreads leaders by making each shard's first replica lead. And a leader needs a disk that works.
     fn should_hand_over_to(&mut self, rank: usize) -> bool {
-        let must_go = !self.own_room().disk || self.stopping || self.is_due_to_leave(self.settings.rank);
+        let must_go =
+            !self.own_room().disk || self.stopping || self.is_due_to_leave(self.settings.rank);
         (rank == 0 || must_go) && !self.is_due_to_leave(rank) && self.is_in_step(rank)
     }
 

@@ -64,6 +64,12 @@ impl Log {
         self.0.write(&mut batch, true).map(drop).map_err(convert)
     }
 
+    pub(super) fn erase(&self, shard_id: u64) -> io::Result<()> {
+        let mut batch = LogBatch::default();
+        batch.add_command(shard_id, Command::Clean);
+        self.0.write(&mut batch, true).map(drop).map_err(convert)
+    }
+
     pub(super) fn promises(&self, shard_id: u64) -> Option<Promises> {
         decode(&self.0.get(shard_id, PROMISES)?).ok()
     }

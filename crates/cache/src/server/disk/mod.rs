@@ -3,6 +3,7 @@
 //! ```text
 //! log/         one log for all the shards, so that they share its flushes
 //! snapshots/   one file for each shard
+//! map.toml     the last map used, if that lives in etcd, so that a start does not need etcd
 //! damaged/     the last log and snapshots that were found corrupt; nothing reads them
 //! ```
 //!
@@ -25,11 +26,21 @@ use oncue_store::{Recovery, Settings, Snapshot};
 use self::identity::Identity;
 use self::log::Log;
 use super::ServerConfig;
-use super::shared::Slot;
-use crate::Error;
+use super::holdings::Holding;
+use super::slot::Slot;
+use crate::{Error, ShardMap};
 
 /// A server that was just killed may take a moment to let go of its folder.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
+
+pub(super) const MAP_FILE: &str = "map.toml";
+
+/// What a map changes in the folder.
+pub(super) struct Change {
+    identity: Identity,
+    /// The ids of the shards whose data must go.
+    departures: Vec<u64>,
+}
 
 pub(super) struct Disk {
     pub(super) log: Log,
@@ -41,7 +52,7 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    pub(super) fn open(config: &ServerConfig, slots: &[Slot]) -> Result<Self, Error> {
+    pub(super) fn open(config: &ServerConfig) -> Result<Self, Error> {
         let folder = config.data_dir.clone();
         fs::create_dir_all(folder.join("snapshots")).map_err(Error::at(&folder))?;
         let lock = lock(&folder)?;
@@ -54,9 +65,6 @@ impl Disk {
             }
             log => (log?, false),
         };
-        let identity = Identity::new(config, slots);
-        identity.check(log.identity().as_deref(), &folder)?;
-        log.set_identity(identity.to_bytes()).map_err(Error::at(&log_folder))?;
         // The new folders must survive a power cut along with what goes into them.
         let parent = folder.join("..");
         lock.sync_all().map_err(Error::at(&folder))?;
@@ -64,6 +72,35 @@ impl Disk {
             .map_or(Ok(()), |parent| parent.sync_all())
             .map_err(Error::at(&parent))?;
         Ok(Self { log, folder, reserve_bytes: config.disk_reserve_bytes, log_was_damaged, lock })
+    }
+
+    /// Checks that the folder may be used with `map`, and changes nothing.
+    pub(super) fn plan(
+        &self,
+        server: &str,
+        map: &ShardMap,
+        slots: &[Slot],
+        holdings: &[Holding],
+    ) -> Result<Change, Error> {
+        let identity = Identity::new(server, map, slots, holdings);
+        let departures = identity.check(self.log.identity().as_deref(), map, &self.folder)?;
+        Ok(Change { identity, departures })
+    }
+
+    /// No departing replica may be running. A crash between two steps leaves the rest for the next start.
+    pub(super) fn carry_out(&self, change: Change, map: &ShardMap) -> Result<(), Error> {
+        let copy = self.folder.join(MAP_FILE);
+        if map.etcd.is_some() && !ShardMap::load(&copy).is_ok_and(|kept| kept == *map) {
+            map.save(&copy)?;
+        }
+        for shard_id in change.departures {
+            let path = self.snapshot_path(shard_id);
+            self.log.erase(shard_id).map_err(Error::at(&self.folder))?;
+            if path.exists() {
+                fs::remove_file(&path).map_err(Error::at(&path))?;
+            }
+        }
+        self.log.set_identity(change.identity.to_bytes()).map_err(Error::at(&self.folder))
     }
 
     fn snapshot_path(&self, shard_id: u64) -> PathBuf {

@@ -57,8 +57,7 @@ impl Folder {
 
     /// Addresses are new in each run. Shards stay where an earlier run put them.
     pub(super) fn write_map(&self, nodes: &[Node]) -> Result<()> {
-        let entry =
-            |(index, node)| ServerEntry { name: server_name(index), address: server_address(node) };
+        let entry = |(index, node)| ServerEntry::new(server_name(index), server_address(node));
         let servers: Vec<_> = nodes.iter().enumerate().map(entry).collect();
         let path = self.map_file();
         let map = if path.exists() {

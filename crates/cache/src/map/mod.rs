@@ -1,40 +1,50 @@
 //! Which servers hold which shards.
 
-use std::collections::BTreeSet;
+mod moves;
+mod server;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::net::SocketAddr;
 use std::path::Path;
 
 use oncue_store::{REPLICAS_MAX, encode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::moves::{MoveEntry, RosterEntry};
+pub use self::server::{ServerEntry, ServerState};
 use crate::Error;
 use crate::wire::STORE_SERVICE;
 
-/// Which servers hold which shards of which caches. Every server and client needs the same one.
+/// Which servers hold which shards of which caches.
 ///
-/// From one version to the next, addresses may change, and servers and caches may be added. A
-/// cache's shards may not move: a server refuses to start if its data does not match.
+/// By hand, addresses may be changed, and servers and caches added. Shards are moved with `oncue
+/// cluster`: a server refuses a map that simply puts its data elsewhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShardMap {
     /// Raise it with every change. A server refuses a map older than one that it has used.
     pub version: u64,
+    /// A server that is silent for this long has its shards copied again. `None` is for never.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repair_after_seconds: Option<u32>,
+    /// If set, the map lives there, and a file is only the last copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub etcd: Option<EtcdEntry>,
     /// The servers.
     pub servers: Vec<ServerEntry>,
     /// The caches.
     pub caches: Vec<CacheEntry>,
 }
 
-/// One server.
+/// The place in etcd where a map lives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ServerEntry {
-    /// Its identity, which its data folder is bound to.
-    pub name: String,
-    /// Where its host listens.
-    pub address: SocketAddr,
+pub struct EtcdEntry {
+    /// Client URLs, such as `http://10.0.0.9:2379`.
+    pub endpoints: Vec<String>,
+    /// The key whose value is the map.
+    pub key: String,
 }
 
 /// One cache: a space of keys, and a service of the same name on each of its servers.
@@ -46,36 +56,57 @@ pub struct CacheEntry {
     /// For each shard, its replicas as indices into `servers`. The first leads whenever it is
     /// healthy. With fewer than three, a shard stops when any of them does.
     pub shards: Vec<Vec<usize>>,
+    /// For each shard that has ever been asked to move.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rosters: BTreeMap<usize, RosterEntry>,
+    /// By shard.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub moves: BTreeMap<usize, MoveEntry>,
 }
 
 impl ShardMap {
     /// Puts shard *s* of every cache on servers *s*, *s* + 1 and *s* + 2, in a ring. So a server
-    /// exchanges heartbeats with four others, however many there are.
+    /// exchanges heartbeats with four others, however many there are. Failure domains are kept apart.
     pub fn spread(servers: Vec<ServerEntry>, caches: &[&str], shards_per_cache: usize) -> Self {
-        let count = servers.len();
-        let replicas = |shard| (0..count.min(REPLICAS_MAX)).map(|n| (shard + n) % count).collect();
-        let shards: Vec<_> = (0..shards_per_cache).map(replicas).collect();
-        let cache = |name: &&str| CacheEntry { name: name.to_string(), shards: shards.clone() };
-        Self { version: 1, servers, caches: caches.iter().map(cache).collect() }
+        let shards = server::spread(&servers, shards_per_cache, REPLICAS_MAX);
+        let cache = |name: &&str| CacheEntry {
+            name: name.to_string(),
+            shards: shards.clone(),
+            rosters: BTreeMap::new(),
+            moves: BTreeMap::new(),
+        };
+        let caches = caches.iter().map(cache).collect();
+        Self { version: 1, repair_after_seconds: None, etcd: None, servers, caches }
+    }
+
+    /// Reads and checks TOML. `origin` names it in an error.
+    pub fn parse(text: &str, origin: impl std::fmt::Display) -> Result<Self, Error> {
+        let not_a_map = |error| Error::Invalid(format!("{origin} is not a shard map: {error}"));
+        let map: Self = toml::from_str(text).map_err(not_a_map)?;
+        map.check().map(|()| map)
+    }
+
+    /// Checks it, and writes it as TOML.
+    pub fn to_toml(&self) -> Result<String, Error> {
+        self.check()?;
+        toml::to_string(self).map_err(|error| Error::Invalid(error.to_string()))
     }
 
     /// Reads and checks a TOML file.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let text = fs::read_to_string(path).map_err(Error::at(path))?;
-        let not_a_map = |error| format!("{} is not a shard map: {error}", path.display());
-        let map: Self = toml::from_str(&text).map_err(|error| Error::Invalid(not_a_map(error)))?;
-        map.check().map(|()| map)
+        Self::parse(&fs::read_to_string(path).map_err(Error::at(path))?, path.display())
     }
 
     /// Writes a TOML file, so that a reader sees either all of it or the one before.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
-        self.check()?;
-        let text = toml::to_string(self).map_err(|error| Error::Invalid(error.to_string()))?;
+        let text = self.to_toml()?;
+        let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
         let draft = path.with_added_extension("new");
         let write = || {
             fs::write(&draft, text)?;
             fs::File::open(&draft)?.sync_all()?;
-            fs::rename(&draft, path)
+            fs::rename(&draft, path)?;
+            fs::File::open(folder)?.sync_all()
         };
         write().map_err(Error::at(path))
     }
@@ -94,6 +125,7 @@ impl ShardMap {
     pub(crate) fn check(&self) -> Result<(), Error> {
         let check = || {
             distinct("server name", self.servers.iter().map(|server| &server.name))?;
+            distinct("hash of a server name", self.servers.iter().map(ServerEntry::id))?;
             distinct("address", self.servers.iter().map(|server| server.address))?;
             distinct("cache name", self.caches.iter().map(|cache| &cache.name))?;
             self.caches.iter().try_for_each(|cache| self.check_cache(cache))
@@ -101,7 +133,8 @@ impl ShardMap {
         check().map_err(|problem| Error::Invalid(format!("in the shard map, {problem}")))
     }
 
-    fn check_cache(&self, CacheEntry { name, shards }: &CacheEntry) -> Result<(), String> {
+    fn check_cache(&self, cache: &CacheEntry) -> Result<(), String> {
+        let CacheEntry { name, shards, rosters, moves } = cache;
         if name.is_empty() || name == STORE_SERVICE {
             return Err(format!("a cache cannot be called {name:?}; rename it"));
         }
@@ -118,14 +151,24 @@ impl ShardMap {
                 ));
             }
         }
+        let is_full = |shard: &usize| shards.get(*shard).is_some_and(|it| it.len() == REPLICAS_MAX);
+        let is_sound = |(shard, entry): (&usize, &MoveEntry)| {
+            entry.rank < REPLICAS_MAX && entry.to < servers && !shards[*shard].contains(&entry.to)
+        };
+        if !rosters.keys().chain(moves.keys()).all(is_full) || !moves.iter().all(is_sound) {
+            return Err(format!(
+                "the rosters or moves of {name} are wrong; undo your edit of them"
+            ));
+        }
         Ok(())
     }
+}
 
-    /// A shard's identity, in calls and on disk. It covers the shard's place in the map, so parties
-    /// whose maps disagree about it get errors instead of wrong answers.
-    pub(crate) fn shard_id(&self, cache: &CacheEntry, shard: usize) -> u64 {
-        let names: Vec<_> = cache.shards[shard].iter().map(|&n| &self.servers[n].name).collect();
-        xxh3_64(&encode(&(&cache.name, shard, cache.shards.len(), names)))
+impl CacheEntry {
+    /// A shard's identity, in calls and on disk. Parties that split the keys differently get errors
+    /// instead of wrong answers.
+    pub(crate) fn shard_id(&self, shard: usize) -> u64 {
+        xxh3_64(&encode(&(&self.name, shard, self.shards.len())))
     }
 }
 
@@ -157,7 +200,7 @@ mod tests {
 
     fn map(servers: u16) -> ShardMap {
         let address = |n: u16| ([10, 0, 0, 1], 1 + n).into();
-        let server = |n| ServerEntry { name: format!("s{n}"), address: address(n) };
+        let server = |n| ServerEntry::new(format!("s{n}"), address(n));
         ShardMap::spread((0..servers).map(server).collect(), &["a", "b"], servers.into())
     }
 
@@ -168,6 +211,35 @@ mod tests {
         for map in [1, 2, 3, 250].map(map) {
             map.save(&path).unwrap();
             assert_eq!(ShardMap::load(&path).unwrap(), map);
+        }
+    }
+
+    #[test]
+    fn a_move_and_its_record_survive_the_file_and_the_removal_of_a_server() {
+        let mut map = ShardMap::spread(map(5).servers, &["a"], 1);
+        map.caches[0].moves.insert(0, MoveEntry { rank: 0, to: 4, is_called_off: false });
+        map.servers[0].state = ServerState::ReplacedBy("s4".into());
+        assert!(map.remove_server(4).is_none() && map.remove_server(3).is_some());
+        let reread = |map: &ShardMap| ShardMap::parse(&map.to_toml().unwrap(), "it").unwrap();
+        assert_eq!(reread(&map), map);
+        let mut roster = map.roster(&map.caches[0], 0);
+        (roster.version, roster.members[0]) = (1, map.wish(&map.caches[0], 0).unwrap().to);
+        map.record(0, 0, roster);
+        assert_eq!(map.remove_server(0).unwrap().name, "s0");
+        assert_eq!(map.roster(&reread(&map).caches[0], 0), roster);
+        assert_eq!((&*map.caches[0].shards[0], map.caches[0].moves.len()), (&[2, 0, 1][..], 0));
+    }
+
+    #[test]
+    fn replicas_are_spread_evenly_over_different_domains() {
+        let mut servers = map(12).servers;
+        for (index, server) in servers.iter_mut().enumerate() {
+            server.domain = Some(format!("rack{}", index / 3));
+        }
+        let map = ShardMap::spread(servers, &["a"], 24);
+        assert_eq!(map.replica_counts(), [6; 12]);
+        for shard in &map.caches[0].shards {
+            assert_eq!(shard.iter().map(|server| server / 3).collect::<BTreeSet<_>>().len(), 3);
         }
     }
 

@@ -1,0 +1,96 @@
+//! Where a shard is, and what this process has learned of it. No promise rests on any of it: a
+//! server that does not hold the shard says so.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use oncue_store::{Answer, Hints, Refusal, decode};
+
+use crate::wire::Whereabouts;
+
+pub(super) struct ShardPlace {
+    pub(super) id: u64,
+    /// `whereabouts` has changed since the cache was made. Until then a call need not look at it.
+    pub(super) has_changed: AtomicBool,
+    pub(super) whereabouts: ArcSwap<Whereabouts>,
+    pub(super) replicas: usize,
+    pub(super) leader_hint: AtomicUsize,
+    time_hint_ms: AtomicU64,
+    /// Zero for never.
+    time_heard_at_ns: AtomicU64,
+    /// The one server that reads go to while it holds the shard, if they are confined.
+    pub(super) read_server: Option<SocketAddr>,
+}
+
+impl ShardPlace {
+    pub(super) fn new(id: u64, whereabouts: Whereabouts, read_server: Option<SocketAddr>) -> Self {
+        Self {
+            id,
+            has_changed: AtomicBool::new(false),
+            replicas: whereabouts.addresses.len(),
+            whereabouts: ArcSwap::from_pointee(whereabouts),
+            leader_hint: AtomicUsize::new(0),
+            time_hint_ms: AtomicU64::new(0),
+            time_heard_at_ns: AtomicU64::new(0),
+            read_server,
+        }
+    }
+
+    /// Takes what a map says. Addresses may change though the roster does not.
+    pub(super) fn take_from_map(&self, news: Whereabouts) {
+        self.replace(news, |news, known| news.version >= known.version && news != known);
+    }
+
+    /// Takes what a server says, and returns whether that was news.
+    pub(super) fn take_from_server(&self, news: Whereabouts) -> bool {
+        self.replace(news, |news, known| news.version > known.version)
+    }
+
+    fn replace(
+        &self,
+        news: Whereabouts,
+        is_better: fn(&Whereabouts, &Whereabouts) -> bool,
+    ) -> bool {
+        if news.addresses.len() != self.replicas || !is_better(&news, &self.whereabouts.load()) {
+            return false;
+        }
+        let news = Arc::new(news);
+        self.whereabouts
+            .rcu(|known| Arc::clone(if is_better(&news, known) { &news } else { known }));
+        self.has_changed.store(true, Release);
+        true
+    }
+
+    /// Decodes the response to a write or a barrier, and takes the whereabouts that may follow.
+    pub(super) fn read_answer(&self, response: &[u8]) -> Answer {
+        let answer = decode(response).unwrap_or(Answer::Unknown);
+        if matches!(answer, Answer::Refused(Refusal::NotLeader(_)))
+            && let Ok((_, news)) = decode::<(Answer, Whereabouts)>(response)
+        {
+            self.take_from_server(news);
+        }
+        answer
+    }
+
+    pub(super) fn hints(&self) -> Hints {
+        // Read first and written last, so that a log time is never older than it seems.
+        let heard_at_ns = self.time_heard_at_ns.load(Acquire);
+        let heard_at = (heard_at_ns > 0).then(|| Duration::from_nanos(heard_at_ns));
+        Hints {
+            leader: self.leader_hint.load(Relaxed),
+            time_ms: self.time_hint_ms.load(Relaxed),
+            heard_at,
+        }
+    }
+
+    pub(super) fn share(&self, hints: Hints) {
+        self.leader_hint.store(hints.leader, Relaxed);
+        self.time_hint_ms.fetch_max(hints.time_ms, Relaxed);
+        self.time_heard_at_ns
+            .fetch_max(hints.heard_at.unwrap_or_default().as_nanos() as u64, Release);
+    }
+}

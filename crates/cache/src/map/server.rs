@@ -1,0 +1,86 @@
+//! A server, as the map describes it.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// One server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerEntry {
+    /// Its identity, which its data folder is bound to.
+    pub name: String,
+    /// Where its host listens.
+    pub address: SocketAddr,
+    /// What it may fail together with, such as a rack. Without one it is a domain by itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain: Option<String>,
+    /// Whether shards should come or go.
+    #[serde(default, skip_serializing_if = "ServerState::is_active")]
+    pub state: ServerState,
+}
+
+/// Whether shards should come to a server or leave it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerState {
+    /// It keeps what it has, and takes its part of what others give up.
+    #[default]
+    Active,
+    /// Shards come until it has its share.
+    Filling,
+    /// All its shards leave.
+    Draining,
+    /// All its shards leave, for the server of this name if they can. Then it leaves the map.
+    ReplacedBy(String),
+    /// It was silent for too long, so its shards are copied again. If it returns, it is filled.
+    Gone,
+}
+
+impl ServerState {
+    fn is_active(&self) -> bool {
+        *self == Self::Active
+    }
+
+    /// Whether shards may be put on it.
+    pub fn takes_shards(&self) -> bool {
+        matches!(self, Self::Active | Self::Filling)
+    }
+}
+
+impl ServerEntry {
+    /// An active server, in a failure domain of its own.
+    pub fn new(name: impl Into<String>, address: SocketAddr) -> Self {
+        Self { name: name.into(), address, domain: None, state: ServerState::Active }
+    }
+
+    /// What rosters call it.
+    pub fn id(&self) -> u32 {
+        xxh3_64(self.name.as_bytes()) as u32
+    }
+
+    /// Whether one failure may take both.
+    pub fn shares_domain_with(&self, other: &Self) -> bool {
+        self.name == other.name || self.domain.is_some() && self.domain == other.domain
+    }
+}
+
+/// For each shard, servers that follow one another in a ring in which the domains take turns. A
+/// server is passed over if the shard has its domain already, unless there are too few domains.
+pub(super) fn spread(servers: &[ServerEntry], shards: usize, replicas: usize) -> Vec<Vec<usize>> {
+    let shares = |one: usize, other: usize| servers[one].shares_domain_with(&servers[other]);
+    let mut ring: Vec<_> = (0..servers.len()).collect();
+    ring.sort_by_cached_key(|&server| (0..server).filter(|&other| shares(server, other)).count());
+    let place = |shard: usize| {
+        let mut chosen = Vec::new();
+        for _ in 0..replicas.min(ring.len()) {
+            let onward = (0..ring.len()).map(|step| ring[(shard + step) % ring.len()]);
+            let mut free = onward.filter(|server| !chosen.contains(server));
+            let apart = free.clone().find(|&server| chosen.iter().all(|&it| !shares(server, it)));
+            chosen.extend(apart.or(free.next()));
+        }
+        chosen
+    };
+    (0..shards).map(place).collect()
+}

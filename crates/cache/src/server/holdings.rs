@@ -1,0 +1,133 @@
+//! Which replicas a map gives to this server, and how it takes them up and lets them go.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+
+use oncue_store::{Limits, Member, Move, Replica, Roster, Settings, TableBuilder};
+
+use super::ServerConfig;
+use super::disk::Disk;
+use super::shared::Shared;
+use super::slot::{self, Slot};
+use crate::{Error, ShardMap};
+
+/// A replica that the map gives to this server, or is moving to it.
+#[derive(Clone, Copy)]
+pub(super) struct Holding {
+    pub(super) slot: usize,
+    pub(super) rank: usize,
+    pub(super) member: Member,
+    replicas: usize,
+    pub(super) roster: Roster,
+    pub(super) wish: Option<Move>,
+}
+
+impl Holding {
+    /// Whether the server has a part in the shard, or is about to.
+    pub(super) fn involves(&self, server: u32) -> bool {
+        let newcomer = self.wish.map(|wish| wish.to);
+        self.roster.members.iter().chain(&newcomer).any(|member| member.server == server)
+    }
+}
+
+/// What a new map asks of the engine.
+pub(super) enum Order {
+    Join(Holding, Box<Replica>),
+    /// `done` is dropped once nothing more of the replica is on its way to the disk.
+    Leave {
+        slot: usize,
+        done: Sender<()>,
+    },
+    /// What the map says of each replica that stays.
+    Heed(Vec<Holding>),
+}
+
+/// A cache that was added since the server started has no slots, and is left out.
+pub(super) fn holdings(map: &ShardMap, server: &str, shared: &Shared) -> Vec<Holding> {
+    let Ok(index) = map.server_index(server) else { return Vec::new() };
+    let mut holdings = Vec::new();
+    for cache in &map.caches {
+        for (shard, servers) in cache.shards.iter().enumerate() {
+            let coming = cache.moves.get(&shard).filter(|entry| entry.to == index);
+            let held = servers.iter().position(|&other| other == index);
+            let Some(rank) = held.or(coming.map(|entry| entry.rank)) else { continue };
+            let Some(slot) = shared.find(cache.shard_id(shard)) else { continue };
+            let (roster, wish) = (map.roster(cache, shard), map.wish(cache, shard));
+            let member = wish.filter(|_| held.is_none()).map_or(roster.members[rank], |it| it.to);
+            holdings.push(Holding { slot, rank, member, replicas: servers.len(), roster, wish });
+        }
+    }
+    holdings
+}
+
+/// Reads a replica from the disk, which may have nothing of it.
+pub(super) fn load(
+    config: &ServerConfig,
+    disk: &Disk,
+    slot: &Slot,
+    holding: Holding,
+) -> Result<Order, Error> {
+    let (mut table, mut result) = (TableBuilder::new(rand::random()), Ok(()));
+    if let Some(preload) = &config.preload {
+        preload(slot.cache, slot.shard, &mut |key, value| {
+            result = result.and(table.put(key, value))
+        });
+    }
+    result.map_err(|error| Error::Invalid(format!("cannot preload {}: {error}", slot.cache)))?;
+    let Holding { rank, replicas, member, roster, .. } = holding;
+    let (preloaded, limits) = (table.build(), Limits::default());
+    let settings = Settings { rank, replicas, member, roster, preloaded, limits };
+    let replica = Replica::new(disk.recover(slot.id, settings)?, rand::random(), crate::now());
+    Ok(Order::Join(holding, Box::new(replica)))
+}
+
+/// Takes a running server from one map to the next.
+pub(super) struct Keeper {
+    pub(super) shared: Arc<Shared>,
+    pub(super) disk: Arc<Disk>,
+    pub(super) orders: Sender<Order>,
+    /// What the engine runs.
+    pub(super) held: Vec<Holding>,
+}
+
+impl Keeper {
+    /// After an error it may be called again, with this map or a later one.
+    pub(super) fn follow(&mut self, config: &ServerConfig, map: &ShardMap) -> Result<(), Error> {
+        let shared = Arc::clone(&self.shared);
+        let wanted = holdings(map, &config.name, &shared);
+        let change = self.disk.plan(&config.name, map, &shared.slots, &wanted)?;
+        shared.directory.store(Arc::new(slot::directory(map)));
+        for cache in &map.caches {
+            for &shard in cache.rosters.keys() {
+                if let Some(slot) = shared.find(cache.shard_id(shard)) {
+                    shared.slots[slot].roster_in_map.store(Arc::new(map.roster(cache, shard)));
+                }
+            }
+        }
+        let is_in = |list: &[Holding], one: &Holding| {
+            list.iter().any(|other| (other.slot, other.member) == (one.slot, one.member))
+        };
+        let (done, all_done) = mpsc::channel();
+        for Holding { slot, .. } in self.held.extract_if(.., |held| !is_in(&wanted, held)) {
+            drop(self.orders.send(Order::Leave { slot, done: done.clone() }));
+        }
+        let (staying, coming): (Vec<_>, Vec<_>) =
+            wanted.into_iter().partition(|holding| is_in(&self.held, holding));
+        self.order(Order::Heed(staying));
+        drop(done);
+        // Nothing is ever sent: this waits until every sender is dropped.
+        let _ = all_done.recv();
+        self.disk.carry_out(change, map)?;
+        for holding in coming {
+            self.order(load(config, &self.disk, &shared.slots[holding.slot], holding)?);
+            self.held.push(holding);
+        }
+        Ok(())
+    }
+
+    fn order(&self, order: Order) {
+        // The engine is gone only when the server is stopping.
+        drop(self.orders.send(order));
+        self.shared.wake_engine();
+    }
+}

@@ -1,0 +1,76 @@
+//! What the host's cores know of each shard in the map, whether or not this server holds it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use oncue_store::{Roster, Status, View};
+
+use crate::wire::{Methods, NO_RANK, Whereabouts};
+use crate::{CacheEntry, ServerEntry, ShardMap};
+
+/// The map's servers, by the ids that rosters use.
+pub(super) type Directory = BTreeMap<u32, ServerEntry>;
+
+pub(super) fn directory(map: &ShardMap) -> Directory {
+    map.servers.iter().map(|server| (server.id(), server.clone())).collect()
+}
+
+/// One shard, and this server's replica of it as the engine last published that.
+pub(super) struct Slot {
+    pub(super) id: u64,
+    pub(super) cache: &'static str,
+    pub(super) shard: usize,
+    pub(super) roster_in_map: ArcSwap<Roster>,
+    /// [`NO_RANK`] if there is no replica here.
+    pub(super) rank: AtomicU8,
+    pub(super) view: ArcSwapOption<View>,
+    pub(super) readable_until_ns: AtomicU64,
+    pub(super) leader: AtomicU8,
+    /// `None` if there is no replica here, or it has stopped.
+    pub(super) status: ArcSwapOption<Status>,
+}
+
+impl Slot {
+    pub(super) fn new(map: &ShardMap, cache: &CacheEntry, shard: usize) -> Self {
+        Self {
+            id: cache.shard_id(shard),
+            cache: Methods::of(&cache.name).service,
+            shard,
+            roster_in_map: ArcSwap::from_pointee(map.roster(cache, shard)),
+            rank: AtomicU8::new(NO_RANK),
+            view: ArcSwapOption::empty(),
+            readable_until_ns: AtomicU64::new(0),
+            leader: AtomicU8::new(NO_RANK),
+            status: ArcSwapOption::empty(),
+        }
+    }
+
+    pub(super) fn is_held(&self) -> bool {
+        self.rank.load(Ordering::Relaxed) != NO_RANK
+    }
+
+    pub(super) fn is_readable(&self) -> bool {
+        oncue::now().as_nanos() < self.readable_until_ns.load(Ordering::Acquire)
+    }
+
+    /// The map's or the replica's, whichever is later.
+    pub(super) fn roster(&self) -> Roster {
+        let in_map = **self.roster_in_map.load();
+        let known = self.status.load().as_ref().map(|status| status.roster);
+        known.filter(|known| known.version > in_map.version).unwrap_or(in_map)
+    }
+
+    /// Whether a caller that asks for it here must have a map that never agreed with ours.
+    pub(super) fn was_never_here(&self) -> bool {
+        !self.is_held() && self.roster().version == 0
+    }
+
+    /// Where the shard is, if it has ever moved.
+    pub(super) fn whereabouts(&self, directory: &ArcSwap<Directory>) -> Option<Whereabouts> {
+        let Roster { version, members } = Some(self.roster()).filter(|it| it.version > 0)?;
+        let directory = directory.load();
+        let addresses = members.iter().map(|member| Some(directory.get(&member.server)?.address));
+        Some(Whereabouts { version, addresses: addresses.collect::<Option<_>>()? })
+    }
+}

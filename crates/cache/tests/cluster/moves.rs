@@ -1,0 +1,84 @@
+//! Replicas that move between running servers.
+
+use oncue_cache::{Cache, MoveEntry, Session, Write};
+use oncue_testing::wait_until;
+
+use crate::harness::{Cluster, get, write};
+
+/// Asks for a move in the first cache's only shard, and waits until the newcomer is ready.
+fn start_move(cluster: &mut Cluster, rank: usize, to: usize) {
+    cluster.map.caches[0].moves.insert(0, MoveEntry { rank, to, is_called_off: false });
+    cluster.publish();
+    wait_until("the newcomer is ready", || cluster.server(to).status().iter().any(|it| it.ready));
+}
+
+fn make_move(cluster: &mut Cluster, rank: usize, to: usize) {
+    start_move(cluster, rank, to);
+    let roster = cluster.server(to).status()[0].roster;
+    cluster.map.record(0, 0, roster);
+    cluster.publish();
+}
+
+fn holds_it(cluster: &Cluster, server: usize) -> bool {
+    cluster.server(server).status().iter().any(|replica| replica.cache == "test")
+}
+
+fn read_and_write(session: &Session) {
+    for _ in 0..20 {
+        assert_eq!(get(session, "key").unwrap(), b"value");
+    }
+    write(session, Write::set("key", "value"));
+}
+
+fn cluster() -> (Cluster, Session) {
+    let cluster = Cluster::new(6, 1);
+    let session = cluster.session();
+    write(&session, Write::set("key", "value"));
+    (cluster, session)
+}
+
+#[test]
+fn a_client_with_the_first_map_follows_a_shard_off_all_its_servers() {
+    let (mut cluster, session) = cluster();
+    let never_called = cluster.session();
+    (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
+    assert!((0..6).all(|server| holds_it(&cluster, server) == (server >= 3)));
+    read_and_write(&never_called);
+    write(&session, Write::set("key", "value"));
+}
+
+#[test]
+fn a_client_finds_a_new_leader_that_no_map_shows_yet() {
+    let (mut cluster, session) = cluster();
+    cluster.stop(0);
+    start_move(&mut cluster, 0, 3);
+    wait_until("the newcomer leads", || cluster.server(3).status()[0].leads);
+    read_and_write(&session);
+}
+
+#[test]
+fn a_client_follows_the_map_when_all_its_servers_are_gone() {
+    let (mut cluster, _) = cluster();
+    let cache = Cache::new(&cluster.map, "test").unwrap();
+    let session = cluster.session_of(cache.clone());
+    read_and_write(&session);
+    (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
+    (0..3).for_each(|server| cluster.stop(server));
+    cache.follow(&cluster.map).unwrap();
+    read_and_write(&session);
+}
+
+#[test]
+fn a_server_that_missed_its_removal_and_return_starts_afresh() {
+    let (mut cluster, session) = cluster();
+    cluster.stop(1);
+    make_move(&mut cluster, 1, 3);
+    cluster.map.caches[0].moves.insert(0, MoveEntry { rank: 2, to: 1, is_called_off: false });
+    cluster.publish();
+    cluster.start_all();
+    let newcomer = || cluster.server(1).status().into_iter().find(|it| it.cache == "test").unwrap();
+    wait_until("it is back, at another rank", || newcomer().ready);
+    cluster.stop_all();
+    cluster.start_all();
+    read_and_write(&session);
+}
