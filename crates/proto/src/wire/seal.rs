@@ -147,3 +147,84 @@ fn associated(head: &[u8], header: &Header, to: SocketAddr) -> [u8; Header::BYTE
     }
     data
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Packer;
+
+    const OLD: Key = [1; 32];
+    const NEW: Key = [2; 32];
+    const BODY: &[u8] = b"a value that must not show on the wire";
+
+    fn server(number: u8) -> SocketAddr {
+        ([10, 0, 0, number], 7400).into()
+    }
+
+    /// One datagram for server 1: in clear, and sealed.
+    fn sealed(keys: &[Key], mut header: Header) -> (Vec<u8>, Vec<u8>) {
+        let mut transmit = Transmit::default();
+        let mut packer = Packer::new(&mut transmit, &mut header, (server(1), None), 1472);
+        packer.data(0, 0, BODY);
+        packer.finish();
+        let clear = transmit.bytes().to_vec();
+        Keys::new(keys).unwrap().seal(&mut transmit);
+        (clear, transmit.bytes().to_vec())
+    }
+
+    fn open(keys: &[Key], sealed: &[u8], names: &[SocketAddr]) -> Result<Vec<u8>, Rejection> {
+        let (keys, room) = (Keys::new(keys).unwrap(), &mut Vec::new());
+        let (_, clear) = keys.open(sealed, names.iter().copied(), room)?;
+        Ok(clear[..clear.len() - TRAILER_BYTES].to_vec())
+    }
+
+    #[test]
+    fn only_the_called_server_opens_it_and_only_with_the_key() {
+        let (clear, sealed) = sealed(&[NEW, OLD], Header::first(9, 0, 0));
+        let opened = Ok(clear[..clear.len() - TRAILER_BYTES].to_vec());
+        assert!(!sealed.windows(8).any(|window| BODY.windows(8).any(|part| part == window)));
+        assert_eq!(open(&[OLD, NEW], &sealed, &[server(2), server(1)]), opened);
+        assert_eq!(open(&[NEW], &sealed, &["[::ffff:10.0.0.1]:7400".parse().unwrap()]), opened);
+
+        let other_port = (server(1).ip(), 7401).into();
+        assert_eq!(open(&[NEW], &sealed, &[server(2), other_port]), Err(Rejection::Unauthentic));
+        assert_eq!(open(&[OLD], &sealed, &[server(1)]), Err(Rejection::Unauthentic));
+    }
+
+    #[test]
+    fn any_changed_bit_or_length_is_rejected() {
+        for header in [Header::first(9, 0, 0), Header::first(9, 0, 0).answer(5)] {
+            let (_, sealed) = sealed(&[NEW], header);
+            let is_opened = |datagram: &[u8]| open(&[NEW], datagram, &[server(1)]).is_ok();
+            assert!(is_opened(&sealed) && !is_opened(&[&sealed[..], &[0]].concat()));
+            for bit in 0..8 * sealed.len() {
+                let mut changed = sealed.clone();
+                changed[bit / 8] ^= 1 << (bit % 8);
+                assert!(!is_opened(&changed) && !is_opened(&sealed[..bit / 8]));
+            }
+        }
+    }
+
+    #[test]
+    fn the_sender_its_number_and_the_direction_each_change_the_nonce() {
+        let first = Header::first(9, 0, 0);
+        let headers = [
+            first,
+            Header { number: 1, ..first },
+            Header::first(8, 0, 0),
+            first.answer(9),
+            first.answer(7),
+        ];
+        let nonces: std::collections::BTreeSet<_> = headers.iter().map(nonce).collect();
+        assert_eq!(nonces.len(), headers.len());
+    }
+
+    #[test]
+    fn another_version_is_told_from_noise() {
+        let (_, mut sealed) = sealed(&[NEW], Header::first(9, 0, 0));
+        sealed[0] = VERSION + 1;
+        assert_eq!(open(&[NEW], &sealed, &[server(1)]), Err(Rejection::Version(VERSION + 1)));
+        sealed[1] = 0;
+        assert_eq!(open(&[NEW], &sealed, &[server(1)]), Err(Rejection::Unauthentic));
+    }
+}

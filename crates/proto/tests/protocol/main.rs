@@ -1,8 +1,11 @@
 //! Callers and a server on a simulated wire. A seed repeats a run exactly.
 
+mod broken_peers;
 mod faults;
 mod grants;
 mod moves;
+mod replays;
+mod rogue;
 mod workers;
 mod world;
 

@@ -9,6 +9,7 @@ use oncue_proto::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::rogue::GREEDY;
 use crate::workers::{FakeWorkers, WRITE};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(20);
@@ -64,6 +65,8 @@ pub(crate) struct World {
     pub(crate) records: Vec<Record>,
     /// Datagrams and bytes sent toward the server, and toward callers.
     pub(crate) sent: [(usize, usize); 2],
+    /// Every datagram sent since this was set.
+    pub(crate) recording: Option<Vec<Vec<u8>>>,
     settings: Settings,
     wire: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
     transmit: Transmit,
@@ -113,6 +116,7 @@ impl World {
             is_down: false,
             records: Vec::new(),
             sent: Default::default(),
+            recording: None,
             wire: BTreeMap::new(),
             transmit: Transmit::default(),
             random,
@@ -157,6 +161,11 @@ impl World {
         };
         self.clients[client].caller.start(self.now, change(call), id);
         id
+    }
+
+    /// Delivers `datagram` at once, on the wire between `client` and the server.
+    pub(crate) fn inject(&mut self, client: usize, datagram: Vec<u8>) {
+        assert!(self.wire.insert((self.now, u64::MAX / 2), (client, datagram)).is_none());
     }
 
     pub(crate) fn restart_server(&mut self) {
@@ -244,6 +253,9 @@ impl World {
     }
 
     fn handle(&mut self, request: &[u8]) -> Answer {
+        if request.starts_with(GREEDY) {
+            return Answer::Response(Status::Ok, vec![0; MESSAGE_BYTES_MAX].into());
+        }
         let (call, declines) = (word(request, 0), self.random.random_bool(self.weather.decline));
         let record = &mut self.records[call];
         assert_eq!(request, &message(call, 0, record.request_bytes)[..]);
@@ -266,6 +278,7 @@ impl World {
     fn put_on_wire(&mut self, direction: usize, client: usize) {
         for datagram in self.transmit.datagrams() {
             assert!(datagram.len() + 28 <= self.settings.mtu);
+            self.recording.iter_mut().for_each(|all| all.push(datagram.to_vec()));
             let (count, bytes) = self.sent[direction];
             self.sent[direction] = (count + 1, bytes + datagram.len());
             let Weather { loss, duplicate, delay, .. } = self.weather;

@@ -1,0 +1,178 @@
+//! A peer that has the secret but is broken harms only itself.
+
+use oncue_proto::{Call, MESSAGE_BYTES_MAX, Settings};
+
+use crate::rogue::{DEAF_CLIENT, GREEDY, Rogue};
+use crate::workers::{READ, WRITE};
+use crate::world::{World, micros};
+
+const LARGEST: u32 = MESSAGE_BYTES_MAX as u32;
+
+fn world() -> (World, Rogue) {
+    let mut world = World::new(1, Settings::default(), 2);
+    world.clients[usize::from(DEAF_CLIENT)].is_cut_off = true;
+    (world, Rogue::default())
+}
+
+/// While `mischief` is done every 100 µs, a sound caller on the same lane is answered at its first
+/// try: on first contact, and for requests that need several grants.
+fn assert_others_are_served(world: &mut World, mut mischief: impl FnMut(&mut World)) {
+    let once = |call| Call { may_hedge: false, may_retry: false, ..call };
+    let mut calls = Vec::new();
+    for step in 0..1000 {
+        mischief(world);
+        // Grants are wasted for a few leases before that can be told from a stall.
+        if step >= 400 && step % 10 == 0 {
+            let sizes = [(50, 50), (200_000, 50), (50, 200_000)][calls.len() % 3];
+            calls.push(world.call_with(0, [READ, WRITE][calls.len() % 2], sizes, once));
+        }
+        world.run_for(micros(100));
+    }
+    assert_eq!(calls.iter().filter(|&&call| !world.is_answered(call)).count(), 0);
+}
+
+/// Everything is given back, without a word from the peer.
+fn assert_recovers(world: &mut World) {
+    world.run_for(micros(200_000_000));
+    world.assert_drains();
+    assert_eq!(world.host.lanes[0].open_sessions(), 0);
+}
+
+#[test]
+fn announcements_that_no_data_follows() {
+    for size in [5000, LARGEST] {
+        let (mut world, mut rogue) = world();
+        let mut claims = 0;
+        assert_others_are_served(&mut world, |world| {
+            (0..8).for_each(|_| _ = rogue.announce(size, 0));
+            rogue.send(world);
+            claims = world.host.workers.open_claims();
+        });
+        assert!(claims <= 1, "it holds the workers' time for {claims} requests");
+        assert!(world.counters().leases_expired > 0);
+        assert_recovers(&mut world);
+    }
+}
+
+#[test]
+fn probes_for_grants_that_are_never_used() {
+    let (mut world, mut rogue) = world();
+    assert_others_are_served(&mut world, |world| {
+        (0..12).for_each(|attempt| rogue.announce_again(attempt, LARGEST, 0));
+        rogue.send(world);
+    });
+    assert!(world.counters().refused_on_probation > 0);
+    assert_recovers(&mut world);
+}
+
+#[test]
+fn a_trickle_of_data_to_keep_its_grants() {
+    let ((mut world, mut rogue), mut offset) = (world(), 0);
+    (0..6).for_each(|_| _ = rogue.announce(LARGEST, 0));
+    assert_others_are_served(&mut world, |world| {
+        (1..=6).for_each(|attempt| rogue.data(attempt, offset, &[0]));
+        rogue.send(world);
+        offset += 1;
+    });
+    assert!(world.counters().refused_on_probation > 0);
+    assert_recovers(&mut world);
+}
+
+#[test]
+fn a_sender_that_only_stalled_is_not_put_on_probation() {
+    let (mut world, _) = world();
+    (0..50).for_each(|_| _ = world.call(0, READ, (3000, 8)));
+    world.run_for(micros(30));
+    world.clients[0].is_cut_off = true;
+    world.run_for(micros(25_000));
+    world.clients[0].is_cut_off = false;
+    let calls: Vec<_> = (0..50).map(|_| world.call(0, READ, (3000, 8))).collect();
+    world.assert_drains();
+    assert!(world.counters().leases_expired >= 50);
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+    assert_eq!(world.counters().refused_on_probation, 0);
+}
+
+#[test]
+fn data_that_was_never_granted() {
+    let (mut world, mut rogue) = world();
+    assert_others_are_served(&mut world, |world| {
+        // It claims that all of the request is a prefix.
+        let attempt = rogue.announce(LARGEST, LARGEST);
+        rogue.data(attempt, LARGEST - 1000, &[7; 1000]);
+        rogue.data(attempt + 1_000_000, 0, &[7; 100]);
+        rogue.send(world);
+    });
+    assert!(world.counters().stray_pieces > 0);
+    assert_recovers(&mut world);
+}
+
+#[test]
+fn pieces_that_overlap_contradict_or_leave_endless_gaps() {
+    let (mut world, mut rogue) = world();
+    assert_others_are_served(&mut world, |world| {
+        let attempt = rogue.announce(1200, 1200);
+        rogue.announce_again(attempt, 7, 7);
+        (0..200).for_each(|piece| rogue.data(attempt, 2 * piece + 1, &[1]));
+        for (offset, byte) in [(500, 2), (450, 3), (500, 4), (1150, 5), (u32::MAX, 6)] {
+            rogue.data(attempt, offset, &[byte; 100]);
+        }
+        rogue.send(world);
+    });
+    assert!(world.counters().stray_pieces >= 200 - 128);
+    assert_recovers(&mut world);
+}
+
+#[test]
+fn absurd_sizes() {
+    let (mut world, mut rogue) = world();
+    assert_others_are_served(&mut world, |world| {
+        for (size, prefix) in [(u32::MAX, 0), (u32::MAX, u32::MAX), (LARGEST + 1, 0)] {
+            rogue.announce(size, prefix);
+        }
+        rogue.announce_again(u64::MAX, 0, 0);
+        rogue.send(world);
+    });
+    assert_eq!((world.counters().oversized, world.counters().grants > 0), (3000, true));
+    assert_recovers(&mut world);
+}
+
+#[test]
+fn responses_that_are_never_collected() {
+    let (mut world, mut rogue) = world();
+    assert_others_are_served(&mut world, |world| {
+        let attempt = rogue.announce(GREEDY.len() as u32, GREEDY.len() as u32);
+        rogue.data(attempt, 0, GREEDY);
+        rogue.send(world);
+        assert!(world.host.lanes[0].held_bytes() <= 66 << 20);
+    });
+    assert!(world.counters().turned_away > 0);
+    assert_recovers(&mut world);
+}
+
+#[test]
+fn endless_attempts() {
+    let (mut world, mut rogue) = world();
+    assert_others_are_served(&mut world, |world| {
+        rogue.restart();
+        (0..200).for_each(|_| _ = rogue.announce(10, 10));
+        rogue.send(world);
+        assert!(world.host.lanes[0].open_requests() <= 33_000);
+    });
+    assert!(world.counters().turned_away > 0 && world.counters().unanswered > 0);
+    assert_recovers(&mut world);
+}
+
+#[test]
+fn endless_incarnations() {
+    let (mut world, mut rogue) = world();
+    assert_others_are_served(&mut world, |world| {
+        for _ in 0..200 {
+            rogue.restart();
+            rogue.send(world);
+        }
+        assert!(world.host.lanes[0].open_sessions() <= 33_000);
+    });
+    assert!(world.counters().turned_away > 0);
+    assert_recovers(&mut world);
+}

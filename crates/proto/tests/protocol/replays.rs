@@ -1,0 +1,80 @@
+//! What a recording can do when it is played again, and what it shows.
+
+use std::collections::BTreeSet;
+
+use oncue_proto::{Settings, Time};
+use rand::Rng;
+
+use crate::workers::{READ, WRITE};
+use crate::world::{Weather, World, micros};
+
+/// A header, a `Reply`, the head of a `Data` and a trailer.
+const REPLY_OVERHEAD_BYTES: usize = 44 + 18 + 15 + 16;
+const PREFIX_BYTES: usize = 622;
+
+/// A first-contact read, and then large and small calls of both kinds.
+fn recorded() -> World {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.recording = Some(Vec::new());
+    for (method, size) in [(READ, 50), (WRITE, 50), (READ, 20_000), (WRITE, 20_000)] {
+        let call = world.call(0, method, (size, 30_000));
+        world.run_for(micros(1000));
+        assert!(world.is_answered(call));
+    }
+    world
+}
+
+fn runs(world: &World) -> Vec<&[Time]> {
+    world.records.iter().map(|record| &record.runs[..]).collect()
+}
+
+fn play(world: &mut World, recording: &[Vec<u8>]) {
+    for datagram in recording {
+        world.inject(0, datagram.clone());
+        world.run_for(micros(100));
+    }
+}
+
+#[test]
+fn a_replay_within_its_session_draws_nothing() {
+    let mut world = recorded();
+    let (recording, sent) = (world.recording.take().unwrap(), world.sent);
+    play(&mut world, &recording);
+    assert_eq!((world.sent, world.counters().replayed), (sent, recording.len() as u64));
+    assert!(runs(&world).iter().all(|runs| runs.len() == 1));
+}
+
+#[test]
+fn after_a_restart_only_a_first_contact_read_runs_and_it_draws_one_prefix() {
+    let mut world = recorded();
+    let recording = world.recording.replace(Vec::new()).unwrap();
+    world.restart_server();
+    (0..3).for_each(|_| play(&mut world, &recording));
+    assert_eq!(runs(&world).iter().map(|runs| runs.len()).collect::<Vec<_>>(), [2, 1, 1, 1]);
+
+    let answers = world.recording.take().unwrap();
+    let is_reset = |datagram: &&Vec<u8>| datagram.len() == 61 && datagram[44] == 11;
+    let replies: Vec<_> = answers.iter().filter(|it| !is_reset(it)).map(Vec::len).collect();
+    assert_eq!(replies, [REPLY_OVERHEAD_BYTES + PREFIX_BYTES]);
+}
+
+#[test]
+fn no_nonce_is_used_twice_through_restarts_and_replays() {
+    let mut world = World::new(1, Settings::default(), 3);
+    world.recording = Some(Vec::new());
+    world.weather = Weather { loss: 0.1, duplicate: 0.3, delay: 0.3, decline: 0.1 };
+    for call in 0..3000 {
+        let size = world.random.random_range(0..5000);
+        world.call(call % 3, [READ, WRITE][call % 2], (size, size));
+        world.run_for(micros(100));
+        if call % 100 == 0 {
+            world.restart_server();
+        }
+    }
+    assert!(world.counters().resets > 50);
+    let mut nonces = BTreeSet::new();
+    for datagram in world.recording.unwrap() {
+        let sender = if datagram[1] == 1 { 12..28 } else { 28..44 };
+        assert!(nonces.insert([&datagram[sender], &datagram[4..12], &datagram[1..2]].concat()));
+    }
+}

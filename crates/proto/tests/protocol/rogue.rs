@@ -1,0 +1,67 @@
+//! A caller that has the secret and follows no rule. It is written from `docs/protocol.md`.
+
+use oncue_proto::{Arrival, Machine};
+
+use crate::workers::READ;
+use crate::world::World;
+
+/// A request that starts so is answered with the largest response.
+pub(crate) const GREEDY: &[u8] = b"greedy";
+
+/// Its answers go to this client of the world, which must be cut off.
+pub(crate) const DEAF_CLIENT: u16 = 1;
+
+const TIMEOUT_US: u32 = 60_000_000;
+
+#[derive(Default)]
+pub(crate) struct Rogue {
+    incarnation: u128,
+    number: u64,
+    attempt: u64,
+    frames: Vec<u8>,
+}
+
+impl Rogue {
+    pub(crate) fn restart(&mut self) {
+        *self = Self { incarnation: self.incarnation + 1, ..Self::default() };
+    }
+
+    /// Announces its next attempt, and returns that.
+    pub(crate) fn announce(&mut self, size: u32, prefix: u32) -> u64 {
+        self.attempt += 1;
+        self.announce_again(self.attempt, size, prefix);
+        self.attempt
+    }
+
+    pub(crate) fn announce_again(&mut self, attempt: u64, size: u32, prefix: u32) {
+        self.start(1, attempt);
+        self.frames.extend([READ.service, READ.method].map(u32::to_le_bytes).as_flattened());
+        self.frames.extend([0, u8::MAX]);
+        self.frames.extend([size, prefix, 0, TIMEOUT_US].map(u32::to_le_bytes).as_flattened());
+    }
+
+    pub(crate) fn data(&mut self, attempt: u64, offset: u32, bytes: &[u8]) {
+        self.start(3, attempt);
+        self.frames.extend(offset.to_le_bytes());
+        self.frames.extend((bytes.len() as u16).to_le_bytes());
+        self.frames.extend(bytes);
+    }
+
+    /// Sends the frames so far in one datagram, to the lane that client 0 uses.
+    pub(crate) fn send(&mut self, world: &mut World) {
+        self.number += 1;
+        let start = [oncue_proto::WIRE_VERSION, 1, 0, 0];
+        let names = [self.incarnation, 0].map(u128::to_le_bytes);
+        let frames = std::mem::take(&mut self.frames);
+        let parts =
+            [&start, &self.number.to_le_bytes()[..], names.as_flattened(), &frames, &[0; 16]];
+        let remote = ([10, 6, 6, 6], DEAF_CLIENT).into();
+        let arrival = Arrival { remote, local: None, at: world.now };
+        world.host.lanes[0].handle_datagram(world.now, arrival, &parts.concat());
+    }
+
+    fn start(&mut self, tag: u8, attempt: u64) {
+        self.frames.push(tag);
+        self.frames.extend(attempt.to_le_bytes());
+    }
+}
