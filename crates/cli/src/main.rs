@@ -7,7 +7,7 @@ mod node;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{bench, config, demo, gateway, keys, serve, shard, up, verify};
+use commands::{bench, config, demo, gateway, keys, secret, serve, shard, up, verify};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
@@ -33,6 +33,9 @@ enum Command {
     /// Checks a server's configuration file, or makes a shard map.
     #[command(subcommand)]
     Config(config::Command),
+    /// Makes and rotates a cluster's secret.
+    #[command(subcommand)]
+    Secret(secret::Command),
     /// Runs a gateway that speaks the memcached text protocol.
     Gateway(gateway::Arguments),
     /// Prints a key's value.
@@ -54,6 +57,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(arguments) => up::run(arguments),
         Command::Serve(arguments) => serve::run(arguments),
         Command::Config(command) => config::run(command),
+        Command::Secret(command) => secret::run(command),
         Command::Gateway(arguments) => gateway::run(arguments),
         Command::Get(arguments) => keys::get(arguments),
         Command::Set(arguments) => keys::set(arguments),

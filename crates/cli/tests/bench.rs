@@ -142,6 +142,7 @@ fn a_running_cluster_can_be_measured_again_and_again() {
     let up = Launch::new(env!("CARGO_BIN_EXE_oncue")).args([
         "up",
         "--shaped",
+        "--benchmarks",
         "--timeout-ms=5000",
         "--dir",
     ]);

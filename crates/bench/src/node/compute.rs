@@ -9,23 +9,36 @@ use crate::plan::{Plan, Window};
 /// A longer gap between two clock readings is time in which the thread did not run.
 const SPIN_STEP_NS_MAX: u64 = 1000;
 
+const GUEST_WORK_NS_MAX: u32 = 5_000_000;
+
 /// Does one service's work on one server.
-#[derive(Default)]
 pub struct Worker {
+    /// No call gets more, whatever it asks for.
+    work_ns_max: u32,
     clock: RunClock,
     slowdowns: Vec<(Window, f64)>,
 }
 
 impl Worker {
     pub(crate) fn new(plan: &Plan, clock: &RunClock, service: usize, server: usize) -> Self {
-        Self { clock: clock.clone(), slowdowns: plan.slowdowns(service, server) }
+        Self {
+            work_ns_max: u32::MAX,
+            clock: clock.clone(),
+            slowdowns: plan.slowdowns(service, server),
+        }
+    }
+
+    /// For a server that the run does not own.
+    pub(super) fn guest() -> Self {
+        Self { work_ns_max: GUEST_WORK_NS_MAX, clock: RunClock::default(), slowdowns: Vec::new() }
     }
 
     /// Uses that much of a core. Time for which the core is taken away does not count as work.
     pub fn spin(&self, work_ns: u32) {
         let on = self.slowdowns.iter().filter(|(window, _)| window.contains(self.clock.now_ns()));
-        let mut left_ns =
-            on.fold(f64::from(work_ns), |work_ns, (_, factor)| work_ns * factor) as u64;
+        let mut left_ns = on
+            .fold(f64::from(work_ns.min(self.work_ns_max)), |work_ns, (_, factor)| work_ns * factor)
+            as u64;
         let mut before_ns = oncue::now().as_nanos();
         while left_ns > 0 {
             let now_ns = oncue::now().as_nanos();

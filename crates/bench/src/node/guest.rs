@@ -10,10 +10,10 @@ pub(crate) const GUEST_SERVICE: &str = "bench";
 /// Answers with the host's [`Stats`] and the process's [`OwnUsage`], as JSON.
 pub(crate) const STATS: RawMethod = Method::raw_read(GUEST_SERVICE, "stats");
 
-/// A service that spins for as long as its callers ask, so it is for test clusters only.
+/// A service that spins for up to 5 ms a call, as its callers ask, so it is for test clusters only.
 /// `stats` gives those of the host, once that has started.
 pub fn guest_service(stats: impl Fn() -> Option<Stats> + Send + Sync + 'static) -> Service {
-    compute_service(GUEST_SERVICE, Worker::default()).handle(STATS, move |_: &Context, _| {
+    compute_service(GUEST_SERVICE, Worker::guest()).handle(STATS, move |_: &Context, _| {
         let json = serde_json::to_vec(&(stats().ok_or(Failure::Busy)?, OwnUsage::now()));
         json.map(Buffer::from).map_err(|error| Failure::Error(error.to_string()))
     })
@@ -21,5 +21,5 @@ pub fn guest_service(stats: impl Fn() -> Option<Stats> + Send + Sync + 'static) 
 
 /// The store's read hook: does the work that a benchmark's read asks for.
 pub fn guest_read_hook(work_order: u64) {
-    Worker::default().spin(work_order as u32);
+    Worker::guest().spin(work_order as u32);
 }

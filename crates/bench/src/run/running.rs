@@ -149,7 +149,7 @@ impl RunningCluster {
         };
         let servers = self.map.servers.iter().map(|server| {
             read(server.address).with_context(|| {
-                format!("cannot reach {}; is `oncue up` still running?", server.name)
+                format!("cannot reach {}; is `oncue up --benchmarks` still running?", server.name)
             })
         });
         servers.collect()

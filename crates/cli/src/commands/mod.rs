@@ -5,6 +5,7 @@ pub(crate) mod config;
 pub(crate) mod demo;
 pub(crate) mod gateway;
 pub(crate) mod keys;
+pub(crate) mod secret;
 pub(crate) mod serve;
 pub(crate) mod shard;
 pub(crate) mod up;

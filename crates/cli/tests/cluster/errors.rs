@@ -6,7 +6,7 @@ use oncue_rig::Scratch;
 use crate::support::{Cluster, oncue};
 
 #[track_caller]
-fn assert_advises(command_line: &str, advice: &str) {
+pub(crate) fn assert_advises(command_line: &str, advice: &str) {
     let output = oncue(&command_line.split(' ').collect::<Vec<_>>());
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && message.contains(advice), "{command_line}: {message}");
@@ -32,6 +32,12 @@ fn bad_flags_and_taken_ports_and_folders() {
     assert_advises(&format!("get key --map {dir}/nothing.toml"), "point --map at");
     assert_advises(&format!("get key --map {map} --cache other"), "change --cache");
     assert_advises(&format!("set {} value --map {map}", "k".repeat(251)), "250");
+
+    let demo = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/demo.toml");
+    assert_advises(
+        &format!("bench {demo} --on cluster --cluster {dir}/cluster.json"),
+        "--benchmarks",
+    );
 
     cluster.stop(Signal::SIGTERM);
     assert_advises(&format!("up --servers 5 --dir {dir}"), "use --servers 3");

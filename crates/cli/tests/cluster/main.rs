@@ -3,6 +3,7 @@
 mod errors;
 mod gateway;
 mod restart;
+mod secret;
 mod shard;
 mod support;
 mod up;

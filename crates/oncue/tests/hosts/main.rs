@@ -7,6 +7,7 @@ mod calls;
 mod context;
 mod drain;
 mod runtime;
+mod secrets;
 
 use std::time::Duration;
 

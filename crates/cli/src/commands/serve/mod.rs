@@ -47,7 +47,7 @@ pub(crate) struct Arguments {
     /// A request that has waited this long for a core is refused [default: 1].
     #[arg(long, value_name = "MS", value_parser = node::milliseconds())]
     core_wait_max_ms: Option<u64>,
-    /// Also serves `oncue bench --cluster`, whose callers may ask for any amount of work.
+    /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
     #[arg(long)]
     benchmarks: bool,
     #[command(flatten)]

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use oncue_rig::{Disk, GatewayEntry, Launch, Node, Process, ServerEntry};
 
+use super::Arguments;
 use super::folder::Folder;
 
 // Every node has an address to itself, so these never clash.
@@ -52,14 +53,15 @@ impl<'a> Member<'a> {
         folder: &Folder,
         index: usize,
         node: &'a Node,
-        timeout_ms: Option<u64>,
+        arguments: &Arguments,
     ) -> Result<(Member<'a>, ServerEntry)> {
         let (name, http) = (server_name(index), SocketAddr::new(node.ip(), HTTP_PORT));
         let disk = Disk::create(folder.data_dir(&name))?;
         let launch = launch("serve", folder, node)?
-            .args(["--benchmarks", "--name", &name, "--http", &http.to_string(), "--data-dir"])
+            .args(["--name", &name, "--http", &http.to_string(), "--data-dir"])
             .args([disk.path()])
-            .args(timeout_ms.map(|ms| format!("--core-wait-max-ms={ms}")));
+            .args(arguments.benchmarks.then_some("--benchmarks"))
+            .args(arguments.timeout_ms.map(|ms| format!("--core-wait-max-ms={ms}")));
         let process = launch.spawn()?;
         let entry = ServerEntry {
             name: name.clone(),

@@ -35,6 +35,9 @@ pub(crate) struct Arguments {
     /// [default: reads take 20, writes 40, and either waits 1].
     #[arg(long, value_name = "MS", value_parser = crate::node::milliseconds())]
     timeout_ms: Option<u64>,
+    /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
+    #[arg(long)]
+    benchmarks: bool,
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
@@ -51,7 +54,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let mut file = ClusterFile::default();
     let mut members = Vec::new();
     for (index, node) in servers.iter().enumerate() {
-        let (member, entry) = Member::server(&folder, index, node, arguments.timeout_ms)?;
+        let (member, entry) = Member::server(&folder, index, node, &arguments)?;
         members.push(member);
         file.servers.push(entry);
     }

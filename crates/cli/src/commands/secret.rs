@@ -1,0 +1,79 @@
+//! `oncue secret`: makes and rotates a cluster's secret. Running processes keep up with its file.
+
+use std::fs::File;
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use oncue::{Rotation, Secret};
+
+/// How many times every process should have read the file before the next step.
+const READINGS_A_STEP: u32 = 6;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Makes a secret for a new cluster.
+    New(SecretFile),
+    /// Prints a public name for each key, to compare with other hosts'.
+    Show(SecretFile),
+    /// Replaces the key without a failed call, where all processes read this one file.
+    Rotate(SecretFile),
+    /// Step 1 of a rotation across machines: accepts a new key as well. After each step, copy the
+    /// file to every host.
+    Add(SecretFile),
+    /// Step 2: seals with the new key.
+    Switch(SecretFile),
+    /// Step 3: stops accepting the old key.
+    Retire(SecretFile),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct SecretFile {
+    /// The secret's file, such as DIR/secret of `oncue up`.
+    file: PathBuf,
+}
+
+pub(crate) fn run(command: Command) -> Result<()> {
+    match command {
+        Command::New(SecretFile { file }) => {
+            let advice = "to replace a running cluster's secret, use `oncue secret rotate`";
+            ensure!(!file.exists(), "{} exists; {advice}", file.display());
+            Secret::generate().save(&file)?;
+            show(&file)
+        }
+        Command::Show(SecretFile { file }) => show(&file),
+        Command::Rotate(SecretFile { file }) => rotate(&file),
+        Command::Add(SecretFile { file }) => take(&file, Rotation::Add),
+        Command::Switch(SecretFile { file }) => take(&file, Rotation::Switch),
+        Command::Retire(SecretFile { file }) => take(&file, Rotation::Retire),
+    }
+}
+
+fn rotate(file: &Path) -> Result<()> {
+    let was_interrupted = Secret::load(file)?.fingerprints().len() > 1;
+    let lock = File::create(file.with_added_extension("lock")).context("cannot make a lock")?;
+    ensure!(lock.try_lock().is_ok(), "another rotation is under way; wait for it");
+    let settle = || std::thread::sleep(READINGS_A_STEP * Secret::FOLLOW_EVERY);
+    if was_interrupted {
+        // Whichever step was the last, nobody seals with the second key once it has spread.
+        settle();
+        take(file, Rotation::Retire)?;
+    }
+    for step in [Rotation::Add, Rotation::Switch, Rotation::Retire] {
+        take(file, step)?;
+        settle();
+    }
+    Ok(())
+}
+
+fn take(file: &Path, step: Rotation) -> Result<()> {
+    let secret = Secret::load(file)?;
+    secret.rotate(step)?;
+    secret.save(file)?;
+    show(file)
+}
+
+fn show(file: &Path) -> Result<()> {
+    let keys = Secret::load(file)?.fingerprints();
+    Ok(writeln!(stdout(), "seals with {}; accepts {}", keys[0], keys.join(" and "))?)
+}

@@ -1,0 +1,58 @@
+//! The cluster's secret: who can read it, and replacing it under load.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use oncue_rig::Scratch;
+use oncue_testing::wait_until;
+
+use crate::errors::assert_advises;
+use crate::support::{Cluster, oncue, printed};
+
+#[test]
+fn a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let [secret, old] = ["secret", "old"].map(|it| folder.path().join(it).display().to_string());
+    fs::copy(&secret, &old).unwrap();
+
+    let is_done = AtomicBool::new(false);
+    let rotation = std::thread::scope(|scope| {
+        for gateway in [0, 1] {
+            let (mut client, is_done) = (cluster.connect(gateway), &is_done);
+            scope.spawn(move || {
+                while !is_done.load(Relaxed) {
+                    let (request, reply) = client.fill(20);
+                    client.expect(&request, &reply);
+                }
+            });
+        }
+        let rotation = oncue(&["secret", "rotate", &secret]);
+        is_done.store(true, Relaxed);
+        rotation
+    });
+    assert_eq!(printed(rotation).lines().count(), 3);
+    assert_eq!(fs::metadata(&secret).unwrap().permissions().mode() & 0o777, 0o600);
+
+    let get = ["get", "k7", "--map", &cluster.map, "--secret-file"];
+    assert_eq!(printed(oncue(&[&get[..], &[&secret]].concat())).trim(), "00007");
+    wait_until("the old secret is shut out", || {
+        !oncue(&[&get[..], &[&old, "--timeout-ms=200"]].concat()).status.success()
+    });
+}
+
+#[test]
+fn a_secret_that_is_open_missing_or_damaged_is_refused() {
+    let folder = Scratch::new().unwrap();
+    let file = folder.path().join("secret").display().to_string();
+    assert_advises(&format!("secret show {file}"), "make one with `oncue secret new`");
+    printed(oncue(&["secret", "new", &file]));
+    assert_advises(&format!("secret new {file}"), "use `oncue secret rotate`");
+    assert_advises(&format!("secret switch {file}"), "add another first");
+
+    fs::write(&file, "password\n").unwrap();
+    assert_advises(&format!("secret show {file}"), "64 hexadecimal digits");
+    fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
+    assert_advises(&format!("secret show {file}"), "chmod 600");
+}
