@@ -12,12 +12,16 @@
 //! Words that help the search go in `dictionaries/NAME.txt`.
 
 mod gateway_parser;
+mod protocol;
 
 /// Runs one input.
 pub type Target = fn(&[u8]);
 
 /// Every target, by name.
 pub const TARGETS: &[(&str, Target)] = &[
+    // Datagrams, and the machines behind the encryption.
+    ("packet", protocol::run_one_datagram),
+    ("protocol", protocol::run),
     // The memcached text protocol.
     ("gateway_parser", gateway_parser::run),
     ("gateway_limits", gateway_parser::run_with_long_runs),

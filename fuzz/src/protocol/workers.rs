@@ -1,0 +1,40 @@
+//! One service, whose queue is as long as the input says.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU16};
+use std::time::Duration;
+
+use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
+
+pub(super) const READ: MethodId = MethodId { service: 1, method: 0 };
+pub(super) const WRITE: MethodId = MethodId { service: 1, method: 1 };
+
+#[derive(Default)]
+pub(super) struct Service {
+    pub(super) start_us: AtomicU16,
+    pub(super) claims: AtomicI64,
+}
+
+impl Workers for Service {
+    fn find(&self, id: MethodId, _: bool) -> Option<Target> {
+        let target = Target { service: 0, method: id.method as usize, is_write: id == WRITE };
+        [READ, WRITE].contains(&id).then_some(target)
+    }
+
+    fn catalogue(&self) -> String {
+        "one service".into()
+    }
+
+    fn start_in(&self, _: Target, _: Commitment) -> Duration {
+        Duration::from_micros(self.start_us.load(Relaxed).into())
+    }
+
+    fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
+        self.claims.fetch_add(1, Relaxed);
+        Claim { lane, target, commitment, cost_ns: 0 }
+    }
+
+    fn release(&self, _: Claim) {
+        assert!(self.claims.fetch_sub(1, Relaxed) > 0);
+    }
+}

@@ -1,0 +1,259 @@
+//! The machines, the wire between them, and the checks on what comes out.
+
+use std::collections::{HashSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use oncue_proto::*;
+
+use super::forgery::Header;
+use super::workers::{READ, Service, WRITE};
+
+const SOUND: usize = 0;
+pub(super) const BROKEN: usize = 1;
+
+const TIMEOUT: Duration = Duration::from_millis(20);
+const WIRE_DATAGRAMS_MAX: usize = 512;
+/// A machine that has this many sends without a new input is spinning.
+const SENDS_MAX: usize = 10_000;
+
+struct Record {
+    caller: usize,
+    is_write: bool,
+    sizes: (usize, usize),
+    runs: u32,
+    ending: Option<Ending>,
+}
+
+pub(super) struct World {
+    settings: Settings,
+    now: Time,
+    server: Server,
+    life: u8,
+    link: Arc<Downlink>,
+    service: Arc<Service>,
+    jobs: Vec<(usize, Job)>,
+    callers: [(Caller<usize>, Arc<Origin>, Arc<Replicas>); 2],
+    records: Vec<Record>,
+    wire: VecDeque<(usize, Vec<u8>)>,
+    /// The last on the broken caller's wire: toward it, and toward the server.
+    headers: [Header; 2],
+    nonces: HashSet<(u8, [u8; 16], [u8; 8])>,
+    transmit: Option<Transmit>,
+}
+
+pub(super) fn address(caller: usize) -> SocketAddr {
+    ([10, 0, 0, caller as u8], caller as u16).into()
+}
+
+fn message(call: usize, bytes: usize) -> Vec<u8> {
+    let pattern: [u8; 251] = std::array::from_fn(|at| (at + call) as u8);
+    [&[call as u8], &pattern.repeat(bytes / 251 + 1)[..bytes]].concat()
+}
+
+impl World {
+    pub(super) fn new(settings: Settings) -> Self {
+        let (link, service) = (Arc::new(Downlink::new(&settings, 1)), Arc::<Service>::default());
+        let callers = [SOUND, BROKEN].map(|caller| {
+            let origin = Arc::new(Origin::new(&settings, None, Downlink::new(&settings, 0).into()));
+            let replicas = Replicas::new(origin.clone(), [Route::new(address(9), 0, 0).into()]);
+            (Caller::new(settings, 0, [255 - caller as u8; 32]), origin, replicas.into())
+        });
+        let headers = [2, 1]
+            .map(|direction| std::array::from_fn(|at| [WIRE_VERSION, direction, 0][at.min(2)]));
+        Self {
+            server: Server::new(settings, 0, service.clone(), link.clone(), [0; 32]),
+            now: Time::from_nanos(1_000_000_000),
+            life: 0,
+            jobs: Vec::new(),
+            records: Vec::new(),
+            wire: VecDeque::new(),
+            nonces: HashSet::new(),
+            transmit: None,
+            settings,
+            link,
+            service,
+            callers,
+            headers,
+        }
+    }
+
+    pub(super) fn call(&mut self, caller: usize, is_write: bool, sizes: (usize, usize)) {
+        let id = self.records.len();
+        self.records.push(Record { caller, is_write, sizes, runs: 0, ending: None });
+        let payload =
+            if caller == SOUND { message(id, sizes.0) } else { vec![sizes.1 as u8; sizes.0] };
+        let call = Call {
+            replicas: self.callers[caller].2.clone(),
+            first_replica: 0,
+            method: if is_write { WRITE } else { READ },
+            is_write,
+            payload: payload.into(),
+            is_traced: false,
+            deadline: self.now + TIMEOUT,
+            priority: id as u8,
+            may_hedge: true,
+            may_retry: true,
+            cancel_id: Some(id as u64),
+        };
+        self.callers[caller].0.start(self.now, call, id);
+    }
+
+    pub(super) fn cancel(&mut self, call: u64) {
+        self.callers.iter_mut().for_each(|(caller, ..)| caller.cancel(call));
+    }
+
+    pub(super) fn wait(&mut self, time: Duration) {
+        self.now = self.now + time;
+    }
+
+    pub(super) fn set_queue(&self, start_us: u16) {
+        self.service.start_us.store(start_us, Relaxed);
+    }
+
+    pub(super) fn restart(&mut self) {
+        self.life += 1;
+        (self.link, self.service) = (Downlink::new(&self.settings, 1).into(), Arc::default());
+        let (service, link) = (self.service.clone(), self.link.clone());
+        self.server = Server::new(self.settings, 0, service, link, [self.life; 32]);
+        self.jobs.clear();
+    }
+
+    pub(super) fn header_of_broken(&mut self, is_to_server: bool) -> &mut Header {
+        &mut self.headers[usize::from(is_to_server)]
+    }
+
+    pub(super) fn take_datagram(&mut self, index: usize) -> Option<(usize, Vec<u8>)> {
+        self.wire.remove(index.checked_rem(self.wire.len())?)
+    }
+
+    pub(super) fn deliver(&mut self, index: usize, is_kept: bool) {
+        let Some((caller, datagram)) = self.take_datagram(index) else { return };
+        self.receive(caller, &datagram);
+        self.wire.extend(is_kept.then_some((caller, datagram)));
+    }
+
+    pub(super) fn flow(&mut self) {
+        self.wait(Duration::from_micros(25));
+        (0..self.wire.len()).for_each(|_| self.deliver(0, false));
+    }
+
+    pub(super) fn receive(&mut self, caller: usize, datagram: &[u8]) {
+        let arrival = Arrival { remote: address(caller), local: None, at: self.now };
+        match address_of(datagram).map(|address| address.direction) {
+            Some(Direction::ToCaller) => {
+                self.callers[caller].0.handle_datagram(self.now, arrival, datagram)
+            }
+            _ => self.server.handle_datagram(self.now, arrival, datagram),
+        }
+        self.jobs.extend(std::iter::from_fn(|| Some((caller, self.server.poll_job()?))));
+    }
+
+    /// Runs a job, or refuses it as busy or as declined.
+    pub(super) fn finish(&mut self, index: usize, refusal: Option<bool>) {
+        let Some(index) = index.checked_rem(self.jobs.len()) else { return };
+        let (caller, job) = self.jobs.remove(index);
+        let answer = match refusal {
+            Some(true) => Answer::Busy,
+            Some(false) => Answer::Declined,
+            None => Answer::Response(Status::Ok, self.run(caller, &job.payload).into()),
+        };
+        self.server.answer(job.handle, answer);
+        self.service.release(job.claim);
+    }
+
+    fn run(&mut self, caller: usize, request: &[u8]) -> Vec<u8> {
+        if caller == BROKEN {
+            return vec![0; request.first().map_or(0, |&size| usize::from(size).pow(2))];
+        }
+        let call = request[0];
+        let record = &mut self.records[usize::from(call)];
+        assert!(request == message(call.into(), record.sizes.0), "a request was damaged");
+        record.runs += 1;
+        message(call.into(), record.sizes.1)
+    }
+
+    /// Does all that is due.
+    pub(super) fn settle(&mut self) {
+        let mut transmit = self.transmit.take().unwrap_or_default();
+        for machine in 0..=self.callers.len() {
+            for sends in 0.. {
+                assert!(sends < SENDS_MAX, "a machine is spinning");
+                let now = self.now;
+                let it: &mut dyn Machine = match self.callers.get_mut(machine) {
+                    Some((caller, ..)) => caller,
+                    None => &mut self.server,
+                };
+                it.handle_timers(now);
+                if it.poll_transmit(now, &mut transmit) {
+                    let caller =
+                        if machine <= BROKEN { machine } else { transmit.remote.port().into() };
+                    transmit.datagrams().for_each(|datagram| self.send(caller, datagram));
+                } else if it.due_at() > now {
+                    break;
+                }
+            }
+        }
+        self.transmit = Some(transmit);
+        for (caller, ..) in &mut self.callers {
+            while let Some((call, ending)) = caller.poll_ending() {
+                assert!(self.records[call].ending.replace(ending).is_none(), "a call ended twice");
+            }
+        }
+    }
+
+    fn send(&mut self, caller: usize, datagram: &[u8]) {
+        assert!(datagram.len() + 28 <= self.settings.mtu);
+        let (header, is_to_server): (&Header, _) =
+            (datagram.first_chunk().unwrap(), datagram[1] == 1);
+        let sender = header[if is_to_server { 12 } else { 28 }..].first_chunk().unwrap();
+        let nonce = (header[1], *sender, *header[4..].first_chunk().unwrap());
+        assert!(self.nonces.insert(nonce), "a nonce was used twice");
+        if caller == BROKEN {
+            *self.header_of_broken(is_to_server) = *header;
+        }
+        if self.wire.len() < WIRE_DATAGRAMS_MAX {
+            self.wire.push_back((caller, datagram.to_vec()));
+        }
+    }
+
+    pub(super) fn assert_drains(mut self) {
+        (0..self.jobs.len()).for_each(|_| self.finish(0, None));
+        for seconds in [0, 1, 100, 100] {
+            self.wait(Duration::from_secs(seconds));
+            self.settle();
+        }
+        let server = &self.server;
+        assert_eq!(
+            (server.open_sessions(), server.open_requests(), server.held_bytes()),
+            (0, 0, 0)
+        );
+        assert_eq!((self.link.granted_bytes(), self.service.claims.load(Relaxed)), (0, 0));
+        for (caller, origin, _) in &self.callers {
+            assert_eq!((caller.open_calls(), origin.credit_held_bytes()), (0, 0));
+        }
+        for (call, record) in self.records.iter().enumerate() {
+            let ending = record.ending.as_ref().expect("every call ends");
+            if record.caller == SOUND {
+                record.assert_promises(call, ending);
+            }
+        }
+    }
+}
+
+impl Record {
+    fn assert_promises(&self, call: usize, ending: &Ending) {
+        assert!(!self.is_write || self.runs <= 1, "a write ran twice");
+        match ending {
+            Ending::Response(status, body) => {
+                assert!(
+                    *status == Status::Ok && self.runs > 0 && **body == message(call, self.sizes.1)
+                );
+            }
+            Ending::Busy => assert!(!self.is_write || self.runs == 0, "a refused write ran"),
+            Ending::Timeout => {}
+        }
+    }
+}
