@@ -53,7 +53,8 @@ impl Cores {
         }
     }
 
-    pub(crate) fn cpu(&self, core: usize) -> Option<usize> {
+    /// The CPU that `core` is pinned to, if it is.
+    pub fn cpu(&self, core: usize) -> Option<usize> {
         if let Self::Pinned(cpus) = self { Some(cpus[core]) } else { None }
     }
 }

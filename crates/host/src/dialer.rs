@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use oncue_proto::{Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Settings, Status};
+use oncue_proto::{Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Settings};
 use oncue_sync::atomic::AtomicBool;
 
 use crate::Sink;
@@ -63,7 +63,7 @@ impl Dialer {
         let lane = call.replicas.lane(call.first_replica) % self.callers.len();
         let mut completion = Completion::new(sink, token);
         if call.payload.len() > MESSAGE_BYTES_MAX {
-            completion.end(too_large(call.payload.len()));
+            completion.end(Ending::too_large(call.payload.len()));
         } else if self.is_stopped() {
             completion.end(Ending::Busy);
         } else if let Err(Command::Start(_, mut completion)) =
@@ -77,6 +77,7 @@ impl Dialer {
 
     /// Gives up a call. If this cannot be queued, the call's deadline does the same later.
     pub fn cancel(&self, lane: usize, cancel_id: u64) {
+        let lane = lane % self.callers.len();
         let _ = self.callers[lane].post(thread_stripe(), Command::Cancel(cancel_id));
         self.wake(&mut Wakeups(1 << lane));
     }
@@ -108,13 +109,6 @@ impl Dialer {
             caller.clear(new_caller(self.settings, lane));
         }
     }
-}
-
-fn too_large(bytes: usize) -> Ending {
-    let message = format!(
-        "the request is {bytes} bytes and the limit is {MESSAGE_BYTES_MAX}; send it in parts"
-    );
-    Ending::Response(Status::TooLarge, message.into_bytes().into())
 }
 
 fn new_caller(settings: Settings, lane: usize) -> HostCaller {

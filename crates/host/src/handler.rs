@@ -1,9 +1,13 @@
 //! The code that a host runs for its users.
 
+use std::any::Any;
 use std::pin::Pin;
+use std::sync::Arc;
 
-use oncue_proto::{Answer, Buffer, Time};
+use oncue_proto::{Answer, Buffer, Status, Time};
 use oncue_sched::ServiceSpec;
+
+use crate::Guest;
 
 /// A request whose turn has come.
 #[derive(Debug)]
@@ -35,10 +39,20 @@ pub struct Hosted {
     pub spec: ServiceSpec,
     /// One for each method, in the same order.
     pub handlers: Vec<Handler>,
+    /// What runs its requests, if it has no methods of its own.
+    pub guest: Option<Arc<dyn Guest>>,
 }
 
 /// Work that keeps time itself and runs on the host's cores, such as a load generator.
 pub trait Poller: Send + Sync {
     /// Called by every core on every turn of its loop. Returns when it next wants to be called.
     fn poll(&self, core: usize, now: Time) -> Time;
+}
+
+/// The answer to a call whose handler panicked.
+pub fn panicked(panic: &(dyn Any + Send)) -> Answer {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+    let message = format!("the handler panicked ({text}); see the server's log");
+    Answer::Response(Status::Panicked, message.into_bytes().into())
 }

@@ -46,6 +46,11 @@ impl Runtime {
         Ok(Self { config, dialer, sockets, shared: None, threads: Vec::new() })
     }
 
+    /// Its settings.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
     /// The host's calling side.
     pub fn dialer(&self) -> &Arc<Dialer> {
         &self.dialer
@@ -61,11 +66,16 @@ impl Runtime {
         pollers: Vec<Arc<dyn Poller>>,
     ) -> Result<(), Error> {
         assert!(self.shared.is_none(), "a runtime starts once");
-        let (specs, handlers): (Vec<_>, Vec<_>) =
-            services.into_iter().map(|hosted| (hosted.spec, hosted.handlers)).unzip();
+        let specs: Vec<_> = services.iter().map(|hosted| hosted.spec.clone()).collect();
         check_services(&specs)?;
         let (config, link) = (&self.config, &self.dialer.link);
-        let scheduler = Arc::new(Scheduler::new(&specs, config.cores.count(), config.lending));
+        let mut scheduler = Scheduler::new(&specs, config.cores.count(), config.lending);
+        for (service, hosted) in services.iter().enumerate() {
+            if let Some(guest) = hosted.guest.clone() {
+                scheduler.open(service, Box::new(move || guest.describe()));
+            }
+        }
+        let scheduler = Arc::new(scheduler);
         let lanes = self.sockets.drain(..).enumerate().map(|(lane, socket)| {
             let (workers, link) = (Arc::clone(&scheduler), Arc::clone(link));
             let server = Server::new(config.settings(), lane, workers, link, fresh_seed());
@@ -73,7 +83,7 @@ impl Runtime {
         });
         let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));
         let shared =
-            Arc::new(Shared::new(config.clone(), dialer, lanes, scheduler, handlers, pollers));
+            Arc::new(Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers));
         self.shared = Some(Arc::clone(&shared));
         for index in 0..config.cores.count() {
             let shared = Arc::clone(&shared);

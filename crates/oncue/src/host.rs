@@ -6,9 +6,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use oncue_attach::Door;
 use oncue_host::Runtime;
 
-use crate::{Client, Config, Error, Poller, Service, Stats};
+use crate::{AttachConfig, Client, Config, Error, Poller, Service, Stats};
 
 /// Cores and a UDP port, shared by services and clients. A process usually has one.
 ///
@@ -16,6 +17,8 @@ use crate::{Client, Config, Error, Poller, Service, Stats};
 /// without failing any, [`drain`](Self::drain) it first.
 pub struct Host {
     runtime: Runtime,
+    /// After the runtime, so that it closes only when no core can be lent.
+    door: Option<Door>,
     client: Client,
     identities: AtomicUsize,
 }
@@ -26,9 +29,10 @@ impl Host {
         let runtime = Runtime::bind(config.into())?;
         let client = Client::new(runtime.dialer(), None, 0);
         Ok(Binding {
-            host: Self { runtime, client, identities: AtomicUsize::new(0) },
+            host: Self { runtime, door: None, client, identities: AtomicUsize::new(0) },
             services: Vec::new(),
             pollers: Vec::new(),
+            attachments: None,
         })
     }
 
@@ -71,6 +75,7 @@ pub struct Binding {
     host: Host,
     services: Vec<Service>,
     pollers: Vec<Arc<dyn Poller>>,
+    attachments: Option<AttachConfig>,
 }
 
 impl Binding {
@@ -95,6 +100,12 @@ impl Binding {
         self
     }
 
+    /// Lets services that are processes of their own attach. See [`Attachment`](crate::Attachment).
+    pub fn attachments(mut self, config: AttachConfig) -> Self {
+        self.attachments = Some(config);
+        self
+    }
+
     /// Adds work that keeps time itself.
     pub fn poller(mut self, poller: Arc<dyn Poller>) -> Self {
         self.pollers.push(poller);
@@ -103,9 +114,15 @@ impl Binding {
 
     /// Starts the cores.
     pub fn start(self) -> Result<Host, Error> {
-        let Self { mut host, services, pollers } = self;
+        let Self { mut host, services, pollers, attachments } = self;
         let hosted = services.into_iter().map(|service| service.into_hosted(&host.client));
-        host.runtime.start(hosted.collect::<Result<_, _>>()?, pollers)?;
+        let mut hosted: Vec<_> = hosted.collect::<Result<_, _>>()?;
+        if let Some(config) = &attachments {
+            let (cores, dialer) = (&host.runtime.config().cores, Arc::clone(host.runtime.dialer()));
+            let door = Door::open(config, cores, dialer, host.client.resolver())?;
+            hosted.extend(host.door.insert(door).services());
+        }
+        host.runtime.start(hosted, pollers)?;
         Ok(host)
     }
 }

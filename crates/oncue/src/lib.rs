@@ -24,15 +24,18 @@
 //! # Ok(()) }
 //! ```
 
+mod attachment;
 mod client;
 mod host;
 mod method;
 mod service;
 mod trace;
 
+pub use attachment::Attachment;
 pub use client::{Answering, Batch, Client, Endpoint, FanOut, Pending, Shard};
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
+pub use oncue_attach::{AttachConfig, Attachable};
 pub use oncue_host::{
     CallError, Config, Cores, Error, ErrorKind, Outcome, Poller, Rotation, Secret, ServiceStats,
     Sink, Stats, Times, Unanswered, now,

@@ -159,7 +159,8 @@ impl Service {
                 handler(Context { client, deadline, priority, trace }, payload)
             })
         };
-        Ok(Hosted { spec: self.spec, handlers: self.handlers.into_iter().map(bind).collect() })
+        let handlers = self.handlers.into_iter().map(bind).collect();
+        Ok(Hosted { spec: self.spec, handlers, guest: None })
     }
 }
 

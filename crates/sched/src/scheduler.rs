@@ -125,6 +125,11 @@ impl Scheduler {
         self.release(claim);
     }
 
+    /// Records time that `service` had without a claim: the rest of a turn that was cut short.
+    pub fn note_used(&self, lane: usize, service: usize, took: Duration) {
+        self.ledger.add_used(lane, service, took.as_nanos() as u64);
+    }
+
     /// How each service is doing, in the order given.
     pub fn loads(&self) -> impl Iterator<Item = ServiceLoad> {
         self.names.iter().enumerate().map(|(service, &name)| ServiceLoad {

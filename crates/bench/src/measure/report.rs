@@ -48,6 +48,9 @@ pub struct Setting {
     pub grants: String,
     pub prefix: String,
     pub lending: String,
+    /// Whether each compute service ran as a process of its own.
+    #[serde(default)]
+    pub attached: bool,
     pub skipped_events: BTreeSet<&'static str>,
     pub faults: Vec<FaultRecord>,
     pub notes: Vec<String>,

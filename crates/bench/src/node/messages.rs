@@ -55,6 +55,8 @@ pub(crate) struct Policies {
     pub(crate) grants: String,
     pub(crate) prefix: String,
     pub(crate) lending: String,
+    /// Whether each compute service is a process of its own.
+    pub(crate) attached: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +70,8 @@ pub(crate) struct ServerSpec {
     pub(crate) index: usize,
     /// False for a slice's two other replicas, which only take part in writes.
     pub(crate) is_measured: bool,
+    /// Set for a process that only attaches this one of the server's services.
+    pub(crate) only_service: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

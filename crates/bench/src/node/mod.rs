@@ -1,5 +1,6 @@
 //! One process of a run: a server, a builder, or both.
 
+mod attached;
 mod caches;
 mod compute;
 mod guest;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use oncue::{Config, Cores, Host, Secret, Time};
+use oncue::{Attachable, Config, Cores, Host, Secret, Time};
 use oncue_cache::Server;
 use serde::de::DeserializeOwned;
 
@@ -31,6 +32,7 @@ use crate::clock::RunClock;
 use crate::load::{Generator, probe_writes};
 use crate::plan::{OUTCOME_LIMIT_NS, Plan};
 use crate::workload::ServiceKind;
+use attached::Attached;
 use caches::start_store;
 use compute::compute_service;
 
@@ -42,11 +44,16 @@ pub(crate) const SHARED_CORE_WAIT_MAX: Duration = Duration::from_millis(10);
 pub fn main() -> Result<()> {
     let spec: NodeSpec =
         receive().context("`oncue bench` starts this command; run that instead")?;
+    if let Some(server @ ServerSpec { only_service: Some(service), .. }) = &spec.server {
+        return attached::serve(&spec, server, *service);
+    }
     let node = Node::start(&spec)?;
     oncue_rig::keep_thread_to(&spec.spare_cores)?;
     let (plan, clock, client) = (node.plan.clone(), node.clock.clone(), node.host.client());
+    let attached = node.attached.clone();
     let prober = std::thread::spawn(move || {
         let Start { epoch_ns } = receive()?;
+        attached.start_at(Start { epoch_ns })?;
         clock.start_at(Time::from_nanos(epoch_ns));
         let probes_writes = spec.builder.as_ref().is_some_and(|builder| builder.probes_writes);
         if probes_writes { probe_writes(&plan, &clock, &spec, &client) } else { Ok(None) }
@@ -77,6 +84,7 @@ struct Node {
     plan: Arc<Plan>,
     clock: RunClock,
     host: Host,
+    attached: Arc<Attached>,
     store: Option<Server>,
     generator: Option<Arc<Generator>>,
 }
@@ -87,15 +95,25 @@ impl Node {
             (Arc::new(Plan::new(spec.workload.clone(), spec.size)), RunClock::default());
         let mut binding = Host::bind(config(spec)?)?;
         let (mut store, mut generator) = (None, None);
+        let (attached, mut names) = (Arc::new(Attached::default()), Vec::new());
         if let Some(server) = &spec.server {
             store = start_store(&plan, &clock, spec, server, binding.client())?;
             for service in store.iter().flat_map(Server::services) {
                 binding = binding.service(service);
             }
             for (index, service) in plan.workload.services.iter().enumerate() {
-                if server.is_measured && matches!(service.kind, ServiceKind::Compute(_)) {
+                if !(server.is_measured && matches!(service.kind, ServiceKind::Compute(_))) {
+                    continue;
+                }
+                let cores = service.guaranteed_cores * plan.shrink();
+                if spec.policies.attached {
+                    attached.spawn(spec, server, index)?;
+                    names.push(Attachable {
+                        guaranteed_cores: cores,
+                        ..Attachable::new(&service.name)
+                    });
+                } else {
                     let worker = Worker::new(&plan, &clock, index, server.index);
-                    let cores = service.guaranteed_cores * plan.shrink();
                     binding = binding
                         .service(compute_service(&service.name, worker).guaranteed_cores(cores));
                 }
@@ -107,7 +125,12 @@ impl Node {
             binding = binding.poller(made.clone());
             generator = Some(made);
         }
-        Ok(Self { plan, clock, host: binding.start()?, store, generator })
+        if !names.is_empty() {
+            binding = binding.attachments(attached::config(spec, names));
+        }
+        let host = binding.start()?;
+        attached.wait()?;
+        Ok(Self { plan, clock, host, attached, store, generator })
     }
 }
 

@@ -45,6 +45,7 @@ impl Fleet {
             grants: options.grants.to_string(),
             prefix: options.prefix.to_string(),
             lending: options.lending.to_string(),
+            attached: options.attached,
         };
         let secret_file = scratch.path().join("secret");
         let secret = running.as_ref().map_or_else(Secret::generate, |it| it.secret.clone());
@@ -70,9 +71,11 @@ impl Fleet {
                 servers: servers.clone(),
                 visit: visit.clone(),
                 folder: scratch.path().join(&name),
-                server: seat
-                    .holds_replicas
-                    .then_some(ServerSpec { index, is_measured: index < plan.size.servers }),
+                server: seat.holds_replicas.then_some(ServerSpec {
+                    index,
+                    is_measured: index < plan.size.servers,
+                    only_service: None,
+                }),
                 builder: seat.makes_calls().then(|| builder_spec(&plan, layout, index, node)),
             };
             // It loads its keys on its own cores, so that a restart does not slow the other nodes.

@@ -61,6 +61,8 @@ pub struct Options {
     pub prefix: Prefix,
     /// Whether idle cores are lent.
     pub lending: Lending,
+    /// Whether each compute service runs as a process of its own.
+    pub attached: bool,
     /// A command that runs [`crate::node::main`].
     pub node_command: Launch,
     /// The name of a system to measure in oncue's place, on a slice. The command must then run
@@ -109,7 +111,17 @@ impl Options {
     /// The shipped defaults.
     pub fn new(rig: Rig, node_command: Launch) -> Self {
         let (slo, grants, prefix, lending) = Default::default();
-        Self { rig, shape: true, slo, grants, prefix, lending, node_command, peer: None }
+        Self {
+            rig,
+            shape: true,
+            slo,
+            grants,
+            prefix,
+            lending,
+            attached: false,
+            node_command,
+            peer: None,
+        }
     }
 }
 

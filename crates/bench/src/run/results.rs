@@ -128,6 +128,7 @@ impl Fleet {
             grants: spec.policies.grants.clone(),
             prefix: spec.policies.prefix.clone(),
             lending: spec.policies.lending.clone(),
+            attached: spec.policies.attached,
             skipped_events: unsupported.chain(faults.never_made).collect(),
             faults: faults.made,
             notes: layout.notes,

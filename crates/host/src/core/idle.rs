@@ -26,7 +26,7 @@ impl Core<'_> {
             return;
         }
         let (shared, now) = (self.shared, self.meter.now());
-        let wake_at = self.pollers_due_at.min(self.next_watch(now));
+        let wake_at = self.pollers_due_at.min(self.next_watch(now)).min(self.guests_due_at());
         let timeout = || {
             if shared.has_queued_work() || shared.dialer.is_stopped() {
                 return Duration::ZERO;

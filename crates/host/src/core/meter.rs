@@ -29,6 +29,7 @@ pub(super) struct Meter<'a> {
     /// Since the last sample.
     awake: Duration,
     network: Duration,
+    lent: Duration,
     sampled_cpu_time: Duration,
 }
 
@@ -41,6 +42,7 @@ impl<'a> Meter<'a> {
             now: os::now(),
             awake: Duration::ZERO,
             network: Duration::ZERO,
+            lent: Duration::ZERO,
             sampled_cpu_time,
         }
     }
@@ -75,6 +77,11 @@ impl<'a> Meter<'a> {
         self.presence.expect_back_at(self.now + time);
     }
 
+    /// Says that a guest had the core for `time`, which the kernel does not count as this thread's.
+    pub(super) fn note_lent(&mut self, time: Duration) {
+        self.lent += time;
+    }
+
     /// Runs `sleep`, whose time counts as nothing.
     pub(super) fn asleep<T>(&mut self, sleep: impl FnOnce() -> T) -> T {
         self.presence.expect_back_at(Time::NEVER);
@@ -88,6 +95,7 @@ impl<'a> Meter<'a> {
         if self.awake >= SAMPLE_EVERY {
             let cpu_time = os::thread_cpu_time();
             let ran = cpu_time - std::mem::replace(&mut self.sampled_cpu_time, cpu_time);
+            let ran = ran + std::mem::take(&mut self.lent);
             let left = ran.saturating_sub(std::mem::take(&mut self.network));
             self.presence.note_sample(left, std::mem::take(&mut self.awake));
         }

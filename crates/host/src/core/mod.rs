@@ -1,6 +1,7 @@
 //! The loop that every core runs. There is no other kind of thread.
 
 mod cipher;
+mod guests;
 mod idle;
 mod meter;
 mod network;
@@ -19,6 +20,7 @@ use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
 use self::network::Network;
 pub(crate) use self::shared::Shared;
+use crate::guest::{THIS_CORE, Unfinished};
 use crate::os;
 use crate::stats::CoreFigures;
 
@@ -36,6 +38,8 @@ struct Core<'a> {
     /// A lane whose core needs help with its queue.
     helping: Option<usize>,
     last_service: Option<usize>,
+    /// The guests that this core was taken back from in the middle of a handler.
+    owed_guests: Vec<(usize, Unfinished)>,
     /// Lanes to look at on the next turn, whoever's they are.
     urgent_lanes: u64,
     /// Lanes with answers that are being held a moment, to share a send with others.
@@ -50,6 +54,7 @@ pub(crate) fn run(shared: &Arc<Shared>, index: usize) {
     {
         tracing::warn!(cpu, %error, "cannot pin a core, so it floats; check the cgroup's cpuset");
     }
+    THIS_CORE.set(Some(index));
     let mut core = Core::new(shared, index);
     let turns = catch_unwind(AssertUnwindSafe(|| {
         while !shared.dialer.is_stopped() {
@@ -79,6 +84,7 @@ impl<'a> Core<'a> {
             picker: Picker::new(&shared.scheduler, index),
             helping: None,
             last_service: None,
+            owed_guests: Vec::new(),
             urgent_lanes: 0,
             unflushed_lanes: 0,
             pollers_due_at: Time::NEVER,

@@ -12,7 +12,7 @@ use super::review::{Presence, Review};
 use crate::lane::{Lane, Work};
 use crate::service_stats::CoreWaits;
 use crate::stats::CoreFigures;
-use crate::{Config, Dialer, Handler, Poller, ServiceStats, Stats};
+use crate::{Config, Dialer, Guest, Handler, Hosted, Poller, ServiceStats, Stats};
 
 pub(crate) struct Shared {
     pub(super) config: Config,
@@ -23,6 +23,8 @@ pub(crate) struct Shared {
     pub(super) tasks: Box<[CachePadded<AtomicUsize>]>,
     /// One for each method, numbered as the scheduler numbers them.
     pub(super) handlers: Box<[Handler]>,
+    /// One for each service.
+    pub(super) guests: Box<[Option<Arc<dyn Guest>>]>,
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
     pub(super) review: Review,
     pub(super) presences: Box<[CachePadded<Presence>]>,
@@ -37,15 +39,16 @@ impl Shared {
         dialer: Arc<Dialer>,
         lanes: Box<[Lane]>,
         scheduler: Arc<Scheduler>,
-        handlers: Vec<Vec<Handler>>,
+        services: Vec<Hosted>,
         pollers: Vec<Arc<dyn Poller>>,
     ) -> Self {
         let cores = config.cores.count();
         let waits = |_| scheduler.loads().map(|_| CoreWaits::default()).collect();
         Self {
             waits: (0..cores).map(waits).collect(),
-            tasks: handlers.iter().map(|_| CachePadded::default()).collect(),
-            handlers: handlers.into_iter().flatten().collect(),
+            tasks: services.iter().map(|_| CachePadded::default()).collect(),
+            guests: services.iter().map(|hosted| hosted.guest.clone()).collect(),
+            handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
             pollers: pollers.into(),
             review: Review::new(&scheduler, cores),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),

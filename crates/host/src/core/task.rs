@@ -11,8 +11,8 @@ use futures_lite::FutureExt;
 use oncue_proto::{Answer, Commitment, RequestHandle, Target, Workers};
 
 use super::Shared;
-use super::work::panicked;
 use crate::lane::Work;
+use crate::panicked;
 
 const TASKS_A_SERVICE_MAX: usize = 1 << 16;
 

@@ -1,17 +1,17 @@
 //! A core's turn at the handlers: queue, pick, run, answer.
 
-use std::any::Any;
 use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Workers};
+use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Target, Workers};
 use oncue_sched::rhythm::MERGE_WINDOW;
 
+use super::guests::Pick;
 use super::meter::Spent;
 use super::task::{self, Finished};
 use super::{Core, Shared, lanes_in};
 use crate::lane::Work;
-use crate::{Request, Started};
+use crate::{Order, Request, Started, panicked};
 
 impl Shared {
     /// Leaves an answer for the lane's next step. If there is no room, the caller times out.
@@ -43,7 +43,14 @@ impl Core<'_> {
     /// Gives one request a turn on this core. Returns whether there was one.
     pub(super) fn run_next(&mut self) -> bool {
         let shared = self.shared;
-        let Some(work) = self.pick() else { return self.flush() };
+        let work = match self.owed_guests.is_empty() {
+            true => self.pick(|_| true),
+            false => match self.pick_beside_guests() {
+                Pick::Guest(service) => return self.carry_on(service),
+                Pick::Queued(work) => work,
+            },
+        };
+        let Some(work) = work else { return self.flush() };
         let target = work.claim().target;
         let cost = shared.scheduler.cost(target);
         if cost > MERGE_WINDOW {
@@ -61,7 +68,7 @@ impl Core<'_> {
         let (claim, ran) = match work {
             Work::Start { lane, job } => self.start(lane, job),
             Work::Resume { task, claim } => {
-                self.end_turn(task::run(task));
+                self.end_turn(target.service, task::run(task));
                 (claim, true)
             }
         };
@@ -77,37 +84,50 @@ impl Core<'_> {
     }
 
     /// Helping does not change whose turn it is: a flood must not come in by another core's queue.
-    fn pick(&mut self) -> Option<Work> {
+    pub(super) fn pick(&mut self, may_run: impl Fn(&usize) -> bool) -> Option<Work> {
         let own = &self.shared.lanes[self.home].queue;
-        let Some(lane) = self.helping else { return own.pop(self.picker.order()) };
+        let mut order = self.picker.order().filter(may_run);
+        let Some(lane) = self.helping else { return own.pop(order) };
         let other = &self.shared.lanes[lane].queue;
         let from_either = |service| other.pop(once(service)).or_else(|| own.pop(once(service)));
-        let work = self.picker.order().find_map(from_either);
+        let work = order.find_map(from_either);
         self.helping = Some(lane).filter(|_| work.is_some() && own.is_empty() && !other.is_empty());
         work
     }
 
     /// Runs a request's handler, unless it has waited too long. Says whether it ran.
     fn start(&mut self, lane: usize, job: Job) -> (Claim, bool) {
-        let Job { handle, claim, payload, is_traced, arrived_at, deadline, priority, .. } = job;
+        let Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority } = job;
         let (shared, now) = (self.shared, self.meter.now());
-        let waited = now - arrived_at;
+        let mut waited = now - arrived_at;
         let is_late = waited > shared.config.core_wait_max || now >= deadline;
         if is_late || !shared.has_room_for_task(claim.target.service) {
             self.figures.refused_after_admission.add(1);
             self.answer(lane, handle, Answer::Busy);
             return (claim, false);
         }
-        let handler = &shared.handlers[claim.target.method];
-        let started = catch_unwind(AssertUnwindSafe(|| {
-            handler(Request { payload, is_traced, deadline, priority })
-        }));
-        self.end_turn(match started.unwrap_or_else(|panic| Started::Done(panicked(&*panic))) {
-            Started::Done(answer) => Some(Finished { lane, handle, answer }),
-            Started::Later(future) => {
-                task::run(task::spawn(shared, (lane, handle), claim.target, future))
-            }
-        });
+        let Target { service, is_write, .. } = claim.target;
+        let request = Request { payload, is_traced, deadline, priority };
+        let started = if let Some(guest) = &shared.guests[service] {
+            let start_by = deadline.min(arrived_at + shared.config.core_wait_max);
+            let (started, at) =
+                guest.start(self.index, Order { method, is_write, start_by, request });
+            waited = at.map_or(waited, |at| at - arrived_at);
+            started
+        } else {
+            let handler = &shared.handlers[claim.target.method];
+            catch_unwind(AssertUnwindSafe(|| handler(request)))
+                .unwrap_or_else(|panic| Started::Done(panicked(&*panic)))
+        };
+        self.end_turn(
+            service,
+            match started {
+                Started::Done(answer) => Some(Finished { lane, handle, answer }),
+                Started::Later(future) => {
+                    task::run(task::spawn(shared, (lane, handle), claim.target, future))
+                }
+            },
+        );
         let longest_ns = &self.figures.core_wait_max_ns;
         longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
         shared.waits[self.index][claim.target.service].record(waited.as_nanos() as u64);
@@ -115,12 +135,19 @@ impl Core<'_> {
         (claim, true)
     }
 
-    fn end_turn(&mut self, finished: Option<Finished>) {
-        self.meter.lap(Spent::Handlers);
+    pub(super) fn end_turn(&mut self, service: usize, finished: Option<Finished>) {
+        let (from, to) = (self.meter.now(), self.meter.lap(Spent::Handlers));
+        if self.shared.guests[service].is_some() {
+            self.meter.note_lent(to - from);
+            self.note_unfinished(service);
+        }
         let Some(Finished { lane, handle, answer }) = finished else { return };
         if let Answer::Response(status, _) = answer {
             self.figures.calls_answered.add(1);
             self.figures.panics.add(u64::from(status == Status::Panicked));
+        } else if let Answer::Busy = answer {
+            // A guest looks at the clock once more before it calls the handler.
+            self.figures.refused_after_admission.add(1);
         }
         self.answer(lane, handle, answer);
     }
@@ -143,7 +170,7 @@ impl Core<'_> {
     }
 
     /// Sends the answers that were being held. Returns whether there were any.
-    fn flush(&mut self) -> bool {
+    pub(super) fn flush(&mut self) -> bool {
         let sent =
             lanes_in(self.unflushed_lanes).fold(false, |sent, lane| self.drive_server(lane) | sent);
         if sent {
@@ -151,12 +178,4 @@ impl Core<'_> {
         }
         sent
     }
-}
-
-/// The answer to a call whose handler panicked.
-pub(super) fn panicked(panic: &(dyn Any + Send)) -> Answer {
-    let text = panic.downcast_ref::<String>().map(String::as_str);
-    let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
-    let message = format!("the handler panicked ({text}); see the server's log");
-    Answer::Response(Status::Panicked, message.into_bytes().into())
 }

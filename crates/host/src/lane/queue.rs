@@ -74,11 +74,29 @@ impl Queue {
 
     /// The oldest request of the first of `services` that has one.
     pub(crate) fn pop(&self, mut services: impl Iterator<Item = usize>) -> Option<Work> {
+        self.take(|by_service| services.find_map(|service| by_service[service].pop_front()))
+    }
+
+    /// The oldest request of `service`, if it has waited too long or its deadline has come.
+    pub(crate) fn pop_late(&self, service: usize, arrived_before: Time, now: Time) -> Option<Work> {
+        self.take(|by_service| {
+            let queue = &mut by_service[service];
+            let (position, job) =
+                queue.iter().enumerate().find_map(|(position, work)| match work {
+                    Work::Start { job, .. } => Some((position, job)),
+                    Work::Resume { .. } => None,
+                })?;
+            let is_late = job.arrived_at < arrived_before || job.deadline <= now;
+            is_late.then(|| queue.remove(position)).flatten()
+        })
+    }
+
+    fn take(&self, choose: impl FnOnce(&mut [VecDeque<Work>]) -> Option<Work>) -> Option<Work> {
         if self.is_empty() {
             return None;
         }
         let mut waiting = self.waiting.try_lock()?;
-        let work = services.find_map(|service| waiting.by_service[service].pop_front())?;
+        let work = choose(&mut waiting.by_service)?;
         waiting.len -= 1;
         if waiting.len == 0 {
             self.shared_at_ns.store(Time::NEVER.as_nanos(), Relaxed);

@@ -20,7 +20,8 @@ pub(crate) fn pinnable_cpus() -> Vec<usize> {
     if let Ok(Ok(Ok(cpus))) = answer { cpus } else { allowed_cpus() }
 }
 
-pub(crate) fn pin_to(cpus: impl IntoIterator<Item = usize>) -> io::Result<()> {
+/// Keeps this thread to `cpus`.
+pub fn pin_to(cpus: impl IntoIterator<Item = usize>) -> io::Result<()> {
     let mut set = CpuSet::new();
     cpus.into_iter().try_for_each(|cpu| set.set(cpu))?;
     Ok(sched_setaffinity(THIS_THREAD, &set)?)

@@ -11,7 +11,8 @@ use nix::time::{ClockId, clock_gettime};
 use oncue_proto::Time;
 
 pub(crate) use self::calls::wait_for_events;
-pub(crate) use self::cpus::{allowed_cpus, pin_to, pinnable_cpus};
+pub use self::cpus::pin_to;
+pub(crate) use self::cpus::{allowed_cpus, pinnable_cpus};
 pub(crate) use self::datagrams::{Inbox, send};
 pub(crate) use self::socket::bind_lanes;
 

@@ -37,8 +37,8 @@ impl<'a> Batch<'a> {
         let (slot, cancel_id) = Slot::take();
         let call = self.describe(shard, &method, (method.request.encode)(request));
         let call = Call { cancel_id: Some(cancel_id), ..call };
-        let lane = self.submit(call, Arc::clone(&slot) as Arc<dyn Sink>, cancel_id);
-        Pending::new(slot, method.response, Arc::clone(&self.client.identity.dialer), lane)
+        let ticket = self.submit(call, Arc::clone(&slot) as Arc<dyn Sink>, cancel_id);
+        Pending::new(slot, method.response, self.client.identity.link.clone(), ticket)
     }
 
     /// Adds a call whose outcome goes to `sink`, with `token`.
@@ -76,20 +76,20 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// Returns the call's lane.
-    fn submit(&mut self, call: Call, sink: Arc<dyn Sink>, token: u64) -> usize {
-        let dialer = &self.client.identity.dialer;
-        let lane = dialer.start(call, (sink, token), &mut self.wakeups);
+    /// Returns the call's ticket.
+    fn submit(&mut self, call: Call, sink: Arc<dyn Sink>, token: u64) -> u64 {
+        let link = &self.client.identity.link;
+        let ticket = link.start(call, (sink, token), &mut self.wakeups);
         self.calls += 1;
         if self.calls.is_multiple_of(CALLS_A_WAKE) {
-            dialer.wake(&mut self.wakeups);
+            link.wake(&mut self.wakeups);
         }
-        lane
+        ticket
     }
 }
 
 impl Drop for Batch<'_> {
     fn drop(&mut self) {
-        self.client.identity.dialer.wake(&mut self.wakeups);
+        self.client.identity.link.wake(&mut self.wakeups);
     }
 }

@@ -4,6 +4,7 @@ mod batch;
 mod endpoint;
 #[cfg(all(test, shuttle))]
 mod interleavings;
+mod link;
 mod pending;
 mod shard;
 
@@ -11,11 +12,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use oncue_attach::{Resolve, Uplink};
 use oncue_host::Dialer;
 use oncue_proto::TIMEOUT_MAX;
 
 pub use self::batch::Batch;
 pub use self::endpoint::{Answering, Endpoint};
+use self::link::Link;
 pub use self::pending::{FanOut, Pending};
 use self::shard::Identity;
 pub use self::shard::Shard;
@@ -39,8 +42,22 @@ pub struct Client {
 
 impl Client {
     pub(crate) fn new(dialer: &Arc<Dialer>, source: Option<IpAddr>, first_lane: usize) -> Self {
+        Self::with_identity(Identity::new(Link::Own(Arc::clone(dialer)), source, first_lane))
+    }
+
+    pub(crate) fn attached(uplink: &Arc<Uplink>) -> Self {
+        Self::with_identity(Identity::new(Link::Attached(Arc::clone(uplink)), None, 0))
+    }
+
+    /// Makes this client's shards for the services that attach to its host.
+    pub(crate) fn resolver(&self) -> Resolve {
+        let identity = Arc::clone(&self.identity);
+        Box::new(move |addresses| Ok(identity.shard(addresses)?.0))
+    }
+
+    fn with_identity(identity: Identity) -> Self {
         Self {
-            identity: Arc::new(Identity::new(dialer, source, first_lane)),
+            identity: Arc::new(identity),
             timeout: DEFAULT_TIMEOUT,
             deadline: Time::NEVER,
             priority: u8::MAX,

@@ -7,9 +7,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
-use oncue_host::Dialer;
 use oncue_sync::Mutex;
 
+use super::link::Link;
 use crate::method::Codec;
 use crate::{Buffer, CallError, ErrorKind, Outcome, Sink};
 
@@ -84,18 +84,13 @@ pub struct Pending<Response> {
     /// Until the outcome has been taken.
     slot: Option<Arc<Slot>>,
     codec: Codec<Response>,
-    dialer: Arc<Dialer>,
-    lane: usize,
+    link: Link,
+    ticket: u64,
 }
 
 impl<Response> Pending<Response> {
-    pub(super) fn new(
-        slot: Arc<Slot>,
-        codec: Codec<Response>,
-        dialer: Arc<Dialer>,
-        lane: usize,
-    ) -> Self {
-        Self { slot: Some(slot), codec, dialer, lane }
+    pub(super) fn new(slot: Arc<Slot>, codec: Codec<Response>, link: Link, ticket: u64) -> Self {
+        Self { slot: Some(slot), codec, link, ticket }
     }
 }
 
@@ -125,7 +120,7 @@ impl<Response> Drop for Pending<Response> {
         let Some(slot) = self.slot.take() else { return };
         let meeting = std::mem::take(&mut *slot.0.lock());
         if meeting.outcome.is_none() {
-            self.dialer.cancel(self.lane, meeting.id);
+            self.link.cancel(self.ticket, meeting.id);
         }
         slot.recycle();
     }

@@ -5,10 +5,10 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
 
-use oncue_host::Dialer;
 use oncue_proto::{Origin, REPLICAS_MAX, Replicas, Route};
 use parking_lot::Mutex;
 
+use super::link::Link;
 use crate::Error;
 
 /// The hosts that can answer for one shard. A call picks among them by their load and health.
@@ -25,7 +25,7 @@ impl fmt::Debug for Shard {
 
 /// What a client's clones share.
 pub(super) struct Identity {
-    pub(super) dialer: Arc<Dialer>,
+    pub(super) link: Link,
     origin: Arc<Origin>,
     /// Locked only to make a shard, never to make a call.
     routes: Mutex<Routes>,
@@ -38,9 +38,9 @@ struct Routes {
 }
 
 impl Identity {
-    pub(super) fn new(dialer: &Arc<Dialer>, source: Option<IpAddr>, first_lane: usize) -> Self {
+    pub(super) fn new(link: Link, source: Option<IpAddr>, first_lane: usize) -> Self {
         let routes = Mutex::new(Routes { by_address: HashMap::new(), next_lane: first_lane });
-        Self { dialer: Arc::clone(dialer), origin: Arc::new(dialer.origin(source)), routes }
+        Self { origin: Arc::new(link.origin(source)), link, routes }
     }
 
     pub(super) fn shard(&self, addresses: &[SocketAddr]) -> Result<Shard, Error> {
@@ -50,7 +50,9 @@ impl Identity {
                 "a shard has {count} replicas; give 1 to {REPLICAS_MAX}"
             )));
         }
-        addresses.iter().try_for_each(|&address| check_reach(self.dialer.address(), address))?;
+        if let Some(own) = self.link.address() {
+            addresses.iter().try_for_each(|&address| check_reach(own, address))?;
+        }
         let mut routes = self.routes.lock();
         let routes = addresses.iter().map(|&address| routes.get(address));
         Ok(Shard(Arc::new(Replicas::new(Arc::clone(&self.origin), routes))))

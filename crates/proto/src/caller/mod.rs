@@ -73,6 +73,16 @@ pub enum Ending {
     Timeout,
 }
 
+impl Ending {
+    /// The end of a call whose request of `bytes` is over the limit.
+    pub fn too_large(bytes: usize) -> Self {
+        let limit = crate::MESSAGE_BYTES_MAX;
+        let message =
+            format!("the request is {bytes} bytes and the limit is {limit}; send it in parts");
+        Self::Response(Status::TooLarge, message.into_bytes().into())
+    }
+}
+
 /// Makes calls, and ends each exactly once. `T` is whatever the host needs to deliver an ending.
 pub struct Caller<T> {
     settings: Settings,

@@ -91,6 +91,7 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
         grants: options.grants.to_string(),
         prefix: options.prefix.to_string(),
         lending: options.lending.to_string(),
+        attached: false,
         skipped_events: faults.queue.waiting().map(|fault| Effect::Fault(fault).kind()).collect(),
         faults: faults.made.into_iter().map(|(record, _)| record).collect(),
         notes: vec![

@@ -69,6 +69,9 @@ pub(crate) struct Arguments {
     /// Whether a service's idle cores are lent, or fixed.
     #[arg(long, default_value_t)]
     cores: Lending,
+    /// Runs each compute service as a process of its own.
+    #[arg(long, conflicts_with_all = ["cluster", "system"])]
+    attached: bool,
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
@@ -135,12 +138,17 @@ impl Arguments {
             grants: self.grants,
             prefix: self.prefix,
             lending: self.cores,
+            attached: self.attached,
             ..Options::new(rig, node_command()?)
         })
     }
 
     fn simulator_options(&self) -> Result<oncue_sim::Options> {
         ensure!(self.cluster.is_none(), "a running cluster cannot be simulated; use --on cluster");
+        ensure!(
+            !self.attached,
+            "the simulator has no processes; use --on slice, or drop --attached"
+        );
         Ok(oncue_sim::Options {
             servers: self.servers,
             slo: Slo { call_us: self.slo_us },

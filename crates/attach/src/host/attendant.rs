@@ -1,0 +1,136 @@
+//! A thread for each process: it checks who is asking, lets it in, and reads its line.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nix::sys::socket::{UnixCredentials, getsockopt, sockopt};
+
+use super::lodging::Lodging;
+use super::tenancy::Tenancy;
+use crate::line::{self, Letter};
+use crate::messages::{ToHost, ToService, VERSION};
+use crate::os;
+
+/// For each name that a user may take: one version serving, one arriving, and some leaving.
+const PROCESSES_A_NAME_MAX: usize = 8;
+const METHODS_TEXT_BYTES_MAX: usize = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// Runs until the listener is shut down.
+pub(super) fn admit_all(listener: &UnixListener, lodgings: &Arc<[Arc<Lodging>]>) {
+    // Each attendant holds a clone of its user's entry.
+    let mut attendants: HashMap<u32, Arc<()>> = HashMap::new();
+    for socket in listener.incoming() {
+        let admitted = match socket {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => return,
+            socket => socket.and_then(|socket| admit(socket, lodgings, &mut attendants)),
+        };
+        if let Err(error) = admitted {
+            tracing::warn!(%error, "cannot let a service in; check the limits on files and threads");
+            std::thread::sleep(ACCEPT_AGAIN_AFTER);
+        }
+    }
+}
+
+/// A stranger costs the host no thread, and one user cannot use up another's.
+fn admit(
+    socket: UnixStream,
+    lodgings: &Arc<[Arc<Lodging>]>,
+    attendants: &mut HashMap<u32, Arc<()>>,
+) -> io::Result<()> {
+    let peer = getsockopt(&socket, sockopt::PeerCredentials)?;
+    socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
+    socket.set_write_timeout(Some(HANDSHAKE_TIMEOUT))?;
+    let names = lodgings.iter().filter(|lodging| lodging.users.contains(&peer.uid())).count();
+    if names == 0 {
+        refuse(&socket, &format!("user {} may not attach; permit it on the host", peer.uid()));
+        return Ok(());
+    }
+    let place = Arc::clone(attendants.entry(peer.uid()).or_default());
+    if Arc::strong_count(&place) - 1 > names * PROCESSES_A_NAME_MAX {
+        // It tries again, by when some may have left.
+        return Ok(());
+    }
+    let lodgings = Arc::clone(lodgings);
+    let attend = move || {
+        if let Err(error) = attend(&socket, peer, &lodgings) {
+            tracing::info!(pid = peer.pid(), %error, "a process did not finish attaching");
+        }
+        drop(place);
+    };
+    std::thread::Builder::new().name("oncue-attendant".into()).spawn(attend).map(drop)
+}
+
+fn refuse(socket: &UnixStream, reason: &str) {
+    let _ = Letter::new(&ToService::Refused { reason }, None).write_to(socket);
+}
+
+fn attend(socket: &UnixStream, peer: UnixCredentials, lodgings: &[Arc<Lodging>]) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    let ToHost::Hello { version, name, methods } = line::read(socket, &mut buffer)? else {
+        return Err(ErrorKind::InvalidData.into());
+    };
+    let lodging = match choose(lodgings, version, name, peer.uid()) {
+        Ok(lodging) => lodging,
+        Err(reason) => {
+            tracing::warn!(pid = peer.pid(), "refused a service: {reason}");
+            refuse(socket, &reason);
+            return Ok(());
+        }
+    };
+    let methods = methods.chars().filter(|it| !it.is_control()).take(METHODS_TEXT_BYTES_MAX);
+    let about = format!("{} [attached, process {}]", String::from_iter(methods), peer.pid());
+    let (tenancy, welcome, files) = Tenancy::new(lodging, socket, about)?;
+    Letter::new(&ToService::Welcome(welcome), None).write_to(socket)?;
+    files.into_iter().try_for_each(|file| os::send_file(socket, file.as_fd()))?;
+    let ToHost::Ready = line::read(socket, &mut buffer)? else {
+        return Err(ErrorKind::InvalidData.into());
+    };
+    socket.set_read_timeout(None)?;
+    socket.set_write_timeout(None)?;
+
+    lodging.house.warden.watch(&tenancy);
+    lodging.move_in(&tenancy);
+    tracing::info!(service = lodging.name, pid = peer.pid(), "attached");
+    listen(socket, lodging, &tenancy, &mut buffer);
+    lodging.move_out(&tenancy);
+    Ok(())
+}
+
+fn choose<'a>(
+    lodgings: &'a [Arc<Lodging>],
+    version: u32,
+    name: &str,
+    user: u32,
+) -> Result<&'a Lodging, String> {
+    if version != VERSION {
+        return Err(format!(
+            "the service attaches by version {version} and the host by {VERSION}; \
+             build both with the same oncue"
+        ));
+    }
+    match lodgings.iter().find(|lodging| lodging.name == name) {
+        Some(lodging) if lodging.users.contains(&user) => Ok(lodging),
+        Some(_) => Err(format!("user {user} may not attach as {name}; permit it on the host")),
+        None => Err(format!("the host does not expect {name:.64?}; permit that name on the host")),
+    }
+}
+
+fn listen(socket: &UnixStream, lodging: &Lodging, tenancy: &Arc<Tenancy>, buffer: &mut Vec<u8>) {
+    while !tenancy.is_over() {
+        match line::read(socket, buffer) {
+            Ok(ToHost::Leave) => lodging.move_out(tenancy),
+            Ok(message) => match tenancy.obey(message, None) {
+                Ok(()) => {}
+                Err(_) => tenancy.evict("it said something out of turn"),
+            },
+            Err(_) if tenancy.is_released() => tenancy.end(),
+            Err(_) => tenancy.evict("it has ended, or closed its socket"),
+        }
+    }
+}

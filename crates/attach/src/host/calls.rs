@@ -1,0 +1,124 @@
+//! A service's own calls. They leave by the host's link, as the host's.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use oncue_host::{Error, Outcome, Sink, Wakeups, now};
+use oncue_proto::{Buffer, Call, MethodId, Replicas, Status, TIMEOUT_MAX, Time};
+use parking_lot::Mutex;
+
+use super::tenancy::Tenancy;
+use super::visit::Visit;
+use crate::line::{BUDGET_BYTES, Budget, Charge, Letter};
+use crate::messages::{Addresses, Outgoing, ToService, Verdict};
+
+const SHARDS_MAX: usize = 1 << 14;
+
+type Shards = HashMap<Addresses, Arc<Replicas>>;
+
+pub(super) struct Calls {
+    budget: Budget,
+    /// One table for each core, and one for the line. They keep what is known of servers alive.
+    shards: Box<[Mutex<Shards>]>,
+    /// So that a service cannot name, and cancel, anybody else's call.
+    secret: u64,
+}
+
+impl Calls {
+    pub(super) fn new(cores: usize) -> Self {
+        let shards = (0..=cores).map(|_| Mutex::default()).collect();
+        Self { budget: Budget::default(), shards, secret: rand::random() }
+    }
+}
+
+/// Where one call's outcome goes.
+struct Errand {
+    tenancy: Arc<Tenancy>,
+    /// The request in whose turn it was made.
+    visit: Option<Arc<Visit>>,
+    _charge: Charge,
+}
+
+impl Errand {
+    fn end(&self, call: u64, verdict: Verdict<'_>) {
+        let budget = &self.tenancy.calls.budget;
+        let (bytes, verdict) = match verdict {
+            Verdict::Response(..) if budget.used_bytes() > 2 * BUDGET_BYTES => {
+                (0, Verdict::Nothing)
+            }
+            Verdict::Response(_, body) => (body.len(), verdict),
+            _ => (0, verdict),
+        };
+        let letter = Letter::new(&ToService::Ended { call, verdict }, Some(budget.charge(bytes)));
+        match &self.visit {
+            Some(visit) => visit.deliver(letter),
+            None => self.tenancy.line.post(letter),
+        }
+    }
+}
+
+impl Sink for Errand {
+    fn finish(&self, call: u64, outcome: Outcome<Buffer>) {
+        self.end(call, Verdict::from(&outcome));
+    }
+}
+
+impl Tenancy {
+    pub(super) fn call(self: &Arc<Self>, outgoing: Outgoing<'_>, visit: Option<&Arc<Visit>>) {
+        let Outgoing { call: id, replicas, service, method, may_hedge, may_retry, content } =
+            outgoing;
+        let used_bytes = self.calls.budget.used_bytes();
+        if used_bytes > 3 * BUDGET_BYTES {
+            return self.evict("it makes calls and does not take their outcomes");
+        }
+        let charge = self.calls.budget.charge(content.payload.len());
+        let errand = Errand { tenancy: Arc::clone(self), visit: visit.cloned(), _charge: charge };
+        let replicas = match self.shard(&replicas) {
+            Ok(_) if used_bytes > BUDGET_BYTES => return errand.end(id, Verdict::Busy),
+            Ok(replicas) => replicas,
+            Err(error) => {
+                return errand
+                    .end(id, Verdict::Response(Status::Failed, error.to_string().as_bytes()));
+            }
+        };
+        let now = now();
+        let call = Call {
+            first_replica: replicas.choose(now, service, rand::random()),
+            replicas,
+            method: MethodId { service, method },
+            is_write: content.is_write,
+            payload: content.payload.into(),
+            is_traced: content.is_traced,
+            deadline: Time::from_nanos(content.deadline_ns).min(now + TIMEOUT_MAX),
+            priority: content.priority,
+            may_hedge,
+            may_retry,
+            cancel_id: Some(id ^ self.calls.secret),
+        };
+        let mut wakeups = Wakeups::default();
+        self.house.dialer.start(call, (Arc::new(errand), id), &mut wakeups);
+        self.house.dialer.wake(&mut wakeups);
+    }
+
+    /// The call is on the lane of one of its replicas. The others ignore this.
+    pub(super) fn cancel(&self, call: u64, addresses: &Addresses) {
+        let Ok(replicas) = self.shard(addresses) else { return };
+        for replica in 0..addresses.len() {
+            self.house.dialer.cancel(replicas.lane(replica), call ^ self.calls.secret);
+        }
+    }
+
+    fn shard(&self, addresses: &Addresses) -> Result<Arc<Replicas>, Error> {
+        let table = oncue_host::this_core().unwrap_or(self.desks.len());
+        let mut shards = self.calls.shards[table].lock();
+        if let Some(replicas) = shards.get(addresses) {
+            return Ok(Arc::clone(replicas));
+        }
+        if shards.len() >= SHARDS_MAX {
+            shards.clear();
+        }
+        let replicas = (self.house.resolve)(addresses)?;
+        shards.insert(addresses.clone(), Arc::clone(&replicas));
+        Ok(replicas)
+    }
+}

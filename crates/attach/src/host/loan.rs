@@ -1,0 +1,170 @@
+//! Lending a core to a worker, and getting it back whatever the worker does.
+//!
+//! ```text
+//! lent ──► returned                      the usual turn
+//!   ├────► recalled, paused ──► lent     a long handler, or one that spins or blocks
+//!   └────► recalled, silent ──► ...      a frozen process; it is looked at, and not waited for
+//! ```
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use oncue_host::now;
+use oncue_proto::Time;
+
+use super::tenancy::Tenancy;
+use super::visit::Visit;
+use crate::messages::{self, ToHost};
+use crate::seat::{Garbled, Seat, Side};
+
+/// A turn is cut short after this. Even if every core is lent to a service that then hangs, they
+/// are back before a neighbour's request has waited for 1 ms.
+pub(super) const TURN: Duration = Duration::from_micros(600);
+
+/// Later turns of a handler that is known to be long.
+const EXTRA_TURN: Duration = Duration::from_micros(200);
+
+/// A worker that is running answers a recall well within this.
+const RECALL_WAIT: Duration = Duration::from_micros(100);
+
+/// In case the warden has stalled. It is longer than the kernel's tick, so it costs nothing to set.
+const BACKSTOP: Duration = Duration::from_millis(10);
+
+/// Nobody wants the answer of a handler that is past its deadline. It gets a turn this often, so
+/// that it can finish and release its locks.
+const OVERDUE_TURN_EVERY: Duration = Duration::from_millis(4);
+
+const LOOK_EVERY: Duration = Duration::from_micros(100);
+
+/// A turn that has not ended as it should, and so still has its seat.
+struct Loan {
+    visit: Arc<Visit>,
+    due_at: Time,
+    /// Since when its worker has not answered. `None` if that has paused.
+    silent_since: Option<Time>,
+}
+
+/// One core's dealings with one name. There is at most one loan for each of its processes.
+pub(super) struct Loans {
+    core: usize,
+    unfinished: Vec<Loan>,
+    messages: Vec<u8>,
+}
+
+impl Loans {
+    pub(super) fn new(core: usize) -> Self {
+        Self { core, unfinished: Vec::new(), messages: Vec::new() }
+    }
+
+    pub(super) fn occupies(&self, tenancy: &Arc<Tenancy>) -> bool {
+        self.unfinished.iter().any(|loan| Arc::ptr_eq(loan.visit.tenancy(), tenancy))
+    }
+
+    pub(super) fn due_at(&self) -> Option<Time> {
+        self.unfinished.iter().map(|loan| loan.due_at).min()
+    }
+
+    /// Gives `visit` a turn, with the messages that `write` appends. Its seat must be free.
+    pub(super) fn lend(&mut self, visit: &Arc<Visit>, write: impl FnOnce(&mut Vec<u8>)) {
+        self.messages.clear();
+        write(&mut self.messages);
+        let (warden, ends_at) = (&visit.tenancy().house.warden, now() + TURN);
+        warden.set_alarm(self.core, ends_at);
+        self.hand_over(visit.tenancy(), ends_at, Some(BACKSTOP));
+        warden.clear_alarm(self.core);
+        self.collect(visit, None);
+    }
+
+    pub(super) fn carry_on(&mut self) {
+        let now = now();
+        let Some(position) = self.unfinished.iter().position(|it| it.due_at <= now) else { return };
+        let Loan { visit, silent_since, .. } = self.unfinished.remove(position);
+        let tenancy = visit.tenancy();
+        let hang_limit = tenancy.house.hang_limit;
+        match silent_since {
+            _ if tenancy.is_over() => return,
+            Some(_) => {}
+            None if now - visit.deadline > hang_limit => {
+                return tenancy.evict("a handler is still running long after its deadline");
+            }
+            None => {
+                self.messages.clear();
+                self.hand_over(tenancy, now + EXTRA_TURN, None);
+            }
+        }
+        self.collect(&visit, silent_since);
+    }
+
+    fn seat<'a>(&self, tenancy: &'a Tenancy) -> (Seat<'a>, u32) {
+        (tenancy.seats.seat(self.core), tenancy.desks[self.core].turn.load(SeqCst))
+    }
+
+    /// With a `backstop`, the warden is to wake this core at `ends_at`. Otherwise it sets a timer.
+    fn hand_over(&self, tenancy: &Tenancy, ends_at: Time, backstop: Option<Duration>) {
+        let desk = &tenancy.desks[self.core];
+        desk.turn.fetch_add(1, SeqCst);
+        desk.is_lent.store(true, SeqCst);
+        let (seat, turn) = self.seat(tenancy);
+        seat.pass(Side::Worker, turn, &self.messages);
+        let comes_back_by = |limit: Time, backstop: Option<Duration>| {
+            while seat.has_come(Side::Host, turn) == Ok(false) {
+                let left = limit - now();
+                if left.is_zero() || tenancy.is_over() {
+                    return false;
+                }
+                seat.wait(Side::Host, turn, backstop.or(Some(left)));
+            }
+            true
+        };
+        if !comes_back_by(ends_at, backstop) {
+            tenancy.recall(self.core);
+            comes_back_by(now() + RECALL_WAIT, None);
+        }
+        desk.is_lent.store(false, SeqCst);
+    }
+
+    /// Takes whatever the worker has left in the seat.
+    fn collect(&mut self, visit: &Arc<Visit>, silent_since: Option<Time>) {
+        let tenancy = visit.tenancy();
+        let (due_at, silent_since) = match self.read(visit) {
+            Ok(Seen::Ended) => return,
+            Err(Garbled) => return tenancy.evict("its shared memory was overwritten"),
+            Ok(Seen::Paused) if now() < visit.deadline => (Time::ZERO, None),
+            Ok(Seen::Paused) => (now() + OVERDUE_TURN_EVERY, None),
+            Ok(Seen::Silent) => (now() + LOOK_EVERY, silent_since.or(Some(now()))),
+        };
+        if silent_since.is_some_and(|since| now() - since > tenancy.house.hang_limit) {
+            return tenancy.evict("a worker does not answer, as if its process were stopped");
+        }
+        self.unfinished.push(Loan { visit: Arc::clone(visit), due_at, silent_since });
+    }
+
+    fn read(&mut self, visit: &Arc<Visit>) -> Result<Seen, Garbled> {
+        let tenancy = visit.tenancy();
+        let (seat, turn) = self.seat(tenancy);
+        if !seat.has_come(Side::Host, turn)? {
+            return Ok(Seen::Silent);
+        }
+        seat.take(Side::Host, turn, &mut self.messages)?;
+        if self.messages.is_empty() {
+            return Ok(Seen::Paused);
+        }
+        let mut answer = None;
+        for message in messages::each(&self.messages).take(messages::MESSAGES_A_TURN_MAX + 1) {
+            match message? {
+                ToHost::Answer(verdict) => answer = Some(verdict.into()),
+                ToHost::Waiting => {}
+                message => tenancy.obey(message, Some(visit))?,
+            }
+        }
+        visit.end_turn(answer);
+        Ok(Seen::Ended)
+    }
+}
+
+enum Seen {
+    Ended,
+    Paused,
+    Silent,
+}

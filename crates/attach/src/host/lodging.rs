@@ -1,0 +1,99 @@
+//! A name that processes attach under, as the host's cores see it.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use crossbeam_utils::CachePadded;
+use oncue_host::{Error, Guest, Order, Started, Unfinished, now};
+use oncue_proto::{Answer, Time};
+use parking_lot::Mutex;
+
+use super::loan::Loans;
+use super::tenancy::{Lease, Tenancy};
+use super::visit::{Answering, Visit};
+use super::{Attachable, House};
+use crate::messages::{Content, Incoming, ToService, append};
+
+pub(super) struct Lodging {
+    pub(super) name: &'static str,
+    pub(super) guaranteed_cores: f64,
+    pub(super) users: Vec<u32>,
+    pub(super) house: Arc<House>,
+    /// The process that gets new requests.
+    current: ArcSwapOption<Lease>,
+    /// Each is locked only by its own core.
+    loans: Arc<[CachePadded<Mutex<Loans>>]>,
+}
+
+impl Lodging {
+    pub(super) fn new(service: &Attachable, house: &Arc<House>) -> Result<Arc<Self>, Error> {
+        Ok(Arc::new(Self {
+            name: service.name.clone().leak(),
+            guaranteed_cores: service.guaranteed_cores,
+            users: service.user_ids()?,
+            house: Arc::clone(house),
+            current: ArcSwapOption::empty(),
+            loans: (0..house.cpus.len()).map(|core| Mutex::new(Loans::new(core)).into()).collect(),
+        }))
+    }
+
+    /// The queue is the host's, so a request goes to one version or the other and none is lost.
+    pub(super) fn move_in(&self, tenancy: &Arc<Tenancy>) {
+        let old = self.current.swap(Some(Arc::new(Lease(Arc::clone(tenancy)))));
+        old.inspect(|old| old.0.release());
+        tenancy.line.tell(&ToService::Attached);
+    }
+
+    pub(super) fn move_out(&self, tenancy: &Arc<Tenancy>) {
+        let current = self.current.load_full().filter(|lease| Arc::ptr_eq(&lease.0, tenancy));
+        if let Some(lease) = &current {
+            self.current.compare_and_swap(lease, None);
+            tenancy.release();
+        }
+    }
+}
+
+impl Guest for Lodging {
+    fn start(&self, core: usize, order: Order) -> (Started, Option<Time>) {
+        let mut loans = self.loans[core].lock();
+        let is_usable = |lease: &Arc<Lease>| !lease.0.is_over() && !loans.occupies(&lease.0);
+        let Some(lease) = self.current.load_full().filter(is_usable) else {
+            return (Started::Done(Answer::Declined), None);
+        };
+        let Order { method, is_write, start_by, request } = order;
+        let visit = Visit::open(lease, core, is_write, request.deadline);
+        let content = Content {
+            is_write,
+            is_traced: request.is_traced,
+            deadline_ns: request.deadline.as_nanos(),
+            priority: request.priority,
+            payload: &request.payload,
+        };
+        let start_by_ns = start_by.as_nanos();
+        let start = ToService::Start(Incoming { request: visit.id, start_by_ns, method, content });
+        let lent_at = now();
+        loans.lend(&visit, |messages| append(messages, &start));
+        let began_at = visit.tenancy().seats.seat(core).began_at();
+        let started = match visit.take_answer() {
+            Some(answer) => Started::Done(answer),
+            None => Started::Later(Box::pin(Answering::new(visit, Arc::clone(&self.loans)))),
+        };
+        (started, Some(began_at).filter(|at| (lent_at..=start_by).contains(at)))
+    }
+
+    fn unfinished(&self, core: usize) -> Option<Unfinished> {
+        let loans = self.loans[core].lock();
+        let due_at = loans.due_at()?;
+        let is_blocking = self.current.load().as_ref().is_some_and(|it| loans.occupies(&it.0));
+        Some(Unfinished { due_at, is_blocking })
+    }
+
+    fn carry_on(&self, core: usize) {
+        self.loans[core].lock().carry_on();
+    }
+
+    fn describe(&self) -> String {
+        let current = self.current.load();
+        current.as_ref().map_or_else(|| "[not attached]".into(), |lease| lease.0.about.clone())
+    }
+}

@@ -1,0 +1,12 @@
+//! Linux. All of this crate's `unsafe` is in this folder.
+#![allow(unsafe_code)]
+
+mod files;
+mod memory;
+mod threads;
+
+pub(crate) use self::files::{receive_file, send_file};
+pub(crate) use self::memory::Memory;
+pub(crate) use self::threads::{
+    ask_for_short_slices, drain, give_way, signal_this_thread_on_input, wait_while, wake,
+};

@@ -1,0 +1,84 @@
+//! Parking, waking and interrupting a thread of another process.
+
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::atomic::AtomicU32;
+use std::time::Duration;
+use std::{io, ptr};
+
+use libc::c_int;
+use nix::errno::Errno;
+use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
+use nix::sys::time::TimeSpec;
+
+/// Nothing else is likely to want it, and a stray one is ignored.
+const SIGNAL: Signal = Signal::SIGURG;
+
+// From <fcntl.h>. The libc crate lacks them.
+const F_SETSIG: c_int = 10;
+const F_SETOWN_EX: c_int = 15;
+const F_OWNER_TID: c_int = 0;
+
+/// Sleeps if `word` holds `value`, until it is woken. It may also return for no reason.
+pub(crate) fn wait_while(word: &AtomicU32, value: u32, timeout: Option<Duration>) {
+    let timeout = timeout.map(TimeSpec::from);
+    let timeout =
+        timeout.as_ref().map_or(ptr::null(), |it| ptr::from_ref::<libc::timespec>(it.as_ref()));
+    // SAFETY: the kernel only reads the word and the timeout, which both outlive the call.
+    unsafe { libc::syscall(libc::SYS_futex, word.as_ptr(), libc::FUTEX_WAIT, value, timeout) };
+}
+
+pub(crate) fn wake(word: &AtomicU32) {
+    // SAFETY: the kernel uses only the word's address.
+    unsafe { libc::syscall(libc::SYS_futex, word.as_ptr(), libc::FUTEX_WAKE, c_int::MAX) };
+}
+
+/// Has the kernel run `handler` on this thread whenever `socket` is written to. Unlike `tgkill`,
+/// that works across users and PID namespaces, and gives the writer no other power over us.
+///
+/// `handler` must do only what is safe in a signal handler.
+pub(crate) fn signal_this_thread_on_input(
+    socket: BorrowedFd<'_>,
+    handler: extern "C" fn(c_int),
+) -> io::Result<()> {
+    let action = SigAction::new(SigHandler::Handler(handler), SaFlags::SA_RESTART, SigSet::empty());
+    // SAFETY: see the condition above.
+    unsafe { sigaction(SIGNAL, &action) }?;
+    SigSet::from(SIGNAL).thread_unblock()?;
+    let socket = socket.as_raw_fd();
+    // SAFETY: `owner` is a `struct f_owner_ex`, which the kernel only reads. The rest are numbers.
+    unsafe {
+        let owner = [F_OWNER_TID, libc::gettid()];
+        Errno::result(libc::fcntl(socket, F_SETOWN_EX, owner.as_ptr()))?;
+        Errno::result(libc::fcntl(socket, F_SETSIG, SIGNAL as c_int))?;
+        Errno::result(libc::fcntl(socket, libc::F_SETFL, libc::O_ASYNC | libc::O_NONBLOCK))?;
+    }
+    Ok(())
+}
+
+/// Throws away what has come on a socket that does not block. Safe in a signal handler.
+pub(crate) fn drain(socket: BorrowedFd<'_>) {
+    let _ = nix::unistd::read(socket, &mut [0; 64]);
+}
+
+/// Gives this thread the lowest weight that there is, for good. Safe in a signal handler.
+pub(crate) fn give_way() {
+    // SAFETY: it takes only numbers. On Linux, process 0 is the calling thread alone.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 19) };
+}
+
+/// A thread with a shorter slice runs as soon as it wakes (Linux 6.12 on). It needs no privilege.
+pub(crate) fn ask_for_short_slices() {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        // SAFETY: it takes only numbers.
+        sched_nice: unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) },
+        sched_priority: 0,
+        sched_runtime: 100_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `attributes`, which outlives the call.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}

@@ -1,0 +1,87 @@
+//! The calls that a service has made through its host, and not heard the end of.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use oncue_host::{Outcome, Sink};
+use oncue_proto::{Buffer, Call, Ending, MESSAGE_BYTES_MAX, Time};
+use rustc_hash::FxHashMap;
+
+use super::session::Session;
+use super::worker;
+use crate::line::{BUDGET_BYTES, Letter};
+use crate::messages::{Addresses, Content, Outgoing, ToHost};
+
+/// The host ends every call by its deadline. If it has not this much later, it is not running.
+const HOST_SLACK: Duration = Duration::from_millis(10);
+const CALLS_MAX: usize = 1 << 15;
+
+pub(super) type OpenCalls = FxHashMap<u64, OpenCall>;
+
+pub(super) struct OpenCall {
+    sink: Arc<dyn Sink>,
+    token: u64,
+    deadline: Time,
+    replicas: Addresses,
+}
+
+impl Session {
+    pub(super) fn start_call(&self, id: u64, call: &Call, sink: Arc<dyn Sink>, token: u64) {
+        if call.payload.len() > MESSAGE_BYTES_MAX {
+            return sink.finish(token, Ending::too_large(call.payload.len()).into());
+        }
+        let replicas: Addresses = call.replicas.addresses().collect();
+        let mut calls = self.calls.lock();
+        if self.is_over() || calls.len() >= CALLS_MAX || self.budget.used_bytes() > BUDGET_BYTES {
+            drop(calls);
+            return sink.finish(token, Outcome::Busy);
+        }
+        let Call { method, is_write, is_traced, deadline, priority, may_hedge, may_retry, .. } =
+            *call;
+        calls.insert(id, OpenCall { sink, token, deadline, replicas: replicas.clone() });
+        drop(calls);
+        let (deadline_ns, payload) = (deadline.as_nanos(), &call.payload[..]);
+        let content = Content { is_write, is_traced, deadline_ns, priority, payload };
+        let (service, method) = (method.service, method.method);
+        let call = Outgoing { call: id, replicas, service, method, may_hedge, may_retry, content };
+        self.send(&ToHost::Call(call), payload.len());
+    }
+
+    pub(super) fn cancel_call(&self, id: u64) {
+        let replicas = self.calls.lock().get(&id).map(|call| call.replicas.clone());
+        if let Some(replicas) = replicas {
+            self.send(&ToHost::Cancel { call: id, replicas }, 0);
+        }
+    }
+
+    pub(super) fn end_call(&self, id: u64, outcome: Outcome<Buffer>) {
+        let call = self.calls.lock().remove(&id);
+        if let Some(call) = call {
+            call.end(outcome);
+        }
+    }
+
+    /// Ends as timeouts the calls that the host should have ended by `now`. A paused worker may
+    /// hold the lock, so this leaves them for the next try instead of waiting.
+    pub(super) fn end_calls(&self, now: Time) {
+        let Some(mut calls) = self.calls.try_lock_for(HOST_SLACK) else { return };
+        let late: Vec<_> = calls.extract_if(|_, call| call.deadline + HOST_SLACK <= now).collect();
+        drop(calls);
+        late.into_iter().for_each(|(_, call)| call.end(Outcome::Timeout));
+    }
+
+    /// With the turn, if this thread is in one. That costs no system call and wakes no thread.
+    pub(super) fn send(&self, message: &ToHost<'_>, payload_bytes: usize) {
+        if !worker::add_to_turn(self, message) {
+            self.line.post(Letter::new(message, Some(self.budget.charge(payload_bytes))));
+        }
+    }
+}
+
+impl OpenCall {
+    fn end(self, outcome: Outcome<Buffer>) {
+        // The panic has been printed, and must not take a worker with it.
+        let finish = std::panic::AssertUnwindSafe(|| self.sink.finish(self.token, outcome));
+        let _ = std::panic::catch_unwind(finish);
+    }
+}

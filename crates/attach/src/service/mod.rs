@@ -1,0 +1,122 @@
+//! The service's side.
+//!
+//! An [`Uplink`] lasts as long as the service. Each time it attaches it makes a `Session`, with new
+//! memory and new workers, so that nothing is carried over from a host that has gone.
+
+mod calls;
+mod requests;
+mod session;
+mod worker;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use oncue_host::{Error, Hosted, Outcome, Sink};
+use oncue_proto::Call;
+
+use self::session::Session;
+use crate::messages::ToHost;
+
+/// How often it tries to attach, and looks for calls that a stopped host has not ended.
+const TICK: Duration = Duration::from_millis(10);
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// A process's connection to its host, which it makes again whenever it is lost.
+pub struct Uplink {
+    socket: PathBuf,
+    session: ArcSwapOption<Session>,
+    calls_started: AtomicU64,
+    is_stopping: AtomicBool,
+}
+
+/// Why a process is not attached.
+enum Failure {
+    /// Trying again would not help.
+    Lasting(Error),
+    Passing(io::Error),
+}
+
+impl<Source: Into<io::Error>> From<Source> for Failure {
+    fn from(error: Source) -> Self {
+        Self::Passing(error.into())
+    }
+}
+
+impl Uplink {
+    /// For the host that listens at `socket`. Nothing happens until [`serve`](Self::serve).
+    pub fn new(socket: PathBuf) -> Self {
+        let (session, calls_started, is_stopping) = Default::default();
+        Self { socket, session, calls_started, is_stopping }
+    }
+
+    /// Runs `service` until it is replaced or stopped, and has answered all that it was given.
+    pub fn serve(&self, service: Hosted) -> Result<(), Error> {
+        let (service, mut warn_at) = (Arc::new(service), oncue_host::now());
+        while !self.is_stopping.load(SeqCst) {
+            match Session::open(&self.socket, &service) {
+                Ok(session) if self.see_out(&session)? => break,
+                Ok(_) => tracing::warn!("detached from the host; attaching again"),
+                Err(Failure::Lasting(error)) => return Err(error),
+                Err(Failure::Passing(error)) if warn_at <= oncue_host::now() => {
+                    warn_at = oncue_host::now() + WARN_EVERY;
+                    let socket = self.socket.display();
+                    tracing::warn!(%socket, %error, "waiting for a host; check that it is running");
+                }
+                Err(Failure::Passing(_)) => {}
+            }
+            std::thread::sleep(TICK);
+        }
+        Ok(())
+    }
+
+    /// Stays with a session to its end. Returns whether the host has released the service.
+    fn see_out(&self, session: &Arc<Session>) -> Result<bool, Error> {
+        // A handler may make a call as soon as the host hears this, but no call may go before it.
+        let calls = session.calls.lock();
+        self.session.store(Some(Arc::clone(session)));
+        session.line.tell(&ToHost::Ready);
+        drop(calls);
+        let mut has_asked_to_leave = false;
+        while !session.is_over() {
+            if self.is_stopping.load(SeqCst) && !std::mem::replace(&mut has_asked_to_leave, true) {
+                session.line.tell(&ToHost::Leave);
+            }
+            session.end_calls(oncue_host::now());
+            std::thread::sleep(TICK);
+        }
+        self.session.store(None);
+        session.wind_up()?;
+        Ok(session.is_released.load(SeqCst))
+    }
+
+    /// Asks the host for no more requests. [`serve`](Self::serve) returns once the last is answered.
+    pub fn stop(&self) {
+        self.is_stopping.store(true, SeqCst);
+    }
+
+    /// Whether the host is sending it new requests.
+    pub fn is_attached(&self) -> bool {
+        self.session.load().as_ref().is_some_and(|session| session.is_attached())
+    }
+
+    /// Makes a call through the host, or refuses it if there is none. Returns a number for
+    /// [`cancel`](Self::cancel).
+    pub fn start(&self, call: Call, sink: Arc<dyn Sink>, token: u64) -> u64 {
+        let id = self.calls_started.fetch_add(1, SeqCst);
+        match self.session.load().as_ref() {
+            Some(session) => session.start_call(id, &call, sink, token),
+            None => sink.finish(token, Outcome::Busy),
+        }
+        id
+    }
+
+    /// Gives a call up.
+    pub fn cancel(&self, id: u64) {
+        self.session.load().as_ref().inspect(|session| session.cancel_call(id));
+    }
+}

@@ -1,0 +1,155 @@
+//! One stay with one life of a host.
+
+use std::io::{self, ErrorKind};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use oncue_host::{Error, Hosted, now};
+use oncue_proto::Time;
+use oncue_sched::list_methods;
+use parking_lot::Mutex;
+
+use super::calls::OpenCalls;
+use super::requests::Requests;
+use super::{Failure, TICK, worker};
+use crate::line::{self, Budget, Letter, Line};
+use crate::messages::{ToHost, ToService, VERSION, Welcome};
+use crate::os;
+use crate::seat::{Seats, Side};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Session {
+    pub(super) welcome: Welcome,
+    pub(super) seats: Seats,
+    pub(super) line: Line,
+    pub(super) requests: Requests,
+    pub(super) calls: Mutex<OpenCalls>,
+    pub(super) budget: Budget,
+    pub(super) is_released: AtomicBool,
+    was_attached: AtomicBool,
+    is_over: AtomicBool,
+    workers: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Session {
+    /// Gets as far as having every worker parked.
+    pub(super) fn open(path: &Path, service: &Arc<Hosted>) -> Result<Arc<Self>, Failure> {
+        let (socket, welcome) = greet(path, service)?;
+        let seats = Seats::map(&os::receive_file(&socket)?, welcome.cpus.len())?;
+        let session = Arc::new(Self {
+            welcome,
+            seats,
+            line: Line::new(&socket)?,
+            requests: Requests::new(service),
+            calls: Mutex::default(),
+            budget: Budget::default(),
+            is_released: false.into(),
+            was_attached: false.into(),
+            is_over: false.into(),
+            workers: Mutex::default(),
+        });
+        if let Err(error) = session.start_threads(socket) {
+            session.wind_up().map_err(Failure::Lasting)?;
+            return Err(error.into());
+        }
+        Ok(session)
+    }
+
+    fn start_threads(self: &Arc<Self>, socket: UnixStream) -> io::Result<()> {
+        let (report, reports) = mpsc::channel();
+        for core in 0..self.welcome.cpus.len() {
+            let (session, report) = (Arc::clone(self), report.clone());
+            let recalls = os::receive_file(&socket)?;
+            let builder = std::thread::Builder::new().name(format!("oncue-worker-{core}"));
+            let worker = builder.spawn(move || worker::run(session, core, recalls, report))?;
+            self.workers.lock().push(worker);
+        }
+        drop(report);
+        reports.iter().collect::<io::Result<()>>()?;
+        socket.set_read_timeout(None)?;
+        let (session, builder) = (Arc::clone(self), std::thread::Builder::new());
+        builder.name("oncue-listener".into()).spawn(move || session.listen(&socket)).map(drop)
+    }
+
+    fn listen(&self, socket: &UnixStream) {
+        let mut buffer = Vec::new();
+        loop {
+            match line::read(socket, &mut buffer) {
+                Ok(ToService::Attached) => self.was_attached.store(true, SeqCst),
+                Ok(ToService::Released) => self.is_released.store(true, SeqCst),
+                Ok(ToService::Ended { call, verdict }) => self.end_call(call, verdict.into()),
+                _ => return self.end(),
+            }
+        }
+    }
+
+    pub(super) fn is_attached(&self) -> bool {
+        self.was_attached.load(SeqCst) && !self.is_released.load(SeqCst) && !self.is_over()
+    }
+
+    pub(super) fn is_over(&self) -> bool {
+        self.is_over.load(SeqCst)
+    }
+
+    pub(super) fn end(&self) {
+        self.cut_off();
+        self.line.cut();
+    }
+
+    /// As much of [`end`](Self::end) as is safe in a signal handler. `wind_up` does the rest.
+    pub(super) fn cut_off(&self) {
+        self.is_over.store(true, SeqCst);
+    }
+
+    /// Ends its calls, and waits for the handlers that are running. One that will not return may
+    /// hold any lock, so the process cannot go on.
+    pub(super) fn wind_up(&self) -> Result<(), Error> {
+        self.end();
+        let workers = std::mem::take(&mut *self.workers.lock());
+        let give_up_at = now() + self.welcome.hang_limit;
+        while !workers.iter().all(JoinHandle::is_finished) {
+            if now() > give_up_at {
+                return Err(Error::Invalid(
+                    "a handler does not return, so the host has detached this service; find what \
+                     it loops on or waits for, and start the process again"
+                        .into(),
+                ));
+            }
+            (0..workers.len()).for_each(|core| self.seats.seat(core).nudge(Side::Worker));
+            self.end_calls(Time::NEVER);
+            std::thread::sleep(TICK / 10);
+        }
+        self.end_calls(Time::NEVER);
+        self.requests.drop_all();
+        Ok(())
+    }
+}
+
+fn greet(path: &Path, service: &Hosted) -> Result<(UnixStream, Welcome), Failure> {
+    let lasting = |reason: String| {
+        let (name, path) = (service.spec.name, path.display());
+        Failure::Lasting(Error::Invalid(format!("{name} cannot attach at {path}: {reason}")))
+    };
+    let socket = UnixStream::connect(path).map_err(|error| match error.kind() {
+        ErrorKind::PermissionDenied | ErrorKind::InvalidInput => {
+            lasting(format!("{error}; check the path, and the rights to its folders"))
+        }
+        _ => error.into(),
+    })?;
+    socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
+    let methods = list_methods(service.spec.methods.iter().map(|it| (it.name, it.is_write)));
+    let hello = ToHost::Hello { version: VERSION, name: service.spec.name, methods: &methods };
+    // A host that refuses at once has closed the socket, and its reason is still there to read.
+    let _ = Letter::new(&hello, None).write_to(&socket);
+    match line::read(&socket, &mut Vec::new())? {
+        ToService::Welcome(welcome) => Ok((socket, welcome)),
+        ToService::Refused { reason } => Err(lasting(reason.into())),
+        _ => Err(ErrorKind::InvalidData.into()),
+    }
+}

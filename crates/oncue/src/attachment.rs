@@ -1,0 +1,56 @@
+//! Running a service as its own process.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use oncue_attach::Uplink;
+
+use crate::{Client, Error, Service};
+
+/// This process's place on a host that runs elsewhere on the machine.
+///
+/// ```no_run
+/// # let hello = oncue::Service::new("hello");
+/// oncue::Attachment::to("/run/oncue/attach.sock").serve(hello)?;
+/// # Ok::<(), oncue::Error>(())
+/// ```
+///
+/// It installs a handler for `SIGURG`, with which the host takes a core back.
+#[derive(Clone)]
+pub struct Attachment {
+    uplink: Arc<Uplink>,
+    client: Client,
+}
+
+impl Attachment {
+    /// For the host whose [`AttachConfig`](crate::AttachConfig) names `socket`.
+    pub fn to(socket: impl Into<PathBuf>) -> Self {
+        let uplink = Arc::new(Uplink::new(socket.into()));
+        Self { client: Client::attached(&uplink), uplink }
+    }
+
+    /// A client whose calls leave by the host's link. They are `Busy` while there is no host.
+    pub fn client(&self) -> Client {
+        self.client.clone()
+    }
+
+    /// Runs `service`, in place of any process that has its name now. It waits for a host if there
+    /// is none, and attaches again whenever the host restarts.
+    ///
+    /// It returns `Ok` once a newer process has taken over or [`stop`](Self::stop) was called, and
+    /// every request that it was given is answered. It fails if the host refuses it, or if a
+    /// handler hangs; the process should then exit.
+    pub fn serve(&self, service: Service) -> Result<(), Error> {
+        self.uplink.serve(service.into_hosted(&self.client)?)
+    }
+
+    /// Whether the host is sending it new requests.
+    pub fn is_attached(&self) -> bool {
+        self.uplink.is_attached()
+    }
+
+    /// Makes [`serve`](Self::serve) finish its requests and return. Safe in a signal handler.
+    pub fn stop(&self) {
+        self.uplink.stop();
+    }
+}
