@@ -7,7 +7,7 @@ mod node;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{bench, config, demo, gateway, keys, secret, serve, shard, up, verify};
+use commands::{bench, call, config, demo, gateway, host, keys, secret, serve, shard, up, verify};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
@@ -30,6 +30,12 @@ enum Command {
     Up(up::Arguments),
     /// Runs one server of the store.
     Serve(serve::Arguments),
+    /// Runs a host for services that attach as their own processes, with no store.
+    Host(host::Arguments),
+    /// Sends one request to a service, and prints the response.
+    Call(call::Arguments),
+    /// Lists the services that a host runs.
+    Services(call::Target),
     /// Checks a server's configuration file, or makes a shard map.
     #[command(subcommand)]
     Config(config::Command),
@@ -56,6 +62,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::BenchNode => oncue_bench::node::main(),
         Command::Up(arguments) => up::run(arguments),
         Command::Serve(arguments) => serve::run(arguments),
+        Command::Host(arguments) => host::run(arguments),
+        Command::Call(arguments) => call::call(arguments),
+        Command::Services(target) => call::services(target),
         Command::Config(command) => config::run(command),
         Command::Secret(command) => secret::run(command),
         Command::Gateway(arguments) => gateway::run(arguments),

@@ -13,6 +13,9 @@ use tokio::net::TcpListener;
 /// The one cache that `oncue up` makes.
 pub(crate) const DEFAULT_CACHE: &str = "default";
 
+/// Where `oncue host` listens, and `oncue call` looks, unless they are told otherwise.
+pub(crate) const DEFAULT_HOST: &str = "127.0.0.1:7400";
+
 /// What the secret's file is called, beside the map.
 pub(crate) const SECRET_FILE: &str = "secret";
 
@@ -122,7 +125,7 @@ pub(crate) fn milliseconds() -> clap::builder::RangedU64ValueParser {
 }
 
 /// Listening there, and not everywhere, keeps a client of a loopback cluster off the network.
-fn address_facing(server: SocketAddr) -> Result<IpAddr> {
+pub(crate) fn address_facing(server: SocketAddr) -> Result<IpAddr> {
     let any = if server.is_ipv4() {
         IpAddr::from(Ipv4Addr::UNSPECIFIED)
     } else {

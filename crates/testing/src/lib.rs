@@ -42,8 +42,11 @@ const PYMEMCACHE: Package =
 
 const PROMETHEUS: Package = Package { name: "prometheus", probe: &["promtool", "--version"] };
 
+const COMPILERS: Package = Package { name: "g++", probe: &["g++", "--version"] };
+
 /// Every package that the tests use.
-pub const PACKAGES: &[Package] = &[IPROUTE, NFTABLES, MEMCACHED_TOOLS, PYMEMCACHE, PROMETHEUS];
+pub const PACKAGES: &[Package] =
+    &[IPROUTE, NFTABLES, MEMCACHED_TOOLS, PYMEMCACHE, COMPILERS, PROMETHEUS];
 
 impl Package {
     /// Whether the tests can use it now.
@@ -65,6 +68,10 @@ pub enum Need {
     Memccapable,
     /// The `pymemcache` module, for [`PYTHON`].
     Pymemcache,
+    /// `gcc` and `g++`.
+    Compilers,
+    /// Starting a process as another user.
+    OtherUsers,
     /// The `promtool` program.
     Promtool,
 }
@@ -82,6 +89,10 @@ impl Need {
                 return (!succeeds(&["sh", "-c", probe])).then_some("root and a loop device");
             }
             Need::Memccapable => &[MEMCACHED_TOOLS],
+            Need::Compilers => &[COMPILERS],
+            Need::OtherUsers => {
+                return (!succeeds(&["setpriv", "--reuid=65534", "true"])).then_some("root");
+            }
             Need::Promtool => &[PROMETHEUS],
             Need::Pymemcache => &[PYMEMCACHE],
         };

@@ -1,9 +1,11 @@
 //! One module for each command.
 
 pub(crate) mod bench;
+pub(crate) mod call;
 pub(crate) mod config;
 pub(crate) mod demo;
 pub(crate) mod gateway;
+pub(crate) mod host;
 pub(crate) mod keys;
 pub(crate) mod secret;
 pub(crate) mod serve;

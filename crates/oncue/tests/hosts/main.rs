@@ -3,6 +3,7 @@
 //! A loaded machine may stop any thread for long, so most tests raise the deadline and the longest
 //! wait for a core. They check what happens, not how fast.
 
+mod attached;
 mod calls;
 mod context;
 mod drain;
@@ -46,6 +47,10 @@ impl Pair {
     fn with(config: Config, services: impl IntoIterator<Item = Service>) -> Self {
         let binding = Host::bind(config.clone()).unwrap();
         let server = services.into_iter().fold(binding, oncue::Binding::service).start().unwrap();
+        Self::calling(server, config)
+    }
+
+    fn calling(server: Host, config: Config) -> Self {
         let caller = Config { cores: oncue::Cores::Floating(2), ..config };
         let caller = Host::bind(caller).unwrap().start().unwrap();
         let client = caller.client().with_timeout(PATIENCE);

@@ -19,6 +19,7 @@ use oncue_bench::node::{guest_read_hook, guest_service};
 use oncue_cache::{Server, ServerConfig, ShardMap};
 
 pub(crate) use self::snapshot::Snapshot;
+use super::host::AttachFlags;
 use crate::logging::LogFlags;
 use crate::node::{self, HostFlags, MapFlag};
 
@@ -50,6 +51,8 @@ pub(crate) struct Arguments {
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
     #[arg(long)]
     benchmarks: bool,
+    #[command(flatten)]
+    attach: AttachFlags,
     #[command(flatten)]
     host: HostFlags,
     #[command(flatten)]
@@ -117,6 +120,6 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let server = Server::start(config, binding.client())?;
     let binding =
         server.services().into_iter().fold(binding, |binding, service| binding.service(service));
-    let (host, is_draining) = (binding.start()?, AtomicBool::new(false));
+    let (host, is_draining) = (arguments.attach.add_to(binding).start()?, AtomicBool::new(false));
     Ok(Running { name: name.clone(), secret, host, server, is_draining })
 }

@@ -1,0 +1,89 @@
+//! Compiles `examples/c` against the header and the library, and runs it against a real host.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use oncue::{AttachConfig, Attachable, Config, Host, Method, RawMethod, Secret, Service};
+use oncue_rig::{Launch, Scratch};
+use oncue_testing::{Need, require, wait_until};
+
+const GREET: RawMethod = Method::raw_read("hello", "greet");
+const TRACEPARENT: &str = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+const CRATE: &str = env!("CARGO_MANIFEST_DIR");
+
+/// Cargo puts the library beside this test.
+fn libraries() -> PathBuf {
+    std::env::current_exe().unwrap().parent().unwrap().into()
+}
+
+fn compile(compiler: &str, standard: &str, source: &Path, folder: &Path) -> PathBuf {
+    let program = folder.join(source.file_stem().unwrap());
+    let mut command = Command::new(compiler);
+    command.args([standard, "-Wall", "-Wextra", "-Werror", "-pedantic"]).arg(source);
+    command.arg(format!("-I{CRATE}/include")).arg(libraries().join("liboncue_c.so"));
+    assert!(command.arg("-o").arg(&program).status().unwrap().success());
+    program
+}
+
+#[test]
+fn a_client_in_cpp_calls_a_service_in_c_which_calls_one_in_rust() {
+    if !require(Need::Compilers) {
+        return;
+    }
+    let scratch = Scratch::new().unwrap();
+    let (folder, examples) = (scratch.path(), Path::new(CRATE).join("../../examples/c"));
+    let shout = compile("gcc", "-std=c99", &examples.join("shout.c"), folder);
+    let ask = compile("g++", "-std=c++17", &examples.join("ask.cpp"), folder);
+
+    let hello = Service::new("hello").handle(GREET, |context, name| {
+        let is_inherited = context.deadline() - oncue::now() > Duration::from_secs(1);
+        let (name, trace) = (String::from_utf8_lossy(&name), context.trace().unwrap());
+        Ok(format!("{name} {trace} {is_inherited}").into_bytes().into())
+    });
+    let (socket, secret) = (folder.join("attach.sock"), folder.join("secret"));
+    Secret::of_this_process().save(&secret).unwrap();
+    let patience = Duration::from_secs(30);
+    let config = Config { core_wait_max: patience, ..Config::new("127.0.0.1:0".parse().unwrap()) };
+    let attachments = AttachConfig::new(&socket, [Attachable::new("shout")]);
+    let attachments = AttachConfig { hang_limit: patience, ..attachments };
+    let host = Host::bind(config).unwrap().service(hello).attachments(attachments).start().unwrap();
+    let address = host.address().to_string();
+
+    let ask = |arguments: &[&str]| {
+        let output =
+            Command::new(&ask).arg(&secret).arg(&address).args(arguments).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    assert!(ask(&["loud", "hi"]).contains("busy"));
+    let shout = Launch::new(shout).args([&socket]).args([&address]);
+    let mut first = shout.spawn().unwrap();
+    wait_until("it has attached", || !ask(&["loud", "hi"]).contains("busy"));
+    assert_eq!(ask(&["loud", "hello there"]), "HELLO THERE\n");
+    assert_eq!(ask(&["relay", "Ada", TRACEPARENT]), format!("Ada {TRACEPARENT} true\n"));
+    assert!(ask(&["loud", &"x".repeat(300)]).contains("too long to shout"));
+    assert!(ask(&["soft", ""]).contains("It has: loud, relay"));
+    assert!(ask(&["loud", "", "nonsense"]).contains("is not a traceparent"));
+
+    let _second = shout.spawn().unwrap();
+    assert!(first.wait().success());
+    assert_eq!(ask(&["loud", "still here"]), "STILL HERE\n");
+}
+
+#[test]
+fn the_header_and_the_library_have_the_same_functions() {
+    let names_in = |files: &[&str], before: &[&str]| {
+        let read = |file| std::fs::read_to_string(format!("{CRATE}/{file}")).unwrap();
+        let text: String = files.iter().map(read).collect();
+        let words = text
+            .match_indices("oncue_")
+            .filter(|(at, _)| before.iter().any(|it| text[..*at].ends_with(it)));
+        let names =
+            words.filter_map(|(at, _)| text[at..].split_once('(')).map(|(name, _)| name.to_owned());
+        let is_name = |name: &String| name.chars().all(|it| it == '_' || it.is_ascii_lowercase());
+        names.filter(is_name).collect::<std::collections::BTreeSet<_>>()
+    };
+    let declared = names_in(&["include/oncue.h"], &[" ", "*"]);
+    assert!(declared.len() > 20);
+    assert_eq!(declared, names_in(&["src/lib.rs", "src/client.rs", "src/service.rs"], &["fn "]));
+}

@@ -1,0 +1,183 @@
+//! Attached services, here as threads of the test. `crates/faults` breaks real processes.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use oncue::{
+    AttachConfig, Attachable, Attachment, Config, Cores, Error, ErrorKind, Failure, Host,
+    MESSAGE_BYTES_MAX, Method, Outcome, RawMethod, Service,
+};
+use oncue_testing::wait_until;
+use tempfile::TempDir;
+
+use crate::context::{describe, trace};
+use crate::{ECHO, PATIENCE, Pair, config, echo, pattern};
+
+const ASK: Method<(), String> = Method::read("test", "ask");
+const FAR_ECHO: RawMethod = Method::raw_read("far", "echo");
+const FAR_ASK: Method<(), String> = Method::read("far", "ask");
+
+/// A host at which `test` may attach.
+struct Site {
+    pair: Pair,
+    folder: TempDir,
+}
+
+impl Site {
+    fn new(config: Config) -> Self {
+        let folder = TempDir::new().unwrap();
+        let stranger = Attachable { users: vec!["54321".into()], ..Attachable::new("theirs") };
+        let attachments =
+            AttachConfig::new(folder.path().join("socket"), [Attachable::new("test"), stranger]);
+        let attachments = AttachConfig { hang_limit: PATIENCE, ..attachments };
+        let far = Service::new("far")
+            .handle(FAR_ECHO, |_, request| Ok(request))
+            .handle(FAR_ASK, |context, ()| Ok(describe(context)));
+        let binding = Host::bind(config.clone()).unwrap().service(far).attachments(attachments);
+        Self { pair: Pair::calling(binding.start().unwrap(), config), folder }
+    }
+
+    fn attachment(&self) -> Attachment {
+        Attachment::to(self.folder.path().join("socket"))
+    }
+
+    fn attach(&self, service: Service) -> (Attachment, JoinHandle<Result<(), Error>>) {
+        let attachment = self.attachment();
+        let serving = attachment.clone();
+        let thread = std::thread::spawn(move || serving.serve(service));
+        wait_until("it has attached", || attachment.is_attached());
+        (attachment, thread)
+    }
+
+    async fn ask(&self) -> Outcome<String> {
+        self.pair.client.call(&self.pair.shard, ASK, ()).await
+    }
+}
+
+fn said(text: &str) -> Outcome<String> {
+    Outcome::Response(Ok(text.into()))
+}
+
+#[tokio::test]
+async fn every_size_and_every_error_comes_through() {
+    const GROW: RawMethod = Method::raw_read("test", "grow");
+    const PANIC: RawMethod = Method::raw_write("test", "panic");
+    let site = Site::new(config());
+    let Pair { client, shard, .. } = &site.pair;
+    assert_eq!(site.ask().await, Outcome::Busy);
+    let service = echo()
+        .handle(GROW, |_, _| Ok(pattern(4 * MESSAGE_BYTES_MAX)))
+        .handle(PANIC, |_, _| panic!("on purpose"))
+        .handle(ASK, |_, ()| Err(Failure::Busy));
+    let (attachment, thread) = site.attach(service);
+    for len in [0, 1, 5000, MESSAGE_BYTES_MAX] {
+        assert_eq!(client.call(shard, ECHO, pattern(len)).await.into_result(), Ok(pattern(len)));
+    }
+    assert_eq!(site.ask().await, Outcome::Busy);
+    for (method, kind) in [
+        (GROW, ErrorKind::TooLarge),
+        (PANIC, ErrorKind::Panicked),
+        (Method::raw_write("test", "echo"), ErrorKind::UnknownMethod),
+        (Method::raw_read("test", "missing"), ErrorKind::UnknownMethod),
+    ] {
+        let outcome = client.call(shard, method, pattern(0)).await;
+        assert!(matches!(&outcome, Outcome::Response(Err(it)) if it.kind == kind), "{outcome:?}");
+    }
+    attachment.stop();
+    thread.join().unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn its_calls_leave_by_the_host_with_their_deadline_and_trace() {
+    let site = Site::new(config());
+    let address = site.pair.server.address();
+    let (attachment, _) =
+        site.attach(Service::new("test").handle_async(ASK, move |context, ()| async move {
+            let client = context.client();
+            let shard = client.shard(&[address]).unwrap();
+            // More than a turn holds, by count and by bytes.
+            let sizes = || (0..700).chain([MESSAGE_BYTES_MAX; 4]);
+            let echoes = client.fan_out(FAR_ECHO, sizes().map(|len| (&shard, pattern(len)))).await;
+            assert!(
+                echoes
+                    .into_iter()
+                    .zip(sizes())
+                    .all(|(it, len)| it.into_result() == Ok(pattern(len)))
+            );
+            drop(client.call(&shard, FAR_ASK, ()));
+            context.yield_now().await;
+            Ok(client.call(&shard, FAR_ASK, ()).await.into_result()?)
+        }));
+    let traced = site
+        .pair
+        .client
+        .with_trace(trace())
+        .with_timeout(Duration::from_secs(54))
+        .with_hedging(false);
+    let seen = traced.call(&site.pair.shard, ASK, ()).await;
+    assert_eq!(seen, said(&format!("50 {:?}", Some(trace()))));
+
+    // A thread that is no worker can call too.
+    let client = attachment.client().with_timeout(PATIENCE);
+    let echoed = client.call(&client.shard(&[address]).unwrap(), FAR_ECHO, pattern(9)).await;
+    assert_eq!(echoed.into_result(), Ok(pattern(9)));
+    attachment.stop();
+}
+
+#[tokio::test]
+async fn an_old_version_answers_what_it_has_and_then_returns() {
+    let site = Site::new(config());
+    let (open, gate) = tokio::sync::watch::channel(false);
+    let has_begun = Arc::new(AtomicBool::new(false));
+    let begun = Arc::clone(&has_begun);
+    let (_, old) = site.attach(Service::new("test").handle_async(ASK, move |_, ()| {
+        begun.store(true, SeqCst);
+        let mut gate = gate.clone();
+        async move { Ok(gate.wait_for(|&is_open| is_open).await.map(|_| "old".into()).unwrap()) }
+    }));
+    let waiting = site.pair.client.with_hedging(false).call(&site.pair.shard, ASK, ());
+    wait_until("the old version has the call", || has_begun.load(SeqCst));
+    let (new, _) = site.attach(Service::new("test").handle(ASK, |_, ()| Ok("new".into())));
+    assert_eq!(site.ask().await, said("new"));
+    assert!(!old.is_finished());
+    open.send(true).unwrap();
+    assert_eq!(waiting.await, said("old"));
+    old.join().unwrap().unwrap();
+    new.stop();
+}
+
+/// The host has one core, so the neighbour can run only if that is taken back.
+#[tokio::test]
+async fn a_handler_that_spins_loses_its_core_and_can_still_finish() {
+    let site = Site::new(Config { cores: Cores::Floating(1), ..config() });
+    let [has_begun, may_end] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let (begun, end) = (Arc::clone(&has_begun), Arc::clone(&may_end));
+    let (attachment, _) = site.attach(Service::new("test").handle(ASK, move |_, ()| {
+        begun.store(true, SeqCst);
+        while !end.load(SeqCst) {}
+        Ok("done".into())
+    }));
+    let Pair { client, shard, .. } = &site.pair;
+    let (spinning, queued) = (client.call(shard, ASK, ()), client.call(shard, ASK, ()));
+    wait_until("the handler spins", || has_begun.load(SeqCst));
+    for len in 0..50 {
+        assert_eq!(
+            client.call(shard, FAR_ECHO, pattern(len)).await.into_result(),
+            Ok(pattern(len))
+        );
+    }
+    may_end.store(true, SeqCst);
+    assert_eq!([spinning.await, queued.await], [said("done"), said("done")]);
+    attachment.stop();
+}
+
+#[test]
+fn a_name_is_only_for_its_users() {
+    let site = Site::new(config());
+    let refusal = |name| site.attachment().serve(Service::new(name)).unwrap_err().to_string();
+    assert!(refusal("theirs").contains("may not attach as theirs"));
+    assert!(refusal("far").contains("does not expect"));
+}
