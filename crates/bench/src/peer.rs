@@ -3,10 +3,11 @@
 //! The plan, the generator, the handlers' work, the checks and the report are oncue's own. A
 //! [`Peer`] adds only a server and a client for it.
 
+use std::cell::RefCell;
 use std::io::stdout;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use crate::clock::RunClock;
 use crate::load::Generator;
 pub use crate::load::{Answer, PeerClient, Request, Ticket};
 pub use crate::node::Worker;
-use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Reporter, Start, receive, send};
+use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Reporter, Start, Status, receive, send};
 use crate::plan::{OUTCOME_LIMIT_NS, Plan, Size};
 use crate::workload::Workload;
 
@@ -27,13 +28,19 @@ use crate::workload::Workload;
 /// late, since a write with no outcome at all would count as wrong.
 const GRACE_NS: u64 = 5 * OUTCOME_LIMIT_NS;
 
-/// Reads the totals of a node.
-pub type ReadStats = Box<dyn Fn() -> Stats>;
+/// The processes that answer a peer's calls.
+pub trait PeerServer {
+    /// Their CPU time so far: `handlers_ns`, `transport_ns`, `polling_ns` and each service's.
+    fn stats(&mut self) -> Stats;
+
+    /// The sum of the most memory that each has held.
+    fn peak_rss_bytes(&self) -> u64;
+}
 
 /// A system that oncue is compared with.
 pub trait Peer {
-    /// Starts the server, with all its keys. The result reads its totals.
-    fn serve(&self, site: &Site) -> Result<ReadStats>;
+    /// Starts the server, with all its keys.
+    fn serve(&self, site: &Site) -> Result<Box<dyn PeerServer>>;
 
     /// Opens every sender's connections, once the server takes them.
     fn connect(&self, site: &Site, senders: &[IpAddr]) -> Result<Arc<dyn PeerClient>>;
@@ -48,6 +55,8 @@ pub struct Site {
     pub size: Size,
     /// The server's address, and the first of the ports that it may use.
     pub server: SocketAddr,
+    /// At most this many hosts call it.
+    pub senders: usize,
     /// How many cores this node has.
     pub cores: usize,
     /// Which they are, unless it shares them with the other nodes.
@@ -84,97 +93,117 @@ impl Site {
 pub fn main(peer: &dyn Peer) -> Result<()> {
     let spec: NodeSpec =
         receive().context("`oncue bench` starts this command; run that instead")?;
+    let fleet = &spec.workload.fleet;
     let site = Site {
         workload: spec.workload.clone(),
         size: spec.size,
         server: spec.servers[0],
+        senders: fleet.builders.max(fleet.servers) + spec.workload.incast_senders(),
         cores: spec.cores.count(),
         own_cores: if let CoreSpec::Pinned(own) = &spec.cores { Some(own.clone()) } else { None },
         spare_cores: spec.spare_cores.clone(),
         clock: RunClock::default(),
     };
-    let (stats, generator) = match &spec.builder {
-        None => (peer.serve(&site)?, None),
-        Some(builder) => {
-            let (stats, generator) = start_builders(peer, &site, &spec, builder)?;
-            (stats, Some(generator))
+    let last = match &spec.builder {
+        None => {
+            let server = RefCell::new(peer.serve(&site)?);
+            let last = report(&site, &|| server.borrow_mut().stats(), None)?;
+            let rss_bytes = Some(server.borrow().peak_rss_bytes());
+            // The builders may still need it.
+            std::mem::forget(server);
+            Status { rss_bytes, ..last }
         }
+        Some(builder) => play_builders(peer, &site, &spec, builder)?,
     };
-    oncue_rig::keep_thread_to(&spec.spare_cores)?;
-    let clock = site.clock.clone();
-    thread::spawn(move || {
-        receive().map(|Start { epoch_ns }| clock.start_at(Time::from_nanos(epoch_ns)))
-    });
-    let reporter = Reporter {
-        plan: &site.plan(),
-        clock: &site.clock,
-        stats: &*stats,
-        is_ready: &|| true,
-        generator: generator.as_deref(),
-    };
-    send(&mut stdout(), &reporter.report_until_finished(GRACE_NS)?)?;
+    send(&mut stdout(), &last)?;
     loop {
         thread::park();
     }
 }
 
-/// How one core of the builders has spent its time.
+/// Says that the node is ready, and follows the run to its end. Returns the last status.
+fn report(site: &Site, stats: &dyn Fn() -> Stats, generator: Option<&Generator>) -> Result<Status> {
+    oncue_rig::keep_thread_to(&site.spare_cores)?;
+    let clock = site.clock.clone();
+    thread::spawn(move || {
+        receive().map(|Start { epoch_ns }| clock.start_at(Time::from_nanos(epoch_ns)))
+    });
+    let (plan, clock) = (&site.plan(), &site.clock);
+    Reporter { plan, clock, stats, is_ready: &|| true, generator }.report_until_finished(GRACE_NS)
+}
+
+/// What the builders' polling cores share.
+struct Builders {
+    generator: Generator,
+    client: Arc<dyn PeerClient>,
+    /// One for each core.
+    meters: Vec<CachePadded<Meter>>,
+    shares_cores: bool,
+    is_over: AtomicBool,
+}
+
+/// How one core has spent its time.
 #[derive(Default)]
 struct Meter {
     working_ns: AtomicU64,
     polling_ns: AtomicU64,
 }
 
-fn start_builders(
+fn play_builders(
     peer: &dyn Peer,
     site: &Site,
     node: &NodeSpec,
     spec: &BuilderSpec,
-) -> Result<(ReadStats, Arc<Generator>)> {
+) -> Result<Status> {
     let client = peer.connect(site, &[&spec.builders[..], &spec.incast_senders].concat())?;
     let (plan, clock) = (Arc::new(site.plan()), site.clock.clone());
-    let generator = Arc::new(Generator::for_peer(plan, clock, node, spec, &client)?);
-    let meters: Arc<[CachePadded<Meter>]> = (0..site.cores).map(|_| <_>::default()).collect();
+    let builders = Arc::new(Builders {
+        generator: Generator::for_peer(plan, clock, node, spec, &client)?,
+        client,
+        meters: (0..site.cores).map(|_| <_>::default()).collect(),
+        shares_cores: site.own_cores.is_none(),
+        is_over: false.into(),
+    });
     for core in 0..site.cores {
         if let Some(own) = &site.own_cores {
             // A thread starts on the cores of the one that made it.
             oncue_rig::keep_thread_to(&own[core..=core])?;
         }
-        let (site, client, generator, meters) =
-            (site.clone(), client.clone(), generator.clone(), meters.clone());
-        thread::Builder::new()
-            .name(format!("builder-{core}"))
-            .spawn(move || poll_for_ever(&site, core, &generator, &*client, &meters[core]))?;
+        let builders = builders.clone();
+        thread::Builder::new().name("builder".into()).spawn(move || builders.poll(core))?;
     }
-    let stats = move || Stats {
-        cores: meters.len(),
-        transport_ns: meters.iter().map(|meter| meter.working_ns.load(Relaxed)).sum(),
-        polling_ns: meters.iter().map(|meter| meter.polling_ns.load(Relaxed)).sum(),
-        ..Stats::default()
-    };
-    Ok((Box::new(stats), generator))
+    let last = report(site, &|| builders.stats(), Some(&builders.generator));
+    builders.is_over.store(true, Relaxed);
+    // To close thousands of connections would only hold up the result.
+    std::mem::forget(builders);
+    last
 }
 
-fn poll_for_ever(
-    site: &Site,
-    core: usize,
-    load: &Generator,
-    client: &dyn PeerClient,
-    meter: &Meter,
-) {
-    let (mut now, mut due) = (oncue::now(), Time::ZERO);
-    loop {
-        let is_due = due <= now;
-        if is_due {
-            due = load.poll(core, now);
+impl Builders {
+    fn poll(&self, core: usize) {
+        let (meter, mut now, mut due) = (&self.meters[core], oncue::now(), Time::ZERO);
+        while !self.is_over.load(Relaxed) {
+            let is_due = due <= now;
+            if is_due {
+                due = self.generator.poll(core, now);
+            }
+            let has_worked = self.client.poll(core) || is_due;
+            if !has_worked && self.shares_cores {
+                thread::sleep(Duration::from_micros(50));
+            }
+            let before = std::mem::replace(&mut now, oncue::now());
+            let spent_ns = if has_worked { &meter.working_ns } else { &meter.polling_ns };
+            spent_ns.fetch_add((now - before).as_nanos() as u64, Relaxed);
         }
-        let has_worked = client.poll(core) || is_due;
-        if !has_worked && site.own_cores.is_none() {
-            // The server needs these cores too.
-            thread::sleep(Duration::from_micros(50));
+    }
+
+    fn stats(&self) -> Stats {
+        let meters = self.meters.iter();
+        Stats {
+            cores: meters.len(),
+            transport_ns: meters.clone().map(|meter| meter.working_ns.load(Relaxed)).sum(),
+            polling_ns: meters.map(|meter| meter.polling_ns.load(Relaxed)).sum(),
+            ..Stats::default()
         }
-        let before = std::mem::replace(&mut now, oncue::now());
-        let spent_ns = if has_worked { &meter.working_ns } else { &meter.polling_ns };
-        spent_ns.fetch_add((now - before).as_nanos() as u64, Relaxed);
     }
 }

@@ -7,7 +7,7 @@ mod node;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{bench, call, config, demo, gateway, host, keys, secret, serve, shard, up, verify};
+use commands::{bench, call, compare, config, demo, gateway, host, keys, secret, serve, shard, up, verify};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
@@ -23,9 +23,14 @@ enum Command {
     Demo(demo::Arguments),
     /// Measures a workload against the SLO.
     Bench(bench::Arguments),
+    /// Sets the reports of benchmarks side by side.
+    Compare(compare::Arguments),
     /// One of the processes that `bench` and `demo` start.
     #[command(hide = true)]
     BenchNode,
+    /// One of the processes that `bench --system` starts.
+    #[command(hide = true, subcommand)]
+    BenchPeer(bench::peers::Process),
     /// Starts a cluster of servers and memcached gateways on this machine.
     Up(up::Arguments),
     /// Runs one server of the store.
@@ -59,7 +64,9 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
+        Command::Compare(arguments) => compare::run(arguments),
         Command::BenchNode => oncue_bench::node::main(),
+        Command::BenchPeer(process) => process.run(),
         Command::Up(arguments) => up::run(arguments),
         Command::Serve(arguments) => serve::run(arguments),
         Command::Host(arguments) => host::run(arguments),

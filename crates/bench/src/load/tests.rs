@@ -5,13 +5,14 @@ use std::time::Duration;
 use oncue::{Buffer, Config, Context, Host, Outcome, Poller, Service, Sink, Time};
 use oncue_testing::wait_until;
 
-use super::Generator;
+
 use super::ledger::{Expected, Ledger, Opening};
+use super::{Answer, Generator, PeerClient, Request, Ticket};
 use crate::clock::RunClock;
 use crate::measure::{CallFigures, Class, Offer, Report, Slo, Tally};
 use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Policies, compute_method};
 use crate::payload::{ComputeRequest, Pattern};
-use crate::plan::{Plan, Size};
+use crate::plan::{Key, PRELOADED, Plan, Size};
 
 const WORKLOAD: &str = "
 name = 'test'
@@ -123,4 +124,56 @@ fn a_second_outcome_is_wrong_and_a_call_too_late_to_send_is_a_miss() {
     let calls = builder.figures(&ledger.tally());
     assert_eq!([calls.offered, calls.responses, calls.timeouts], [2, 1, 0]);
     assert_eq!([calls.wrong, calls.unresolved, calls.never_sent], [1, 1, 1]);
+}
+
+/// Gives every call the answer of the right kind and size, with its last bit flipped or not.
+struct Peer {
+    plan: Arc<Plan>,
+    flip: u8,
+}
+
+impl PeerClient for Peer {
+    fn send(&self, _sender: usize, service: usize, request: Request, ticket: Ticket) {
+        let flipped = |pattern: Pattern| {
+            let mut bytes = pattern.to_vec();
+            bytes[pattern.bytes - 1] ^= self.flip;
+            bytes
+        };
+        match request {
+            Request::Compute(request) => {
+                ticket.end(Answer::Computed(&flipped(ComputeRequest::answer(&request).unwrap().1)))
+            }
+            _ => {
+                let value = flipped(self.plan.value(Key::new(service, 0, 0), PRELOADED));
+                ticket.end(Answer::Found { value: &value, flags: PRELOADED, version: 0 })
+            }
+        }
+    }
+
+    fn poll(&self, _core: usize) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_peer_that_flips_one_bit_is_caught() {
+    let cache = "[{ name = 'notes', kind = 'cache', calls_per_page = 1, keys_per_server = 1, value_bytes = 9 }, {";
+    for flip in [0, 1] {
+        let Builder { clock, node, mut spec, plan, .. } = Builder::new(any_port());
+        let plan = Arc::new(Plan::new(WORKLOAD.replace("[{", cache).parse().unwrap(), plan.size));
+        spec.builders = vec![any_port().ip()];
+        let peer: Arc<dyn PeerClient> = Arc::new(Peer { plan: plan.clone(), flip });
+        let generator = Generator::for_peer(plan.clone(), clock.clone(), &node, &spec, &peer);
+        let generator = generator.unwrap();
+        let figures = || {
+            let tally = generator.ledger.tally();
+            Report::new(&plan, Slo::default(), <_>::default(), &tally, <_>::default()).calls
+        };
+        clock.start_at(oncue::now());
+        wait_until("calls are answered", || {
+            (0..100).for_each(|_| _ = generator.poll(0, oncue::now()));
+            figures().responses >= 100
+        });
+        assert_eq!(figures().wrong, u64::from(flip) * figures().responses);
+    }
 }

@@ -20,7 +20,8 @@ impl Report {
         let (setting, calls) = (&self.setting, &self.calls);
         writeln!(
             out,
-            "{} on a {}: {} × {} {} cores, {} × builder, {}, seed {}",
+            "{}, {} on a {}: {} × {} {} cores, {} × builder, {}, seed {}",
+            style(setting.system).bold(),
             style(&self.workload).bold(),
             setting.rig,
             setting.servers,
@@ -75,21 +76,26 @@ impl Report {
     fn write_resources(&self, out: &mut Formatter) -> Result {
         let servers = &self.servers;
         let percent = |share: f64| format!("{:.1}%", share * 100.0);
+        let if_measured = |field, text: String| {
+            if servers.not_measured.contains(&field) { String::new() } else { text }
+        };
+        let stalled =
+            if_measured("stall_share", format!(", {} stalled", percent(servers.stall_share)));
         writeln!(
             out,
-            "\nCPU    {} handlers, {} transport, {} polling, {} stalled",
+            "\nCPU    {} handlers, {} transport, {} polling{stalled}",
             percent(servers.cpu.handlers),
             percent(servers.cpu.transport),
             percent(servers.cpu.polling),
-            percent(servers.stall_share),
         )?;
         if let Some(share) = servers.steal_share.filter(|&share| share >= 0.005) {
             writeln!(out, "       the hypervisor took {} of this machine's time", percent(share))?;
         }
         if self.setting.shaped {
             let (inward, outward) = (percent(servers.link.inward), percent(servers.link.outward));
-            let drops =
-                format!("{} at ports, {} at sockets", servers.port_drops, servers.socket_drops);
+            let sockets =
+                if_measured("socket_drops", format!(", {} at sockets", servers.socket_drops));
+            let drops = format!("{} at ports{sockets}", servers.port_drops);
             writeln!(out, "Link   {inward} in, {outward} out; packets dropped: {drops}")?;
         }
         match servers.write_gap_max_ms {

@@ -60,7 +60,7 @@ pub(super) fn start_store(
     let workers = (0..services.len()).map(|index| Worker::new(plan, clock, index, server.index));
     let workers: Vec<_> = workers.collect();
     config.read_hook =
-        Some(Arc::new(move |order| workers[(order >> 32) as usize].spin(order as u32)));
+        Some(Arc::new(move |order| _ = workers[(order >> 32) as usize].spin(order as u32)));
 
     let plan = plan.clone();
     config.preload = Some(Arc::new(move |cache, shard, store| {

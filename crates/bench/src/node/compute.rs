@@ -34,17 +34,18 @@ impl Worker {
     }
 
     /// Uses that much of a core. Time for which the core is taken away does not count as work.
-    pub fn spin(&self, work_ns: u32) {
+    /// Returns the work that it did, which an event may have multiplied.
+    pub fn spin(&self, work_ns: u32) -> u64 {
         let on = self.slowdowns.iter().filter(|(window, _)| window.contains(self.clock.now_ns()));
-        let mut left_ns = on
-            .fold(f64::from(work_ns.min(self.work_ns_max)), |work_ns, (_, factor)| work_ns * factor)
-            as u64;
-        let mut before_ns = oncue::now().as_nanos();
+        let asked_ns = f64::from(work_ns.min(self.work_ns_max));
+        let work_ns = on.fold(asked_ns, |work_ns, (_, factor)| work_ns * factor) as u64;
+        let (mut left_ns, mut before_ns) = (work_ns, oncue::now().as_nanos());
         while left_ns > 0 {
             let now_ns = oncue::now().as_nanos();
             left_ns = left_ns.saturating_sub((now_ns - before_ns).min(SPIN_STEP_NS_MAX));
             before_ns = now_ns;
         }
+        work_ns
     }
 }
 

@@ -100,6 +100,8 @@ pub(crate) struct Status {
     /// On a builder's last one.
     pub(crate) tally: Option<Tally>,
     pub(crate) write_gap_max_ns: Option<u64>,
+    /// On the last one of a peer's server, whose memory is that of other processes.
+    pub(crate) rss_bytes: Option<u64>,
     /// On the last one.
     pub(crate) timeline: ServerTimeline,
 }

@@ -38,6 +38,9 @@ impl Fleet {
     ) -> Result<Self> {
         let (running, visit) = running.unzip();
         let (network, scratch) = (network(&plan, layout, options)?, Scratch::new()?);
+        if options.peer.is_some() {
+            network.tune_tcp()?;
+        }
         let seats = || layout.seats.iter().zip(network.nodes());
         let servers = seats().filter(|(seat, _)| seat.holds_replicas);
         let servers: Vec<_> = servers.map(|(_, node)| SocketAddr::new(node.ip(), PORT)).collect();

@@ -2,7 +2,7 @@
 
 use crate::node::{CoreSpec, SHARED_CORE_WAIT_MAX};
 use crate::plan::{REPLICAS, Size};
-use crate::workload::{Effect, Workload};
+use crate::workload::Workload;
 
 const CLUSTER_SERVER_CORES: usize = 2;
 const CLUSTER_SERVERS_DEFAULT: usize = 8;
@@ -74,7 +74,7 @@ impl Layout {
         let crowd = Seat {
             page_weight: 1,
             builders: builders.min(SLICE_BUILDERS_MAX),
-            incast_senders: incast_senders(workload),
+            incast_senders: workload.incast_senders(),
             ..allotter.seat(usable.len().saturating_sub(cores + (usable.len() / 10).max(1)).max(1))
         };
         let seats = vec![server, stand_in.clone(), stand_in, crowd];
@@ -115,7 +115,7 @@ impl Layout {
         let page_weight = usize::from(is_colocated);
         let server = |_| Seat { holds_replicas: true, page_weight, ..allotter.seat(cores) };
         let mut seats: Vec<_> = (0..servers).map(server).collect();
-        if let incast_senders @ 1.. = incast_senders(workload) {
+        if let incast_senders @ 1.. = workload.incast_senders() {
             seats.push(Seat { incast_senders, ..allotter.seat(left / 2) });
             left -= left / 2;
         }
@@ -164,15 +164,6 @@ usable.len()
         }
         Self { size, seats, spare_cores: allotter.0.unwrap_or_else(|| usable.to_vec()), notes }
     }
-}
-
-/// The same extra hosts make every incast.
-fn incast_senders(workload: &Workload) -> usize {
-    let senders = workload.events.iter().map(|event| match &event.effect {
-        Effect::Incast(incast) => incast.senders,
-        _ => 0,
-    });
-    senders.max().unwrap_or(0)
 }
 
 #[cfg(test)]

@@ -27,7 +27,6 @@ const NOT_MEASURED_OF_PEERS: &[&str] = &[
     "core_moves_per_second",
     "stall_share",
     "socket_drops",
-    "server_rss_mb",
     "server_counters",
     "builder_counters",
 ];
@@ -82,7 +81,10 @@ impl Fleet {
     }
 
     fn server_rss_bytes_max(&self, visited: Option<&Visited>) -> u64 {
-        let own = self.servers().map(|server| server.with_process(Process::peak_rss_bytes));
+        let own = self.servers().map(|server| {
+            let of_peer = server.status(|status| status.rss_bytes);
+            of_peer.unwrap_or_else(|| server.with_process(Process::peak_rss_bytes))
+        });
         own.chain(visited.map(|visited| visited.rss_bytes_max)).max().unwrap_or(0)
     }
 

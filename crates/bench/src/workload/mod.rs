@@ -115,6 +115,15 @@ pub struct Compute {
 }
 
 impl Workload {
+    /// The extra hosts that make its incasts. The same ones make them all.
+    pub fn incast_senders(&self) -> usize {
+        let senders = self.events.iter().map(|event| match &event.effect {
+            Effect::Incast(incast) => incast.senders,
+            _ => 0,
+        });
+        senders.max().unwrap_or(0)
+    }
+
     /// The calls of one page, when no surge is on.
     pub fn calls_per_page(&self) -> f64 {
         self.services.iter().map(|service| service.calls_per_page).sum()

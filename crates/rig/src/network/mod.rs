@@ -13,6 +13,7 @@ mod faults;
 pub(crate) mod namespace;
 mod node;
 mod switch;
+mod tcp;
 mod tool;
 
 use std::os::linux::net::SocketAddrExt;
@@ -105,6 +106,12 @@ impl Network {
             Medium::Shaped(_) => None,
             Medium::Loopback { fallback_reason, .. } => fallback_reason.as_deref(),
         }
+    }
+
+    /// Sets TCP up as a datacenter would. On loopback the settings are the machine's, and stay.
+    pub fn tune_tcp(&self) -> Result<()> {
+        let mut own = self.nodes.iter().filter(|node| node.namespace().is_some());
+        own.try_for_each(|node| node.enter(tcp::tune)?)
     }
 
     /// Cuts each of these nodes off from all others, as well as any that are cut off already.

@@ -1,5 +1,6 @@
 //! `oncue bench`: measures a workload against the SLO.
 
+pub(crate) mod peers;
 mod screen;
 
 use std::fs;
@@ -15,7 +16,10 @@ use oncue_bench::run::{self, Observer, Options, Rig};
 use oncue_bench::workload::{Portion, Workload};
 use oncue_rig::{ClusterFile, Launch};
 use oncue_sim::{Balance, Costs};
+use peers::System;
 use screen::Screen;
+
+use super::compare::write;
 
 /// The flags of `oncue bench`.
 #[derive(Args)]
@@ -28,6 +32,9 @@ pub(crate) struct Arguments {
     /// Writes the whole report to this file.
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// Writes the report to this file as a page with pictures, which needs no network.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
     /// How many servers run. [default: on a cluster as many as fit, up to 8; simulated, all]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
@@ -57,7 +64,7 @@ pub(crate) struct Arguments {
     /// Searches over the page rate to within 3%, and reports the last run that held.
     #[arg(long)]
     find_capacity: bool,
-    /// What to measure.
+    /// What to measure. The peers run on a slice only.
     #[arg(long, default_value = "oncue")]
     system: System,
     /// How receivers rank their grants: cpu, size, size-early or none.
@@ -88,13 +95,6 @@ enum On {
     Cluster,
     /// The whole fleet, simulated.
     Sim,
-}
-
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum System {
-    Oncue,
-    Grpc,
-    Memcached,
 }
 
 fn positive(text: &str) -> Result<f64, &'static str> {
@@ -139,7 +139,7 @@ impl Arguments {
             prefix: self.prefix,
             lending: self.cores,
             attached: self.attached,
-            ..Options::new(rig, node_command()?)
+            ..self.system.options(rig)?
         })
     }
 
@@ -165,13 +165,10 @@ impl Arguments {
 /// Runs `oncue bench`. It succeeds if it made a measurement, whether or not the SLO held.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let workload = arguments.workload()?;
-    ensure!(
-        arguments.system == System::Oncue,
-        "no driver for that system is built yet; use --system oncue"
-    );
+    arguments.system.check(&workload, matches!(arguments.on, On::Slice))?;
     arguments.cluster.iter().try_for_each(|path| enter_namespace_of(path))?;
     // A path that cannot be written should not cost a whole run.
-    arguments.json.iter().try_for_each(|path| write(path, String::new()))?;
+    arguments.json.iter().chain(&arguments.html).try_for_each(|path| write(path, String::new()))?;
     let report = match arguments.on {
         On::Slice | On::Cluster => {
             measure(&workload, &arguments.options()?, arguments.find_capacity)?
@@ -185,6 +182,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     };
     if let Some(path) = &arguments.json {
         write(path, serde_json::to_string_pretty(&report.to_json())? + "\n")?;
+    }
+    if let Some(path) = &arguments.html {
+        let mut run: oncue_charts::Run = serde_json::from_value(report.to_json())?;
+        run.name = report.setting.system.into();
+        write(path, oncue_charts::report_page(&run)?)?;
     }
     println!("{report}");
     Ok(())
@@ -207,10 +209,6 @@ fn enter_namespace_of(cluster: &Path) -> Result<()> {
         .arg(std::env::current_exe()?)
         .args(std::env::args_os().skip(1));
     Err(again.exec()).context("cannot run `ip`; install iproute2")
-}
-
-fn write(path: &Path, text: String) -> Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}; change --json", path.display()))
 }
 
 /// Makes one run or a search, with its progress on the screen, and cleans up also on a signal.
