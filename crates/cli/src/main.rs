@@ -7,7 +7,9 @@ mod node;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{bench, call, compare, config, demo, gateway, host, keys, secret, serve, shard, up, verify};
+use commands::{
+    bench, call, compare, config, demo, gateway, host, keys, secret, serve, shard, up, verify,
+};
 
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]

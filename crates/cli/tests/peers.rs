@@ -84,7 +84,7 @@ fn grpc_takes_the_same_load_as_oncue() {
 
 #[test]
 fn memcached_takes_the_same_load_as_oncue() {
-    if require(Need::Memcached) {
+    if require(Need::Memccapable) {
         assert_takes_the_same_load_as_oncue("memcached", CACHES);
     }
 }
@@ -97,8 +97,14 @@ fn pages_stand_alone_and_call_a_simulation_one() {
     assert!(table.contains("r (simulated)") && table.contains("again (simulated)"), "{table}");
     for name in ["r.html", "both.html", "both.svg"] {
         let text = folder.read(name).replace("xmlns=\"http://www.w3.org/2000/svg\"", "");
-        assert!(["http", "<script", "<small>"].iter().all(|banned| !text.contains(banned)), "{name}");
+        assert!(
+            ["http", "<script", "<small>"].iter().all(|banned| !text.contains(banned)),
+            "{name}"
+        );
         let mut pictures = text.split("<svg").skip(1).peekable();
-        assert!(pictures.peek().is_some() && pictures.all(|it| it.contains("(simulated)")), "{name}");
+        assert!(
+            pictures.peek().is_some() && pictures.all(|it| it.contains("(simulated)")),
+            "{name}"
+        );
     }
 }

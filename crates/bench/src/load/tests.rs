@@ -5,7 +5,6 @@ use std::time::Duration;
 use oncue::{Buffer, Config, Context, Host, Outcome, Poller, Service, Sink, Time};
 use oncue_testing::wait_until;
 
-
 use super::ledger::{Expected, Ledger, Opening};
 use super::{Answer, Generator, PeerClient, Request, Ticket};
 use crate::clock::RunClock;
