@@ -41,6 +41,8 @@ macro_rules! with_counters {
             deflected,
             /// Requests refused once they were whole.
             refused_whole,
+            /// Reads refused because their responses would have waited long for the outgoing link.
+            refused_responses,
             /// Requests, calls and sessions turned away because a table, or their peer's share of it, was full.
             turned_away,
             /// Requests refused because their peer keeps sending nothing for its grants.
@@ -57,6 +59,8 @@ macro_rules! with_counters {
             unanswered,
             /// Calls refused by their own caller, because their servers have been overloaded for a while.
             shed,
+            /// Calls that waited at their caller until its port had room for their responses.
+            held,
             /// Probes sent for attempts that made no progress.
             probes,
             /// Ranges of bytes asked for again.

@@ -21,6 +21,13 @@ const INCAST_SENDERS: usize = 500;
 /// What a lone announcement takes in that buffer, from the Ethernet header to the trailer.
 pub(crate) const ANNOUNCEMENT_WIRE_BYTES: usize = 164;
 
+/// What a packet of a message's bytes takes besides them.
+const DATA_OVERHEAD_BYTES: u32 = 117;
+
+/// An announcement is held for at most this share of the longest wait. It is over one because those
+/// bytes are still at their sender, and once granted they wait little more.
+pub(crate) const HELD_WAIT_SHARE: f32 = 1.3;
+
 /// The protocol's settings. Every host of a fleet should use the same ones.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -62,6 +69,11 @@ impl Settings {
         Duration::from_nanos((f64::from(bytes) * 8.0 / self.link_gbit) as u64)
     }
 
+    /// The same for `bytes` of a message, with the headers of the packets that they fill.
+    pub(crate) fn wire_time(&self, bytes: u32) -> Duration {
+        self.transfer_time(bytes + bytes.div_ceil(self.mtu as u32) * DATA_OVERHEAD_BYTES)
+    }
+
     /// The part of the port's buffer for granted bytes: how far grants may run ahead of the link.
     pub(crate) fn granted_burst_bytes(&self) -> u32 {
         (self.port_buffer_bytes / 4).clamp(16 << 10, 1 << 28) as u32
@@ -70,6 +82,12 @@ impl Settings {
     /// The rest of the port's buffer, for bytes that come without a grant of their own.
     pub(crate) fn unscheduled_bytes_max(&self) -> u32 {
         3 * self.granted_burst_bytes()
+    }
+
+    /// The responses that open calls may be expected to bring. The rest of the port's buffer is for
+    /// those that turn out larger.
+    pub(crate) fn expected_bytes_max(&self) -> u32 {
+        5 * self.granted_burst_bytes() / 2
     }
 
     /// The prefix that any sender may use toward a service with no queue.

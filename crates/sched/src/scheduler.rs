@@ -11,6 +11,7 @@ use crate::Lending;
 use crate::cost::Cost;
 use crate::directory::{Describe, Directory};
 use crate::ledger::Ledger;
+use crate::rhythm::MERGE_WINDOW;
 use crate::shares::{fixed_pools, shares};
 
 /// A prediction divides by the cores, so they never reach zero.
@@ -149,9 +150,7 @@ impl Scheduler {
         if behind == Commitment::Announced {
             backlog_ns += self.ledger.backlog_ns(service, Commitment::Announced);
         }
-        // A request starts when one core is free, not when all are.
-        let start_ns =
-            |work_ns: f32, cores: f32| (work_ns - (cores.ceil() - 1.0) * cost_ns) / cores;
+        let start_ns = |work_ns, cores| start_ns(work_ns, cores, cost_ns);
         let mut latest_ns = start_ns(backlog_ns, self.cores[service].get());
         if self.lending == Lending::Lent && latest_ns > 0.0 {
             let work_ns = backlog_ns + self.interleaved_ns(service, backlog_ns);
@@ -186,6 +185,16 @@ impl Workers for Scheduler {
         self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind)
     }
 
+    fn shared_start_in(&self, target: Target) -> Duration {
+        let cost = self.cost(target);
+        if self.lending == Lending::Fixed || cost <= MERGE_WINDOW {
+            return Duration::ZERO;
+        }
+        let backlog_ns = |service| self.ledger.backlog_ns(service, Commitment::Committed);
+        let work_ns = (0..self.shares.len()).map(backlog_ns).sum();
+        Duration::from_nanos(start_ns(work_ns, self.capacity.get(), cost.as_nanos() as f32) as u64)
+    }
+
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
@@ -200,4 +209,9 @@ impl Workers for Scheduler {
             -(claim.cost_ns as i64),
         );
     }
+}
+
+/// A request starts when one core is free, not when all are.
+fn start_ns(work_ns: f32, cores: f32, cost_ns: f32) -> f32 {
+    (work_ns - (cores.ceil() - 1.0) * cost_ns) / cores
 }

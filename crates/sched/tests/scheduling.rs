@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use oncue_proto::{Commitment, MethodId, Target, Time, Workers};
-use oncue_sched::{Lending, MethodSpec, Picker, Reviewer, Scheduler, ServiceSpec};
+use oncue_sched::{Lending, MethodSpec, Picker, Queue, Reviewer, Scheduler, ServiceSpec};
 
 const COST: Duration = Duration::from_micros(100);
 
@@ -86,4 +86,20 @@ fn a_core_divides_its_time_by_the_shares_whatever_requests_cost() {
         used[service] += costs[service];
     }
     assert!((used[0].div_duration_f64(used[1]) - 3.0).abs() < 0.05, "{used:?}");
+}
+
+#[test]
+fn long_requests_run_oldest_first_until_one_is_overdue() {
+    let (scheduler, [big, small]) = scheduler(Lending::Lent);
+    let mut picker = Picker::new(&scheduler, 0);
+    picker.charge(big.service, COST);
+    let at = |micros| Time::ZERO + Duration::from_micros(micros);
+    let first_at = |micros| {
+        let mut queue = Queue::new(2);
+        for (since_us, target) in [(0, big), (10, small)] {
+            queue.push(at(since_us), scheduler.claim(0, target, Commitment::Committed), |it| it);
+        }
+        queue.pop(queue.choose(at(micros), picker.order()).unwrap()).unwrap().target
+    };
+    assert_eq!([first_at(100), first_at(400)], [big, small]);
 }

@@ -37,6 +37,8 @@ struct Core<'a> {
     picker: Picker,
     /// A lane whose core needs help with its queue.
     helping: Option<usize>,
+    /// Whether its last turn was long, and it has not looked round since.
+    was_away: bool,
     last_service: Option<usize>,
     /// The guests that this core was taken back from in the middle of a handler.
     owed_guests: Vec<(usize, Unfinished)>,
@@ -83,6 +85,7 @@ impl<'a> Core<'a> {
             transmit: Transmit::default(),
             picker: Picker::new(&shared.scheduler, index),
             helping: None,
+            was_away: false,
             last_service: None,
             owed_guests: Vec::new(),
             urgent_lanes: 0,

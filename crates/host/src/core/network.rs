@@ -35,12 +35,23 @@ impl Core<'_> {
             had_work |= self.attend(lane);
         }
         let is_busy = had_work || !self.shared.lanes[self.home].queue.is_empty();
-        let watch = if is_busy { BUSY_WATCH } else { IDLE_WATCH };
+        let was_away = std::mem::take(&mut self.was_away);
+        if was_away {
+            self.helping = self.eldest_queue(now);
+        }
+        let watch = if is_busy && !was_away { BUSY_WATCH } else { IDLE_WATCH };
         if now - self.network.scanned_at >= watch.every {
             self.network.scanned_at = now;
             had_work |= self.look_round(now, watch);
         }
         had_work
+    }
+
+    /// The lane whose queue has waited longest. Long requests would otherwise be at the mercy of
+    /// whatever their own core has started, and beside one of them this look costs little.
+    fn eldest_queue(&self, now: Time) -> Option<usize> {
+        let times = self.shared.lanes.iter().map(|lane| lane.queue.shared_at());
+        times.zip(0..).min().filter(|&(shared_at, _)| shared_at <= now).map(|(_, lane)| lane)
     }
 
     /// Finds another lane that needs help, with its queue or with its socket and timers.

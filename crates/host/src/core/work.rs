@@ -1,6 +1,5 @@
 //! A core's turn at the handlers: queue, pick, run, answer.
 
-use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Target, Workers};
@@ -75,6 +74,7 @@ impl Core<'_> {
         // Sending the answer keeps the next request waiting too, so it is part of the cost.
         let took = self.meter.lap(Spent::Transport) - started_at;
         self.picker.charge(target.service, took);
+        self.was_away = took > MERGE_WINDOW;
         if ran {
             shared.scheduler.settle(claim, took);
         } else {
@@ -85,13 +85,15 @@ impl Core<'_> {
 
     /// Helping does not change whose turn it is: a flood must not come in by another core's queue.
     pub(super) fn pick(&mut self, may_run: impl Fn(&usize) -> bool) -> Option<Work> {
-        let own = &self.shared.lanes[self.home].queue;
-        let mut order = self.picker.order().filter(may_run);
-        let Some(lane) = self.helping else { return own.pop(order) };
-        let other = &self.shared.lanes[lane].queue;
-        let from_either = |service| other.pop(once(service)).or_else(|| own.pop(once(service)));
-        let work = order.find_map(from_either);
-        self.helping = Some(lane).filter(|_| work.is_some() && own.is_empty() && !other.is_empty());
+        let (lanes, now) = (&self.shared.lanes, self.meter.now());
+        let (own, order) = (&lanes[self.home].queue, || self.picker.order().filter(&may_run));
+        let is_behind = |&lane: &usize| lanes[lane].queue.shared_at() < own.shared_at();
+        self.helping = self.helping.filter(is_behind);
+        let Some(lane) = self.helping else { return own.pop(now, order()) };
+        let queues = [&lanes[lane].queue, own].into_iter();
+        let choices = queues.filter_map(|queue| Some((queue.choose(now, order())?, queue)));
+        let work = choices.min_by_key(|&(choice, _)| choice).and_then(|it| it.1.pop(now, order()));
+        self.helping = self.helping.filter(|_| work.is_some());
         work
     }
 

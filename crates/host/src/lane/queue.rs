@@ -1,12 +1,11 @@
 //! The requests that a lane's core has taken in, by service.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use async_task::Runnable;
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Claim, Job, Time};
-use oncue_sched::rhythm::SHARE_QUEUE_AFTER;
+use oncue_sched::Choice;
 use oncue_sync::Mutex;
 use oncue_sync::atomic::AtomicU64;
 
@@ -29,10 +28,7 @@ impl Work {
     }
 }
 
-struct Waiting {
-    by_service: Box<[VecDeque<Work>]>,
-    len: usize,
-}
+type Waiting = oncue_sched::Queue<Work>;
 
 /// Any core may take from any queue. One that finds a queue locked goes to the next.
 pub(crate) struct Queue {
@@ -43,8 +39,7 @@ pub(crate) struct Queue {
 
 impl Queue {
     pub(crate) fn new(services: usize) -> Self {
-        let by_service = (0..services).map(|_| VecDeque::new()).collect();
-        let waiting = Mutex::new(Waiting { by_service, len: 0 }).into();
+        let waiting = Mutex::new(Waiting::new(services)).into();
         Self { waiting, shared_at_ns: AtomicU64::new(Time::NEVER.as_nanos()).into() }
     }
 
@@ -61,46 +56,48 @@ impl Queue {
     pub(crate) fn push(&self, now: Time, work: Work) -> Result<(), Work> {
         let has_room = |len| len < QUEUED_MAX || matches!(work, Work::Resume { .. });
         let waiting = lock_briefly(&self.waiting, QUEUE_SPINS);
-        let Some(mut waiting) = waiting.filter(|waiting| has_room(waiting.len)) else {
+        let Some(mut waiting) = waiting.filter(|waiting| has_room(waiting.waiting())) else {
             return Err(work);
         };
-        waiting.by_service[work.claim().target.service].push_back(work);
-        waiting.len += 1;
-        if waiting.len == 1 {
-            self.shared_at_ns.store((now + SHARE_QUEUE_AFTER).as_nanos(), SeqCst);
+        let since = if let Work::Start { job, .. } = &work { job.arrived_at } else { now };
+        waiting.push(since, work, Work::claim);
+        let shared_at = waiting.shared_at();
+        if shared_at < self.shared_at() {
+            self.shared_at_ns.store(shared_at.as_nanos(), SeqCst);
         }
         Ok(())
     }
 
-    /// The oldest request of the first of `services` that has one.
-    pub(crate) fn pop(&self, mut services: impl Iterator<Item = usize>) -> Option<Work> {
-        self.take(|by_service| services.find_map(|service| by_service[service].pop_front()))
+    /// What [`Self::pop`] would take, to compare with another queue's.
+    pub(crate) fn choose(&self, now: Time, order: impl Iterator<Item = usize>) -> Option<Choice> {
+        if self.is_empty() { None } else { self.waiting.try_lock()?.choose(now, order) }
+    }
+
+    /// The request that a core should run, if it serves the services in this `order`.
+    pub(crate) fn pop(&self, now: Time, order: impl Iterator<Item = usize>) -> Option<Work> {
+        self.take(|waiting| waiting.pop(waiting.choose(now, order)?))
     }
 
     /// The oldest request of `service`, if it has waited too long or its deadline has come.
     pub(crate) fn pop_late(&self, service: usize, arrived_before: Time, now: Time) -> Option<Work> {
-        self.take(|by_service| {
-            let queue = &mut by_service[service];
+        self.take(|waiting| {
             let (position, job) =
-                queue.iter().enumerate().find_map(|(position, work)| match work {
-                    Work::Start { job, .. } => Some((position, job)),
+                waiting.of(service).enumerate().find_map(|(at, work)| match work {
+                    Work::Start { job, .. } => Some((at, job)),
                     Work::Resume { .. } => None,
                 })?;
             let is_late = job.arrived_at < arrived_before || job.deadline <= now;
-            is_late.then(|| queue.remove(position)).flatten()
+            is_late.then(|| waiting.remove(service, position)).flatten()
         })
     }
 
-    fn take(&self, choose: impl FnOnce(&mut [VecDeque<Work>]) -> Option<Work>) -> Option<Work> {
+    fn take(&self, take: impl FnOnce(&mut Waiting) -> Option<Work>) -> Option<Work> {
         if self.is_empty() {
             return None;
         }
         let mut waiting = self.waiting.try_lock()?;
-        let work = choose(&mut waiting.by_service)?;
-        waiting.len -= 1;
-        if waiting.len == 0 {
-            self.shared_at_ns.store(Time::NEVER.as_nanos(), Relaxed);
-        }
+        let work = take(&mut waiting)?;
+        self.shared_at_ns.store(waiting.shared_at().as_nanos(), Relaxed);
         Some(work)
     }
 }

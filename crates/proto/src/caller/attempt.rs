@@ -6,6 +6,7 @@ use super::origin::FirstGrant;
 use super::{Call, Caller, Route};
 use crate::credit::prefix_budget;
 use crate::message::{Inbound, Outbound};
+use crate::settings::{ANNOUNCEMENT_WIRE_BYTES, HELD_WAIT_SHARE};
 use crate::wire::Kind;
 use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
 
@@ -33,6 +34,7 @@ pub(super) struct Attempt {
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
     pub(super) is_in_line: bool,
+    pub(super) is_paced: bool,
 
     pub(super) patience: Duration,
     pub(super) progress_at: Time,
@@ -72,10 +74,13 @@ impl<T> Caller<T> {
             first_grant.bytes =
                 first_grant.bytes.min(prefix_budget(&self.settings, Duration::ZERO));
         }
+        let first_bytes = prefix_bytes as usize + ANNOUNCEMENT_WIRE_BYTES;
+        self.unbooked.add(now, first_bytes, &self.settings, &origin.link.uplink);
         let patience = origin.patience(call.method, call.deadline - now);
         // A server may hold an announcement without a word, and then it is least in need of a hedge.
         let is_held = (prefix_bytes as usize) < call.payload.len();
-        let held = (self.settings.core_wait_max + HELD_SLACK).min((call.deadline - now) / 8);
+        let held = (self.settings.core_wait_max.mul_f32(HELD_WAIT_SHARE) + HELD_SLACK)
+            .min((call.deadline - now) / 8);
         let kind = kind(call, replica, open.attempts_made);
         let key = self.attempts.insert(Attempt {
             call: call_key,
@@ -92,6 +97,7 @@ impl<T> Caller<T> {
             was_announced: false,
             is_sending: false,
             is_in_line: false,
+            is_paced: false,
             patience,
             progress_at: now,
             probe_at: now + if is_held { patience.max(held) } else { patience },
@@ -122,6 +128,9 @@ impl<T> Caller<T> {
         }
         if attempt.is_in_line {
             self.line.keys.retain(|&other| other != key);
+        }
+        if attempt.is_paced {
+            self.paced.turns.retain(|&(_, other)| other != key);
         }
         attempt
     }

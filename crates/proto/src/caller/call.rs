@@ -54,14 +54,14 @@ impl<T> Caller<T> {
         if call.replicas.routes.len() > 1 {
             call.replicas.origin.moves(call.method).earn(now);
         }
-        let Call { first_replica, cancel_id, .. } = call;
+        let cancel_id = call.cancel_id;
         let (attempts, retry_at) = (ArrayVec::new(), Time::NEVER);
         let open = OpenCall { call, token, attempts, attempts_made: 0, tried: 0, retry_at };
         let key = self.calls.insert(open);
         if let Some(cancel_id) = cancel_id {
             self.key_of_cancel_id.insert(cancel_id, key);
         }
-        self.open_attempt(now, key, first_replica);
+        self.open_or_hold(now, key);
     }
 
     fn ping_silent_replicas(&mut self, now: Time, call: &Call) {
@@ -76,6 +76,9 @@ impl<T> Caller<T> {
     pub(super) fn end(&mut self, key: usize, ending: Ending) {
         while let Some(&attempt) = self.calls[key].attempts.last() {
             self.abandon_attempt(attempt);
+        }
+        if self.calls[key].attempts_made == 0 {
+            self.stop_holding(key);
         }
         self.timers.cancel(key);
         let open = self.calls.remove(key);

@@ -1,18 +1,23 @@
 //! Grants for responses. A page's responses are an incast too, so they share the link's budget.
 
+use std::collections::VecDeque;
+
 use super::Caller;
 use crate::Time;
 use crate::credit::RECONSIDER_AFTER;
 
-/// Attempts whose responses want a grant, first come first served.
+/// What waits for room on the link, first come first served.
 pub(super) struct Line {
+    /// Attempts whose responses want a grant.
     pub(super) keys: Vec<usize>,
+    /// Calls that have not been sent.
+    pub(super) held: VecDeque<usize>,
     pub(super) reconsider_at: Time,
 }
 
 impl Default for Line {
     fn default() -> Self {
-        Self { keys: Vec::new(), reconsider_at: Time::NEVER }
+        Self { keys: Vec::new(), held: VecDeque::new(), reconsider_at: Time::NEVER }
     }
 }
 
@@ -31,9 +36,10 @@ impl<T> Caller<T> {
         }
         let mut keys = std::mem::take(&mut self.line.keys);
         keys.retain(|&key| !self.try_grant(now, key));
-        self.line.reconsider_at =
-            if keys.is_empty() { Time::NEVER } else { now + RECONSIDER_AFTER };
         self.line.keys = keys;
+        self.open_held(now);
+        let is_empty = self.line.keys.is_empty() && self.line.held.is_empty();
+        self.line.reconsider_at = if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
     }
 
     fn try_grant(&mut self, now: Time, key: usize) -> bool {

@@ -9,7 +9,9 @@ mod attempt;
 mod call;
 mod extras;
 mod grant;
+mod hold;
 mod origin;
+mod pace;
 mod receive;
 mod replicas;
 mod route;
@@ -30,9 +32,11 @@ use self::attempt::Attempt;
 use self::call::OpenCall;
 use self::grant::Line;
 pub use self::origin::Origin;
+use self::pace::Paced;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
 pub use self::route::Route;
 use self::session::Sessions;
+use crate::credit::Unbooked;
 use crate::support::Timers;
 use crate::{Arrival, Buffer, Counters, Machine, MethodId, Settings, Status, Time, Transmit};
 
@@ -95,6 +99,8 @@ pub struct Caller<T> {
     /// One for each call, never later than the first thing that it has due.
     timers: Timers,
     line: Line,
+    paced: Paced,
+    unbooked: Unbooked,
     endings: VecDeque<(T, Ending)>,
     counters: Counters,
 }
@@ -113,6 +119,8 @@ impl<T> Caller<T> {
             key_of_cancel_id: FxHashMap::default(),
             timers: Timers::default(),
             line: Line::default(),
+            paced: Paced::default(),
+            unbooked: Unbooked::default(),
             endings: VecDeque::new(),
             counters: Counters::default(),
         }
@@ -152,11 +160,16 @@ impl<T> Machine for Caller<T> {
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         self.grant(now);
+        self.send_paced(now);
         self.pack(now, transmit)
     }
 
     fn due_at(&self) -> Time {
-        self.timers.next().min(self.line.reconsider_at).min(self.sessions.due_at())
+        self.timers
+            .next()
+            .min(self.line.reconsider_at)
+            .min(self.sessions.due_at())
+            .min(self.paced.due_at)
     }
 
     fn counters(&self) -> Counters {

@@ -2,17 +2,26 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use super::extras::{Extras, Moves};
 use super::shedding::Shedding;
 use super::table::Table;
-use crate::{Downlink, MethodId, Settings};
+use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
+use crate::{Downlink, MethodId, Settings, Time};
 
 /// The least first grant: an error message or a small value never waits for another.
 const FIRST_GRANT_BYTES_MIN: u32 = 512;
+
+/// Open calls may be waiting on slow handlers or dead servers. So even with no room, calls go out
+/// at this fraction of the link's speed, in bursts of up to this long.
+const TRICKLE_SLOWDOWN: u32 = 4;
+const TRICKLE_BURST: Duration = Duration::from_micros(50);
+
+/// The mean response is that of about this many.
+const MEAN_RESPONSES: u32 = 64;
 
 const PATIENCE_MIN_NS: u32 = 750_000;
 const PATIENCE_MAX_NS: u32 = 2_000_000_000;
@@ -21,6 +30,8 @@ const PATIENCE_MAX_NS: u32 = 2_000_000_000;
 struct Estimate {
     /// The mean response. Zero until one has come.
     response_bytes: AtomicU32,
+    /// How many have come, up to [`MEAN_RESPONSES`].
+    responses: AtomicU32,
     /// How long a healthy server can stay quiet about one call: about the 99.9th percentile.
     patience_ns: AtomicU32,
     /// Each method has its own, so that a flood of one leaves the others theirs.
@@ -40,9 +51,10 @@ pub(super) struct FirstGrant {
 pub struct Origin {
     pub(super) source: Option<IpAddr>,
     pub(super) link: Arc<Downlink>,
-    unscheduled_bytes_max: u32,
+    settings: Settings,
     /// What the first grants of open calls are expected to bring.
     unscheduled_bytes: AtomicU32,
+    trickled_until_ns: AtomicU64,
     estimates: Table<Estimate, 32>,
 }
 
@@ -53,8 +65,9 @@ impl Origin {
         Self {
             source,
             link,
-            unscheduled_bytes_max: settings.unscheduled_bytes_max(),
+            settings: *settings,
             unscheduled_bytes: AtomicU32::new(0),
+            trickled_until_ns: AtomicU64::new(0),
             estimates: Table::default(),
         }
     }
@@ -64,15 +77,48 @@ impl Origin {
         self.unscheduled_bytes.load(Relaxed) + self.link.granted_bytes()
     }
 
+    /// Whether the method's responses are too small to be worth holding a call for.
+    pub(super) fn expects_little(&self, method: MethodId) -> bool {
+        (1..=FIRST_GRANT_BYTES_MIN).contains(&self.estimate(method).response_bytes.load(Relaxed))
+            || !self.settings.grants.policy().is_scheduled()
+    }
+
+    /// Whether one more call may be sent now.
+    pub(super) fn admits(&self, now: Time, method: MethodId) -> bool {
+        if self.credit_held_bytes() < self.settings.expected_bytes_max() {
+            return true;
+        }
+        let time = TRICKLE_SLOWDOWN * self.settings.transfer_time(self.first_grant(method).charge);
+        let extend = |until_ns| {
+            let from = Time::from_nanos(until_ns).max(now - TRICKLE_BURST);
+            (from <= now).then(|| (from + time).as_nanos())
+        };
+        self.trickled_until_ns.fetch_update(Relaxed, Relaxed, extend).is_ok()
+    }
+
     /// Most responses are far smaller than their grant, so each is charged its method's mean.
     /// That lets 300 calls each be granted several packets out of a budget of one packet each.
-    pub(super) fn take_first_grant(&self, method: MethodId) -> FirstGrant {
-        let free = self.unscheduled_bytes_max.saturating_sub(self.unscheduled_bytes.load(Relaxed));
-        let bytes = (free / 8).min(self.link.window_bytes()).max(FIRST_GRANT_BYTES_MIN);
-        let charge = match self.estimate(method).response_bytes.load(Relaxed) {
-            0 => bytes,
-            mean => mean.min(bytes),
+    fn first_grant(&self, method: MethodId) -> FirstGrant {
+        let expected = self.unscheduled_bytes.load(Relaxed);
+        let grant = |budget: u32, least: u32| {
+            (budget.saturating_sub(expected) / 8).min(self.link.window_bytes()).max(least)
         };
+        let (bytes, charge) = match self.estimate(method).response_bytes.load(Relaxed) {
+            // Until one has come, each is charged in full, and they leave room for other methods.
+            0 => {
+                let bytes = grant(self.settings.granted_burst_bytes(), FIRST_GRANT_BYTES_MIN);
+                (bytes, bytes)
+            }
+            mean => {
+                let bytes = grant(self.settings.unscheduled_bytes_max(), FIRST_GRANT_BYTES_MIN);
+                (bytes, mean.min(bytes))
+            }
+        };
+        FirstGrant { bytes, charge: charge + ANNOUNCEMENT_WIRE_BYTES as u32 }
+    }
+
+    pub(super) fn take_first_grant(&self, method: MethodId) -> FirstGrant {
+        let FirstGrant { bytes, charge } = self.first_grant(method);
         self.unscheduled_bytes.fetch_add(charge, Relaxed);
         FirstGrant { bytes, charge }
     }
@@ -91,12 +137,11 @@ impl Origin {
 
     /// Racing updates lose a sample, which is harmless.
     pub(super) fn learn_size(&self, method: MethodId, size: u32) {
-        let mean_bytes = &self.estimate(method).response_bytes;
-        let mean = match mean_bytes.load(Relaxed) {
-            0 => size,
-            mean => (mean * 15 + size) / 16,
-        };
-        mean_bytes.store(mean.max(1), Relaxed);
+        let Estimate { response_bytes, responses, .. } = self.estimate(method);
+        let count = |seen| (seen < MEAN_RESPONSES).then_some(seen + 1);
+        let (Ok(seen) | Err(seen)) = responses.fetch_update(Relaxed, Relaxed, count);
+        let mean = (response_bytes.load(Relaxed) * seen + size + seen / 2) / (seen + 1);
+        response_bytes.store(mean.max(1), Relaxed);
     }
 
     /// Learns from a response that came `waited` after the last sign of progress, on an attempt

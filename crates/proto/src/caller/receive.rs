@@ -62,9 +62,10 @@ impl<T> Caller<T> {
         let attempt = &mut self.attempts[key];
         match frame {
             _ if !attempt.was_announced => {}
-            Frame::Grant { limit, .. } if attempt.request.grant(limit) => {
-                self.note_progress(now, key);
-                self.send(key);
+            Frame::Grant { limit, .. } => {
+                if let bytes @ 1.. = attempt.request.grant(limit) {
+                    self.send_granted(now, key, bytes);
+                }
             }
             // The request was there before the probe was.
             Frame::Running { .. } => attempt.may_be_repaired = false,

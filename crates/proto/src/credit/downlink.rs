@@ -7,6 +7,7 @@ use crossbeam_utils::CachePadded;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 
 use super::Rank;
+use super::uplink::Uplink;
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::{Settings, Time};
 
@@ -50,6 +51,8 @@ pub struct Downlink {
     bidders: AtomicU64,
     bids: Box<[CachePadded<Bid>]>,
     dropping_until_ns: AtomicU64,
+    /// The other direction of the same link.
+    pub(crate) uplink: Uplink,
 }
 
 impl Downlink {
@@ -65,6 +68,7 @@ impl Downlink {
             bidders: AtomicU64::new(0),
             bids: (0..lanes).map(|_| CachePadded::default()).collect(),
             dropping_until_ns: AtomicU64::new(0),
+            uplink: Uplink::default(),
         }
     }
 

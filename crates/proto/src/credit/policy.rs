@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// How long a request lets other services go first although its own could start it.
+const TAKES_TURNS_FOR: Duration = Duration::from_micros(600);
+
 /// The lowest rank is granted first.
 pub(crate) type Rank = u64;
 
@@ -14,6 +17,8 @@ pub(crate) struct Outlook {
     pub(crate) soonest: Duration,
     /// If it were granted after all that the service has waiting.
     pub(crate) latest: Duration,
+    /// If it took its turn behind what all services have been granted. Zero while any is flooded.
+    pub(crate) shared: Duration,
 }
 
 /// A request that wants a grant.
@@ -51,7 +56,11 @@ impl Policy for Cpu {
         // Requests that fit in their prefix need no grant, and could keep a queue just too long
         // for ever. So patience runs out with age.
         let age = now - candidate.announced_at;
-        let is_time = candidate.outlook.soonest <= candidate.whole_in + age / 4;
+        let Outlook { soonest, shared, .. } = candidate.outlook;
+        // For a while it takes its turn among all services. Otherwise a host's whole queue would
+        // fall on the one that is over its share, and be many times as long there.
+        let start = if age < TAKES_TURNS_FOR { soonest.max(shared) } else { soonest };
+        let is_time = start <= candidate.whole_in + age / 7;
         // A service that has announced a flood stands behind it, not in front of its neighbours.
         is_time.then(|| (candidate.announced_at + candidate.outlook.latest).as_nanos())
     }

@@ -19,15 +19,19 @@ impl Outbound {
         Self { size, granted: unscheduled.min(size), sent: 0, resends: ArrayVec::new() }
     }
 
+    pub(crate) fn has_begun(&self) -> bool {
+        self.sent > 0
+    }
+
     pub(crate) fn is_all_sent(&self) -> bool {
         self.sent == self.size
     }
 
-    /// Grants are cumulative, so a late or repeated one does nothing. Says if this one was news.
-    pub(crate) fn grant(&mut self, limit: u32) -> bool {
+    /// Grants are cumulative, so a late or repeated one does nothing. Returns what it adds.
+    pub(crate) fn grant(&mut self, limit: u32) -> u32 {
         let before = self.granted;
         self.granted = before.max(limit.min(self.size));
-        self.granted > before
+        self.granted - before
     }
 
     /// Sends `range` again. What was never sent goes out under its grant instead.

@@ -6,6 +6,7 @@ use super::peers::is_within_share;
 use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::message::Inbound;
+use crate::settings::HELD_WAIT_SHARE;
 use crate::wire::{Announce, Kind, Reason};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -19,6 +20,12 @@ const MEMORY_MIN: Duration = Duration::from_millis(50);
 
 /// The share of the longest wait that a prediction may use. The rest is for its error.
 const WHOLE_WAIT_SHARE: f32 = 0.8;
+
+/// The share for an announcement to a service that is flooded.
+const FLOODED_WAIT_SHARE: f32 = 0.6;
+
+/// How much less the lowest pages get than the highest.
+const PRIORITY_WAIT_SHARE: f32 = 0.15;
 
 /// A read that has another replica goes there if it would wait for more than this share of the
 /// longest wait. Even a queue that then loses half its cores is run in time.
@@ -51,11 +58,12 @@ impl Server {
         if needs_grant {
             self.link.book_unscheduled(now, prefix);
         }
-        if announce.kind == Kind::MovableRead && self.deflects(key, target) {
+        if announce.kind == Kind::MovableRead && self.deflects(now, key, target) {
             return;
         }
-        if needs_grant && self.is_hopeless(target, announce.priority) {
+        if needs_grant && self.is_hopeless(now, target, announce.priority) {
             self.counters.refused_early += 1;
+            self.floods.note_refused(now, target.service);
             return self.refuse(key);
         }
         self.hold_bytes(key, size);
@@ -91,11 +99,13 @@ impl Server {
 
         let start = now + self.workers.start_in(target, Commitment::Committed);
         self.requests[key].start_in = (start - arrived_at).max(held);
-        let latest = arrived_at + self.patience(priority).mul_f32(WHOLE_WAIT_SHARE);
+        let latest = arrived_at + self.patience(WHOLE_WAIT_SHARE, priority);
         if start > latest.min(deadline) {
             self.counters.refused_whole += 1;
+            self.floods.note_refused(now, target.service);
             return self.refuse(key);
         }
+        self.floods.note_admitted(target.service);
         let claim = self.workers.claim(self.lane, target, Commitment::Committed);
         let handle = RequestHandle { key, serial };
         self.jobs.push_back(Job {
@@ -131,8 +141,9 @@ impl Server {
     }
 
     /// Sends a read on to another replica, if it would wait long here.
-    fn deflects(&mut self, key: usize, target: Target) -> bool {
-        let start_in = self.workers.start_in(target, Commitment::Announced);
+    fn deflects(&mut self, now: Time, key: usize, target: Target) -> bool {
+        let start_in =
+            self.workers.start_in(target, Commitment::Announced) + self.link.uplink.wait(now);
         let is_long = start_in > self.settings.core_wait_max.mul_f32(MOVE_WAIT_SHARE);
         if !(is_long && self.settings.grants.policy().refuses_early()) {
             return false;
@@ -144,14 +155,19 @@ impl Server {
         true
     }
 
-    fn is_hopeless(&self, target: Target, priority: u8) -> bool {
+    fn is_hopeless(&self, now: Time, target: Target, priority: u8) -> bool {
+        let is_flooded = self.floods.has(now, target.service);
+        let share = if is_flooded { FLOODED_WAIT_SHARE } else { HELD_WAIT_SHARE };
         self.settings.grants.policy().refuses_early()
-            && self.workers.start_in(target, Commitment::Announced) > self.patience(priority)
+            && self.workers.start_in(target, Commitment::Announced) > self.patience(share, priority)
     }
 
-    /// Low priorities run out of patience first, so that every host sheds the same pages.
-    fn patience(&self, priority: u8) -> Duration {
-        self.settings.core_wait_max.mul_f32(0.75 + 0.25 * f32::from(priority) / 255.0)
+    /// A `share` of the longest wait. Low priorities run out of it first, so that every host sheds
+    /// the same pages.
+    fn patience(&self, share: f32, priority: u8) -> Duration {
+        self.settings
+            .core_wait_max
+            .mul_f32(share - PRIORITY_WAIT_SHARE * f32::from(!priority) / 255.0)
     }
 
     /// Makes the attempt's record, or turns it away if it may not have one.

@@ -6,6 +6,7 @@ use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Server, Target};
 use crate::Time;
 use crate::credit::{Candidate, Outlook, RECONSIDER_AFTER, Rank};
+use crate::settings::HELD_WAIT_SHARE;
 
 /// Each grant looks at the whole line, so it is kept short.
 const LINE_MAX: usize = 1024;
@@ -74,7 +75,10 @@ impl Server {
         }
         if !arriving.was_granted {
             // An announcement is held only briefly, or the line would be a hidden backlog.
-            self.timers.set(key, forget_at.min(now + self.settings.core_wait_max));
+            self.timers.set(
+                key,
+                forget_at.min(now + self.settings.core_wait_max.mul_f32(HELD_WAIT_SHARE)),
+            );
         }
         self.line.keys.push(key);
         self.line.reconsider_at = now;
@@ -111,6 +115,10 @@ impl Server {
         let predict = |target| Outlook {
             soonest: self.workers.start_in(target, Commitment::Committed),
             latest: self.workers.start_in(target, Commitment::Announced),
+            shared: match self.floods.has_any(now) {
+                true => Duration::ZERO,
+                false => self.workers.shared_start_in(target),
+            },
         };
         let mut outlook = |target: Target| match &mut known[target.method % 4] {
             Some((other, outlook)) if *other == target => *outlook,
@@ -185,7 +193,9 @@ impl Server {
         self.timers.set(key, forget_at);
         let arriving = self.requests[key].arriving();
         if !arriving.was_granted {
+            let service = arriving.target.service;
             self.counters.refused_early += 1;
+            self.floods.note_refused(now, service);
             return self.refuse(key);
         }
         if arriving.inbound.holds_credit() {

@@ -7,7 +7,9 @@
 
 mod admit;
 mod drain;
+mod floods;
 mod grant;
+mod outflow;
 mod peers;
 mod receive;
 mod request;
@@ -24,12 +26,14 @@ use rand::rngs::StdRng;
 use slab::Slab;
 
 pub use self::drain::Drain;
+use self::floods::Floods;
 use self::grant::Line;
 use self::request::{Request, Stage};
 use self::session::Sessions;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
 pub use self::workers::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
+use crate::credit::Unbooked;
 use crate::support::Timers;
 use crate::wire::Reason;
 use crate::{Arrival, Counters, Downlink, Machine, Settings, Time, Transmit};
@@ -47,8 +51,10 @@ pub struct Server {
     requests: Slab<Request>,
     timers: Timers,
     line: Line,
+    floods: Floods,
     jobs: VecDeque<Job>,
     held_bytes: usize,
+    unbooked: Unbooked,
     next_serial: u64,
     drain: Drain,
     counters: Counters,
@@ -75,8 +81,10 @@ impl Server {
             requests: Slab::new(),
             timers: Timers::default(),
             line: Line::default(),
+            floods: Floods::default(),
             jobs: VecDeque::new(),
             held_bytes: 0,
+            unbooked: Unbooked::default(),
             next_serial: 0,
             drain: Drain::Staying,
             counters: Counters::default(),

@@ -2,38 +2,52 @@
 
 use std::time::Duration;
 
+use super::floods::Floods;
 use super::request::{Request, Stage};
 use super::{Commitment, Drain, Server, Target, Workers};
 use crate::credit::prefix_budget;
 use crate::wire::{Frame, Packer, Reason, Report};
 use crate::{Settings, Time, Transmit};
 
+/// A read that is refused in a flood is told to stay away for this long: past a usual deadline.
+const FLOODED_RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// About what an answer takes on the link besides its body, if it shares no datagram.
+const HEADER_BYTES: usize = 100;
+
 /// Writes the report of a service's queue that rides on each answer.
 struct Reporter<'a> {
     settings: &'a Settings,
     workers: &'a dyn Workers,
+    floods: &'a Floods,
+    now: Time,
     is_dropping: bool,
+    uplink_wait: Duration,
 }
 
 impl Reporter<'_> {
     fn report(&self, start_in: Duration) -> Report {
         let pressure = if self.is_dropping { self.settings.core_wait_max } else { start_in };
         Report {
-            start_us: start_in.as_micros().try_into().unwrap_or(u16::MAX),
+            start_us: start_in.max(self.uplink_wait).as_micros().try_into().unwrap_or(u16::MAX),
             prefix_bytes: prefix_budget(self.settings, pressure) as u16,
         }
     }
 
     fn refusal(&self, attempt: u64, reason: Reason, target: Option<Target>) -> Frame {
         let start_in = |target| self.workers.start_in(target, Commitment::Announced);
-        let retry_after = target.map(start_in).unwrap_or_default();
-        Frame::Refuse { attempt, reason, retry_after, report: self.report(retry_after) }
+        let start_in = target.map(start_in).unwrap_or_default().max(self.uplink_wait);
+        let is_flooded = |it: Target| !it.is_write && self.floods.has(self.now, it.service);
+        let stays_away = reason == Reason::Busy && target.is_some_and(is_flooded);
+        let retry_after = if stays_away { FLOODED_RETRY_AFTER } else { start_in };
+        Frame::Refuse { attempt, reason, retry_after, report: self.report(start_in) }
     }
 }
 
 impl Server {
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         while let Some(session) = self.sessions.ready.next() {
+            self.refuse_stuck_responses(now, session);
             if self.pack_session(now, session, transmit) {
                 return true;
             }
@@ -46,8 +60,14 @@ impl Server {
     }
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) -> bool {
-        let is_dropping = self.link.is_dropping(now);
-        let reporter = Reporter { settings: &self.settings, workers: &*self.workers, is_dropping };
+        let reporter = Reporter {
+            settings: &self.settings,
+            workers: &*self.workers,
+            floods: &self.floods,
+            now,
+            is_dropping: self.link.is_dropping(now),
+            uplink_wait: self.link.uplink.wait(now),
+        };
         let session = &mut self.sessions[key];
         let datagram_bytes = self.settings.datagram_bytes(session.path.0);
         let mut packer = Packer::new(transmit, &mut session.header, session.path, datagram_bytes);
@@ -70,6 +90,8 @@ impl Server {
             {
                 self.tallies.count(request.target, |tally| tally.latency.record(now - from));
             }
+            let bytes = HEADER_BYTES + unscheduled_bytes(request);
+            self.unbooked.add(now, bytes, &self.settings, &self.link.uplink);
             request.is_sending =
                 !pack_request(request, &mut packer, &reporter, &mut self.counters.resends);
             if request.is_sending {
@@ -81,6 +103,14 @@ impl Server {
             self.sessions.ready.join(key);
         }
         wrote
+    }
+}
+
+/// The part of a response that is about to go under its first grant.
+fn unscheduled_bytes(request: &Request) -> usize {
+    match &request.stage {
+        Stage::Answered(it) if it.owes_reply => it.body.len().min(request.response_grant as usize),
+        _ => 0,
     }
 }
 

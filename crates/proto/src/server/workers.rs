@@ -50,6 +50,12 @@ pub trait Workers: Send + Sync {
     /// When one more request would start, behind all work that is at least as sure as `behind`.
     fn start_in(&self, target: Target, behind: Commitment) -> Duration;
 
+    /// When one more request would start behind the committed work of all services. Zero for one
+    /// that is so brief that it need not take its turn.
+    fn shared_start_in(&self, _: Target) -> Duration {
+        Duration::ZERO
+    }
+
     /// Sets aside the time that a request is expected to take.
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim;
 

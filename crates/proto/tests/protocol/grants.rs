@@ -40,8 +40,10 @@ fn a_response_of_a_few_packets_needs_no_grant_of_its_own() {
     world.run_for(micros(100));
     let page: Vec<_> =
         (0..300).map(|at| world.call(0, READ, (50, [5000, 500][1.min(at % 9)]))).collect();
-    world.run_for(micros(70));
+    // The last few are held for a round trip, until the port has room for their responses.
+    world.run_for(micros(160));
     assert!(page.iter().all(|&call| world.is_answered(call)));
+    assert_eq!(world.counters().grants, 1, "only the first contact needed one");
     assert!(world.sent[0].0 < 30, "a page's requests share datagrams");
 }
 
@@ -152,11 +154,30 @@ fn retries_stay_within_their_budget() {
     let mut world = world(Grants::Cpu, 1);
     world.host.workers.set_start_us(READ, 2000);
     for _ in 0..10_000 {
-        world.call(0, READ, (8, 8));
+        world.call(0, WRITE, (8, 8));
         world.run_for(micros(10));
     }
     world.assert_drains();
     assert!((500..=5 + 10_000 / 20).contains(&world.counters().retries));
+}
+
+#[test]
+fn a_flood_ends_retries_and_patience_until_it_is_over() {
+    let mut world = world(Grants::Cpu, 1);
+    world.host.workers.set_start_us(READ, 2000);
+    for _ in 0..1000 {
+        world.call(0, READ, (5000, 8));
+        world.run_for(micros(10));
+    }
+    assert!(world.counters().retries <= 5);
+    let mut is_held_at = |start_us, pause_us| {
+        world.host.workers.set_start_us(READ, start_us);
+        world.run_for(micros(pause_us));
+        let call = world.call_with(0, READ, (5000, 8), once);
+        world.run_for(micros(200));
+        world.records[call].ending.is_none()
+    };
+    assert_eq!([is_held_at(1000, 0), is_held_at(1000, 3000)], [false, true]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod broken_peers;
 mod faults;
 mod grants;
+mod links;
 mod moves;
 mod replays;
 mod rogue;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use oncue_proto::{
     Arrival, Call, Caller, Direction, Downlink, Machine, Server, Settings, address_of,
 };
-use oncue_sched::Scheduler;
 use oncue_sched::rhythm::{RECEIVES_A_READ, SENDS_A_VISIT};
+use oncue_sched::{Queue, Scheduler};
 use rand::Rng;
 
 use super::turns::{Spent, Step};
@@ -28,8 +28,7 @@ pub(super) struct Lane {
     pub(super) server_due_ns: u64,
     caller_due_ns: u64,
     mail: Vec<(Call, Token)>,
-    /// One for each service.
-    pub(super) queues: Vec<VecDeque<Work>>,
+    pub(super) queue: Queue<Work>,
     pub(super) server: Server,
     pub(super) caller: Caller<Token>,
 }
@@ -49,7 +48,7 @@ impl Lane {
             server_due_ns: NEVER,
             caller_due_ns: NEVER,
             mail: Vec::new(),
-            queues: scheduler.loads().map(|_| VecDeque::new()).collect(),
+            queue: Queue::new(scheduler.loads().count()),
             server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random()),
             caller: Caller::new(settings, lane as u8, random.random()),
         }
@@ -176,7 +175,7 @@ impl Host {
         }
         self.process.refresh(index);
         match half {
-            Direction::ToServer => self.process.take_jobs(self.now_ns, core, index),
+            Direction::ToServer => self.take_jobs(core, index),
             Direction::ToCaller => self.take_endings(index, surroundings),
         }
         let step_ns = surroundings.world.options.hardware.step_ns;

@@ -155,9 +155,7 @@ impl Host {
 
     fn run_store(&mut self, surroundings: &mut Surroundings) {
         let answers = self.with_server(surroundings, Server::run_replicas);
-        answers
-            .into_iter()
-            .for_each(|(ticket, answer)| self.process.resume(self.now_ns, ticket, answer));
+        answers.into_iter().for_each(|(ticket, answer)| self.resume(ticket, answer));
         self.post_calls();
     }
 

@@ -57,6 +57,8 @@ pub(super) struct Core {
     pub(super) had_work: bool,
     /// Whether it is in a request's turn, which the request is charged for.
     pub(super) is_serving: bool,
+    /// Whether its last turn was long, and it has not looked round since.
+    pub(super) was_away: bool,
     pub(super) last_service: Option<usize>,
     pub(super) urgent_lanes: u64,
     pub(super) unflushed_lanes: u64,
@@ -76,6 +78,7 @@ impl Core {
             helping: None,
             had_work: false,
             is_serving: false,
+            was_away: false,
             last_service: None,
             urgent_lanes: 0,
             unflushed_lanes: 0,
@@ -175,7 +178,7 @@ impl Host {
                 return self.drive(core, (lane, half), sends_left, surroundings);
             }
             Step::Scan => self.look_round(core),
-            Step::Pick => self.process.pick(core),
+            Step::Pick => self.pick(core),
             Step::Start(work) => return self.start(core, work, surroundings),
             Step::Answer(ticket, answer) => self.answer(core, ticket, answer),
             Step::Settle { claim, started_at, has_run } => {

@@ -90,7 +90,12 @@ impl Host {
         let (posts, state) = (&mut self.process.posts, &mut self.process.cores[core]);
         let (now_ns, is_busy) =
             (self.now_ns, state.had_work || posts[core].queued & posts[core].services != 0);
-        let watch = if is_busy { BUSY_WATCH } else { IDLE_WATCH };
+        let was_away = std::mem::take(&mut state.was_away);
+        let watch = if is_busy && !was_away { BUSY_WATCH } else { IDLE_WATCH };
+        if was_away {
+            let eldest = (0..posts.len()).min_by_key(|&lane| posts[lane].shared_at_ns);
+            state.helping = eldest.filter(|&lane| posts[lane].shared_at_ns <= now_ns);
+        }
         if now_ns < posts[core].scanned_at_ns + watch.every.as_nanos() as u64 {
             return;
         }
@@ -103,7 +108,7 @@ impl Host {
             }
             let is_left = post.busy_until_ns.is_some()
                 && next_look_ns(post.attended_at_ns, watch.left_for, wanted_ns) <= now_ns;
-            if (is_left || !is_busy) && post.shared_at_ns <= now_ns {
+            if (is_left || watch == IDLE_WATCH) && post.shared_at_ns <= now_ns {
                 state.helping.get_or_insert(lane);
             }
             if is_left {

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use oncue_proto::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
-use oncue_sched::rhythm::{MERGE_WINDOW, SHARE_QUEUE_AFTER};
+use oncue_proto::{Answer, Claim, Commitment, Job, RequestHandle, Target, Time, Workers};
+use oncue_sched::rhythm::MERGE_WINDOW;
 
 use super::turns::{Spent, Step, lanes_in};
 use super::{Host, Process, Surroundings};
-use crate::NEVER;
 
 /// Names a request that is owed an answer.
 #[derive(Clone, Copy)]
@@ -31,74 +30,18 @@ pub(super) enum Work {
 }
 
 impl Work {
-    fn target(&self) -> Target {
+    fn claim(&self) -> &Claim {
         match self {
-            Self::Start { job, .. } => job.claim.target,
-            Self::Resume { claim, .. } => claim.target,
+            Self::Start { job, .. } => &job.claim,
+            Self::Resume { claim, .. } => claim,
         }
     }
 }
 
 impl Process {
-    /// A request is queued on the core that took it in, if it may run there.
-    pub(super) fn take_jobs(&mut self, now_ns: u64, core: usize, lane: usize) {
-        self.cores[core].unflushed_lanes &= !(1 << lane);
-        while let Some(job) = self.lanes[lane].server.poll_job() {
-            let service = job.claim.target.service;
-            let is_allowed = self.posts[core].services & 1 << service != 0;
-            let core = if is_allowed {
-                core
-            } else {
-                self.scheduler.core_for(service, now_ns as usize / 64)
-            };
-            self.queue(now_ns, core, Work::Start { lane, job });
-        }
-    }
-
-    pub(super) fn resume(&mut self, now_ns: u64, ticket: Ticket, answer: Answer) {
-        let claim = self.scheduler.claim(ticket.lane, ticket.target, Commitment::Committed);
-        self.queue(now_ns, ticket.lane, Work::Resume { ticket, answer, claim });
-    }
-
-    fn queue(&mut self, now_ns: u64, lane: usize, work: Work) {
-        let (post, service) = (&mut self.posts[lane], work.target().service);
-        self.lanes[lane].queues[service].push_back(work);
-        post.queued |= 1 << service;
-        post.shared_at_ns = post.shared_at_ns.min(now_ns + SHARE_QUEUE_AFTER.as_nanos() as u64);
-    }
-
-    /// The request in a lane's queue that `core` would run first.
-    fn pop(&mut self, core: usize, lane: usize) -> Option<Work> {
-        let (post, mut order) = (&mut self.posts[lane], self.cores[core].picker.order());
-        let service = order.find(|service| post.queued & 1 << service != 0)?;
-        let queue = &mut self.lanes[lane].queues[service];
-        post.queued ^= u64::from(queue.len() == 1) << service;
-        if post.queued == 0 {
-            post.shared_at_ns = NEVER;
-        }
-        queue.pop_front()
-    }
-
-    pub(super) fn pick(&mut self, core: usize) {
-        let helped = self.cores[core].helping.take();
-        let queued = |lane: usize| self.posts[lane].queued;
-        let either = queued(core) | helped.map_or(0, queued);
-        let first = self.cores[core].picker.order().find(|service| either & 1 << service != 0);
-        let has_first = |&lane: &usize| first.is_some_and(|first| queued(lane) & 1 << first != 0);
-        let work = self.pop(core, helped.filter(has_first).unwrap_or(core));
-        let goes_on = work.is_some() && self.posts[core].queued == 0;
-        self.cores[core].helping = helped.filter(|&lane| goes_on && self.posts[lane].queued != 0);
-        let state = &mut self.cores[core];
-        let is_brief = |work: &Work| self.scheduler.cost(work.target()) <= MERGE_WINDOW;
-        let flushed_lanes =
-            if work.as_ref().is_some_and(is_brief) { 0 } else { state.unflushed_lanes };
-        state.agenda.extend(work.map(Step::Start));
-        state.unflushed_lanes &= !flushed_lanes;
-        lanes_in(flushed_lanes).for_each(|lane| self.drive_server_next(core, lane));
-    }
-
     pub(super) fn settle(&mut self, core: usize, claim: Claim, took: Duration, has_run: bool) {
         self.cores[core].is_serving = false;
+        self.cores[core].was_away = took > MERGE_WINDOW;
         self.cores[core].picker.charge(claim.target.service, took);
         if has_run {
             self.scheduler.settle(claim, took);
@@ -109,6 +52,61 @@ impl Process {
 }
 
 impl Host {
+    /// A request is queued on the core that took it in, if it may run there.
+    pub(super) fn take_jobs(&mut self, core: usize, lane: usize) {
+        self.process.cores[core].unflushed_lanes &= !(1 << lane);
+        while let Some(job) = self.process.lanes[lane].server.poll_job() {
+            let service = job.claim.target.service;
+            let is_allowed = self.process.posts[core].services & 1 << service != 0;
+            let core = if is_allowed {
+                core
+            } else {
+                self.process.scheduler.core_for(service, self.now_ns as usize / 64)
+            };
+            self.queue(job.arrived_at, core, Work::Start { lane, job });
+        }
+    }
+
+    pub(super) fn resume(&mut self, ticket: Ticket, answer: Answer) {
+        let claim = self.process.scheduler.claim(ticket.lane, ticket.target, Commitment::Committed);
+        self.queue(
+            self.clock.read(self.now_ns),
+            ticket.lane,
+            Work::Resume { ticket, answer, claim },
+        );
+    }
+
+    fn queue(&mut self, since: Time, lane: usize, work: Work) {
+        self.process.lanes[lane].queue.push(since, work, Work::claim);
+        self.post_queue(lane);
+    }
+
+    fn post_queue(&mut self, lane: usize) {
+        let (post, queue) = (&mut self.process.posts[lane], &self.process.lanes[lane].queue);
+        post.queued = queue.services().map(|service| 1 << service).sum();
+        post.shared_at_ns = self.clock.reaches(queue.shared_at());
+    }
+
+    pub(super) fn pick(&mut self, core: usize) {
+        let (process, now) = (&mut self.process, self.clock.read(self.now_ns));
+        let (posts, state) = (&process.posts, &mut process.cores[core]);
+        let is_behind = |&lane: &usize| posts[lane].shared_at_ns < posts[core].shared_at_ns;
+        state.helping = state.helping.filter(is_behind);
+        let choose = |lane: usize| {
+            Some((process.lanes[lane].queue.choose(now, state.picker.order())?, lane))
+        };
+        let best = state.helping.into_iter().chain([core]).filter_map(choose).min();
+        state.helping = state.helping.filter(|_| best.is_some());
+        let work = best.and_then(|(choice, lane)| process.lanes[lane].queue.pop(choice));
+        let is_brief = |work: &Work| process.scheduler.cost(work.claim().target) <= MERGE_WINDOW;
+        let flushed_lanes =
+            if work.as_ref().is_some_and(is_brief) { 0 } else { state.unflushed_lanes };
+        state.agenda.extend(work.map(Step::Start));
+        state.unflushed_lanes &= !flushed_lanes;
+        lanes_in(flushed_lanes).for_each(|lane| process.drive_server_next(core, lane));
+        best.into_iter().for_each(|(_, lane)| self.post_queue(lane));
+    }
+
     /// Runs a request's handler, unless it has waited too long.
     pub(super) fn start(
         &mut self,
@@ -116,7 +114,7 @@ impl Host {
         work: Work,
         surroundings: &mut Surroundings,
     ) -> Spent {
-        let (target, now) = (work.target(), self.clock.read(self.now_ns));
+        let (target, now) = (work.claim().target, self.clock.read(self.now_ns));
         let state = &mut self.process.cores[core];
         state.is_serving = true;
         let last_service = state.last_service.replace(target.service);

@@ -1,0 +1,73 @@
+//! What a host does about its own link, in both directions.
+
+use oncue_proto::{Ending, Settings};
+
+use crate::workers::{OTHER_READ, READ};
+use crate::world::{World, micros};
+
+/// Its callers have sessions, and know that `READ` answers with `response_bytes`.
+fn warm_world(clients: usize, response_bytes: usize) -> World {
+    let mut world = World::new(1, Settings::default(), clients);
+    for client in 0..clients {
+        world.call(client, READ, (8, response_bytes));
+        world.run_for(micros(1000));
+    }
+    world
+}
+
+#[test]
+fn calls_are_held_until_the_port_has_room_for_their_responses() {
+    let mut world = warm_world(1, 4000);
+    let calls: Vec<_> = (0..300).map(|_| world.call(0, READ, (8, 4000))).collect();
+    let before = world.sent[1].1;
+    world.run_for(micros(60));
+    assert!((300 << 10..=400 << 10).contains(&(world.sent[1].1 - before)));
+    world.clients[0].caller.cancel(calls[299] as u64);
+    world.assert_drains();
+    assert!(calls[..299].iter().all(|&call| world.is_answered(call)));
+    assert!(world.records[calls[299]].runs.is_empty());
+    assert!(world.counters().grants < 5, "their first grants did not have to shrink");
+}
+
+#[test]
+fn calls_to_a_dead_server_do_not_hold_the_others_for_long() {
+    let mut world = warm_world(1, 4000);
+    world.is_down = true;
+    (0..100).for_each(|_| _ = world.call(0, READ, (8, 4000)));
+    world.run_for(micros(400));
+    world.is_down = false;
+    let call = world.call(0, READ, (8, 4000));
+    world.run_for(micros(200));
+    assert!(world.is_answered(call));
+}
+
+#[test]
+fn granted_bytes_leave_no_faster_than_the_link() {
+    let slow = Settings { link_gbit: 1.0, ..Settings::default() };
+    let mut world = World::new(1, slow, 1);
+    let calls = [(); 3].map(|()| world.call(0, READ, (30_000, 8)));
+    world.run_for(micros(200));
+    assert_eq!(world.counters().grants, 3);
+    assert!((30_000..40_000).contains(&world.sent[0].1));
+    world.assert_drains();
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+    assert_eq!(world.counters().probes + world.counters().hedges, 0);
+}
+
+#[test]
+fn large_reads_pay_for_a_full_outgoing_link_and_small_ones_do_not() {
+    let mut world = warm_world(20, 30_000);
+    let before = world.sent[1].1;
+    let mut small = Vec::new();
+    // Twice what the link can carry, for 12 ms.
+    for call in 0..1000 {
+        world.call(call % 20, READ, (8, 30_000));
+        small.push(world.call(call % 20, OTHER_READ, (8, 1000)));
+        world.run_for(micros(12));
+    }
+    let link_bytes = 12_000 * 1250;
+    assert!((link_bytes..link_bytes * 11 / 10).contains(&(world.sent[1].1 - before)));
+    world.assert_drains();
+    assert!(world.records.iter().any(|it| matches!(it.ending, Some((_, Ending::Busy)))));
+    assert!(small.iter().all(|&call| world.is_answered(call)));
+}
