@@ -129,6 +129,7 @@ pub struct CallFigures {
     pub history_checked: u64,
     pub within_slo: f64,
     pub worst_second_within_slo: f64,
+    pub writes_within_slo: f64,
     pub writes_within_10ms: f64,
     pub pages_whole_5ms: f64,
     pub latency_us: Quantiles,
@@ -226,6 +227,7 @@ impl CallFigures {
             history_checked: tally.history_checked,
             within_slo: within_slo(&tally.timeline),
             worst_second_within_slo: seconds.map(within_slo).fold(1.0, f64::min),
+            writes_within_slo: writes_within_slo(tally),
             writes_within_10ms: tally.writes.share(),
             pages_whole_5ms: match whole_pages {
                 true => tally.pages.share(),
@@ -273,6 +275,13 @@ fn share(count: u64, offered: u64) -> f64 {
 
 fn share_over(tenths: &[Tenth], count: impl Fn(&Tenth) -> u64) -> f64 {
     share(tenths.iter().map(count).sum(), tenths.iter().map(|tenth| tenth.offered).sum())
+}
+
+/// Writes have a limit of their own, but also count among all calls.
+fn writes_within_slo(tally: &Tally) -> f64 {
+    let calls: u64 = tally.timeline.iter().map(|tenth| tenth.within_slo).sum();
+    let others: u64 = tally.services.iter().map(|service| service.within_limit).sum();
+    share(calls - others, tally.writes.offered)
 }
 
 fn within_slo(tenths: &[Tenth]) -> f64 {
