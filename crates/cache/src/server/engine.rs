@@ -1,4 +1,4 @@
-//! The thread that runs all of a server's replicas. It never waits for the disk or the network.
+//! All of a server's replicas. It often runs on a polling core, so it never waits for anything.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use oncue_store::{
 };
 use zerocopy::FromBytes;
 
+use super::driver::Driven;
 use super::holdings::{Holding, Order};
 use super::links::Links;
 use super::resident::Resident;
@@ -43,6 +44,14 @@ pub(super) struct Engine {
     staged: VecDeque<Buffer>,
 }
 
+impl Driven for Engine {
+    fn turn(&mut self) -> Time {
+        let more = self.take_inputs(crate::now());
+        let wake_at = self.advance(crate::now()).min(self.links.pump(crate::now()));
+        if more { Time::ZERO } else { wake_at }
+    }
+}
+
 impl Engine {
     pub(super) fn new(
         shared: Arc<Shared>,
@@ -53,17 +62,6 @@ impl Engine {
         let mut engine = Self { shared, residents, links, queues, memory_limit_bytes, staged };
         engine.take_orders(crate::now());
         engine
-    }
-
-    pub(super) fn run(mut self) {
-        self.shared.engine.get_or_init(std::thread::current);
-        while !self.shared.is_stopping() {
-            let more = self.take_inputs(crate::now());
-            let wake_at = self.advance(crate::now()).min(self.links.pump(crate::now()));
-            if !more {
-                std::thread::park_timeout(wake_at.saturating_sub(crate::now()));
-            }
-        }
     }
 
     fn take_orders(&mut self, now: Time) {

@@ -10,9 +10,12 @@
 //!      ▼ │           ▼ │            ▼
 //!   log thread   snapshot thread   tidying thread
 //! ```
+//!
+//! The engine runs on whichever of these brings it news; see `driver`.
 
 mod config;
 mod disk;
+mod driver;
 mod engine;
 mod holdings;
 mod links;
@@ -105,8 +108,13 @@ impl Server {
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
         let [flusher, snapshotter, tidier] = [worker.clone(), worker.clone(), worker];
 
-        let mut server = Self { shared, config, keeper: keeper.into(), threads: Vec::new() };
-        server.spawn("store-engine", move || engine.run())?;
+        let mut server = Self {
+            shared: Arc::clone(&shared),
+            config,
+            keeper: keeper.into(),
+            threads: Vec::new(),
+        };
+        server.spawn("store-engine", move || shared.driver.run(engine, || shared.is_stopping()))?;
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;

@@ -1,4 +1,4 @@
-//! The handlers. They run on polling cores, so all but a read only hand their request to the engine.
+//! The handlers. They run on polling cores, and all but a read hand their request to the engine.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

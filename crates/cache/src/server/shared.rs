@@ -1,9 +1,8 @@
-//! What a server's threads and the host's cores share. None of it is behind a lock.
+//! What a server's threads and the host's cores share. A core never waits for any of it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
-use std::thread::Thread;
 
 use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
@@ -11,11 +10,15 @@ use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
 use oncue_store::{Answer, TrustError};
 
+use super::driver::Driver;
+use super::engine::Engine;
 use super::slot::{Directory, Slot, directory};
 use crate::{CacheEntry, ShardMap};
 
 const INBOX_INPUTS_MAX: usize = 8192;
 const INBOX_BYTES_MAX: usize = 64 << 20;
+/// A fuller inbox is left to the engine's own thread.
+const VISITED_BYTES_MAX: usize = 32 << 10;
 
 /// What the host's cores hand to the engine. A slot is an index into [`Shared::slots`].
 pub(super) enum Input {
@@ -46,7 +49,7 @@ pub(super) struct Shared {
     pub(super) stopping: AtomicBool,
     pub(super) is_handing_over: AtomicBool,
     pub(super) disk_has_room: AtomicBool,
-    pub(super) engine: OnceLock<Thread>,
+    pub(super) driver: Driver<Engine>,
     inbox: ArrayQueue<Input>,
     inbox_bytes: AtomicUsize,
 }
@@ -67,7 +70,7 @@ impl Shared {
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),
             disk_has_room: AtomicBool::new(true),
-            engine: OnceLock::new(),
+            driver: Driver::new(),
             inbox: ArrayQueue::new(INBOX_INPUTS_MAX),
             inbox_bytes: AtomicUsize::new(0),
         })
@@ -85,8 +88,13 @@ impl Shared {
         self.stopping.load(Ordering::Relaxed)
     }
 
+    /// Gives the engine a turn, maybe on this thread.
     pub(super) fn wake_engine(&self) {
-        self.engine.get().into_iter().for_each(Thread::unpark);
+        if self.inbox_bytes.load(Ordering::Relaxed) <= VISITED_BYTES_MAX {
+            self.driver.visit();
+        } else {
+            self.driver.wake_thread();
+        }
     }
 
     /// Hands an input to the engine, or refuses it for good.
