@@ -3,7 +3,7 @@
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
-use super::message::{Body, Kind, RaftMessage, Standing};
+use super::message::{Body, Kind, LogEnd, RaftMessage, Standing};
 use super::peer::Peer;
 use super::settings::{LOYALTY, PRESENCE};
 use super::{Disk, Envelope, Output, Replica, raft_id};
@@ -90,6 +90,7 @@ impl Replica {
         if !believed || term == 0 {
             return;
         }
+        let committed_before = self.node.raft.raft_log.committed;
         // Its errors only say that a message was of no use.
         let _ = self.node.step(message.into_library(raft_id(from), raft_id(self.settings.rank)));
         if term != self.term() {
@@ -98,6 +99,9 @@ impl Replica {
         match kind {
             Kind::Heartbeat | Kind::Append if !self.leads() => {
                 self.hear_leader(sender.commit);
+                if kind == Kind::Append {
+                    self.drop_needless_acknowledgement(from, committed_before);
+                }
                 if idle && !self.owes_idle_answer() {
                     self.node
                         .raft
@@ -113,6 +117,20 @@ impl Replica {
             }
             Kind::Vote | Kind::TimeoutNow => self.postpone_election(),
             _ => {}
+        }
+    }
+
+    /// An append that only brings news of a commit follows every write, and the library would repeat
+    /// its last answer. Should that have been lost, the leader asks again, with no such news.
+    fn drop_needless_acknowledgement(&mut self, leader: usize, committed_before: u64) {
+        let raft = &mut self.node.raft;
+        let is_acknowledgement =
+            |answer: &&Message| answer.msg_type == MessageType::MsgAppendResponse && !answer.reject;
+        let Some(answer) = raft.msgs.last().filter(is_acknowledgement) else { return };
+        let acknowledged = LogEnd { term: raft.term, index: answer.index };
+        let is_repeat = self.peers[leader].acknowledged.replace(acknowledged) == Some(acknowledged);
+        if is_repeat && raft.raft_log.committed > committed_before {
+            raft.msgs.pop();
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a replica knows of another.
 
-use super::message::Standing;
+use super::message::{LogEnd, Standing};
 use super::settings::PRESENCE;
 use super::transfer::Outgoing;
 use crate::Time;
@@ -14,6 +14,8 @@ pub(super) struct Peer {
     pub(super) needs_greeting: bool,
     /// When it last answered us as its leader.
     pub(super) followed_at: Option<Time>,
+    /// The last append of its that we accepted: its term, and how far our log then matched.
+    pub(super) acknowledged: Option<LogEnd>,
     /// The term in which we proposed to admit it.
     pub(super) admission_term: Option<u64>,
     /// The term in which it voted for our reform.
