@@ -10,6 +10,7 @@ use super::{Disk, Envelope, Output, Replica, raft_id};
 use crate::{Member, Time};
 
 /// A body, bound to the incarnation that it was made for.
+#[derive(Clone)]
 pub(super) struct Letter {
     to: usize,
     addressee: Option<u128>,
@@ -91,6 +92,7 @@ impl Replica {
             return;
         }
         let committed_before = self.node.raft.raft_log.committed;
+        let ballot_before = (self.term(), self.node.raft.vote);
         // Its errors only say that a message was of no use.
         let _ = self.node.step(message.into_library(raft_id(from), raft_id(self.settings.rank)));
         if term != self.term() {
@@ -115,6 +117,8 @@ impl Replica {
                 let progress = self.progress_of(from);
                 progress.next_idx = progress.next_idx.max(progress.matched + 1);
             }
+            // Or two candidates that keep asking each other would wait for ever.
+            Kind::Vote if ballot_before == (term, self.node.raft.vote) => {}
             Kind::Vote | Kind::TimeoutNow => self.postpone_election(),
             _ => {}
         }
@@ -156,7 +160,11 @@ impl Replica {
         self.post(self.letter(to, body));
     }
 
-    pub(super) fn post(&mut self, Letter { to, addressee, body }: Letter) {
+    pub(super) fn post(&mut self, letter: Letter) {
+        if let Body::Raft(RaftMessage { kind: Kind::Vote, term, .. }) = letter.body {
+            self.peers[letter.to].vote_request = Some((term, letter.clone()));
+        }
+        let Letter { to, addressee, body } = letter;
         self.post_to(self.roster().members[to], addressee, body);
     }
 

@@ -92,6 +92,18 @@ impl Replica {
         }
     }
 
+    /// Otherwise one lost message costs a whole election. To the voter this is only a duplicate.
+    pub(super) fn ask_again_for_votes(&mut self) {
+        for rank in self.peer_ranks() {
+            if let Some((term, letter)) = self.peers[rank].vote_request.take()
+                && term == self.term()
+                && self.node.raft.state == StateRole::Candidate
+            {
+                self.post(letter);
+            }
+        }
+    }
+
     /// Notices that the lead was won or lost.
     pub(super) fn notice_role(&mut self) {
         let term = self.leads().then(|| self.term());

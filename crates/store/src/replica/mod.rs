@@ -143,6 +143,7 @@ impl Replica {
         } else {
             self.look_for_move();
         }
+        self.ask_again_for_votes();
         self.greet_peers();
         self.reform_if_needed();
         self.tend_transfers();

@@ -1,5 +1,6 @@
 //! What a replica knows of another.
 
+use super::exchange::Letter;
 use super::message::{LogEnd, Standing};
 use super::settings::PRESENCE;
 use super::transfer::Outgoing;
@@ -16,6 +17,8 @@ pub(super) struct Peer {
     pub(super) followed_at: Option<Time>,
     /// The last append of its that we accepted: its term, and how far our log then matched.
     pub(super) acknowledged: Option<LogEnd>,
+    /// Our last request for its vote, with the term.
+    pub(super) vote_request: Option<(u64, Letter)>,
     /// The term in which we proposed to admit it.
     pub(super) admission_term: Option<u64>,
     /// The term in which it voted for our reform.

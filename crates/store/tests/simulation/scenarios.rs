@@ -49,6 +49,22 @@ fn writes_resume_within_200_ms_of_a_leaders_death_and_the_lead_returns() {
 }
 
 #[test]
+fn a_split_vote_is_followed_by_another_election() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 3);
+        world.clients.writing = false;
+        world.run_ms(200);
+        world.crash(0);
+        // Both are overdue when they wake, so they campaign at the same moment.
+        for rank in [1, 2] {
+            world.servers[rank].paused_until = world.now + Duration::from_millis(200);
+        }
+        world.clients.writing = true;
+        assert!(world.await_write() < Duration::from_secs(1));
+    }
+}
+
+#[test]
 fn an_idle_shard_stays_ready_under_one_leader() {
     let mut world = World::new(1, 3);
     world.clients.writing = false;
