@@ -44,6 +44,10 @@ impl Log {
         self.trimmed.index + self.entries.len() as u64
     }
 
+    pub(super) fn entry(&self, index: u64) -> Entry {
+        self.entries[self.slot(index).expect("entries are kept until they are applied")].clone()
+    }
+
     /// Adds an entry, in place of any at or after its index.
     pub(super) fn append(&mut self, entry: Entry) {
         assert!(

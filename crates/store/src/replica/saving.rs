@@ -134,7 +134,7 @@ impl Replica {
                 self.save(ready.take_entries());
             }
             self.node.advance_append_async(ready);
-            self.apply(&committed);
+            self.apply_committed(&committed);
             self.pass_barriers(barriers);
             match self.saving.flushes.back_mut() {
                 Some(flush) => flush.wait_for(then),
@@ -180,11 +180,22 @@ impl Replica {
         }
     }
 
-    fn report_applied(&mut self) {
-        // Just after a snapshot the state is ahead of what the library knows to be flushed.
-        if self.state.summary.index <= self.node.raft.raft_log.persisted {
-            self.node.advance_apply_to(self.state.summary.index);
+    /// The library hands over only what this replica has flushed. But what is committed is on two
+    /// disks, so a trusted replica does not wait for its own: any two make a write's time.
+    fn apply_committed(&mut self, flushed: &[Entry]) {
+        let applied = self.state.summary.index;
+        self.apply(&flushed[flushed.partition_point(|entry| entry.index <= applied)..]);
+        if self.restart.trusted {
+            let unflushed = self.state.summary.index + 1..=self.node.raft.raft_log.committed;
+            let entries: Vec<_> = unflushed.map(|index| self.node.store().entry(index)).collect();
+            self.apply(&entries);
         }
+    }
+
+    fn report_applied(&mut self) {
+        // The library allows for no more than it knows to be flushed.
+        let log = &self.node.raft.raft_log;
+        self.node.advance_apply_to(self.state.summary.index.min(log.persisted));
     }
 
     pub(super) fn is_flushed(&self) -> bool {

@@ -177,6 +177,32 @@ fn a_leader_whose_disk_fills_or_hangs_hands_over() {
 }
 
 #[test]
+fn a_write_waits_for_any_two_disks_and_never_for_fewer() {
+    let hang = |world: &mut World, rank: usize| {
+        world.servers[rank].disk_hangs_until = world.now + Duration::from_secs(3);
+    };
+    for slow in 0..3 {
+        let mut world = World::new(1, 3);
+        world.run_ms(1_000);
+        hang(&mut world, slow);
+        assert!(world.await_write() < Duration::from_millis(20));
+        assert_eq!(leader(&world), Some(0));
+        world.run_until("a working disk leads", |world| {
+            leader(world).is_some_and(|leader| leader != slow)
+        });
+        world.await_write();
+
+        hang(&mut world, (slow + 1) % 3);
+        let first = world.clients.sent.len();
+        world.run_ms(500);
+        assert_eq!(world.saved_since(first), 0);
+        (0..3).for_each(|rank| world.crash(rank));
+        crate::faults::heal(&mut world);
+        world.check();
+    }
+}
+
+#[test]
 fn a_leader_that_is_about_to_stop_hands_over_for_good() {
     let mut world = World::new(1, 3);
     world.run_until("the first leads", |world| leader(world) == Some(0));
