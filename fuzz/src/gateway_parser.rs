@@ -38,7 +38,12 @@ fn parse(stream: &[u8], piece_bytes: usize) -> Vec<Request> {
     let (mut parser, mut buffer, mut requests) = (Parser::default(), BytesMut::new(), Vec::new());
     for piece in stream.chunks(piece_bytes) {
         buffer.extend_from_slice(piece);
-        requests.extend(std::iter::from_fn(|| parser.next(&mut buffer, UNIX_TIME)));
+        while let Some(request) = parser.next(&mut buffer, UNIX_TIME) {
+            if request.command == Command::Quit {
+                return requests;
+            }
+            requests.push(request);
+        }
         assert!(buffer.len() <= BUFFERED_BYTES_MAX);
     }
     requests

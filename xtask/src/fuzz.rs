@@ -46,7 +46,8 @@ pub(crate) fn run(Arguments { target, seconds, keep, libfuzzer }: Arguments) -> 
         let dictionary = format!("fuzz/dictionaries/{target}.txt");
         cargo.args(Path::new(&dictionary).exists().then(|| format!("-dict={dictionary}")));
         cargo.args([&format!("-max_total_time={seconds}"), "-print_final_stats=1"]);
-        cargo.args(libfuzzer).args([&found, &kept]);
+        // On a busy machine any input can be slow once. One that hangs is still reported.
+        cargo.arg("-report_slow_units=1200").args(libfuzzer).args([&found, &kept]);
     }
     let passed = cargo.status().context("cannot run cargo")?.success();
     ensure!(passed, "see above; a failing input is now in {kept}, where the tests will run it");

@@ -8,7 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use oncue::{Config, Cores, Host, Secret};
 use oncue_cache::{Cache, Session, ShardMap};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
+
+/// A fleet of clients reconnects all at once, and one that finds the queue full waits a second.
+const BACKLOG: u32 = 4096;
 
 /// The one cache that `oncue up` makes.
 pub(crate) const DEFAULT_CACHE: &str = "default";
@@ -140,7 +143,13 @@ pub(crate) fn address_facing(server: SocketAddr) -> Result<IpAddr> {
 
 /// Listens on the address that `flag` gave.
 pub(crate) async fn listen(address: SocketAddr, flag: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).await.map_err(|error| match error.kind() {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().map_err(|error| match error.kind() {
         ErrorKind::AddrInUse => {
             anyhow!("{address} is in use; stop what has it, or give {flag} another port")
         }

@@ -5,23 +5,21 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::{Bytes, BytesMut};
-use indexmap::IndexSet;
+use bytes::Bytes;
 use oncue::Outcome;
-use oncue_cache::{Item, Reply, Session, Write};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use oncue_cache::{Reply, Session, Write};
 use tokio::net::TcpStream;
 
-use crate::fan_out;
+use crate::Shared;
+use crate::memory::{Account, Charge};
 use crate::parser::{Command, Parser, Request};
+use crate::read::{KEY_COST_BYTES, Read};
 use crate::reply::{self, Failure};
-use crate::stats::{Counter, Stats, unix_time};
+use crate::socket::Socket;
+use crate::stats::{Counter, unix_time};
 use crate::window::{KEYS_MAX, Window};
 
-/// How much is read at once, and how much output gathers before it is sent.
-const BUFFER_BYTES: usize = 32 * 1024;
-
-type Call<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+pub(crate) type Call<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 /// A request that the store is working on.
 enum Started {
@@ -29,50 +27,47 @@ enum Started {
     Write { call: Call<Outcome<Reply>>, noreply: bool },
 }
 
-/// One fan-out. A key that is named twice is read once, so that it cannot go backwards.
-struct Read {
-    keys: Vec<Bytes>,
-    distinct_keys: IndexSet<Bytes>,
-    with_cas: bool,
-    call: Call<Vec<Outcome<Option<Item>>>>,
-}
-
-pub(crate) struct Connection {
-    stream: TcpStream,
+pub(crate) struct Connection<'a> {
+    socket: Socket,
     session: Session,
-    stats: Arc<Stats>,
+    shared: &'a Shared,
+    account: Arc<Account>,
     window: Window,
     /// Oldest first, and bounded by the window.
     started: Vec<Started>,
-    output: Vec<u8>,
 }
 
-pub(crate) async fn turn_away(mut stream: TcpStream) -> io::Result<()> {
-    stream.write_all(b"SERVER_ERROR too many connections; raise --connections-max\r\n").await
-}
-
-impl Connection {
-    pub(crate) fn new(stream: TcpStream, session: Session, stats: Arc<Stats>) -> Connection {
-        stats.add(Counter::OpenConnections, 1);
-        stats.add(Counter::TotalConnections, 1);
-        let (window, started, output) = Default::default();
-        Connection { stream, session, stats, window, started, output }
+impl Connection<'_> {
+    /// Serves the client until it leaves.
+    pub(crate) async fn serve(
+        stream: TcpStream,
+        session: Session,
+        shared: &Shared,
+    ) -> io::Result<()> {
+        let account = Account::new(Arc::clone(&shared.pool));
+        let socket = Socket::new(stream, &account)?;
+        shared.stats.add(Counter::OpenConnections, 1);
+        shared.stats.add(Counter::TotalConnections, 1);
+        let (window, started) = Default::default();
+        Connection { socket, session, shared, account, window, started }.run().await
     }
 
-    /// Serves the client until it leaves.
-    pub(crate) async fn run(mut self) -> io::Result<()> {
-        self.stream.set_nodelay(true)?;
-        let (mut parser, mut input) = (Parser::default(), BytesMut::new());
+    async fn run(&mut self) -> io::Result<()> {
+        let mut parser = Parser::default();
         loop {
             let mut leaving = false;
-            while !leaving && let Some(request) = parser.next(&mut input, unix_time()) {
+            while !leaving && let Some(request) = parser.next(&mut self.socket.input, unix_time()) {
                 leaving = request.command == Command::Quit;
-                self.handle(request).await?;
+                self.socket.request_at = Instant::now();
+                // Boxed, so that an idle connection does not hold room for all that this can do.
+                Box::pin(self.handle(request)).await?;
             }
-            self.finish_started().await?;
-            self.send_output().await?;
-            input.reserve(BUFFER_BYTES);
-            if leaving || self.stream.read_buf(&mut input).await? == 0 {
+            Box::pin(self.finish_started()).await?;
+            self.socket.send().await?;
+            if !leaving && !self.socket.trim_input() {
+                self.shared.stats.add(Counter::OutOfMemory, 1);
+                Box::pin(self.handle(parser.abandon(&self.socket.input))).await?;
+            } else if leaving || !self.socket.receive().await? {
                 return Ok(());
             }
         }
@@ -80,18 +75,18 @@ impl Connection {
 
     async fn handle(&mut self, Request { command, noreply }: Request) -> io::Result<()> {
         let command = match command {
-            Command::Get { keys, with_cas } => return self.get(&keys, with_cas).await,
+            Command::Get { keys, with_cas } => return self.get(keys, with_cas).await,
             Command::Write(write) => return self.write(write, noreply).await,
             other => other,
         };
         self.finish_started().await?;
         let answer = match command {
             Command::FlushAll(delay) => {
-                self.stats.add(Counter::Flushes, 1);
+                self.shared.stats.add(Counter::Flushes, 1);
                 let call = Box::pin(self.session.flush_all(delay));
                 reply::answer(self.wait_for(call).await?).map(|()| "OK".into())
             }
-            Command::Stats => Ok(self.stats.report()),
+            Command::Stats => Ok(self.shared.stats.report(self.shared.pool.lent_bytes())),
             Command::Version => Ok(format!("VERSION {}", reply::VERSION)),
             Command::Verbosity => Ok("OK".into()),
             Command::Rejected(rejection) => Ok(reply::rejection(rejection).into()),
@@ -100,38 +95,74 @@ impl Connection {
         self.end_reply(answer, noreply).await
     }
 
-    async fn get(&mut self, mut keys: &[Bytes], with_cas: bool) -> io::Result<()> {
-        self.stats.add(Counter::KeysAsked, keys.len());
+    async fn get(&mut self, keys: Vec<Bytes>, with_cas: bool) -> io::Result<()> {
+        self.shared.stats.add(Counter::KeysAsked, keys.len());
+        let list = Charge::new(&self.account);
+        let failure = match list.try_add(size_of_val(&keys[..])) {
+            true => self.read_in_turns(&keys, with_cas).await?.err(),
+            false => Some(Failure::OutOfMemory),
+        };
+        drop((keys, list));
+        let Some(failure) = failure else { return Ok(()) };
+        self.finish_started().await?;
+        self.end_reply(Err(failure), false).await
+    }
+
+    /// Finishes all the fan-outs of a `get` but the last, and starts that.
+    async fn read_in_turns(
+        &mut self,
+        keys: &[Bytes],
+        with_cas: bool,
+    ) -> io::Result<Result<(), Failure>> {
         if !self.window.admits_read(keys) {
             self.finish_started().await?;
         }
-        // More than one fan-out holds are read in turns, so that memory stays bounded.
-        while keys.len() > KEYS_MAX {
-            let (turn, rest) = keys.split_at(KEYS_MAX);
-            let read = self.start_read(turn, with_cas);
-            if let Err(failure) = self.put_values(read).await? {
-                return self.end_reply(Err(failure), false).await;
+        let mut turns = keys.chunks(KEYS_MAX).peekable();
+        while let Some(turn) = turns.next() {
+            let read = match self.start_read(turn, with_cas).await? {
+                Ok(read) => read,
+                Err(failure) => return Ok(Err(failure)),
+            };
+            if turns.peek().is_none() {
+                self.window.add_read(turn);
+                self.started.push(Started::Read(read));
+            } else if let Err(failure) = self.put_values(read).await? {
+                return Ok(Err(failure));
             }
-            keys = rest;
         }
-        self.window.add_read(keys);
-        self.started.push(Started::Read(self.start_read(keys, with_cas)));
-        Ok(())
+        Ok(Ok(()))
     }
 
-    fn start_read(&self, keys: &[Bytes], with_cas: bool) -> Read {
-        let distinct_keys: IndexSet<Bytes> = keys.iter().cloned().collect();
-        let session = self.session.clone();
-        let call = Box::pin(fan_out::read_until(
-            Instant::now() + fan_out::PATIENCE,
-            distinct_keys.iter().cloned().collect(),
-            move |keys| session.get_many(keys),
-        ));
-        Read { keys: keys.to_vec(), distinct_keys, with_cas, call }
+    /// If it cannot start at once, the connection's earlier requests may be what is in its way.
+    async fn start_read(
+        &mut self,
+        keys: &[Bytes],
+        with_cas: bool,
+    ) -> io::Result<Result<Read, Failure>> {
+        let (gate, charge) = (&self.shared.gate, Arc::new(Charge::new(&self.account)));
+        let pay = || charge.try_add(keys.len() * KEY_COST_BYTES);
+        let is_paid = pay();
+        let mut pass = is_paid.then(|| gate.try_enter(keys.len())).flatten();
+        if pass.is_none() {
+            self.finish_started().await?;
+            self.socket.send().await?;
+        }
+        if !is_paid && !pay() {
+            return Ok(Err(Failure::OutOfMemory));
+        }
+        let last_start = Instant::now() + self.shared.patience;
+        if pass.is_none() {
+            pass = gate.enter_by(keys.len(), last_start).await;
+        }
+        let Some(pass) = pass else {
+            self.shared.stats.add(Counter::MissedTurns, 1);
+            return Ok(Err(Failure::Busy));
+        };
+        Ok(Ok(Read::start(self.session.clone(), (keys, with_cas), (pass, charge), last_start)))
     }
 
     async fn write(&mut self, write: Write, noreply: bool) -> io::Result<()> {
-        self.stats.add(Counter::Writes, 1);
+        self.shared.stats.add(Counter::Writes, 1);
         let bytes = write.value_bytes();
         if !self.window.admits_write(bytes) {
             self.finish_started().await?;
@@ -160,6 +191,7 @@ impl Connection {
         let outcomes = self.wait_for(read.call).await?;
         let items: Vec<_> = match outcomes.into_iter().map(reply::answer).collect() {
             Ok(items) => items,
+            Err(_) if read.charge.was_refused() => return Ok(Err(Failure::OutOfMemory)),
             Err(failure) => return Ok(Err(failure)),
         };
         let mut hits = 0;
@@ -167,12 +199,12 @@ impl Connection {
             let index = read.distinct_keys.get_index_of(key).expect("every key was read");
             if let Some(item) = &items[index] {
                 hits += 1;
-                reply::put_value(&mut self.output, key, item, read.with_cas);
-                self.send_output_if_full().await?;
+                reply::put_value(&mut self.socket.output, key, item, read.with_cas);
+                self.socket.send_if_full().await?;
             }
         }
-        self.stats.add(Counter::Hits, hits);
-        self.stats.add(Counter::Misses, read.keys.len() - hits);
+        self.shared.stats.add(Counter::Hits, hits);
+        self.shared.stats.add(Counter::Misses, read.keys.len() - hits);
         Ok(Ok(()))
     }
 
@@ -181,18 +213,20 @@ impl Connection {
         answer: Result<String, Failure>,
         noreply: bool,
     ) -> io::Result<()> {
+        let (stats, output) = (&self.shared.stats, &mut self.socket.output);
         match answer {
-            Err(Failure::Busy) => self.stats.add(Counter::Busy, 1),
-            Err(Failure::Timeout) => self.stats.add(Counter::Timeouts, 1),
+            Err(Failure::Busy) => stats.add(Counter::Busy, 1),
+            Err(Failure::Timeout) => stats.add(Counter::Timeouts, 1),
+            Err(Failure::OutOfMemory) => stats.add(Counter::OutOfMemory, 1),
             _ => {}
         }
         match answer {
             Ok(_) if noreply => {}
-            Err(_) if noreply => self.stats.add(Counter::UnreportedFailures, 1),
-            Ok(line) => reply::put_line(&mut self.output, line),
-            Err(failure) => reply::put_line(&mut self.output, reply::failure(&failure)),
+            Err(_) if noreply => stats.add(Counter::UnreportedFailures, 1),
+            Ok(line) => reply::put_line(output, line),
+            Err(failure) => reply::put_line(output, reply::failure(&failure)),
         }
-        self.send_output_if_full().await
+        self.socket.send_if_full().await
     }
 
     /// Replies that are ready go out first, so that none waits for a later request.
@@ -200,25 +234,13 @@ impl Connection {
         if let Some(outcome) = futures_lite::future::poll_once(&mut call).await {
             return Ok(outcome);
         }
-        self.send_output().await?;
+        self.socket.send().await?;
         Ok(call.await)
-    }
-
-    async fn send_output_if_full(&mut self) -> io::Result<()> {
-        if self.output.len() >= BUFFER_BYTES { self.send_output().await } else { Ok(()) }
-    }
-
-    /// A client that does not read stops here, and so stops being read.
-    async fn send_output(&mut self) -> io::Result<()> {
-        self.stream.write_all(&self.output).await?;
-        self.output.clear();
-        self.output.shrink_to(2 * BUFFER_BYTES);
-        Ok(())
     }
 }
 
-impl Drop for Connection {
+impl Drop for Connection<'_> {
     fn drop(&mut self) {
-        self.stats.connection_closed();
+        self.shared.stats.connection_closed();
     }
 }

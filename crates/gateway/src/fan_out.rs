@@ -12,9 +12,6 @@ use oncue::Outcome;
 /// They grow, so that a lasting overload is not made much worse.
 const PAUSES_MS: [u64; 4] = [1, 2, 4, 8];
 
-/// How long further rounds may start, so that the last one ends within 50 ms.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(20);
-
 /// Starts `ask` on all the keys at once, and no further round after `last_start`.
 pub(crate) fn read_until<T, Round>(
     last_start: Instant,

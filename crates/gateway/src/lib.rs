@@ -6,28 +6,61 @@
 
 mod connection;
 mod fan_out;
+mod gate;
+mod memory;
 pub mod parser;
+mod read;
 mod reply;
+mod socket;
 mod stats;
 mod window;
 
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_cache::Session;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 use connection::Connection;
+use gate::Gate;
+use memory::Pool;
 use stats::{Counter, Stats};
 
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
-/// Serves up to `connections_max` clients at once, each as a sibling of `session`.
-pub async fn serve(listener: TcpListener, session: Session, connections_max: usize) -> ! {
-    let stats = Arc::new(Stats::new(connections_max));
-    let seats = Arc::new(Semaphore::new(connections_max));
+/// What all of a gateway's clients may take together.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Further connections are turned away.
+    pub connections: usize,
+    /// The memory for requests and replies, beyond 16 KiB for each connection.
+    pub buffer_bytes: usize,
+    /// Further keys of large `get`s wait their turn.
+    pub keys_in_flight: usize,
+    /// How long a `get` may wait for its turn, or go on asking for keys that were refused.
+    pub patience: Duration,
+}
+
+/// What the connections have in common.
+struct Shared {
+    stats: Stats,
+    pool: Arc<Pool>,
+    gate: Gate,
+    patience: Duration,
+}
+
+/// Serves each client as a sibling of `session`.
+pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> ! {
+    let shared = Arc::new(Shared {
+        stats: Stats::new(limits.connections),
+        pool: Pool::new(limits.buffer_bytes),
+        gate: Gate::new(limits.keys_in_flight),
+        patience: limits.patience,
+    });
+    let seats = Arc::new(Semaphore::new(limits.connections));
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -38,16 +71,24 @@ pub async fn serve(listener: TcpListener, session: Session, connections_max: usi
             }
         };
         let Ok(seat) = seats.clone().try_acquire_owned() else {
-            stats.add(Counter::RejectedConnections, 1);
-            tokio::spawn(connection::turn_away(stream));
+            shared.stats.add(Counter::RejectedConnections, 1);
+            // It may have left already.
+            let _ = turn_away(stream);
             continue;
         };
-        let connection = Connection::new(stream, session.sibling(), stats.clone());
+        let (session, shared) = (session.sibling(), Arc::clone(&shared));
         tokio::spawn(async move {
-            if let Err(error) = connection.run().await {
+            if let Err(error) = Connection::serve(stream, session, &shared).await {
+                let is_cut_off = error.kind() == io::ErrorKind::OutOfMemory;
+                shared.stats.add(Counter::CutOffConnections, is_cut_off.into());
                 tracing::debug!("a connection broke: {error}");
             }
             drop(seat);
         });
     }
+}
+
+/// A new socket has room for one line, so this does not wait.
+fn turn_away(stream: TcpStream) -> io::Result<()> {
+    stream.into_std()?.write_all(b"ERROR Too many open connections\r\n")
 }

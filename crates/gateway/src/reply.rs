@@ -8,11 +8,16 @@ use crate::parser::Rejection;
 /// Clients choose commands by this number, and 1.4 is the protocol that the gateway speaks.
 pub(crate) const VERSION: &str = concat!("1.4.39-oncue-", env!("CARGO_PKG_VERSION"));
 
+/// A value's first line, and the line ends after it.
+const VALUE_LINE_BYTES_MAX: usize = 320;
+
 /// A call that brought no answer.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Failure {
     Busy,
     Timeout,
+    /// The gateway has no room for the keys or the values of a `get`.
+    OutOfMemory,
     Error(String),
 }
 
@@ -28,6 +33,7 @@ pub(crate) fn failure(failure: &Failure) -> String {
     let reason = match failure {
         Failure::Busy => "busy",
         Failure::Timeout => "timeout",
+        Failure::OutOfMemory => "out of memory writing get response",
         Failure::Error(message) => &message.replace(['\r', '\n'], " "),
     };
     format!("SERVER_ERROR {reason}")
@@ -38,8 +44,14 @@ pub(crate) fn rejection(rejection: Rejection) -> &'static str {
         Rejection::Unknown => "ERROR",
         Rejection::BadFormat => "CLIENT_ERROR bad command line format",
         Rejection::BadDelta => "CLIENT_ERROR invalid numeric delta argument",
+        Rejection::BadExpiry => "CLIENT_ERROR invalid exptime argument",
+        Rejection::BadHoldTime => {
+            "CLIENT_ERROR bad command line format.  Usage: delete <key> [noreply]"
+        }
         Rejection::BadChunk => "CLIENT_ERROR bad data chunk",
-        Rejection::LineTooLong => "CLIENT_ERROR line too long; ask for fewer keys at once",
+        Rejection::LineTooLong => "CLIENT_ERROR bad command line format",
+        Rejection::NoRoomForLine => "SERVER_ERROR out of memory reading request",
+        Rejection::NoRoomForValue => "SERVER_ERROR out of memory storing object",
         Rejection::TooLarge => "SERVER_ERROR object too large for cache",
     }
 }
@@ -66,6 +78,8 @@ pub(crate) fn put_line(output: &mut Vec<u8>, line: impl AsRef<[u8]>) {
 }
 
 pub(crate) fn put_value(output: &mut Vec<u8>, key: &[u8], item: &Item, with_cas: bool) {
+    // Growing by halves would double what a large value takes.
+    output.reserve(VALUE_LINE_BYTES_MAX + item.value.len());
     output.extend_from_slice(b"VALUE ");
     output.extend_from_slice(key);
     let (flags, length, cas) = (item.flags, item.value.len(), item.cas);

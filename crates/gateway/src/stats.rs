@@ -18,9 +18,12 @@ pub(crate) enum Counter {
     Busy,
     Timeouts,
     UnreportedFailures,
+    OutOfMemory,
+    MissedTurns,
+    CutOffConnections,
 }
 
-const NAMES: [(Counter, &str); 11] = [
+const NAMES: [(Counter, &str); 14] = [
     (Counter::OpenConnections, "curr_connections"),
     (Counter::TotalConnections, "total_connections"),
     (Counter::RejectedConnections, "rejected_connections"),
@@ -32,6 +35,9 @@ const NAMES: [(Counter, &str); 11] = [
     (Counter::Busy, "failed_busy"),
     (Counter::Timeouts, "failed_timeout"),
     (Counter::UnreportedFailures, "failed_noreply"),
+    (Counter::OutOfMemory, "failed_out_of_memory"),
+    (Counter::MissedTurns, "failed_waiting_turn"),
+    (Counter::CutOffConnections, "idle_kicks"),
 ];
 
 pub(crate) struct Stats {
@@ -58,12 +64,13 @@ impl Stats {
     }
 
     /// The whole reply, but for its last line end.
-    pub(crate) fn report(&self) -> String {
+    pub(crate) fn report(&self, buffer_bytes: usize) -> String {
         let facts = [
             ("pid", std::process::id().into()),
             ("uptime", self.started.elapsed().as_secs()),
             ("time", unix_time().as_secs()),
             ("max_connections", self.connections_max as u64),
+            ("buffer_bytes", buffer_bytes as u64),
         ];
         let counts =
             NAMES.map(|(counter, name)| (name, self.counts[counter as usize].load(Relaxed)));

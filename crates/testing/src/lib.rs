@@ -35,6 +35,7 @@ pub const PYTHON: &str = "/usr/bin/python3";
 
 const IPROUTE: Package = Package { name: "iproute2", probe: &["tc", "-V"] };
 const NFTABLES: Package = Package { name: "nftables", probe: &["nft", "--version"] };
+const MEMCACHED: Package = Package { name: "memcached", probe: &["memcached", "-V"] };
 const MEMCACHED_TOOLS: Package =
     Package { name: "libmemcached-tools", probe: &["sh", "-c", "command -v memccapable"] };
 const PYMEMCACHE: Package =
@@ -46,7 +47,7 @@ const COMPILERS: Package = Package { name: "g++", probe: &["g++", "--version"] }
 
 /// Every package that the tests use.
 pub const PACKAGES: &[Package] =
-    &[IPROUTE, NFTABLES, MEMCACHED_TOOLS, PYMEMCACHE, COMPILERS, PROMETHEUS];
+    &[IPROUTE, NFTABLES, MEMCACHED, MEMCACHED_TOOLS, PYMEMCACHE, COMPILERS, PROMETHEUS];
 
 impl Package {
     /// Whether the tests can use it now.
@@ -64,6 +65,10 @@ pub enum Need {
     Shaping,
     /// Mounting an ext4 file system from a file.
     LoopDevice,
+    /// Room for a little over 10,000 open files in one process.
+    ManyFiles,
+    /// The `memcached` program.
+    Memcached,
     /// The `memccapable` program.
     Memccapable,
     /// The `pymemcache` module, for [`PYTHON`].
@@ -88,6 +93,11 @@ impl Need {
                 let probe = "unshare --mount true && mkfs.ext4 -V && test -b \"$(losetup -f)\"";
                 return (!succeeds(&["sh", "-c", probe])).then_some("root and a loop device");
             }
+            Need::ManyFiles => {
+                return (!succeeds(&["sh", "-c", "ulimit -n 11000"]))
+                    .then_some("11,000 open files");
+            }
+            Need::Memcached => &[MEMCACHED],
             Need::Memccapable => &[MEMCACHED_TOOLS],
             Need::Compilers => &[COMPILERS],
             Need::OtherUsers => {

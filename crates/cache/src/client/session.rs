@@ -38,7 +38,7 @@ impl Session {
 
     /// Reads a key from any replica that has everything that this session has seen.
     pub fn get(&self, key: &[u8]) -> impl Future<Output = Outcome<Option<Item>>> + Send + use<> {
-        let (gather, outcomes) = Gather::new(1);
+        let (gather, outcomes) = Gather::new(1, |_| true);
         self.start_reads(&[key], gather);
         async { outcomes.await.remove(0) }
     }
@@ -48,20 +48,31 @@ impl Session {
         &self,
         key: &[u8],
     ) -> impl Future<Output = Outcome<Option<Item>>> + Send + use<> {
-        let (gather, outcomes) = Gather::new(1);
+        let (gather, outcomes) = Gather::new(1, |_| true);
         Barrier::start(Arc::clone(&self.routes), key, gather);
         async { outcomes.await.remove(0) }
     }
 
     /// Reads many keys as one fan-out, and gives each one's outcome, in the same order.
     pub fn get_many(&self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Gathered {
+        self.get_many_within(keys, |_| true)
+    }
+
+    /// The same, for a caller that bounds its memory. As each read ends, `has_room` is told the
+    /// size of its value, or 0 without one. A value that it declines becomes an error.
+    /// It usually runs on a polling core, so it must not block.
+    pub fn get_many_within(
+        &self,
+        keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        has_room: impl Fn(usize) -> bool + Send + Sync + 'static,
+    ) -> Gathered {
         let keys: Vec<_> = keys.into_iter().collect();
-        let (gather, outcomes) = Gather::new(keys.len());
+        let (gather, outcomes) = Gather::new(keys.len(), has_room);
         self.start_reads(&keys, gather);
         Box::pin(outcomes)
     }
 
-    fn start_reads(&self, keys: &[impl AsRef<[u8]>], sink: Arc<Gather>) {
+    fn start_reads(&self, keys: &[impl AsRef<[u8]>], sink: Arc<dyn ReadSink>) {
         let cache = &self.routes.cache;
         let deadline = oncue::now() + cache.read_timeout;
         let reader = Reader::new(Arc::clone(&self.routes), sink, Some(deadline));
@@ -149,7 +160,7 @@ type Outcomes = Vec<Outcome<Option<Item>>>;
 type Gathered = std::pin::Pin<Box<dyn Future<Output = Outcomes> + Send + Sync>>;
 
 /// Collects reads by token, and wakes their caller once.
-struct Gather(Mutex<Gathering>);
+struct Gather<HasRoom>(Mutex<Gathering>, HasRoom);
 
 struct Gathering {
     outcomes: Outcomes,
@@ -157,21 +168,28 @@ struct Gathering {
     sender: Option<oneshot::Sender<Outcomes>>,
 }
 
-impl Gather {
-    fn new(count: usize) -> (Arc<Self>, impl Future<Output = Outcomes>) {
+impl<HasRoom: Fn(usize) -> bool> Gather<HasRoom> {
+    fn new(count: usize, has_room: HasRoom) -> (Arc<Self>, impl Future<Output = Outcomes>) {
         let (sender, receiver) = oneshot::channel();
         let unanswered = move || vec![Outcome::Timeout; count];
         let gathering = Gathering { outcomes: unanswered(), missing: count, sender: Some(sender) };
         let outcomes = async move {
             if count == 0 { Vec::new() } else { receiver.await.unwrap_or_else(|_| unanswered()) }
         };
-        (Arc::new(Self(Mutex::new(gathering))), outcomes)
+        (Arc::new(Self(Mutex::new(gathering), has_room)), outcomes)
     }
 }
 
-impl ReadSink for Gather {
+impl<HasRoom: Fn(usize) -> bool + Send + Sync> ReadSink for Gather<HasRoom> {
     fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
-        let outcome = outcome.and_then(|item| Ok(item.map(Item::from)));
+        let has_room = (self.1)(match &outcome {
+            Outcome::Response(Ok(Some(item))) => item.value.len(),
+            _ => 0,
+        });
+        let outcome = outcome.and_then(|item| match has_room {
+            true => Ok(item.map(Item::from)),
+            false => Err(call_error(ErrorKind::Service, "no room for the value; read fewer at once")),
+        });
         let mut gathering = self.0.lock();
         gathering.outcomes[token as usize] = outcome;
         gathering.missing -= 1;

@@ -2,14 +2,20 @@
 
 use std::net::SocketAddr;
 use std::num::NonZero;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use oncue_gateway::Limits;
 
 use crate::logging::LogFlags;
 use crate::node::{self, CacheFlags, HostFlags};
 
 /// For reads and for writes. A write may wait behind the rest of its pipeline.
 const TIMEOUTS_MS: (u64, u64) = (20, 40);
+
+/// More than the lanes' sockets and all else that is not a client's connection.
+const OTHER_FILES: u64 = 128;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -19,8 +25,14 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:11211")]
     listen: SocketAddr,
     /// Further connections are turned away.
-    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 16_384, value_parser = clap::value_parser!(u32).range(1..))]
     connections_max: u32,
+    /// The memory for requests and replies, beyond 16 KiB for each connection.
+    #[arg(long, value_name = "MIB", default_value_t = 256)]
+    buffers_mib: u32,
+    /// Further keys of large gets wait their turn. Raise it for a large or distant cluster.
+    #[arg(long, value_name = "N", default_value = "512")]
+    keys_in_flight: NonZero<u32>,
     /// How many threads serve the connections.
     #[arg(long, value_name = "N", default_value = "2")]
     connection_threads: NonZero<usize>,
@@ -40,5 +52,25 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let timeouts_ms = arguments.timeout_ms.map_or(TIMEOUTS_MS, |both| (both, both));
     let (_host, session) =
         arguments.cache.connect(timeouts_ms, |listen| arguments.host.config(listen))?;
-    runtime.block_on(oncue_gateway::serve(listener, session, arguments.connections_max as usize))
+    let limits = Limits {
+        connections: room_for_connections(arguments.connections_max.into())? as usize,
+        buffer_bytes: (arguments.buffers_mib as usize) << 20,
+        keys_in_flight: arguments.keys_in_flight.get() as usize,
+        patience: Duration::from_millis(timeouts_ms.0),
+    };
+    runtime.block_on(oncue_gateway::serve(listener, session, limits))
+}
+
+/// Raises the limit on open files as far as it may, and returns how many of `wanted` fit in it.
+/// A client over that is then told so, instead of waiting to be accepted.
+fn room_for_connections(wanted: u64) -> Result<u64> {
+    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, files, files).context("cannot raise `ulimit -n`")?;
+    let room = files.saturating_sub(OTHER_FILES);
+    if room < wanted {
+        tracing::warn!(
+            "only {room} connections fit; raise `ulimit -Hn` or lower --connections-max"
+        );
+    }
+    Ok(room.min(wanted))
 }

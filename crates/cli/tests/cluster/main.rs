@@ -2,6 +2,7 @@
 
 mod errors;
 mod gateway;
+mod hostile;
 mod restart;
 mod secret;
 mod shard;

@@ -1,7 +1,7 @@
 //! A cluster under `oncue up`, and plain clients for it.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Command, ExitStatus, Output};
 use std::time::Duration;
@@ -71,15 +71,7 @@ impl Cluster {
     }
 
     pub(crate) fn connect(&self, gateway: usize) -> Memcached {
-        let address = self.nodes.gateways[gateway].memcached;
-        let mut stream = None;
-        oncue_testing::wait_until("the gateway listens", || {
-            stream = TcpStream::connect(address).ok();
-            stream.is_some()
-        });
-        let stream = stream.unwrap();
-        stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
-        Memcached(BufReader::new(stream))
+        Memcached::connect(self.nodes.gateways[gateway].memcached)
     }
 
     /// The whole response, or nothing if the server does not listen.
@@ -95,9 +87,31 @@ impl Cluster {
 pub(crate) struct Memcached(BufReader<TcpStream>);
 
 impl Memcached {
+    pub(crate) fn connect(address: SocketAddr) -> Memcached {
+        let mut stream = None;
+        oncue_testing::wait_until("the gateway listens", || {
+            stream = TcpStream::connect(address).ok();
+            stream.is_some()
+        });
+        let stream = stream.unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        Memcached(BufReader::new(stream))
+    }
+
+    pub(crate) fn send(&self, text: &str) {
+        self.0.get_ref().write_all(text.as_bytes()).unwrap();
+    }
+
+    pub(crate) fn stat(&mut self, name: &str) -> usize {
+        self.send("stats\r\n");
+        let lines = self.0.by_ref().lines().map(Result::unwrap).take_while(|line| line != "END");
+        let value = |line: String| line.strip_prefix(&format!("STAT {name} "))?.parse().ok();
+        Vec::from_iter(lines.filter_map(value))[0]
+    }
+
     pub(crate) fn first_line(&mut self, requests: &str) -> String {
         let mut line = String::new();
-        self.0.get_ref().write_all(requests.as_bytes()).unwrap();
+        self.send(requests);
         self.0.read_line(&mut line).unwrap();
         line
     }

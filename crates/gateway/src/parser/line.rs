@@ -129,20 +129,24 @@ fn storage(
 fn without_value(name: &[u8], words: &[&[u8]], unix_time: Duration) -> Result<Command, Rejection> {
     let write = |word, change| Ok(Command::Write(Write { key: key(word)?.to_vec(), change }));
     let delta = |word| number(word).map_err(|_| Rejection::BadDelta);
+    let time = |word| ttl(word, unix_time).map_err(|_| Rejection::BadExpiry);
     match (name, words) {
         // Old clients send a hold time of 0.
         (b"delete", &[word] | &[word, b"0"]) => write(word, Change::Delete),
+        (b"delete", [_, _]) => Err(Rejection::BadHoldTime),
         (b"incr", &[word, amount]) => write(word, Change::Increment(delta(amount)?)),
         (b"decr", &[word, amount]) => write(word, Change::Decrement(delta(amount)?)),
-        (b"touch", &[word, expiry]) => write(word, Change::Touch(ttl(expiry, unix_time)?)),
+        (b"touch", &[word, expiry]) => write(word, Change::Touch(time(expiry)?)),
         (b"flush_all", []) => Ok(Command::FlushAll(Duration::ZERO)),
         (b"flush_all", [delay]) => {
-            Ok(Command::FlushAll(ttl(delay, unix_time)?.unwrap_or_default()))
+            Ok(Command::FlushAll(time(delay)?.unwrap_or_default()))
         }
         (b"verbosity", [level]) => number::<u32>(level).map(|_| Command::Verbosity),
         (b"stats", []) => Ok(Command::Stats),
         (b"version", []) => Ok(Command::Version),
         (b"quit", []) => Ok(Command::Quit),
+        // A web page can make a browser send this to loopback, with commands as its body.
+        (_, [.., last]) if last.starts_with(b"HTTP/") => Ok(Command::Quit),
         _ => Err(Rejection::Unknown),
     }
 }

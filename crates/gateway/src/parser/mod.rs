@@ -23,6 +23,9 @@ const _: () = assert!(LINE_BYTES_MAX <= BUFFERED_BYTES_MAX);
 
 const END: &[u8] = b"\r\n";
 
+/// Starts each request of the binary protocol, whose values must not be read as lines.
+const BINARY_MAGIC: u8 = 0x80;
+
 /// One command from a client.
 #[derive(Debug, PartialEq)]
 pub struct Request {
@@ -52,7 +55,7 @@ pub enum Command {
     Version,
     /// `verbosity`.
     Verbosity,
-    /// `quit`.
+    /// `quit`, or input after which nothing may be taken for a command.
     Quit,
     /// Something that will not be run.
     Rejected(Rejection),
@@ -67,12 +70,20 @@ pub enum Rejection {
     BadFormat,
     /// `incr` or `decr` by something other than a 64-bit number.
     BadDelta,
+    /// `touch` or `flush_all` with a time that is not one.
+    BadExpiry,
+    /// `delete` with anything after the key but `0` or `noreply`.
+    BadHoldTime,
     /// The value did not end where its length said.
     BadChunk,
     /// The line is over [`LINE_BYTES_MAX`].
     LineTooLong,
     /// The value is more than the store takes.
     TooLarge,
+    /// See [`Parser::abandon`].
+    NoRoomForLine,
+    /// The same, once the line has been read.
+    NoRoomForValue,
 }
 
 impl From<Rejection> for Request {
@@ -97,10 +108,13 @@ enum Expecting {
     /// What is left of a rejected request, which must not be mistaken for commands.
     UnwantedBytes(u64),
     UnwantedLine,
+    /// There is no telling where the next request starts.
+    Nothing,
 }
 
 impl Parser {
     /// Takes the next whole request off `input`, or returns `None` if that needs more bytes.
+    /// It is not to be called again after a `Quit`.
     /// `unix_time` turns absolute expiry times into durations.
     pub fn next(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Request> {
         loop {
@@ -109,6 +123,10 @@ impl Parser {
                 Expecting::Value(storage) => Some(self.take_value(input, storage)?),
                 Expecting::UnwantedBytes(count) => self.drop_bytes(input, count).map(|()| None)?,
                 Expecting::UnwantedLine => self.drop_line(input).map(|()| None)?,
+                Expecting::Nothing => {
+                    self.expecting = Expecting::Nothing;
+                    return Some(Request { command: Command::Quit, noreply: false });
+                }
             };
             if request.is_some() {
                 return request;
@@ -116,14 +134,33 @@ impl Parser {
         }
     }
 
+    /// Rejects the unfinished request in `input`, for want of memory. The rest of it is skipped.
+    pub fn abandon(&mut self, input: &[u8]) -> Request {
+        let Expecting::Value(Storage { length, noreply, .. }) = self.expecting else {
+            return self.skip_line(input, Rejection::NoRoomForLine);
+        };
+        self.expecting = Expecting::UnwantedBytes((length + END.len()) as u64);
+        Request { command: Command::Rejected(Rejection::NoRoomForValue), noreply }
+    }
+
+    /// Any line but a `get` may have a value after it, whose length will now never be read.
+    fn skip_line(&mut self, input: &[u8], why: Rejection) -> Request {
+        let is_get = input.starts_with(b"get ") || input.starts_with(b"gets ");
+        self.expecting = if is_get { Expecting::UnwantedLine } else { Expecting::Nothing };
+        self.searched_bytes = 0;
+        why.into()
+    }
+
     /// `Some(None)` when the line was taken but its value is still to come.
     fn take_line(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Option<Request>> {
+        if input.first() == Some(&BINARY_MAGIC) {
+            return Some(Some(self.skip_line(input, Rejection::Unknown)));
+        }
         let allowed = &input[..input.len().min(LINE_BYTES_MAX)];
         let searched = std::mem::take(&mut self.searched_bytes);
         let Some(length) = line_length(&allowed[searched..]) else {
             if allowed.len() == LINE_BYTES_MAX {
-                self.expecting = Expecting::UnwantedLine;
-                return Some(Some(Rejection::LineTooLong.into()));
+                return Some(Some(self.skip_line(input, Rejection::LineTooLong)));
             }
             self.searched_bytes = allowed.len();
             return None;

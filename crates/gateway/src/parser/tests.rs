@@ -9,7 +9,12 @@ fn parse_in_pieces(bytes: &[u8], piece_bytes: usize) -> Vec<Request> {
     let (mut parser, mut input, mut requests) = (Parser::default(), BytesMut::new(), Vec::new());
     for piece in bytes.chunks(piece_bytes) {
         input.extend_from_slice(piece);
-        requests.extend(std::iter::from_fn(|| parser.next(&mut input, NOW)));
+        while let Some(request) = parser.next(&mut input, NOW) {
+            requests.push(request);
+            if requests.last().unwrap().command == Command::Quit {
+                return requests;
+            }
+        }
         assert!(input.len() <= BUFFERED_BYTES_MAX);
     }
     requests
@@ -69,6 +74,32 @@ fn no_part_of_a_rejected_request_runs_and_the_next_one_does() {
     ];
     for (text, why) in cases {
         assert_eq!(commands(&(text + "version\r\n")), [Command::Rejected(why), Command::Version]);
+    }
+}
+
+#[test]
+fn nothing_runs_after_input_whose_end_cannot_be_told() {
+    let long_set = format!("set {} 0 0 9", "k".repeat(LINE_BYTES_MAX));
+    for start in [b"POST / HTTP/1.1\r\n", &b"\x80\x01\0\x01"[..], long_set.as_bytes()] {
+        let requests = parse_in_pieces(&[start, b"\r\nflush_all\r\n"].concat(), 4096);
+        let (last, earlier) = requests.split_last().unwrap();
+        assert_eq!(last.command, Command::Quit);
+        assert!(earlier.iter().all(|request| matches!(request.command, Command::Rejected(_))));
+    }
+}
+
+#[test]
+fn the_rest_of_an_abandoned_request_is_skipped() {
+    let cases = [
+        ("set k 0 0 12\r\nx", "\r\nflush_all\r\n", Rejection::NoRoomForValue),
+        ("get a b ", "flush_all\r\n", Rejection::NoRoomForLine),
+    ];
+    for (start, rest, why) in cases {
+        let (mut parser, mut input) = (Parser::default(), BytesMut::from(start));
+        assert_eq!(parser.next(&mut input, NOW), None);
+        assert_eq!(parser.abandon(&input), why.into());
+        input.extend_from_slice(format!("{rest}stats\r\n").as_bytes());
+        assert_eq!(parser.next(&mut input, NOW).unwrap().command, Command::Stats);
     }
 }
 

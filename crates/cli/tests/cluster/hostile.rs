@@ -1,0 +1,184 @@
+//! The gateway, under clients that mean it harm.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use oncue_rig::{Launch, Process, Scratch};
+use oncue_testing::{Need, require, wait_until};
+
+use crate::support::{Cluster, Memcached, ONCUE, oncue, printed};
+
+const MIB: usize = 1 << 20;
+
+/// A gateway with flags of its own, in front of a cluster of its own.
+struct Gateway {
+    process: Process,
+    address: SocketAddr,
+    _cluster: (Cluster, Scratch),
+}
+
+fn free_address() -> SocketAddr {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+}
+
+impl Gateway {
+    fn start(flags: &[&str]) -> Self {
+        let (folder, address) = (Scratch::new().unwrap(), free_address());
+        let cluster = Cluster::start(folder.path(), &[]);
+        let launch = Launch::new(ONCUE).args(["gateway", "--timeout-ms", "5000", "--map"]);
+        let launch = launch.args([&cluster.map, "--listen", &address.to_string()]).args(flags);
+        Self { process: launch.spawn().unwrap(), address, _cluster: (cluster, folder) }
+    }
+
+    /// Sends what the gateway and the kernel will take of `bytes`, and reads nothing.
+    fn leave_with(&self, bytes: &[u8]) -> TcpStream {
+        let mut stream = TcpStream::connect(self.address).unwrap();
+        stream.set_write_timeout(Some(Duration::from_millis(100))).unwrap();
+        let _ = stream.write(bytes);
+        stream
+    }
+
+    fn peak_mib(&self) -> usize {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.pid()));
+        let status = status.unwrap();
+        let mut words = status.split_whitespace().skip_while(|&word| word != "VmHWM:");
+        words.nth(1).unwrap().parse::<usize>().unwrap() / 1024
+    }
+}
+
+/// Sends `request` and hangs up. Returns all the replies.
+fn replies(address: SocketAddr, request: &[u8]) -> String {
+    let (mut stream, mut replies) = (TcpStream::connect(address).unwrap(), Vec::new());
+    // The other side may hang up first.
+    let _ = stream.write_all(request).and_then(|()| stream.shutdown(Shutdown::Write));
+    let _ = stream.read_to_end(&mut replies);
+    String::from_utf8_lossy(&replies).into()
+}
+
+fn set(key: &str, bytes: usize) -> String {
+    format!("set {key} 0 0 {bytes}\r\n{}\r\n", "x".repeat(bytes))
+}
+
+#[test]
+fn bad_requests_get_the_errors_that_memcached_gives() {
+    if !require(Need::Memcached) {
+        return;
+    }
+    let (gateway, address) = (Gateway::start(&[]), free_address());
+    let flags = ["-u", "root", "-l", "127.0.0.1", "-p", &address.port().to_string()];
+    let _memcached = Launch::new("memcached").args(flags).spawn().unwrap();
+    let _listening = [address, gateway.address].map(Memcached::connect);
+    let short = "\0\u{fffd}||get|set k 0 0|set k 0 0 -1|set k 0 0 1\r\nxyz|cas k 0 0 1 x\r\ny|\
+        incr k x|touch k x|flush_all x|delete k 1|delete k 1 2 3 4|verbosity x|stats x|\
+        set k 0 0 9\r\nx|POST / HTTP/1.1\r\n\r\nversion";
+    let long = [251, 3 * MIB].map(|bytes| format!("get {}", "k".repeat(bytes)));
+    let others = [set(&"k".repeat(251), 1), set("k", 2 * MIB)];
+    for request in short.split('|').map(String::from).chain(long).chain(others) {
+        let [ours, theirs] = [gateway.address, address]
+            .map(|address| replies(address, format!("{request}\r\n").as_bytes()));
+        // Memcached goes on to take a rejected value for commands. The gateway skips it.
+        assert_eq!(ours.lines().next(), theirs.lines().next(), "{request:.60}");
+    }
+}
+
+#[test]
+fn truncated_binary_and_slow_input_harm_nothing() {
+    let gateway = Gateway::start(&[]);
+    let mut client = Memcached::connect(gateway.address);
+    let request = "set k 0 0 5\r\nvalue\r\n";
+    for end in 0..request.len() {
+        assert_eq!(replies(gateway.address, &request.as_bytes()[..end]), "");
+    }
+    client.expect("get k\r\n", "END\r\n");
+    for byte in request.split_inclusive(|_| true) {
+        client.send(byte);
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    client.expect("", "STORED\r\n");
+    assert_eq!(replies(gateway.address, b"\x80\x01\r\nflush_all\r\n"), "ERROR\r\n");
+    for seed in 1..200_u32 {
+        let noise = (0..20_000_u32).map(|index| (index * index).wrapping_mul(seed << 12 | 1) >> 13);
+        let replies = replies(gateway.address, &Vec::from_iter(noise.map(|word| word as u8)));
+        assert!(replies.lines().all(|line| line == "ERROR"), "{replies}");
+    }
+    client.expect("get k\r\n", "VALUE k 0 5\r\nvalue\r\nEND\r\n");
+}
+
+#[test]
+fn ten_thousand_connections_are_served_and_the_next_is_told() {
+    if !require(Need::ManyFiles) {
+        return;
+    }
+    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, files, files).unwrap();
+    let gateway = Gateway::start(&["--connections-max", "10001"]);
+    let mut client = Memcached::connect(gateway.address);
+    client.expect(&set("k", 1), "STORED\r\n");
+    let before_mib = gateway.peak_mib();
+    let mut crowd = Vec::new();
+    for _ in 0..100 {
+        crowd.extend(
+            (0..100).map(|_| gateway.leave_with(b"get k\r\nset unfinished 0 0 900000\r\nx")),
+        );
+        for mut stream in &crowd[crowd.len() - 100..] {
+            let mut reply = [0; 21];
+            stream.read_exact(&mut reply).unwrap();
+            assert_eq!(&reply, b"VALUE k 0 1\r\nx\r\nEND\r\n");
+        }
+    }
+    assert_eq!(replies(gateway.address, b""), "ERROR Too many open connections\r\n");
+    assert_eq!((client.stat("curr_connections"), client.stat("rejected_connections")), (10_001, 1));
+    let grown_mib = gateway.peak_mib() - before_mib;
+    println!("10,000 connections took {grown_mib} MiB");
+    assert!(grown_mib < 64);
+    drop(crowd);
+    wait_until("they are gone", || client.stat("curr_connections") == 1);
+}
+
+/// Without the pool, each kind would take 300 MiB or more.
+#[test]
+fn hoarders_take_bounded_memory_and_are_cut_off() {
+    let gateway = Gateway::start(&["--buffers-mib", "16"]);
+    let mut client = Memcached::connect(gateway.address);
+    client.expect(&(set("large", MIB) + &set("small", 1)), "STORED\r\nSTORED\r\n");
+    let before_mib = gateway.peak_mib();
+    let hoards = [
+        set("unfinished", MIB)[..MIB].to_string(),
+        format!("get{}", " k".repeat(MIB / 2 - 9)),
+        format!("get{}\r\n", " large".repeat(20_000)),
+        "get large\r\n".repeat(20),
+    ];
+    for hoard in hoards {
+        let count = |client: &mut Memcached| {
+            ["failed_out_of_memory", "idle_kicks"].map(|name| client.stat(name))
+        };
+        let [refused, cut_off] = count(&mut client);
+        let crowd: Vec<_> = (0..300).map(|_| gateway.leave_with(hoard.as_bytes())).collect();
+        wait_until("some are refused", || count(&mut client)[0] > refused);
+        client.expect("get small\r\n", "VALUE small 0 1\r\nx\r\nEND\r\n");
+        wait_until("they hold no more than half the pool", || {
+            count(&mut client)[1] > cut_off || client.stat("buffer_bytes") <= 8 * MIB
+        });
+        drop(crowd);
+        wait_until("they are gone", || client.stat("curr_connections") == 1);
+        assert_eq!(client.stat("buffer_bytes"), 0);
+    }
+    assert!(client.stat("idle_kicks") > 0);
+    client.expect(&set("large", MIB), "STORED\r\n");
+    let grown_mib = gateway.peak_mib() - before_mib;
+    println!("the hoarders took {grown_mib} MiB");
+    assert!(grown_mib < 128);
+}
+
+#[test]
+fn everything_listens_on_loopback_unless_told_otherwise() {
+    for (command, default) in [("gateway", "127.0.0.1:11211"), ("serve", "127.0.0.1:7480")] {
+        assert!(printed(oncue(&[command, "--help"])).contains(&format!("[default: {default}]")));
+    }
+    let folder = Scratch::new().unwrap();
+    let nodes = &Cluster::start(folder.path(), &[]).nodes;
+    assert!(nodes.servers.iter().all(|server| server.http.ip().is_loopback()));
+    assert!(nodes.gateways.iter().all(|gateway| gateway.memcached.ip().is_loopback()));
+}

@@ -1,0 +1,113 @@
+//! A client's socket and its two buffers, which take no memory while the client is idle.
+
+use std::future::poll_fn;
+use std::io;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::memory::{Account, Charge};
+
+/// How much is read at once, and how much output gathers before it is sent.
+const BUFFER_BYTES: usize = 32 * 1024;
+
+/// How much is read at once while the pool is low. It leaves most of the allowance for the reply.
+const SMALL_READ_BYTES: usize = 2 * 1024;
+
+/// How long a client may sit on borrowed memory while the pool is low.
+const HOARDING_MAX: Duration = Duration::from_secs(2);
+
+pub(crate) struct Socket {
+    stream: TcpStream,
+    account: Arc<Account>,
+    pub(crate) input: BytesMut,
+    pub(crate) output: Vec<u8>,
+    /// Also covers the values that have been taken from the input, until [`Socket::trim_input`].
+    input_charge: Charge,
+    output_charge: Charge,
+    /// How much input there was after the last read.
+    received_bytes: usize,
+    /// When a request was last whole, or still small. Bytes that trickle after that do not move it.
+    pub(crate) request_at: Instant,
+}
+
+impl Socket {
+    pub(crate) fn new(stream: TcpStream, account: &Arc<Account>) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self {
+            stream,
+            account: Arc::clone(account),
+            input: BytesMut::new(),
+            output: Vec::new(),
+            input_charge: Charge::new(account),
+            output_charge: Charge::new(account),
+            received_bytes: 0,
+            request_at: Instant::now(),
+        })
+    }
+
+    /// Waits for more input. Returns false once the client has left.
+    pub(crate) async fn receive(&mut self) -> io::Result<bool> {
+        let read = poll_fn(|context| {
+            let mut space = [MaybeUninit::uninit(); BUFFER_BYTES];
+            let size = if self.account.is_pool_low() { SMALL_READ_BYTES } else { BUFFER_BYTES };
+            let mut buffer = ReadBuf::uninit(&mut space[..size]);
+            ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+            self.input.extend_from_slice(buffer.filled());
+            Poll::Ready(Ok(!buffer.filled().is_empty()))
+        });
+        let has_more = unless_hoarding(read, &self.account, self.request_at).await?;
+        if !self.account.is_borrowing() {
+            self.request_at = Instant::now();
+        }
+        self.received_bytes = self.input.len();
+        self.input_charge.set(self.input.capacity());
+        Ok(has_more)
+    }
+
+    /// Frees the input that has been used. Says whether there is room to keep the rest.
+    pub(crate) fn trim_input(&mut self) -> bool {
+        if self.input.len() < self.received_bytes {
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        self.input_charge.set(self.input.capacity())
+    }
+
+    pub(crate) async fn send_if_full(&mut self) -> io::Result<()> {
+        let has_room = self.output_charge.set(self.output.capacity());
+        if self.output.len() < BUFFER_BYTES && has_room { Ok(()) } else { self.send().await }
+    }
+
+    /// A client that does not read stops here, and so stops being read.
+    pub(crate) async fn send(&mut self) -> io::Result<()> {
+        let output = std::mem::take(&mut self.output);
+        unless_hoarding(self.stream.write_all(&output), &self.account, self.request_at).await?;
+        self.output_charge.set(0);
+        Ok(())
+    }
+}
+
+/// A client may be as slow as it likes, unless it holds memory that others need.
+async fn unless_hoarding<T>(
+    transfer: impl Future<Output = io::Result<T>>,
+    account: &Account,
+    since: Instant,
+) -> io::Result<T> {
+    let cut_off = async {
+        if !account.is_borrowing() {
+            return std::future::pending().await;
+        }
+        tokio::time::sleep_until((since + HOARDING_MAX).into()).await;
+        while !account.is_pool_low() {
+            tokio::time::sleep(HOARDING_MAX).await;
+        }
+        Err(io::ErrorKind::OutOfMemory.into())
+    };
+    futures_lite::future::or(transfer, cut_off).await
+}
