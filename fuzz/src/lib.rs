@@ -11,6 +11,7 @@
 //! To add one, write its module, list it in [`TARGETS`], and put a first input in `inputs/NAME/`.
 //! Words that help the search go in `dictionaries/NAME.txt`.
 
+mod disk;
 mod gateway_parser;
 mod protocol;
 
@@ -22,6 +23,9 @@ pub const TARGETS: &[(&str, Target)] = &[
     // Datagrams, and the machines behind the encryption.
     ("packet", protocol::run_one_datagram),
     ("protocol", protocol::run),
+    // A data folder's files, after any harm.
+    ("log_reader", disk::log::run),
+    ("snapshot_reader", disk::snapshot::run),
     // The memcached text protocol.
     ("gateway_parser", gateway_parser::run),
     ("gateway_limits", gateway_parser::run_with_long_runs),

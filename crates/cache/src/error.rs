@@ -25,6 +25,8 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
-        move |cause| Self::File { path: path.to_owned(), cause }
+        move |cause| {
+            cause.downcast().unwrap_or_else(|cause| Self::File { path: path.to_owned(), cause })
+        }
     }
 }

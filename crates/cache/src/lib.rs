@@ -32,6 +32,9 @@ pub use oncue_store::{
     Change, Disk, ItemRef, KEY_BYTES_MAX, REPLICAS_MAX, Reply, Roster, VALUE_BYTES_MAX, Value,
     Write, shard_of,
 };
+/// The data folder's files, for the fuzzers. They may change in any release.
+#[doc(hidden)]
+pub use server::disk::{Log, snapshots};
 pub use server::{Preload, ReadHook, Server, ServerConfig};
 
 /// The host's clock, as the store's core takes it.

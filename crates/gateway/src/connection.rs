@@ -150,15 +150,21 @@ impl Connection<'_> {
         if !is_paid && !pay() {
             return Ok(Err(Failure::OutOfMemory));
         }
-        let last_start = Instant::now() + self.shared.patience;
+        let (turn_at, timeout) = (Instant::now(), self.shared.read_timeout);
         if pass.is_none() {
-            pass = gate.enter_by(keys.len(), last_start).await;
+            // With less than half of its time it would likely fail, and waste the servers' too.
+            pass = gate.enter_by(keys.len(), turn_at + timeout / 2).await;
         }
         let Some(pass) = pass else {
             self.shared.stats.add(Counter::MissedTurns, 1);
             return Ok(Err(Failure::Busy));
         };
-        Ok(Ok(Read::start(self.session.clone(), (keys, with_cas), (pass, charge), last_start)))
+        Ok(Ok(Read::start(
+            self.session.clone(),
+            (keys, with_cas),
+            (pass, charge),
+            turn_at + timeout,
+        )))
     }
 
     async fn write(&mut self, write: Write, noreply: bool) -> io::Result<()> {

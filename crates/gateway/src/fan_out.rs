@@ -10,11 +10,14 @@ use bytes::Bytes;
 use oncue::Outcome;
 
 /// They grow, so that a lasting overload is not made much worse.
-const PAUSES_MS: [u64; 4] = [1, 2, 4, 8];
+const PAUSES_MS: [u64; 12] = [0, 1, 1, 1, 2, 2, 4, 4, 8, 16, 32, 64];
 
-/// Starts `ask` on all the keys at once, and no further round after `last_start`.
+/// A round with less time than this would turn a `busy` into a `timeout`.
+const ROUND_TIME_MIN: Duration = Duration::from_millis(2);
+
+/// Starts `ask` on all the keys at once, and further rounds for as long as they can end by `deadline`.
 pub(crate) fn read_until<T, Round>(
-    last_start: Instant,
+    deadline: Instant,
     keys: Vec<Bytes>,
     ask: impl Fn(Vec<Bytes>) -> Round,
 ) -> impl Future<Output = Vec<Outcome<T>>>
@@ -27,7 +30,7 @@ where
         for pause in PAUSES_MS.map(Duration::from_millis) {
             let refused: Vec<_> =
                 (0..keys.len()).filter(|&index| matches!(outcomes[index], Outcome::Busy)).collect();
-            if refused.is_empty() || Instant::now() + pause > last_start {
+            if refused.is_empty() || Instant::now() + pause + ROUND_TIME_MIN > deadline {
                 break;
             }
             tokio::time::sleep(pause).await;
@@ -68,7 +71,7 @@ mod tests {
     fn only_refused_keys_are_asked_for_again_and_not_for_ever() {
         let hour = Duration::from_secs(3600);
         assert_eq!(run(hour, &["xx", "", "x"]), (vec![3, 2, 1], vec![true; 3]));
-        assert_eq!(run(hour, &["", "xxxxxxxx"]), (vec![2, 1, 1, 1, 1], vec![true, false]));
+        assert_eq!(run(hour, &["xxxxxxxxxxxxxxxx"]), (vec![1; 13], vec![false]));
         assert_eq!(run(Duration::ZERO, &["x", ""]), (vec![2], vec![false, true]));
     }
 }

@@ -40,8 +40,8 @@ pub struct Limits {
     pub buffer_bytes: usize,
     /// Further keys of large `get`s wait their turn.
     pub keys_in_flight: usize,
-    /// How long a `get` may wait for its turn, or go on asking for keys that were refused.
-    pub patience: Duration,
+    /// How long a `get` may take in all: waiting its turn, and asking again for refused keys.
+    pub read_timeout: Duration,
 }
 
 /// What the connections have in common.
@@ -49,7 +49,7 @@ struct Shared {
     stats: Stats,
     pool: Arc<Pool>,
     gate: Gate,
-    patience: Duration,
+    read_timeout: Duration,
 }
 
 /// Serves each client as a sibling of `session`.
@@ -58,7 +58,7 @@ pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> !
         stats: Stats::new(limits.connections),
         pool: Pool::new(limits.buffer_bytes),
         gate: Gate::new(limits.keys_in_flight),
-        patience: limits.patience,
+        read_timeout: limits.read_timeout,
     });
     let seats = Arc::new(Semaphore::new(limits.connections));
     loop {

@@ -27,25 +27,25 @@ pub(crate) struct Read {
 }
 
 impl Read {
-    /// Refused keys are asked for again until `last_start`.
     pub(crate) fn start(
         session: Session,
         (keys, with_cas): (&[Bytes], bool),
         (pass, charge): (Pass, Arc<Charge>),
-        last_start: Instant,
+        deadline: Instant,
     ) -> Self {
         let distinct_keys: IndexSet<Bytes> = keys.iter().cloned().collect();
         (distinct_keys.len()..keys.len()).for_each(|_| pass.note_read());
         let held = Arc::new((pass, Arc::clone(&charge)));
         let ask = move |keys| {
             let held = Arc::clone(&held);
-            session.get_many_within(keys, move |value_bytes| {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            session.get_many_within(keys, timeout, move |value_bytes| {
                 let (pass, charge) = &*held;
                 pass.note_read();
                 value_bytes == 0 || charge.try_add(value_bytes)
             })
         };
-        let call = fan_out::read_until(last_start, distinct_keys.iter().cloned().collect(), ask);
+        let call = fan_out::read_until(deadline, distinct_keys.iter().cloned().collect(), ask);
         Self { keys: keys.to_vec(), distinct_keys, with_cas, call: Box::pin(call), charge }
     }
 }

@@ -39,7 +39,7 @@ impl Session {
     /// Reads a key from any replica that has everything that this session has seen.
     pub fn get(&self, key: &[u8]) -> impl Future<Output = Outcome<Option<Item>>> + Send + use<> {
         let (gather, outcomes) = Gather::new(1, |_| true);
-        self.start_reads(&[key], gather);
+        self.start_reads(&[key], Duration::MAX, gather);
         async { outcomes.await.remove(0) }
     }
 
@@ -55,26 +55,27 @@ impl Session {
 
     /// Reads many keys as one fan-out, and gives each one's outcome, in the same order.
     pub fn get_many(&self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Gathered {
-        self.get_many_within(keys, |_| true)
+        self.get_many_within(keys, Duration::MAX, |_| true)
     }
 
-    /// The same, for a caller that bounds its memory. As each read ends, `has_room` is told the
-    /// size of its value, or 0 without one. A value that it declines becomes an error.
+    /// The same, for a caller that bounds its time and memory. As each read ends, `has_room` is
+    /// told the size of its value, or 0 without one. A value that it declines becomes an error.
     /// It usually runs on a polling core, so it must not block.
     pub fn get_many_within(
         &self,
         keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        timeout: Duration,
         has_room: impl Fn(usize) -> bool + Send + Sync + 'static,
     ) -> Gathered {
         let keys: Vec<_> = keys.into_iter().collect();
         let (gather, outcomes) = Gather::new(keys.len(), has_room);
-        self.start_reads(&keys, gather);
+        self.start_reads(&keys, timeout, gather);
         Box::pin(outcomes)
     }
 
-    fn start_reads(&self, keys: &[impl AsRef<[u8]>], sink: Arc<dyn ReadSink>) {
+    fn start_reads(&self, keys: &[impl AsRef<[u8]>], timeout: Duration, sink: Arc<dyn ReadSink>) {
         let cache = &self.routes.cache;
-        let deadline = oncue::now() + cache.read_timeout;
+        let deadline = oncue::now() + timeout.min(cache.read_timeout);
         let reader = Reader::new(Arc::clone(&self.routes), sink, Some(deadline));
         let client = self.routes.client.with_deadline(deadline);
         let mut batch = client.batch();
@@ -188,7 +189,9 @@ impl<HasRoom: Fn(usize) -> bool + Send + Sync> ReadSink for Gather<HasRoom> {
         });
         let outcome = outcome.and_then(|item| match has_room {
             true => Ok(item.map(Item::from)),
-            false => Err(call_error(ErrorKind::Service, "no room for the value; read fewer at once")),
+            false => {
+                Err(call_error(ErrorKind::Service, "no room for the value; read fewer at once"))
+            }
         });
         let mut gathering = self.0.lock();
         gathering.outcomes[token as usize] = outcome;

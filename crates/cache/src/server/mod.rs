@@ -14,7 +14,7 @@
 //! The engine runs on whichever of these brings it news; see `driver`.
 
 mod config;
-mod disk;
+pub(crate) mod disk;
 mod driver;
 mod engine;
 mod holdings;

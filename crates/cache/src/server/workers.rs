@@ -107,10 +107,10 @@ impl Worker {
         }
     }
 
-    /// Watches the free space, and frees old views: the last reader of one could otherwise be left
+    /// Watches the free space, keeps the stamp, and frees old views: the last reader of one could otherwise be left
     /// to free a whole table, on a polling core.
     pub(super) fn tidy(self, queue: &Receiver<Retired>) {
-        let mut retired = Vec::new();
+        let (mut retired, mut stamped) = (Vec::new(), self.disk.log.flushes());
         while !self.shared.is_stopping() {
             self.shared.disk_has_room.store(self.disk.has_room(), Ordering::Relaxed);
             for memory in queue.try_iter() {
@@ -122,6 +122,7 @@ impl Worker {
             }
             retired.retain(|view| Arc::strong_count(view) > 1);
             thread::park_timeout(TIDY_INTERVAL);
+            self.disk.stamp(&mut stamped);
         }
     }
 }

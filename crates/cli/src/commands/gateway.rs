@@ -11,9 +11,6 @@ use oncue_gateway::Limits;
 use crate::logging::LogFlags;
 use crate::node::{self, CacheFlags, HostFlags};
 
-/// For reads and for writes. A write may wait behind the rest of its pipeline.
-const TIMEOUTS_MS: (u64, u64) = (20, 40);
-
 /// More than the lanes' sockets and all else that is not a client's connection.
 const OTHER_FILES: u64 = 128;
 
@@ -31,14 +28,14 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "MIB", default_value_t = 256)]
     buffers_mib: u32,
     /// Further keys of large gets wait their turn. Raise it for a large or distant cluster.
-    #[arg(long, value_name = "N", default_value = "512")]
+    #[arg(long, value_name = "N", default_value = "2048")]
     keys_in_flight: NonZero<u32>,
     /// How many threads serve the connections.
     #[arg(long, value_name = "N", default_value = "2")]
     connection_threads: NonZero<usize>,
-    /// How long a request may take [default: 20 for reads, 40 for writes].
-    #[arg(long, value_name = "MS", value_parser = node::milliseconds())]
-    timeout_ms: Option<u64>,
+    /// How long a request may take. The default leaves some room under the promised 50.
+    #[arg(long, value_name = "MS", default_value_t = 40, value_parser = node::milliseconds())]
+    timeout_ms: u64,
     #[command(flatten)]
     host: HostFlags,
     #[command(flatten)]
@@ -49,14 +46,14 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.log.start();
     let runtime = node::runtime(arguments.connection_threads.get())?;
     let listener = runtime.block_on(node::listen(arguments.listen, "--listen"))?;
-    let timeouts_ms = arguments.timeout_ms.map_or(TIMEOUTS_MS, |both| (both, both));
+    let timeouts_ms = (arguments.timeout_ms, arguments.timeout_ms);
     let (_host, session) =
         arguments.cache.connect(timeouts_ms, |listen| arguments.host.config(listen))?;
     let limits = Limits {
         connections: room_for_connections(arguments.connections_max.into())? as usize,
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
         keys_in_flight: arguments.keys_in_flight.get() as usize,
-        patience: Duration::from_millis(timeouts_ms.0),
+        read_timeout: Duration::from_millis(arguments.timeout_ms),
     };
     runtime.block_on(oncue_gateway::serve(listener, session, limits))
 }

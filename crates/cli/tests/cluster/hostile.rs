@@ -164,6 +164,7 @@ fn hoarders_take_bounded_memory_and_are_cut_off() {
         drop(crowd);
         wait_until("they are gone", || client.stat("curr_connections") == 1);
         assert_eq!(client.stat("buffer_bytes"), 0);
+        println!("{} MiB at most, after {hoard:.12}", gateway.peak_mib());
     }
     assert!(client.stat("idle_kicks") > 0);
     client.expect(&set("large", MIB), "STORED\r\n");

@@ -138,9 +138,7 @@ fn without_value(name: &[u8], words: &[&[u8]], unix_time: Duration) -> Result<Co
         (b"decr", &[word, amount]) => write(word, Change::Decrement(delta(amount)?)),
         (b"touch", &[word, expiry]) => write(word, Change::Touch(time(expiry)?)),
         (b"flush_all", []) => Ok(Command::FlushAll(Duration::ZERO)),
-        (b"flush_all", [delay]) => {
-            Ok(Command::FlushAll(time(delay)?.unwrap_or_default()))
-        }
+        (b"flush_all", [delay]) => Ok(Command::FlushAll(time(delay)?.unwrap_or_default())),
         (b"verbosity", [level]) => number::<u32>(level).map(|_| Command::Verbosity),
         (b"stats", []) => Ok(Command::Stats),
         (b"version", []) => Ok(Command::Version),

@@ -8,14 +8,14 @@ use oncue_sync::explore::{schedules, scope};
 use crate::lane::{Queue, Work};
 use crate::stripes::Stripes;
 
-/// Three threads each put in two numbers and try to take one.
+/// Three threads each put in a number, try to take one, and put in another.
 fn assert_each_comes_out_once(
     push: impl Fn(u64) -> bool + Sync,
     pop: impl Fn() -> Option<u64> + Sync,
 ) {
     let work = |thread: u64| {
-        let refused = [2 * thread, 2 * thread + 1].into_iter().filter(|&number| !push(number));
-        refused.chain(from_fn(&pop).take(1)).collect::<Vec<_>>()
+        let refused = |number| (!push(number)).then_some(number);
+        Vec::from_iter([refused(2 * thread), pop(), refused(2 * thread + 1)].into_iter().flatten())
     };
     let mut numbers: Vec<_> = scope(|scope| {
         let threads = [0, 1, 2].map(|thread| scope.spawn(move || work(thread)));

@@ -36,6 +36,14 @@ pub struct Promises {
     pub(super) roster: Roster,
 }
 
+impl Promises {
+    /// The same, for a disk that is known to have lost something.
+    #[must_use]
+    pub fn damaged(self) -> Self {
+        Self { disk: Disk::Damaged, ..self }
+    }
+}
+
 /// A change to the log on disk. It must be atomic, and flushed after all earlier ones.
 #[derive(Clone, Debug)]
 pub struct Save {

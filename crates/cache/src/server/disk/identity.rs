@@ -6,15 +6,19 @@ use std::path::Path;
 use oncue_store::{Member, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::stamp::{FORMAT, other_format};
 use crate::server::holdings::Holding;
 use crate::server::slot::Slot;
 use crate::{Error, ShardMap};
 
-/// Raised whenever a release can no longer read the folders of the one before.
-const FORMAT: u32 = 2;
+pub(super) fn check_format(saved: Option<&[u8]>, folder: &Path) -> Result<(), Error> {
+    let format = saved.and_then(|saved| decode(saved).ok()).unwrap_or(FORMAT);
+    if format == FORMAT { Ok(()) } else { Err(other_format(folder, format)) }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Identity {
+    /// First in every format. It speaks for a folder whose stamp is missing or damaged.
     format: u32,
     server: String,
     map_version: u64,
@@ -57,7 +61,7 @@ impl Identity {
     ) -> Result<Vec<u64>, Error> {
         let Some(saved) = saved else { return Ok(Vec::new()) };
         let departures = match decode::<Self>(saved) {
-            Ok(saved) if saved.format == FORMAT => self.departures_since(&saved, map),
+            Ok(saved) => self.departures_since(&saved, map),
             _ => Err("was written by another release; run that one".into()),
         };
         departures.map_err(|problem| Error::Invalid(format!("{} {problem}", folder.display())))

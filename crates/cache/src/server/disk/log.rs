@@ -4,13 +4,16 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use oncue_store::{Entry, Promises, Save, decode, encode};
+use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::zeroing::ZeroingFileSystem;
 
 const PROMISES: &[u8] = b"promises";
+const FLUSHES: &[u8] = b"flushes";
 const IDENTITY: &[u8] = b"identity";
 /// The group that holds what is not about one shard. A shard's id is a hash, and is never this.
 const SERVER_GROUP: u64 = 0;
@@ -25,10 +28,17 @@ impl MessageExt for Entries {
     }
 }
 
-pub(in crate::server) struct Log(Engine<ZeroingFileSystem>);
+/// The entries and promises of each shard.
+pub struct Log {
+    engine: Engine<ZeroingFileSystem>,
+    flushes: AtomicU64,
+    /// Keeps the counts in the file in order.
+    writing: Mutex<()>,
+}
 
 impl Log {
-    pub(super) fn open(folder: &Path) -> io::Result<Self> {
+    /// Fails with `InvalidData` if it is corrupt, unless that only cuts off its end.
+    pub fn open(folder: &Path) -> io::Result<Self> {
         super::headers::prepare(folder)?;
         let not_text = || io::Error::new(io::ErrorKind::InvalidFilename, "the path is not UTF-8");
         let config = Config {
@@ -42,17 +52,41 @@ impl Log {
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        reading(|| Engine::open_with_file_system(config, Arc::new(ZeroingFileSystem)))
-            .map(Self)
+        let engine = reading(|| Engine::open_with_file_system(config, Arc::new(ZeroingFileSystem)))
             .map_err(|error| match error.kind() {
                 // It tries to cut the bad end off a file that is not the last, which it has open read-only.
                 io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
                 _ => error,
-            })
+            })?;
+        let flushes = engine.get(SERVER_GROUP, FLUSHES).and_then(|count| decode(&count).ok());
+        Ok(Self { engine, flushes: AtomicU64::new(flushes.unwrap_or(0)), writing: Mutex::new(()) })
+    }
+
+    /// How many of its writes have been flushed, in all its lives.
+    pub fn flushes(&self) -> u64 {
+        self.flushes.load(Ordering::Acquire)
+    }
+
+    fn flush(&self, mut batch: LogBatch) -> io::Result<()> {
+        let (_writing, flushes) = (self.writing.lock(), self.flushes() + 1);
+        batch.put(SERVER_GROUP, FLUSHES.into(), encode(&flushes)).map_err(convert)?;
+        self.engine.write(&mut batch, true).map_err(convert)?;
+        self.flushes.store(flushes, Ordering::Release);
+        Ok(())
+    }
+
+    /// For all the shards at once, so that no crash leaves one of them unaware.
+    pub(super) fn mark_damaged(&self) -> io::Result<()> {
+        let mut batch = LogBatch::default();
+        for shard_id in self.engine.raft_groups().into_iter().filter(|&id| id != SERVER_GROUP) {
+            let promises = self.promises(shard_id).unwrap_or_default().damaged();
+            batch.put(shard_id, PROMISES.into(), encode(&promises)).map_err(convert)?;
+        }
+        self.flush(batch)
     }
 
     pub(super) fn identity(&self) -> Option<Vec<u8>> {
-        self.0.get(SERVER_GROUP, IDENTITY)
+        self.engine.get(SERVER_GROUP, IDENTITY)
     }
 
     pub(super) fn set_identity(&self, identity: Vec<u8>) -> io::Result<()> {
@@ -61,37 +95,36 @@ impl Log {
         }
         let mut batch = LogBatch::default();
         batch.put(SERVER_GROUP, IDENTITY.into(), identity).map_err(convert)?;
-        self.0.write(&mut batch, true).map(drop).map_err(convert)
+        self.flush(batch)
     }
 
     pub(super) fn erase(&self, shard_id: u64) -> io::Result<()> {
         let mut batch = LogBatch::default();
         batch.add_command(shard_id, Command::Clean);
-        self.0.write(&mut batch, true).map(drop).map_err(convert)
+        self.flush(batch)
     }
 
-    pub(super) fn promises(&self, shard_id: u64) -> Option<Promises> {
-        decode(&self.0.get(shard_id, PROMISES)?).ok()
+    /// What was last saved for a shard, besides its entries.
+    pub fn promises(&self, shard_id: u64) -> Option<Promises> {
+        decode(&self.engine.get(shard_id, PROMISES)?).ok()
     }
 
     /// Hands over a shard's entries in order, up to the first that cannot be read.
-    pub(super) fn replay(&self, shard_id: u64, mut take: impl FnMut(Entry)) -> io::Result<()> {
-        let Some((first, last)) = self.0.first_index(shard_id).zip(self.0.last_index(shard_id))
+    pub fn replay(&self, shard_id: u64, mut take: impl FnMut(Entry)) -> io::Result<()> {
+        let Some((first, last)) =
+            self.engine.first_index(shard_id).zip(self.engine.last_index(shard_id))
         else {
             return Ok(());
         };
         for index in first..=last {
-            let entry = reading(|| self.0.get_entry::<Entries>(shard_id, index))?;
+            let entry = reading(|| self.engine.get_entry::<Entries>(shard_id, index))?;
             take(entry.ok_or(io::ErrorKind::InvalidData)?);
         }
         Ok(())
     }
 
     /// Writes the saves as one atomic batch, and flushes it. If it fails, it may be tried again.
-    pub(in crate::server) fn write<'a>(
-        &self,
-        saves: impl Iterator<Item = (u64, &'a Save)>,
-    ) -> io::Result<()> {
+    pub fn write<'a>(&self, saves: impl Iterator<Item = (u64, &'a Save)>) -> io::Result<()> {
         let mut batch = LogBatch::default();
         for (shard_id, save) in saves {
             if save.clear {
@@ -103,11 +136,15 @@ impl Log {
             }
             batch.put(shard_id, PROMISES.into(), encode(&save.promises)).map_err(convert)?;
         }
-        self.0.write(&mut batch, true).map(drop).map_err(convert)
+        self.flush(batch)
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.flush(LogBatch::default())
     }
 
     pub(in crate::server) fn purge(&self) -> io::Result<()> {
-        self.0.purge_expired_files().map(drop).map_err(convert)
+        self.engine.purge_expired_files().map(drop).map_err(convert)
     }
 }
 

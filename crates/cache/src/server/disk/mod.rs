@@ -1,6 +1,7 @@
 //! A server's data folder.
 //!
 //! ```text
+//! stamp        the folder's format, and how far the log is known to have come
 //! log/         one log for all the shards, so that they share its flushes
 //! snapshots/   one file for each shard
 //! map.toml     the last map used, if that lives in etcd, so that a start does not need etcd
@@ -13,7 +14,8 @@
 mod headers;
 mod identity;
 mod log;
-mod snapshots;
+pub mod snapshots;
+mod stamp;
 mod zeroing;
 
 use std::fs::{self, File, TryLockError};
@@ -24,7 +26,8 @@ use std::time::{Duration, Instant};
 use oncue_store::{Recovery, Settings, Snapshot};
 
 use self::identity::Identity;
-use self::log::Log;
+pub use self::log::Log;
+use self::stamp::Stamp;
 use super::ServerConfig;
 use super::holdings::Holding;
 use super::slot::Slot;
@@ -46,6 +49,7 @@ pub(super) struct Disk {
     pub(super) log: Log,
     folder: PathBuf,
     reserve_bytes: u64,
+    stamp: Stamp,
     log_was_damaged: bool,
     /// The folder itself, locked. It is the last field, so it is held until the log is closed.
     lock: File,
@@ -56,22 +60,39 @@ impl Disk {
         let folder = config.data_dir.clone();
         fs::create_dir_all(folder.join("snapshots")).map_err(Error::at(&folder))?;
         let lock = lock(&folder)?;
+        let (stamp, flushes) = Stamp::open(&folder)?;
         let log_folder = folder.join("log");
         let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
-        let (log, log_was_damaged) = match open() {
+        let (log, was_set_aside) = match open() {
             Err(Error::File { cause, .. }) if is_corruption(&cause) => {
                 set_aside(&folder, &log_folder, &cause)?;
                 (open()?, true)
             }
             log => (log?, false),
         };
+        identity::check_format(log.identity().as_deref(), &folder)?;
+        let log_was_damaged = has_lost_its_end(&log, &log_folder, flushes)? || was_set_aside;
+        // What a killed process wrote may not be on the disk yet, so only a flush makes it count.
+        let stamped = log.sync().and_then(|()| stamp.write(log.flushes()));
+        if let Err(error) = stamped.and_then(|()| stamp.flush()) {
+            tracing::warn!("cannot write the stamp in {}: {error}", folder.display());
+        }
         // The new folders must survive a power cut along with what goes into them.
         let parent = folder.join("..");
         lock.sync_all().map_err(Error::at(&folder))?;
         File::open(&parent)
             .map_or(Ok(()), |parent| parent.sync_all())
             .map_err(Error::at(&parent))?;
-        Ok(Self { log, folder, reserve_bytes: config.disk_reserve_bytes, log_was_damaged, lock })
+        let reserve_bytes = config.disk_reserve_bytes;
+        Ok(Self { log, folder, reserve_bytes, stamp, log_was_damaged, lock })
+    }
+
+    /// Brings the stamp up to date, if the log has moved on from `stamped`.
+    pub(super) fn stamp(&self, stamped: &mut u64) {
+        let flushes = self.log.flushes();
+        if flushes != *stamped && self.stamp.write(flushes).is_ok() {
+            *stamped = flushes;
+        }
     }
 
     /// Checks that the folder may be used with `map`, and changes nothing.
@@ -110,7 +131,8 @@ impl Disk {
     /// Reads back whatever there is of one shard.
     pub(super) fn recover(&self, shard_id: u64, settings: Settings) -> Result<Recovery, Error> {
         let path = self.snapshot_path(shard_id);
-        let (snapshot, damaged) = match snapshots::read(&path, settings.preloaded.clone()) {
+        let (snapshot, damaged) = match snapshots::read(&path, shard_id, settings.preloaded.clone())
+        {
             Err(cause) if is_corruption(&cause) => {
                 set_aside(&self.folder, &path, &cause).map(|()| (None, true))?
             }
@@ -141,7 +163,7 @@ impl Disk {
         if self.free_bytes() < snapshot.size_bytes() + self.reserve_bytes / 2 {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        snapshots::write(&self.snapshot_path(shard_id), snapshot, is_called_off)
+        snapshots::write(&self.snapshot_path(shard_id), shard_id, snapshot, is_called_off)
     }
 
     pub(super) fn has_room(&self) -> bool {
@@ -155,6 +177,16 @@ impl Disk {
             space.blocks_available().saturating_mul(space.fragment_size())
         })
     }
+}
+
+/// If so, the log itself says so from now on, since the stamp will soon agree with it again.
+fn has_lost_its_end(log: &Log, folder: &Path, stamped_flushes: u64) -> Result<bool, Error> {
+    let lost = stamped_flushes.saturating_sub(log.flushes());
+    if lost > 0 {
+        tracing::warn!("{} is damaged, and has lost at least {lost} writes", folder.display());
+        log.mark_damaged().map_err(Error::at(folder))?;
+    }
+    Ok(lost > 0)
 }
 
 fn lock(folder: &Path) -> Result<File, Error> {

@@ -1,10 +1,16 @@
-//! A snapshot's file: its chunks, each after its length and its checksum.
+//! A snapshot's file: its chunks, each after its length and its checksum. The first is the format.
+//!
+//! Each checksum goes on from the one before, and the first from the shard's id. So a chunk is
+//! sound only in its own place, in its own snapshot, of its own shard.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
+use std::iter::once;
 use std::path::Path;
 
 use oncue_store::{Snapshot, SnapshotReader, Table};
+
+use super::stamp::{FORMAT, other_format};
 
 /// Flushing this often keeps the log's flushes from waiting behind a long one of ours.
 const UNFLUSHED_BYTES_MAX: usize = 1 << 20;
@@ -12,19 +18,22 @@ const UNFLUSHED_BYTES_MAX: usize = 1 << 20;
 const CHUNK_BYTES_MAX: u32 = 2 << 20;
 
 /// Replaces the file, so that a crash leaves either the old snapshot or the new.
-pub(super) fn write(
+pub fn write(
     path: &Path,
+    shard_id: u64,
     snapshot: Snapshot,
     is_called_off: impl Fn() -> bool,
 ) -> io::Result<()> {
     let draft = path.with_extension("new");
     let write_draft = || {
         let (mut file, mut unflushed_bytes) = (File::create(&draft)?, 0);
-        for chunk in snapshot.into_chunks() {
+        let mut checksum = crc32fast::hash(&shard_id.to_le_bytes());
+        for chunk in once(FORMAT.to_le_bytes().into()).chain(snapshot.into_chunks()) {
             if is_called_off() {
                 return Err(io::ErrorKind::Interrupted.into());
             }
-            let header = [chunk.len() as u32, crc32fast::hash(&chunk)].map(u32::to_le_bytes);
+            checksum = extend(checksum, &chunk);
+            let header = [chunk.len() as u32, checksum].map(u32::to_le_bytes);
             file.write_all(&[header.as_flattened(), &chunk].concat())?;
             unflushed_bytes += chunk.len();
             if unflushed_bytes >= UNFLUSHED_BYTES_MAX {
@@ -40,24 +49,42 @@ pub(super) fn write(
     File::open(path.parent().expect("it is inside the data folder"))?.sync_all()
 }
 
-/// Returns `None` if there is no file.
-pub(super) fn read(path: &Path, preloaded: Table) -> io::Result<Option<Snapshot>> {
+/// Returns `None` if there is no file. One of another format is `Unsupported`, and not corrupt.
+pub fn read(path: &Path, shard_id: u64, preloaded: Table) -> io::Result<Option<Snapshot>> {
     let mut file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => BufReader::new(file?),
     };
-    let (mut reader, mut chunk) = (SnapshotReader::new(preloaded), Vec::new());
+    let mut checksum = crc32fast::hash(&shard_id.to_le_bytes());
+    let format = read_chunk(&mut file, &mut checksum)?.try_into();
+    let format = u32::from_le_bytes(format.map_err(|_| io::ErrorKind::InvalidData)?);
+    if format != FORMAT {
+        return Err(io::Error::new(io::ErrorKind::Unsupported, other_format(path, format)));
+    }
+    let mut reader = SnapshotReader::new(preloaded);
     loop {
-        let mut header = [[0; 4]; 2];
-        file.read_exact(header.as_flattened_mut())?;
-        let [length, checksum] = header.map(u32::from_le_bytes);
-        chunk.resize(length.min(CHUNK_BYTES_MAX) as usize, 0);
-        file.read_exact(&mut chunk)?;
-        if crc32fast::hash(&chunk) != checksum {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a checksum is wrong"));
-        }
+        let chunk = read_chunk(&mut file, &mut checksum)?;
         if let Some(snapshot) = reader.push(&chunk).map_err(|_| io::ErrorKind::InvalidData)? {
             return Ok(Some(snapshot));
         }
     }
+}
+
+fn read_chunk(file: &mut impl Read, checksum: &mut u32) -> io::Result<Vec<u8>> {
+    let mut header = [[0; 4]; 2];
+    file.read_exact(header.as_flattened_mut())?;
+    let [length, expected] = header.map(u32::from_le_bytes);
+    let mut chunk = vec![0; length.min(CHUNK_BYTES_MAX) as usize];
+    file.read_exact(&mut chunk)?;
+    *checksum = extend(*checksum, &chunk);
+    if *checksum != expected {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a checksum is wrong"));
+    }
+    Ok(chunk)
+}
+
+fn extend(checksum: u32, chunk: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    hasher.update(chunk);
+    hasher.finalize()
 }

@@ -1,0 +1,78 @@
+//! A one-line file beside the log, which says what the log cannot say of itself.
+//!
+//! Its format, since a log of another format looks just like a damaged one. And how many of its
+//! writes were flushed, since a log that has lost its end looks just like one that a power cut
+//! tore. The count is written some time after each flush and is not itself flushed, so it can be
+//! too low, but never too high.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crate::Error;
+
+/// Raised whenever a release can no longer read the folders of the one before. The stamp's own
+/// layout must never change.
+pub(super) const FORMAT: u32 = 3;
+
+/// `what` is a folder or a file.
+pub(super) fn other_format(what: &Path, format: u32) -> Error {
+    Error::Invalid(format!(
+        "{} is in disk format {format}, and this release reads only format {FORMAT}; run the \
+         release that wrote it, or give this server an empty folder to fill from the other replicas",
+        what.display()
+    ))
+}
+
+pub(super) struct Stamp(File);
+
+impl Stamp {
+    /// Also returns the count of flushes, which is 0 if the stamp is new or is itself damaged.
+    pub(super) fn open(folder: &Path) -> Result<(Self, u64), Error> {
+        let path = folder.join("stamp");
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        let (file, mut line) = (file.map_err(Error::at(&path))?, line(FORMAT, 0).into_bytes());
+        match file.read_exact_at(&mut line, 0).ok().and_then(|()| parse(&line)) {
+            None => Ok((Self(file), 0)),
+            Some((FORMAT, flushes)) => Ok((Self(file), flushes)),
+            Some((format, _)) => Err(other_format(folder, format)),
+        }
+    }
+
+    /// In place and within one sector, so that it needs no space and is not torn.
+    pub(super) fn write(&self, flushes: u64) -> io::Result<()> {
+        self.0.write_all_at(line(FORMAT, flushes).as_bytes(), 0)
+    }
+
+    pub(super) fn flush(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}
+
+fn line(format: u32, flushes: u64) -> String {
+    let text = format!("oncue format {format:010} flushes {flushes:020}");
+    format!("{text} crc32 {:08x}\n", crc32fast::hash(text.as_bytes()))
+}
+
+fn parse(bytes: &[u8]) -> Option<(u32, u64)> {
+    let words: Vec<_> = str::from_utf8(bytes).ok()?.split(' ').collect();
+    let (format, flushes) = (words.get(2)?.parse().ok()?, words.get(4)?.parse().ok()?);
+    (line(format, flushes).as_bytes() == bytes).then_some((format, flushes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_is_taken_for_another_format_or_count() {
+        let sound = line(FORMAT, 77).into_bytes();
+        assert_eq!(parse(&sound), Some((FORMAT, 77)));
+        for bit in 0..8 * sound.len() {
+            let mut flipped = sound.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(parse(&flipped), None);
+        }
+    }
+}
