@@ -44,6 +44,17 @@ pub struct Limits {
     pub read_timeout: Duration,
 }
 
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 16_384,
+            buffer_bytes: 256 << 20,
+            keys_in_flight: 2048,
+            read_timeout: Duration::from_millis(40),
+        }
+    }
+}
+
 /// What the connections have in common.
 struct Shared {
     stats: Stats,

@@ -57,13 +57,15 @@ fn main() -> Result<()> {
         Role::Gateway { map, listen, timeout_ms } => {
             let map = ShardMap::load(&map)?;
             let mut cache = Cache::new(&map, &map.caches[0].name)?;
+            let mut limits = oncue_gateway::Limits::default();
             if let Some(timeout) = timeout_ms.map(Duration::from_millis) {
+                limits.read_timeout = timeout;
                 cache = cache.with_timeouts(timeout, timeout);
             }
             let host = Host::bind(config((listen.ip(), 0).into()))?.start()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let listener = runtime.block_on(tokio::net::TcpListener::bind(listen))?;
-            runtime.block_on(oncue_gateway::serve(listener, cache.session(host.client()), 100))
+            runtime.block_on(oncue_gateway::serve(listener, cache.session(host.client()), limits))
         }
     }
 }
