@@ -1,0 +1,150 @@
+//! Servers that come back with folders that they must not believe.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use oncue_rig::{Scratch, ServerEntry};
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, is_gone, respawn, signal};
+
+fn kill(server: &ServerEntry) {
+    signal(server.pid, Signal::SIGKILL);
+    wait_until("it is gone", || is_gone(server.pid));
+}
+
+fn is_ready(cluster: &Cluster, server: usize) -> bool {
+    cluster.http(server, "/ready").starts_with("HTTP/1.0 200")
+}
+
+/// In order, and without drafts.
+fn files(server: &ServerEntry, part: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(server.data_dir.join(part)).unwrap().map(|file| file.unwrap().path());
+    let is_wanted = |path: &PathBuf| match part {
+        "log" => path.extension().is_some_and(|kind| kind == "raftlog"),
+        _ => path.extension().is_none(),
+    };
+    let mut paths: Vec<_> = paths.filter(is_wanted).collect();
+    paths.sort();
+    paths
+}
+
+fn stamp(server: &ServerEntry) -> String {
+    fs::read_to_string(server.data_dir.join("stamp")).unwrap()
+}
+
+/// Takes the bytes of a log file, and the place of a saved key in them.
+type Harm = fn(&mut Vec<u8>, usize);
+
+/// Only two servers have some writes, and both lose them to `harms`. Unless that is noticed, the
+/// three agree that the writes never were.
+fn assert_loss_stops_the_shards(harms: [Harm; 2]) {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let [first, second, behind] = &cluster.nodes.servers[..] else { unreachable!() };
+    kill(behind);
+    let mut client = cluster.connect(0);
+    wait_until("it is saved", || client.first_line("set precious 0 0 1\r\nx\r\n") == "STORED\r\n");
+    let (get_all, values) = client.fill(30);
+    // The second change is of a count that was read after the writes.
+    for server in [first, first, second, second] {
+        let before = stamp(server);
+        wait_until("the stamp moves on", || {
+            client.fill(3);
+            stamp(server) != before
+        });
+    }
+    [first, second].into_iter().for_each(kill);
+    let backup = folder.path().join("backup");
+    assert!(
+        Command::new("cp").arg("-r").args([&first.data_dir, &backup]).status().unwrap().success()
+    );
+    for (server, harm) in [first, second].into_iter().zip(harms) {
+        let path = files(server, "log").pop().unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        let at = bytes.windows(8).position(|word| word == b"precious").unwrap();
+        harm(&mut bytes, at);
+        fs::write(path, bytes).unwrap();
+    }
+
+    let mut servers = [first, second, behind].map(|server| respawn(&server.command));
+    wait_until("all its shards say why they have stopped", || {
+        assert!(!is_ready(&cluster, 2), "it serves what is left");
+        cluster.http(2, "/ready").matches("s0 and s1 were empty or damaged").count() == 3
+    });
+    let mut stranger = cluster.connect(1);
+    assert!(stranger.first_line("get precious\r\n").starts_with("SERVER_ERROR "));
+
+    servers[0].kill();
+    fs::remove_dir_all(&first.data_dir).unwrap();
+    fs::rename(backup, &first.data_dir).unwrap();
+    servers[0] = respawn(&first.command);
+    wait_until("they are repaired", || (0..3).all(|server| is_ready(&cluster, server)));
+    stranger.expect("get precious\r\n", "VALUE precious 0 1\r\nx\r\nEND\r\n");
+    stranger.expect(&get_all, &values);
+}
+
+#[test]
+fn logs_that_are_cut_short_or_zeroed_are_not_taken_for_whole() {
+    assert_loss_stops_the_shards([|log, at| log.truncate(at), |log, at| log[at..][..512].fill(0)]);
+}
+
+#[test]
+fn logs_with_a_bad_header_are_not_taken_for_whole() {
+    // That of the file, and that of a batch.
+    assert_loss_stops_the_shards([|log, _| log[3] ^= 1, |log, at| log[at - 200..at].fill(1)]);
+}
+
+#[test]
+fn snapshots_that_have_changed_places_are_set_aside_and_replaced() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let (server, mut client) = (&cluster.nodes.servers[0], cluster.connect(0));
+    let (get_all, values) = client.fill(30);
+    let (value, mut keys) = ("x".repeat(1_000_000), (0..9).cycle());
+    wait_until("it has two snapshots", || {
+        client.first_line(&format!("set large{} 0 0 1000000\r\n{value}\r\n", keys.next().unwrap()));
+        files(server, "snapshots").len() >= 2
+    });
+    kill(server);
+    let paths = files(server, "snapshots");
+    swap(&paths[0], &paths[1]);
+    let _restarted = respawn(&server.command);
+    wait_until("it is repaired", || is_ready(&cluster, 0));
+    assert_eq!(files(server, "damaged").len(), 2);
+    let keys = |server| {
+        let metrics = cluster.http(server, "/metrics");
+        Vec::from_iter(
+            metrics.lines().filter(|line| line.contains("replica_keys{")).map(String::from),
+        )
+    };
+    wait_until("each shard has its own keys again", || keys(0).len() == 3 && keys(0) == keys(1));
+    client.expect(&get_all, &values);
+}
+
+fn swap(one: &Path, other: &Path) {
+    let aside = one.with_extension("aside");
+    for (from, to) in [(one, &*aside), (other, one), (&aside, other)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+#[test]
+fn a_folder_of_another_format_is_an_error_and_is_left_alone() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let server = &cluster.nodes.servers[0];
+    kill(server);
+    let stamp = "oncue format 0000000009 flushes 00000000000000000000 crc32 732b378c\n";
+    fs::write(server.data_dir.join("stamp"), stamp).unwrap();
+    let (log, contents) = (files(server, "log").pop().unwrap(), [7; 1000]);
+    fs::write(&log, contents).unwrap();
+
+    let output = Command::new(&server.command[0]).args(&server.command[1..]).output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && error.contains("is in disk format 9, and this"), "{error}");
+    assert_eq!(fs::read(log).unwrap(), contents);
+    assert!(!server.data_dir.join("damaged").exists());
+}
