@@ -87,7 +87,8 @@ No test fails if recycling is turned on again. What the change does to the time 
 The fix of findings 5 and 6 was read against the same source. It removes no data that the library would have kept: a file
 shorter than 69 bytes holds no batch, and the library itself empties a last file whose header is zeros. So damage to the
 last file's header still loses all that file's writes on that replica, and the log opens without an error. That was
-tried with the fix and without it. It is the limit of promise 2 on a log whose end is corrupt.
+tried with the fix and without it. It was the limit of promise 2 on a log whose end is corrupt, until
+[the stamp](damaged-disks.md).
 
 Four changed fault tests were reviewed and found as strict as before: the cap on granted bytes in the protocol's tests,
 the simulation's operator for a shard that never formed, the test of whether a killed node is gone, and the model's rule

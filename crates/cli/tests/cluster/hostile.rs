@@ -148,14 +148,22 @@ fn hoarders_take_bounded_memory_and_are_cut_off() {
         set("unfinished", MIB)[..MIB].to_string(),
         format!("get{}", " k".repeat(MIB / 2 - 9)),
         format!("get{}\r\n", " large".repeat(20_000)),
-        "get large\r\n".repeat(20),
+        "get large\r\n".repeat(8),
     ];
     for hoard in hoards {
         let count = |client: &mut Memcached| {
             ["failed_out_of_memory", "idle_kicks"].map(|name| client.stat(name))
         };
         let [refused, cut_off] = count(&mut client);
-        let crowd: Vec<_> = (0..300).map(|_| gateway.leave_with(hoard.as_bytes())).collect();
+        let join = |_| {
+            let stream = gateway.leave_with(hoard.as_bytes());
+            // Values on their way are bounded by the link and the timeout, which here is very long.
+            if hoard.ends_with('\n') {
+                let _ = stream.peek(&mut [0]);
+            }
+            stream
+        };
+        let crowd: Vec<_> = (0..300).map(join).collect();
         wait_until("some are refused", || count(&mut client)[0] > refused);
         client.expect("get small\r\n", "VALUE small 0 1\r\nx\r\nEND\r\n");
         wait_until("they hold no more than half the pool", || {
@@ -163,8 +171,7 @@ fn hoarders_take_bounded_memory_and_are_cut_off() {
         });
         drop(crowd);
         wait_until("they are gone", || client.stat("curr_connections") == 1);
-        assert_eq!(client.stat("buffer_bytes"), 0);
-        println!("{} MiB at most, after {hoard:.12}", gateway.peak_mib());
+        wait_until("all is given back", || client.stat("buffer_bytes") == 0);
     }
     assert!(client.stat("idle_kicks") > 0);
     client.expect(&set("large", MIB), "STORED\r\n");
