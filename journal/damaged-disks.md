@@ -26,8 +26,8 @@ one batch, so that `oncue shard trust` still has what is left. A stamp that is i
 **The second.** Each checksum now goes on from the one before, and the first from the shard's id.
 
 **The third.** The stamp holds the format under a checksum, and is read before anything is opened. Without the checksum,
-one flipped bit would turn a repairable folder into one that no release will open. These changes make format 2. A folder
-of format 1 is refused by the number in its log.
+one flipped bit would turn a repairable folder into one that no release will open. These changes make format 3. A folder
+of an earlier one is refused by the number in its log.
 
 **Tests.** `crates/cli/tests/cluster/damage.rs`, on real processes, and two [fuzzers](fuzzing.md).
 
