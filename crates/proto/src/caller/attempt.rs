@@ -185,7 +185,10 @@ impl<T> Caller<T> {
         match &mut attempt.response {
             Some((_, inbound)) => {
                 // The lease on the response's credit ends here too.
-                self.counters.leases_expired += u64::from(inbound.holds_credit());
+                if inbound.holds_credit() {
+                    self.counters.leases_expired += 1;
+                    self.sessions[attempt.session].probation.note_wasted_grant(now);
+                }
                 inbound.release(&self.calls[attempt.call].call.replicas.origin.link);
                 inbound.ask_again();
                 self.join_line(now, key);

@@ -53,6 +53,14 @@ impl<T> Caller<T> {
         if !link.has_room(now, inbound.credit_wanted(link)) {
             return false;
         }
+        if !inbound.holds_credit() {
+            // A server on probation gets one grant at a time: the last has had its lease.
+            let session = &mut self.sessions[attempt.session];
+            if session.probation.is_on(now) && now < session.granted_at + attempt.patience {
+                return false;
+            }
+            session.granted_at = now;
+        }
         inbound.grant(now, link);
         attempt.is_in_line = false;
         self.counters.grants += 1;

@@ -133,6 +133,9 @@ impl<T> Caller<T> {
         if inbound.is_whole() {
             let (status, body) = (*status, inbound.take_bytes());
             let attempt = self.close_attempt(key);
+            if body.len() > attempt.first_grant.bytes as usize {
+                self.sessions[attempt.session].probation.note_granted_message_whole();
+            }
             if body.len() > LARGE_RESPONSE_BYTES {
                 self.sessions[attempt.session].cancel(attempt.number);
                 self.sessions.ready.join(attempt.session);

@@ -12,6 +12,7 @@ use slab::Slab;
 
 use super::Route;
 use crate::Time;
+use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::wire::{Header, Incarnation};
 
@@ -34,6 +35,9 @@ pub(super) struct Session {
     pub(super) owes_ping: bool,
     pub(super) heard_at: Time,
     pub(super) seen: Seen,
+    pub(super) probation: Probation,
+    /// When a response that held no credit was last granted.
+    pub(super) granted_at: Time,
     /// How many lanes past the route's own this session reaches the server on.
     detour: u8,
 }
@@ -87,6 +91,8 @@ impl Sessions {
                 owes_ping: false,
                 heard_at: Time::ZERO,
                 seen: Seen::default(),
+                probation: Probation::default(),
+                granted_at: Time::ZERO,
                 detour,
             });
             self.key_of_incarnation.insert(header.caller, key);

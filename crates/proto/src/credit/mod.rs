@@ -5,6 +5,7 @@ mod downlink;
 mod interleavings;
 mod policy;
 mod prefix;
+mod probation;
 mod uplink;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ pub use downlink::Downlink;
 pub use policy::Grants;
 pub(crate) use policy::{Candidate, Outlook, Rank};
 pub use prefix::{Prefix, prefix_budget};
+pub(crate) use probation::Probation;
 pub(crate) use uplink::{Turn, Unbooked};
 
 /// How soon a lane looks again at messages that it could not grant. What they wait for, a core or

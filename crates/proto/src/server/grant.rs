@@ -171,7 +171,8 @@ impl Server {
             return;
         }
         if arriving.inbound.is_whole() {
-            return self.sessions.peer(self.requests[key].session).note_granted_request_whole();
+            let peer = self.sessions.peer(self.requests[key].session);
+            return peer.probation.note_granted_message_whole();
         }
         let inbound = &arriving.inbound;
         let wants_more = !inbound.is_all_granted() && inbound.credit_wanted(&self.link) > 0;
@@ -200,7 +201,7 @@ impl Server {
         }
         if arriving.inbound.holds_credit() {
             self.counters.leases_expired += 1;
-            self.sessions.peer(session).note_wasted_grant(now);
+            self.sessions.peer(session).probation.note_wasted_grant(now);
         }
         arriving.inbound.release(&self.link);
         // If it is in line then the wait is ours, not the sender's.

@@ -5,19 +5,12 @@
 
 use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::Time;
-
-/// A peer is on probation once it has let this many leases run out and finished no granted request,
-const WASTED_GRANTS_MIN: u32 = 16;
-/// over at least this long. A sender that merely stalls loses its leases all at once.
-const WASTING_FOR_MIN: Duration = Duration::from_millis(10);
-/// It is forgiven after this long without another.
-const FORGIVEN_AFTER: Duration = Duration::from_millis(100);
+use crate::credit::Probation;
 
 /// Whether a peer that holds `held` of a table may take `more`, while all hold `used` of `limit`.
 pub(super) fn is_within_share(held: usize, more: usize, (used, limit): (usize, usize)) -> bool {
@@ -31,35 +24,13 @@ pub(super) struct Peer {
     pub(super) held_bytes: usize,
     /// Its requests that are in line for a grant, or have one.
     pub(super) claims: usize,
-    waste: Option<Waste>,
-}
-
-/// A run of grants that no data followed.
-struct Waste {
-    grants: u32,
-    first_at: Time,
-    last_at: Time,
+    pub(super) probation: Probation,
 }
 
 impl Peer {
-    pub(super) fn note_wasted_grant(&mut self, now: Time) {
-        self.waste.take_if(|waste| now - waste.last_at >= FORGIVEN_AFTER);
-        let waste = self.waste.get_or_insert(Waste { grants: 0, first_at: now, last_at: now });
-        (waste.grants, waste.last_at) = (waste.grants.saturating_add(1), now);
-    }
-
-    pub(super) fn note_granted_request_whole(&mut self) {
-        self.waste = None;
-    }
-
     /// On probation it gets one grant at a time, which is all that it needs to clear its name.
     pub(super) fn may_claim(&self, now: Time) -> bool {
-        let is_on_probation = self.waste.as_ref().is_some_and(|waste| {
-            waste.grants >= WASTED_GRANTS_MIN
-                && waste.last_at - waste.first_at >= WASTING_FOR_MIN
-                && now - waste.last_at < FORGIVEN_AFTER
-        });
-        !is_on_probation || self.claims == 0
+        self.claims == 0 || !self.probation.is_on(now)
     }
 }
 
@@ -76,8 +47,14 @@ impl Peers {
     }
 
     pub(super) fn add_session(&mut self, address: IpAddr) -> usize {
-        let fresh =
-            Peer { address, sessions: 0, requests: 0, held_bytes: 0, claims: 0, waste: None };
+        let fresh = Peer {
+            address,
+            sessions: 0,
+            requests: 0,
+            held_bytes: 0,
+            claims: 0,
+            probation: Probation::default(),
+        };
         let key = *self.key_of_address.entry(address).or_insert_with(|| self.slab.insert(fresh));
         self[key].sessions += 1;
         key

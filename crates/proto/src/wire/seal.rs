@@ -102,11 +102,12 @@ impl fmt::Debug for Keys {
     }
 }
 
-/// Every version starts with its number and the direction.
+/// Every version starts with its number and the direction. Few numbers are believed, so that
+/// noise is seldom taken for one.
 fn header_of(sealed: &[u8]) -> Result<Header, Rejection> {
     match *sealed {
         _ if !DATAGRAM_BYTES.contains(&sealed.len()) => Err(Rejection::Unauthentic),
-        [version, 1 | 2, ..] if version != VERSION => Err(Rejection::Version(version)),
+        [version @ 1..16, 1 | 2, ..] if version != VERSION => Err(Rejection::Version(version)),
         _ => Header::parse(&mut &*sealed).ok_or(Rejection::Unauthentic),
     }
 }

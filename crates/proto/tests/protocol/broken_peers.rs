@@ -1,8 +1,8 @@
 //! A peer that has the secret but is broken harms only itself.
 
-use oncue_proto::{Call, MESSAGE_BYTES_MAX, Settings};
+use oncue_proto::{Arrival, Call, MESSAGE_BYTES_MAX, Machine, Settings};
 
-use crate::rogue::{DEAF_CLIENT, GREEDY, Rogue};
+use crate::rogue::{DEAF_CLIENT, GREEDY, Rogue, empty_promise};
 use crate::workers::{READ, WRITE};
 use crate::world::{World, micros};
 
@@ -175,4 +175,22 @@ fn endless_incarnations() {
     });
     assert!(world.counters().turned_away > 0);
     assert_recovers(&mut world);
+}
+
+#[test]
+fn a_server_whose_replies_no_data_follows_leaves_its_caller_most_of_the_link() {
+    let (mut world, _) = world();
+    (world.is_down, world.recording) = (true, Some(Vec::new()));
+    let once = |call| Call { may_hedge: false, may_retry: false, ..call };
+    for attempt in 0..600 {
+        world.call_with(0, READ, (8, 8), once);
+        world.run_for(micros(100));
+        let size = if attempt == 0 { u32::MAX } else { LARGEST };
+        let reply = empty_promise(&world.recording.as_ref().unwrap()[0], attempt, size);
+        let arrival = Arrival { remote: ([10, 6, 6, 6], 1).into(), local: None, at: world.now };
+        world.clients[0].caller.handle_datagram(world.now, arrival, &reply);
+        assert!(attempt < 300 || world.clients[0].link.granted_bytes() <= 128 << 10);
+    }
+    assert!(world.counters().oversized == 1 && world.counters().leases_expired > 16);
+    world.assert_drains();
 }

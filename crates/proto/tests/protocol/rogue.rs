@@ -1,4 +1,4 @@
-//! A caller that has the secret and follows no rule. It is written from `docs/protocol.md`.
+//! A peer that has the secret and follows no rule. It is written from `docs/protocol.md`.
 
 use oncue_proto::{Arrival, Machine};
 
@@ -12,6 +12,14 @@ pub(crate) const GREEDY: &[u8] = b"greedy";
 pub(crate) const DEAF_CLIENT: u16 = 1;
 
 const TIMEOUT_US: u32 = 60_000_000;
+
+/// As a server: answers the header of a caller's datagram with a `Reply` of `size`, and no data.
+pub(crate) fn empty_promise(datagram: &[u8], attempt: u64, size: u32) -> Vec<u8> {
+    let (number, server) = (attempt.to_le_bytes(), 1_u128.to_le_bytes());
+    let header = [&[oncue_proto::WIRE_VERSION, 2, 0, 0], &number[..], &datagram[12..28], &server];
+    let reply = [&[2], &number[..], &[0], &size.to_le_bytes(), &[0; 4], &[0; 16]];
+    [header.concat(), reply.concat()].concat()
+}
 
 #[derive(Default)]
 pub(crate) struct Rogue {

@@ -44,6 +44,7 @@ pub(crate) struct Record {
 pub(crate) struct Client {
     pub(crate) caller: Caller<usize>,
     pub(crate) origin: Arc<Origin>,
+    pub(crate) link: Arc<Downlink>,
     replicas: Arc<Replicas>,
     pub(crate) is_cut_off: bool,
 }
@@ -102,11 +103,12 @@ impl World {
     pub(crate) fn new(seed: u64, settings: Settings, clients: usize) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let client = |index| {
-            let origin = Arc::new(Origin::new(&settings, None, Downlink::new(&settings, 0).into()));
+            let link = Arc::new(Downlink::new(&settings, 0));
+            let origin = Arc::new(Origin::new(&settings, None, link.clone()));
             let route = Arc::new(Route::new(address(9999), 0, index as u8));
             let replicas = Arc::new(Replicas::new(origin.clone(), [route]));
             let caller = Caller::new(settings, 0, random.random());
-            Client { caller, origin, replicas, is_cut_off: false }
+            Client { caller, origin, link, replicas, is_cut_off: false }
         };
         Self {
             clients: (0..clients).map(client).collect(),

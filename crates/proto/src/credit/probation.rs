@@ -1,0 +1,39 @@
+//! Tells a sender that keeps wasting its grants from one that has only stalled.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// Probation starts once this many leases have run out, and no granted message was finished,
+const WASTED_GRANTS_MIN: u32 = 16;
+/// over at least this long. A sender that stalls loses its leases all at once.
+const WASTING_FOR_MIN: Duration = Duration::from_millis(10);
+/// It ends with a finished message, or after this long without more waste.
+const FORGIVEN_AFTER: Duration = Duration::from_millis(100);
+
+/// A sender's latest run of grants that no data followed.
+#[derive(Default)]
+pub(crate) struct Probation {
+    wasted_grants: u32,
+    first_at: Time,
+    last_at: Time,
+}
+
+impl Probation {
+    pub(crate) fn note_wasted_grant(&mut self, now: Time) {
+        if self.wasted_grants == 0 || now - self.last_at >= FORGIVEN_AFTER {
+            (self.wasted_grants, self.first_at) = (0, now);
+        }
+        (self.wasted_grants, self.last_at) = (self.wasted_grants.saturating_add(1), now);
+    }
+
+    pub(crate) fn note_granted_message_whole(&mut self) {
+        self.wasted_grants = 0;
+    }
+
+    pub(crate) fn is_on(&self, now: Time) -> bool {
+        self.wasted_grants >= WASTED_GRANTS_MIN
+            && self.last_at - self.first_at >= WASTING_FOR_MIN
+            && now - self.last_at < FORGIVEN_AFTER
+    }
+}
