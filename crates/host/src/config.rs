@@ -59,6 +59,21 @@ impl Cores {
     }
 }
 
+/// How datagrams get between the network and the cores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Datapath {
+    /// `Direct` for pinned cores where that is possible, and otherwise `Sockets`.
+    #[default]
+    Auto,
+    /// Round most of the kernel's stack, its firewall included. This needs Linux 6.6, an IPv4
+    /// address on Ethernet, and `CAP_BPF`, `CAP_NET_ADMIN`, `CAP_NET_RAW` and `CAP_PERFMON`.
+    Direct,
+    /// Plain UDP sockets, which need no privilege.
+    Sockets,
+}
+
+oncue_proto::spelled!(Datapath { Auto => "auto", Direct => "direct", Sockets => "sockets" });
+
 /// A host's settings. Start from [`Config::new`].
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -71,6 +86,10 @@ pub struct Config {
     pub aliases: Vec<SocketAddr>,
     /// The cores for services and transport together.
     pub cores: Cores,
+    /// How datagrams reach them. Hosts need not agree.
+    pub datapath: Datapath,
+    /// The direct path's interface. Only a host that listens on every address needs to name it.
+    pub interface: Option<String>,
     /// Whether services may use each other's idle cores.
     pub lending: Lending,
     /// How grants are ranked and timed. Callers should use the same as their servers.
@@ -98,6 +117,8 @@ impl Config {
             secret: Secret::of_this_process(),
             aliases: Vec::new(),
             cores,
+            datapath: Datapath::default(),
+            interface: None,
             lending,
             grants,
             prefix,

@@ -19,6 +19,10 @@ pub enum Error {
     #[error("cannot listen on {0}: {1}; use one of this machine's addresses and a port above 1023")]
     Listen(SocketAddr, io::Error),
 
+    /// The direct path was asked for, and cannot be had.
+    #[error("cannot open the direct path: {0}; see docs/datapath.md, or use the datapath `auto`")]
+    Direct(io::Error),
+
     /// The system ran out of something, or lacks it.
     #[error("cannot {0}: {1}; check this process's limits on files and threads (ulimit -a)")]
     System(&'static str, io::Error),

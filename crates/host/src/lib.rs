@@ -12,6 +12,7 @@
 mod config;
 mod core;
 mod dialer;
+mod direct;
 mod error;
 mod guest;
 mod handler;
@@ -27,7 +28,7 @@ mod sleep;
 mod stats;
 mod stripes;
 
-pub use config::{Config, Cores};
+pub use config::{Config, Cores, Datapath};
 pub use dialer::{Dialer, Wakeups};
 pub use error::Error;
 pub use guest::{Guest, Order, Unfinished, this_core};

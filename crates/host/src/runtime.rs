@@ -12,9 +12,10 @@ use rand::TryRngCore;
 use socket2::Socket;
 
 use crate::core::{self, Shared};
+use crate::direct::Direct;
 use crate::lane::Lane;
 use crate::sleep::Sleep;
-use crate::{Config, Dialer, Error, Hosted, Poller, Stats, os};
+use crate::{Config, Cores, Datapath, Dialer, Error, Hosted, Poller, Stats, os};
 
 /// Time for callers to hear that a host is leaving, and for the calls that they had sent to end.
 const DRAIN_NOTICE: Duration = Duration::from_millis(250);
@@ -82,8 +83,8 @@ impl Runtime {
             Lane::new(socket, server, specs.len())
         });
         let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));
-        let shared =
-            Arc::new(Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers));
+        let shared = Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers);
+        let shared = Arc::new(shared.with_direct(open_direct(config, &self.dialer)?));
         self.shared = Some(Arc::clone(&shared));
         for index in 0..config.cores.count() {
             let shared = Arc::clone(&shared);
@@ -125,6 +126,28 @@ impl Drop for Runtime {
             let _ = thread.join();
         }
         self.dialer.end_all();
+    }
+}
+
+fn open_direct(config: &Config, dialer: &Dialer) -> Result<Option<Direct>, Error> {
+    let is_wanted = match config.datapath {
+        Datapath::Auto => matches!(config.cores, Cores::Pinned(_)),
+        datapath => datapath == Datapath::Direct,
+    };
+    if !is_wanted {
+        return Ok(None);
+    }
+    match Direct::open(dialer.address(), config.interface.as_deref(), dialer.callers.len()) {
+        Ok(direct) => {
+            let interface = direct.interface_name();
+            tracing::info!(interface, "on the direct path, which the firewall does not see");
+            Ok(Some(direct))
+        }
+        Err(error) if config.datapath == Datapath::Direct => Err(Error::Direct(error)),
+        Err(reason) => {
+            tracing::info!(%reason, "on plain sockets, since the direct path cannot be had");
+            Ok(None)
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where cores wait when there is nothing to do.
 
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -10,11 +11,28 @@ use nix::sys::eventfd::{EfdFlags, EventFd};
 use oncue_sync::Mutex;
 use oncue_sync::atomic::AtomicUsize;
 
+use crate::direct::Direct;
 use crate::lane::Lane;
 use crate::os;
 
 /// Edge-triggered, so that one datagram or one ring wakes one sleeper.
 const READABLE: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
+
+/// Where datagrams come in.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sources<'a> {
+    pub(crate) lanes: &'a [Lane],
+    pub(crate) direct: Option<&'a Direct>,
+}
+
+impl Sources<'_> {
+    /// Each with its lane.
+    fn descriptors(&self) -> impl Iterator<Item = (usize, BorrowedFd<'_>)> {
+        let sockets = self.lanes.iter().map(|lane| lane.socket.as_fd());
+        let rings = self.direct.iter().flat_map(|it| &it.rings).map(|ring| ring.map().as_fd());
+        sockets.enumerate().chain(rings.enumerate())
+    }
+}
 
 /// Every sleeper watches every socket, so a sleeping host also survives a stuck core.
 pub(crate) struct Sleep {
@@ -41,11 +59,11 @@ impl Sleep {
 
     /// Sleeps for at most `timeout()`, which is asked only once wakers can see this sleeper.
     /// Returns the lanes whose sockets have become readable.
-    pub(crate) fn sleep(&self, lanes: &[Lane], timeout: impl FnOnce() -> Duration) -> u64 {
+    pub(crate) fn sleep(&self, sources: Sources, timeout: impl FnOnce() -> Duration) -> u64 {
         self.sleepers.fetch_add(1, SeqCst);
         let timeout = timeout();
         let mut events = [EpollEvent::empty(); 8];
-        let count = match !timeout.is_zero() && self.watch(lanes) {
+        let count = match !timeout.is_zero() && self.watch(sources) {
             true => os::wait_for_events(&self.epoll, &mut events, timeout),
             false => 0,
         };
@@ -54,11 +72,12 @@ impl Sleep {
     }
 
     /// A watched socket takes the epoll's lock for every datagram, so a polling host stops that.
-    pub(crate) fn stop_watching(&self, lanes: &[Lane]) {
+    pub(crate) fn stop_watching(&self, sources: Sources) {
         let Some(mut is_watching) = self.is_watching.try_lock() else { return };
         if *is_watching && self.sleepers.load(SeqCst) == 0 {
             *is_watching = false;
-            lanes.iter().for_each(|lane| _ = self.epoll.delete(&lane.socket));
+            sources.descriptors().for_each(|(_, source)| _ = self.epoll.delete(source));
+            sources.direct.inspect(|direct| direct.set_waking(false));
         }
     }
 
@@ -69,13 +88,13 @@ impl Sleep {
     }
 
     /// Whoever finds the lock taken stays awake for another turn.
-    fn watch(&self, lanes: &[Lane]) -> bool {
+    fn watch(&self, sources: Sources) -> bool {
         let Some(mut is_watching) = self.is_watching.try_lock() else { return false };
         if !std::mem::replace(&mut *is_watching, true) {
-            for (index, lane) in lanes.iter().enumerate() {
-                if let Err(error) =
-                    self.epoll.add(&lane.socket, EpollEvent::new(READABLE, 1 << index))
-                {
+            // First, since a source that is readable when it is added counts as an edge.
+            sources.direct.inspect(|direct| direct.set_waking(true));
+            for (lane, source) in sources.descriptors() {
+                if let Err(error) = self.epoll.add(source, EpollEvent::new(READABLE, 1 << lane)) {
                     tracing::error!(%error, "cannot watch a socket; raise fs.epoll.max_user_watches");
                 }
             }

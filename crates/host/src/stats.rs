@@ -90,6 +90,10 @@ oncue_proto::with_counters! {
         calls_answered: u64::wrapping_add,
         /// Sends. One may carry several datagrams to one peer.
         sends: u64::wrapping_add,
+        /// Those of them that went by the direct path.
+        direct_sends: u64::wrapping_add,
+        /// Reads of one or more datagrams from the direct path.
+        direct_reads: u64::wrapping_add,
         /// Sends that the kernel would not take.
         send_errors: u64::wrapping_add,
         /// Times that a core went from one service's request to another's.

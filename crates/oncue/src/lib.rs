@@ -37,8 +37,8 @@ pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable};
 pub use oncue_host::{
-    CallError, Config, Cores, Error, ErrorKind, Outcome, Poller, Rotation, Secret, ServiceStats,
-    Sink, Stats, Times, Unanswered, now,
+    CallError, Config, Cores, Datapath, Error, ErrorKind, Outcome, Poller, Rotation, Secret,
+    ServiceStats, Sink, Stats, Times, Unanswered, now,
 };
 pub use oncue_proto::{Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Time, UnknownChoice};
 pub use oncue_sched::Lending;

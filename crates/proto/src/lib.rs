@@ -28,8 +28,8 @@ pub use server::{
 pub use settings::{MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX};
 pub use support::{Buffer, Time, UnknownChoice};
 pub use wire::{
-    Address, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Rejection, Status, Transmit,
-    WIRE_VERSION, address_of, frame_table,
+    Address, DIRECTION_OFFSET, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Rejection, Status,
+    Transmit, WIRE_VERSION, address_of, frame_table,
 };
 
 /// Where and when a datagram came in.

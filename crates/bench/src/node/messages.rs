@@ -57,6 +57,9 @@ pub(crate) struct Policies {
     pub(crate) lending: String,
     /// Whether each compute service is a process of its own.
     pub(crate) attached: bool,
+    pub(crate) datapath: String,
+    /// Where the node has a link of its own.
+    pub(crate) interface: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

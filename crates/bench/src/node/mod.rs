@@ -148,6 +148,8 @@ fn config(spec: &NodeSpec) -> Result<Config> {
     config.grants = spec.policies.grants.parse().map_err(|error| anyhow!("{error}"))?;
     config.prefix = spec.policies.prefix.parse().map_err(|error| anyhow!("{error}"))?;
     config.lending = spec.policies.lending.parse().map_err(|error| anyhow!("{error}"))?;
+    config.datapath = spec.policies.datapath.parse().map_err(|error| anyhow!("{error}"))?;
+    config.interface.clone_from(&spec.policies.interface);
     config.mtu = fleet.mtu;
     config.link_gbit = fleet.link_gbit;
     config.port_buffer_bytes = fleet.port_buffer_kb << 10;

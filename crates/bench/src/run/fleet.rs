@@ -49,6 +49,8 @@ impl Fleet {
             prefix: options.prefix.to_string(),
             lending: options.lending.to_string(),
             attached: options.attached,
+            datapath: options.datapath.to_string(),
+            interface: network.is_shaped().then(|| "eth0".into()),
         };
         let secret_file = scratch.path().join("secret");
         let secret = running.as_ref().map_or_else(Secret::generate, |it| it.secret.clone());

@@ -16,7 +16,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use oncue::{Grants, Lending, Prefix};
+use oncue::{Datapath, Grants, Lending, Prefix};
 use oncue_rig::Launch;
 
 pub use crate::load::Pulse;
@@ -63,6 +63,8 @@ pub struct Options {
     pub lending: Lending,
     /// Whether each compute service runs as a process of its own.
     pub attached: bool,
+    /// How datagrams reach the cores.
+    pub datapath: Datapath,
     /// A command that runs [`crate::node::main`].
     pub node_command: Launch,
     /// The name of a system to measure in oncue's place, on a slice. The command must then run
@@ -110,7 +112,7 @@ pub type Observer<'a> = &'a mut (dyn FnMut(Progress) + Send);
 impl Options {
     /// The shipped defaults.
     pub fn new(rig: Rig, node_command: Launch) -> Self {
-        let (slo, grants, prefix, lending) = Default::default();
+        let (slo, grants, prefix, lending, datapath) = Default::default();
         Self {
             rig,
             shape: true,
@@ -119,6 +121,7 @@ impl Options {
             prefix,
             lending,
             attached: false,
+            datapath,
             node_command,
             peer: None,
         }

@@ -39,7 +39,9 @@ impl Core<'_> {
             shared.dialer.sleep.wake_one();
             std::thread::yield_now();
         }
-        self.urgent_lanes = self.meter.asleep(|| shared.dialer.sleep.sleep(&shared.lanes, timeout));
+        self.urgent_lanes =
+            self.meter.asleep(|| shared.dialer.sleep.sleep(shared.sources(), timeout));
+        self.port.note_woken();
         let now = self.meter.now();
         for lane in (0..shared.lanes.len()).filter(|&lane| shared.lane_due_at(lane) <= now) {
             self.urgent_lanes |= 1 << lane;

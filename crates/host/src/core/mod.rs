@@ -1,10 +1,11 @@
-//! The loop that every core runs. There is no other kind of thread.
+//! The loop that every core runs. No other kind of thread touches a call.
 
 mod cipher;
 mod guests;
 mod idle;
 mod meter;
 mod network;
+mod port;
 mod review;
 mod shared;
 mod task;
@@ -19,6 +20,7 @@ use oncue_sched::Picker;
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
 use self::network::Network;
+use self::port::Port;
 pub(crate) use self::shared::Shared;
 use crate::guest::{THIS_CORE, Unfinished};
 use crate::os;
@@ -33,6 +35,7 @@ struct Core<'a> {
     meter: Meter<'a>,
     network: Network,
     cipher: Cipher,
+    port: Port<'a>,
     transmit: Transmit,
     picker: Picker,
     /// A lane whose core needs help with its queue.
@@ -82,6 +85,7 @@ impl<'a> Core<'a> {
             meter: Meter::new(figures, &shared.presences[index].time),
             network: Network::new(),
             cipher: Cipher::new(shared),
+            port: Port::new(shared, figures),
             transmit: Transmit::default(),
             picker: Picker::new(&shared.scheduler, index),
             helping: None,

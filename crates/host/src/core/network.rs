@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use oncue_proto::{Direction, Ending, Job, Time};
-use oncue_sched::rhythm::{BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, SENDS_A_VISIT, Watch};
+use oncue_sched::rhythm::{
+    BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, Watch,
+};
 
 use super::{Core, lanes_in};
 use crate::lane::{Completion, Half, Station};
-use crate::os::{self, Inbox};
+use crate::os;
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 pub(super) struct Network {
-    inbox: Inbox,
     jobs: Vec<Job>,
     endings: Vec<(Completion, Ending)>,
     scanned_at: Time,
@@ -22,7 +23,7 @@ pub(super) struct Network {
 impl Network {
     pub(super) fn new() -> Self {
         let (jobs, endings) = (Vec::new(), Vec::new());
-        Self { inbox: Inbox::new(), jobs, endings, scanned_at: Time::ZERO, warn_at: Time::ZERO }
+        Self { jobs, endings, scanned_at: Time::ZERO, warn_at: Time::ZERO }
     }
 }
 
@@ -80,7 +81,7 @@ impl Core<'_> {
             for lane in lanes_in(addressed_lanes | 1 << lane) {
                 had_work |= self.drive(lane);
             }
-            if count < Inbox::BATCH {
+            if count < RECEIVES_A_READ {
                 return had_work;
             }
         }
@@ -92,14 +93,17 @@ impl Core<'_> {
     /// are this one unless the kernel could not steer.
     fn read(&mut self, index: usize) -> (usize, u64) {
         let (shared, lane) = (self.shared, &self.shared.lanes[index]);
-        let Some((now, batch)) = self.network.inbox.receive(&lane.socket) else { return (0, 0) };
-        let (count, mut addressed_lanes) = (batch.len(), 0);
-        for received in batch {
-            if let drops @ 1.. = lane.note_drops(received.drops) {
+        let is_home = index == self.home;
+        let Some(batch) = self.port.receive(self.meter.now(), index, is_home) else {
+            return (0, 0);
+        };
+        let (now, mut addressed_lanes) = (batch.read_at, 0);
+        for received in &batch.received {
+            if let Some(drops @ 1..) = received.drops.map(|total| lane.note_drops(total)) {
                 self.figures.socket_drops.add(drops.into());
                 shared.dialer.link.note_drops(now);
             }
-            for sealed in received.datagrams() {
+            for sealed in batch.datagrams(received) {
                 let opened = self.cipher.open(received.arrival, sealed, self.figures);
                 let Some((address, datagram)) = opened else { continue };
                 let lane = address.lane % shared.lanes.len();
@@ -111,7 +115,7 @@ impl Core<'_> {
                 }
             }
         }
-        (count, addressed_lanes)
+        (batch.received.len(), addressed_lanes)
     }
 
     fn drive(&mut self, lane: usize) -> bool {
@@ -171,7 +175,7 @@ impl Core<'_> {
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
         self.cipher.seal(&mut self.transmit);
-        let Err(error) = os::send(&self.shared.lanes[lane].socket, &self.transmit) else { return };
+        let Err(error) = self.port.send(lane, &self.transmit) else { return };
         self.figures.send_errors.add(1);
         if now >= self.network.warn_at {
             self.network.warn_at = now + WARN_EVERY;

@@ -75,7 +75,7 @@ impl Core<'_> {
         }
         if self.should_poll() {
             shared.dialer.sleep.wake_one();
-            shared.dialer.sleep.stop_watching(&shared.lanes);
+            shared.dialer.sleep.stop_watching(shared.sources());
         }
     }
 

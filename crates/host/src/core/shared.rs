@@ -9,8 +9,10 @@ use oncue_proto::{Drain, Time};
 use oncue_sched::Scheduler;
 
 use super::review::{Presence, Review};
+use crate::direct::Direct;
 use crate::lane::{Lane, Work};
 use crate::service_stats::CoreWaits;
+use crate::sleep::Sources;
 use crate::stats::CoreFigures;
 use crate::{Config, Dialer, Guest, Handler, Hosted, Poller, ServiceStats, Stats};
 
@@ -18,6 +20,7 @@ pub(crate) struct Shared {
     pub(super) config: Config,
     pub(super) dialer: Arc<Dialer>,
     pub(super) lanes: Box<[Lane]>,
+    pub(super) direct: Option<Direct>,
     pub(super) scheduler: Arc<Scheduler>,
     /// For each service, the handlers that have started and are waiting for something.
     pub(super) tasks: Box<[CachePadded<AtomicUsize>]>,
@@ -56,8 +59,17 @@ impl Shared {
             config,
             dialer,
             lanes,
+            direct: None,
             scheduler,
         }
+    }
+
+    pub(crate) fn with_direct(self, direct: Option<Direct>) -> Self {
+        Self { direct, ..self }
+    }
+
+    pub(super) fn sources(&self) -> Sources<'_> {
+        Sources { lanes: &self.lanes, direct: self.direct.as_ref() }
     }
 
     pub(super) fn lane_due_at(&self, lane: usize) -> Time {

@@ -98,7 +98,7 @@ fn a_core_that_goes_to_sleep_sees_new_work_or_is_woken() {
         scope(|scope| {
             let caller = scope.spawn(|| dialer.cancel(0, 7));
             // The kernel's wait cannot be scheduled, so the core waits here, just before it.
-            dialer.sleep.sleep(&[], || {
+            dialer.sleep.sleep(Default::default(), || {
                 let sees_work = dialer.callers[0].due_at() <= NOW;
                 caller.join().unwrap();
                 assert!(sees_work || dialer.sleep.has_rung());

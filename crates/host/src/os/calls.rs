@@ -8,7 +8,7 @@ use std::{io, ptr};
 use libc::c_int;
 use nix::sys::epoll::{Epoll, EpollEvent};
 use nix::sys::time::TimeSpec;
-use socket2::Socket;
+use socket2::{Domain, Socket, Type};
 
 /// Sets a socket option. `T` must be the type that the kernel expects for it.
 pub(super) fn set_option<T>(
@@ -21,6 +21,22 @@ pub(super) fn set_option<T>(
     // SAFETY: the kernel only reads, and `address` is valid for `size` bytes during the call.
     let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, address, size) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// A socket that sends Ethernet frames on `interface`, each after a `virtio_net_hdr`, and
+/// receives nothing.
+pub(crate) fn frame_socket(interface: u32) -> io::Result<Socket> {
+    const PACKET_VNET_HDR: c_int = 15;
+    let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
+    set_option(&socket, libc::SOL_PACKET, PACKET_VNET_HDR, 1 as c_int)?;
+    super::socket::widen_buffers(&socket)?;
+    // SAFETY: a C structure of integers, for which zero is a value.
+    let mut address: libc::sockaddr_ll = unsafe { std::mem::zeroed() };
+    (address.sll_family, address.sll_ifindex) = (libc::AF_PACKET as _, interface as _);
+    let size = size_of_val(&address) as libc::socklen_t;
+    // SAFETY: the kernel only reads, and the address is valid for `size` bytes during the call.
+    let result = unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), size) };
+    if result == 0 { Ok(socket) } else { Err(io::Error::last_os_error()) }
 }
 
 /// `epoll_wait`, with a timeout finer than a millisecond where the kernel has that (5.11 on).

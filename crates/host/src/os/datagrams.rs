@@ -7,35 +7,19 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 use libc::{c_int, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, msghdr, sockaddr_in6};
-use nix::time::ClockId;
 use oncue_proto::{Arrival, Time, Transmit};
 use socket2::{SockAddr, Socket};
 
-/// A core that stalls holds what it has read, so it reads little at a time.
+use super::{Batch, Received};
+
 const BATCH: usize = oncue_sched::rhythm::RECEIVES_A_READ;
-const SLOT_BYTES: usize = 64 << 10;
+const SLOT_BYTES: usize = Batch::SLOT_BYTES;
 
 /// Room for a timestamp, a drop count, a segment size and an address, aligned for `cmsghdr`.
 type Control = [u64; 16];
 
-/// Datagrams from one sender that the kernel delivered as one.
-pub(crate) struct Received<'a> {
-    pub(crate) arrival: Arrival,
-    /// The socket's drops so far, modulo 2³².
-    pub(crate) drops: u32,
-    bytes: &'a [u8],
-    datagram_bytes: usize,
-}
-
-impl<'a> Received<'a> {
-    pub(crate) fn datagrams(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        self.bytes.chunks(self.datagram_bytes.max(1))
-    }
-}
-
-/// Room for one batch. It belongs to a core, not to a socket.
+/// What the kernel says about each send in a batch.
 pub(crate) struct Inbox {
-    bytes: Box<[u8]>,
     /// The larger of the two kinds of address.
     names: [sockaddr_in6; BATCH],
     controls: [Control; BATCH],
@@ -44,20 +28,15 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    pub(crate) const BATCH: usize = BATCH;
-
     pub(crate) fn new() -> Self {
         // SAFETY: these are C structures of integers and pointers, for which zero is a value.
         let (names, controls, vectors, headers) = unsafe { mem::zeroed() };
-        Self { bytes: vec![0; BATCH * SLOT_BYTES].into(), names, controls, vectors, headers }
+        Self { names, controls, vectors, headers }
     }
 
-    /// Reads what is waiting, without blocking, and returns it with the time after the read.
-    pub(crate) fn receive(
-        &mut self,
-        socket: &Socket,
-    ) -> Option<(Time, impl ExactSizeIterator<Item = Received<'_>>)> {
-        for (slot, bytes) in self.bytes.chunks_mut(SLOT_BYTES).enumerate() {
+    /// Reads what is waiting, without blocking. Returns whether there was anything.
+    pub(crate) fn receive(&mut self, socket: &Socket, batch: &mut Batch) -> bool {
+        for (slot, bytes) in batch.bytes.chunks_mut(SLOT_BYTES).enumerate() {
             self.vectors[slot] = iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
             let header = &mut self.headers[slot].msg_hdr;
             (header.msg_iov, header.msg_iovlen) = (&raw mut self.vectors[slot], 1);
@@ -67,19 +46,21 @@ impl Inbox {
             header.msg_controllen = size_of::<Control>() as _;
         }
         let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
-        // SAFETY: each header has just been pointed at parts of `self` of the lengths it states.
+        // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths it states.
         let count = unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
-        let count = usize::try_from(count).ok()?;
-        // In this order, a stall between the two readings makes arrivals older, never younger.
-        let (now, wall) = (super::now(), super::read(ClockId::CLOCK_REALTIME));
-        let inbox = &*self;
-        Some((now, (0..count).map(move |slot| inbox.received(slot, now, wall))))
+        let Ok(count) = usize::try_from(count) else { return false };
+        let (now, wall) = super::now_and_wall();
+        batch.read_at = now;
+        batch.received.clear();
+        batch.received.extend((0..count).map(|slot| self.received(slot, now, wall)));
+        true
     }
 
-    fn received(&self, slot: usize, now: Time, wall: Duration) -> Received<'_> {
-        let bytes = &self.bytes[slot * SLOT_BYTES..][..self.headers[slot].msg_len as usize];
+    fn received(&self, slot: usize, now: Time, wall: Duration) -> Received {
+        let (start, bytes) = (slot * SLOT_BYTES, self.headers[slot].msg_len as usize);
         let arrival = Arrival { remote: address(&self.names[slot]), local: None, at: now };
-        let mut received = Received { arrival, drops: 0, bytes, datagram_bytes: bytes.len() };
+        let mut received =
+            Received { arrival, drops: None, range: start..start + bytes, datagram_bytes: bytes };
         let header = &self.headers[slot].msg_hdr;
         // SAFETY: the kernel has filled the header's control buffer, and the `CMSG` functions stay
         // inside it. Each message is read as the type that its level and type stand for.
@@ -92,7 +73,7 @@ impl Inbox {
                         let stamp = Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32);
                         received.arrival.at = now - wall.saturating_sub(stamp);
                     }
-                    (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => received.drops = data(next),
+                    (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => received.drops = Some(data(next)),
                     (libc::SOL_UDP, libc::UDP_GRO) => {
                         received.datagram_bytes = data::<c_int>(next) as usize;
                     }

@@ -1,8 +1,11 @@
-//! Linux. All of this crate's `unsafe` is in `datagrams.rs` and `calls.rs`.
+//! Linux. All of this crate's `unsafe` is in the files that allow it at their top.
 
+mod batch;
+pub(crate) mod bpf;
 mod calls;
 mod cpus;
 mod datagrams;
+pub(crate) mod ring;
 mod socket;
 
 use std::time::Duration;
@@ -10,15 +13,22 @@ use std::time::Duration;
 use nix::time::{ClockId, clock_gettime};
 use oncue_proto::Time;
 
-pub(crate) use self::calls::wait_for_events;
 pub use self::cpus::pin_to;
 pub(crate) use self::cpus::{allowed_cpus, pinnable_cpus};
+pub(crate) use self::batch::{Batch, Received};
+pub(crate) use self::calls::{frame_socket, wait_for_events};
 pub(crate) use self::datagrams::{Inbox, send};
 pub(crate) use self::socket::bind_lanes;
 
 /// The monotonic clock. Readings can be compared between the processes of one machine.
 pub fn now() -> Time {
     Time::ZERO + read(ClockId::CLOCK_MONOTONIC)
+}
+
+/// With the wall clock, by which the kernel stamps arrivals. In this order, a stall between the
+/// two readings makes arrivals older, never younger.
+pub(crate) fn now_and_wall() -> (Time, Duration) {
+    (now(), read(ClockId::CLOCK_REALTIME))
 }
 
 /// The time that this thread has really had a CPU, without other processes' turns or steal.

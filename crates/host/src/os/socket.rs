@@ -51,13 +51,7 @@ fn open(listen: SocketAddr) -> io::Result<Socket> {
             }
         }
     }
-    // The forced sizes need a privilege. The plain ones are capped by net.core.rmem_max.
-    for (forced, plain) in
-        [(libc::SO_RCVBUFFORCE, libc::SO_RCVBUF), (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF)]
-    {
-        set_option(&socket, libc::SOL_SOCKET, forced, BUFFER_BYTES)
-            .or_else(|_| set_option(&socket, libc::SOL_SOCKET, plain, BUFFER_BYTES))?;
-    }
+    widen_buffers(&socket)?;
     set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, ON)?;
     // Whole datagrams need no IP identifier, whose counter all cores would otherwise fight over.
     let _ = set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO);
@@ -65,6 +59,17 @@ fn open(listen: SocketAddr) -> io::Result<Socket> {
     let _ = set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, ON);
     let _ = set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, ON);
     Ok(socket)
+}
+
+pub(super) fn widen_buffers(socket: &Socket) -> io::Result<()> {
+    // The forced sizes need a privilege. The plain ones are capped by net.core.rmem_max.
+    for (forced, plain) in
+        [(libc::SO_RCVBUFFORCE, libc::SO_RCVBUF), (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF)]
+    {
+        set_option(socket, libc::SOL_SOCKET, forced, BUFFER_BYTES)
+            .or_else(|_| set_option(socket, libc::SOL_SOCKET, plain, BUFFER_BYTES))?;
+    }
+    Ok(())
 }
 
 /// For a network whose MTU is less than was configured: slow, but better than nothing.

@@ -5,6 +5,9 @@ use super::field::{Field, code, record};
 /// The version of the wire format. Hosts of different versions do not talk.
 pub const VERSION: u8 = 2;
 
+/// Where the [`Direction`] is in a datagram. It is in clear.
+pub const DIRECTION_OFFSET: usize = 1;
+
 /// Where the lane is in a datagram, so that the kernel can steer it to that lane's socket.
 pub const LANE_OFFSET: usize = 2;
 

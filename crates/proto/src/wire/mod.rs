@@ -8,7 +8,9 @@ mod seal;
 
 pub(crate) use frame::{Announce, Frame, Frames, Kind, Reason, Report};
 pub use frame::{Status, frame_table};
-pub use header::{Address, Direction, LANE_OFFSET, VERSION as WIRE_VERSION, address_of};
+pub use header::{
+    Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION as WIRE_VERSION, address_of,
+};
 pub(crate) use header::{Header, Incarnation};
 pub(crate) use packer::Packer;
 pub use packer::Transmit;

@@ -10,7 +10,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use oncue::{Grants, Lending, Prefix};
+use oncue::{Datapath, Grants, Lending, Prefix};
 use oncue_bench::measure::{Report, Slo};
 use oncue_bench::run::{self, Observer, Options, Rig};
 use oncue_bench::workload::{Portion, Workload};
@@ -79,6 +79,9 @@ pub(crate) struct Arguments {
     /// Runs each compute service as a process of its own.
     #[arg(long, conflicts_with_all = ["cluster", "system"])]
     attached: bool,
+    /// How datagrams reach the cores: auto, direct, or plain sockets.
+    #[arg(long, default_value_t)]
+    datapath: Datapath,
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
@@ -139,6 +142,7 @@ impl Arguments {
             prefix: self.prefix,
             lending: self.cores,
             attached: self.attached,
+            datapath: self.datapath,
             ..self.system.options(rig)?
         })
     }
