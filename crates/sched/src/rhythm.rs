@@ -33,6 +33,9 @@ pub const READS_A_VISIT: usize = 4;
 /// Likewise.
 pub const SENDS_A_VISIT: usize = 8;
 
+/// Likewise. It is short enough that a core that is behind is not mistaken for a stalled one.
+pub const VISIT_MAX: Duration = Duration::from_micros(40);
+
 /// How long an answer may wait for others to the same caller. A send costs about a third of this.
 pub const MERGE_WINDOW: Duration = Duration::from_micros(30);
 

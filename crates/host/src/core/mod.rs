@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use oncue_proto::{Time, Transmit};
 use oncue_sched::Picker;
+use oncue_sched::rhythm::VISIT_MAX;
 
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
@@ -100,13 +101,22 @@ impl<'a> Core<'a> {
 
     fn turn(&mut self) {
         self.run_pollers();
+        let began_at = self.meter.now();
         let moved_datagrams = self.attend_lanes();
-        self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
-        let ran_handler = self.run_next();
+        let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
+        let ran_handler = self.run_until(now + (now - began_at).min(2 * VISIT_MAX));
         self.review();
         if !moved_datagrams && !ran_handler {
             self.idle();
         }
+    }
+
+    /// Handlers get as long as the network has had. Otherwise a backlog would be read, and refused,
+    /// ahead of what has been admitted, until nothing was answered at all.
+    fn run_until(&mut self, end: Time) -> bool {
+        let ran_any = self.run_next();
+        while ran_any && self.meter.now() < end && self.run_next() {}
+        ran_any
     }
 
     fn run_pollers(&mut self) {

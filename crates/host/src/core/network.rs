@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use oncue_proto::{Direction, Ending, Job, Time};
 use oncue_sched::rhythm::{
-    BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, Watch,
+    BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, VISIT_MAX, Watch,
 };
 
 use super::{Core, lanes_in};
@@ -73,7 +73,8 @@ impl Core<'_> {
     }
 
     fn attend(&mut self, lane: usize) -> bool {
-        self.shared.lanes[lane].note_attended(self.meter.now());
+        let (shared, began_at) = (self.shared, self.meter.now());
+        shared.lanes[lane].note_attended(began_at);
         let mut had_work = false;
         for _ in 0..READS_A_VISIT {
             let (count, addressed_lanes) = self.read(lane);
@@ -81,12 +82,28 @@ impl Core<'_> {
             for lane in lanes_in(addressed_lanes | 1 << lane) {
                 had_work |= self.drive(lane);
             }
-            if count < RECEIVES_A_READ {
+            if count < RECEIVES_A_READ && (lane == self.home || shared.lane_due_at(lane) > began_at)
+            {
                 return had_work;
             }
+            if os::now() - began_at > VISIT_MAX {
+                break;
+            }
         }
-        self.urgent_lanes |= 1 << lane;
+        self.leave_unfinished(lane);
         true
+    }
+
+    /// A core that kept every lane that it found behind would soon have them all, and be behind on
+    /// each. So the next core to look round takes this one, unless they may all be asleep.
+    fn leave_unfinished(&mut self, lane: usize) {
+        if lane == self.home {
+            self.shared.lanes[lane].note_attended(os::now());
+        } else if self.should_poll() {
+            self.shared.lanes[lane].note_left();
+        } else {
+            self.urgent_lanes |= 1 << lane;
+        }
     }
 
     /// Reads one batch into the machines. Returns its size and the lanes that it was for, which

@@ -46,6 +46,11 @@ impl Lane {
         }
     }
 
+    /// Offers the lane to whichever core looks at it next.
+    pub(crate) fn note_left(&self) {
+        self.attended_at_ns.store(0, Relaxed);
+    }
+
     /// Claims one turn at a lane that has been left for `after`. True for one core at a time.
     pub(crate) fn take_over(&self, now: Time, after: Duration) -> bool {
         let claim = |at| (now - Time::from_nanos(at) > after).then_some(now.as_nanos());
