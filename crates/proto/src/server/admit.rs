@@ -197,6 +197,7 @@ impl Server {
             forget_at,
             held_bytes: 0,
             is_sending: false,
+            told_at: Time::ZERO,
             stage: Stage::Refused(Reason::Busy),
         });
         session.requests.insert(attempt, key);

@@ -88,15 +88,19 @@ impl Server {
         is_traced: bool,
     ) {
         match self.sessions[session].requests.get(announce.attempt) {
-            Some(key) => self.on_probe(now, key),
+            Some(key) => self.on_probe(now, arrival.at, key),
             None if announce.attempt < self.sessions[session].floor => {}
             None => self.open(now, arrival.at, session, announce, is_traced),
         }
     }
 
     /// A repeated announcement asks for whatever its caller has missed.
-    fn on_probe(&mut self, now: Time, key: usize) {
+    fn on_probe(&mut self, now: Time, arrived_at: Time, key: usize) {
+        let has_crossed = arrived_at < self.requests[key].told_at;
         match &mut self.requests[key].stage {
+            // It waited here while the answer left. A server that is behind has many of these,
+            // and to answer each again would keep it behind.
+            Stage::Answered(_) | Stage::Refused(_) if has_crossed => {}
             Stage::Arriving(arriving) => {
                 arriving.inbound.ask_again();
                 if arriving.inbound.holds_credit() {

@@ -29,6 +29,8 @@ pub(super) struct Request {
     pub(super) held_bytes: usize,
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
+    /// When its caller was last sent anything about it.
+    pub(super) told_at: Time,
     pub(super) stage: Stage,
 }
 

@@ -92,6 +92,7 @@ impl Server {
             }
             let bytes = HEADER_BYTES + unscheduled_bytes(request);
             self.unbooked.add(now, bytes, &self.settings, &self.link.uplink);
+            request.told_at = now;
             request.is_sending =
                 !pack_request(request, &mut packer, &reporter, &mut self.counters.resends);
             if request.is_sending {
