@@ -90,8 +90,12 @@ impl<T> Caller<T> {
 
     pub(super) fn set_timer(&mut self, key: usize) {
         let open = &self.calls[key];
-        let probes = open.attempts.iter().map(|&attempt| self.attempts[attempt].probe_at);
+        let probes = open.attempts.iter().map(|&attempt| self.overdue_at(attempt));
         self.timers.set(key, probes.fold(open.call.deadline.min(open.retry_at), Time::min));
+    }
+
+    fn overdue_at(&self, attempt: usize) -> Time {
+        self.attempts[attempt].probe_at + self.lag.waited
     }
 
     pub(super) fn on_call_timer(&mut self, now: Time, key: usize) {
@@ -106,7 +110,7 @@ impl<T> Caller<T> {
             return self.open_attempt(now, key, replica);
         }
         for attempt in open.attempts.clone() {
-            if self.attempts[attempt].probe_at <= now {
+            if self.overdue_at(attempt) <= now {
                 self.on_overdue(now, key, attempt);
             }
         }

@@ -10,6 +10,7 @@ mod call;
 mod extras;
 mod grant;
 mod hold;
+mod lag;
 mod origin;
 mod pace;
 mod receive;
@@ -31,6 +32,7 @@ use slab::Slab;
 use self::attempt::Attempt;
 use self::call::OpenCall;
 use self::grant::Line;
+use self::lag::Lag;
 pub use self::origin::Origin;
 use self::pace::Paced;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
@@ -96,6 +98,7 @@ pub struct Caller<T> {
     calls: Slab<OpenCall<T>>,
     attempts: Slab<Attempt>,
     key_of_cancel_id: FxHashMap<u64, usize>,
+    lag: Lag,
     /// One for each call, never later than the first thing that it has due.
     timers: Timers,
     line: Line,
@@ -117,6 +120,7 @@ impl<T> Caller<T> {
             calls: Slab::new(),
             attempts: Slab::new(),
             key_of_cancel_id: FxHashMap::default(),
+            lag: Lag::default(),
             timers: Timers::default(),
             line: Line::default(),
             paced: Paced::default(),
@@ -145,13 +149,15 @@ impl<T> Caller<T> {
 }
 
 impl<T> Machine for Caller<T> {
-    fn handle_datagram(&mut self, now: Time, _: Arrival, datagram: &[u8]) {
+    fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) {
+        self.lag.note_read(now, arrival.at);
         if self.receive(now, datagram).is_none() {
             self.counters.ignored += 1;
         }
     }
 
     fn handle_timers(&mut self, now: Time) {
+        self.lag.expire(now);
         while let Some(key) = self.timers.pop_due(now) {
             self.on_call_timer(now, key);
         }
