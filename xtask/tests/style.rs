@@ -10,10 +10,14 @@ const CORE_CRATES: &[&str] = &["proto", "sched", "store"];
 const UNSAFE_MODULES: &[&str] = &[
     // A test node's stand-ins for two of libc's functions, which make its clock jump.
     "crates/faults/src/node/clock.rs",
+    // The commands that load a BPF program.
+    "crates/host/src/os/bpf.rs",
     // System calls that no library wraps.
     "crates/host/src/os/calls.rs",
     // Batches of datagrams, with their control messages.
     "crates/host/src/os/datagrams.rs",
+    // Memory that the kernel writes datagrams to.
+    "crates/host/src/os/ring.rs",
     // Child processes and TUN devices, for tests and benchmarks.
     "crates/rig/src/sys.rs",
 ];

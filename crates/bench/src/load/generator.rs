@@ -220,7 +220,11 @@ impl Poller for Generator {
         let Some(epoch) = self.clock.epoch() else { return now + Duration::from_millis(10) };
         let Some(now_ns) = now.as_nanos().checked_sub(epoch.as_nanos()) else { return epoch };
         let own = &self.streams[core];
-        let next_ns = self.run_stream(own, now_ns).min(self.take_over(own, now_ns));
+        let mut next_ns = self.run_stream(own, now_ns);
+        // Another's stream costs more than its own, so a core that is behind leaves those alone.
+        if next_ns > now_ns {
+            next_ns = next_ns.min(self.take_over(own, now_ns));
+        }
         let incasts_ns = self.incasts.iter().map(|incast| self.run_incast(incast, now_ns));
         epoch + Duration::from_nanos(incasts_ns.fold(next_ns, u64::min))
     }

@@ -90,20 +90,26 @@ impl Core<'_> {
                 break;
             }
         }
-        self.leave_unfinished(lane);
+        if lane != self.home {
+            self.leave_unfinished(lane);
+        }
         true
     }
 
     /// A core that kept every lane that it found behind would soon have them all, and be behind on
     /// each. So the next core to look round takes this one, unless they may all be asleep.
     fn leave_unfinished(&mut self, lane: usize) {
-        if lane == self.home {
-            self.shared.lanes[lane].note_attended(os::now());
-        } else if self.should_poll() {
+        if self.should_poll() {
             self.shared.lanes[lane].note_left();
         } else {
             self.urgent_lanes |= 1 << lane;
         }
+    }
+
+    /// Says that this core is only busy, and will be back at its lane soon. A lane's work costs
+    /// twice as much on another core, so a busy host that passed lanes round would stay behind.
+    pub(super) fn keep_home(&self, now: Time) {
+        self.shared.lanes[self.home].note_attended(now);
     }
 
     /// Reads one batch into the machines. Returns its size and the lanes that it was for, which
@@ -175,6 +181,7 @@ impl Core<'_> {
         let mut had_work = false;
         for _ in 0..SENDS_A_VISIT {
             let now = os::now();
+            self.keep_home(now);
             let Some(is_sending) = station.step(now, outputs, &mut self.transmit) else { break };
             had_work |= is_sending || !outputs.is_empty();
             outputs.drain(..).for_each(|output| take(self, output));

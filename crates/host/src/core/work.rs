@@ -63,6 +63,7 @@ impl Core<'_> {
             self.figures.core_moves.add(1);
         }
         let started_at = self.meter.lap(Spent::Transport);
+        self.keep_home(started_at);
         self.meter.expect_back_in(2 * cost);
         let (claim, ran) = match work {
             Work::Start { lane, job } => self.start(lane, job),
