@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-const PACKAGES: &str = "-p oncue-proto -p oncue-sched -p oncue-host -p oncue";
+const PACKAGES: &str = "-p oncue-proto -p oncue-sched -p oncue-host -p oncue -p oncue-cache";
 
 #[derive(Deserialize)]
 struct Bugs {

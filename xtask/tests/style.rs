@@ -8,6 +8,15 @@ const CORE_CRATES: &[&str] = &["proto", "sched", "store"];
 
 /// The only modules that may hold `unsafe`. Clippy sees to it that each block gives its reason.
 const UNSAFE_MODULES: &[&str] = &[
+    // Memory that is shared with another process, and the files and wake-ups that go with it.
+    "crates/attach/src/os/files.rs",
+    "crates/attach/src/os/memory.rs",
+    "crates/attach/src/os/mod.rs",
+    "crates/attach/src/os/threads.rs",
+    // The C interface, which takes raw pointers.
+    "crates/c/src/client.rs",
+    "crates/c/src/lib.rs",
+    "crates/c/src/service.rs",
     // A test node's stand-ins for two of libc's functions, which make its clock jump.
     "crates/faults/src/node/clock.rs",
     // The commands that load a BPF program.

@@ -58,6 +58,7 @@ macro_rules! stats {
                 [
                     $((stringify!($core), concat!($($core_doc),*), self.$core),)*
                     $((stringify!($protocol), concat!($($protocol_doc),*), self.$protocol),)*
+                    ("mail_turned_away", "What found a lane's mail full or stuck.", self.mail_turned_away),
                 ].into_iter()
             }
 

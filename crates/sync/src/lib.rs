@@ -10,12 +10,12 @@ pub mod explore;
 #[cfg(not(shuttle))]
 pub use {
     parking_lot::{Mutex, MutexGuard},
-    std::{sync::atomic, thread::yield_now, thread_local},
+    std::{sync::atomic, thread, thread_local},
 };
 
 #[cfg(shuttle)]
 pub use {
     explore::Mutex,
     shuttle::sync::{MutexGuard, atomic},
-    shuttle::{thread::yield_now, thread_local},
+    shuttle::{thread, thread_local},
 };

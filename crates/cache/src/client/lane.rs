@@ -1,6 +1,7 @@
 //! One session's writes to one shard: a [`Writer`], put on the transport.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
 use oncue_store::{Answer, Ending, Refusal, Step, Writer, encode};
@@ -76,6 +77,9 @@ impl Lane {
         match input {
             Input::Write(write, done) => {
                 writer.learn(place.hints());
+                if writer.is_full() {
+                    self.routes.writes_turned_away.fetch_add(1, Relaxed);
+                }
                 writer.push(write, now + self.routes.cache.write_timeout, done);
             }
             Input::Answer(answer) => {

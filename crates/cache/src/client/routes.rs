@@ -26,6 +26,7 @@ pub(super) enum Target {
 pub(super) struct Routes {
     pub(super) cache: Cache,
     pub(super) client: Client,
+    pub(super) writes_turned_away: AtomicU64,
     shards: Box<[ShardRoutes]>,
 }
 
@@ -51,7 +52,7 @@ impl Routes {
         let shards = cache.shards.iter().map(|_| ShardRoutes::default()).collect();
         // Deadlines are what limit a call; the timeout only has to allow the longest.
         let client = client.with_timeout(cache.read_timeout.max(cache.write_timeout));
-        Arc::new(Self { cache, client, shards })
+        Arc::new(Self { cache, client, writes_turned_away: AtomicU64::new(0), shards })
     }
 
     pub(super) fn place(&self, shard: usize) -> &ShardPlace {

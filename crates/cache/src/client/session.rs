@@ -1,5 +1,6 @@
 //! A client in the sense of the promises.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -134,6 +135,12 @@ impl Session {
             outcomes.dedup();
             if outcomes.len() == 1 { outcomes.remove(0) } else { Outcome::Timeout }
         }
+    }
+
+    /// How many writes, of this session and its siblings, were `Busy` because 1,024 of the same
+    /// session were already waiting for their shard.
+    pub fn writes_turned_away(&self) -> u64 {
+        self.routes.writes_turned_away.load(Ordering::Relaxed)
     }
 
     /// Everything that this session has read or saved so far.

@@ -4,12 +4,12 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, fence};
-use std::thread::{self, Thread};
 use std::time::Duration;
 
 use oncue_store::Time;
-use parking_lot::Mutex;
+use oncue_sync::Mutex;
+use oncue_sync::atomic::{AtomicBool, AtomicU64, fence};
+use oncue_sync::thread::{self, Thread};
 
 /// A visitor has work of its own, so it does not stay for an endless stream of others' news.
 const VISITOR_TURNS_MAX: usize = 3;
@@ -116,7 +116,7 @@ impl<Engine: Driven> Driver<Engine> {
     }
 }
 
-#[cfg(test)]
+#[cfg(all(test, not(shuttle)))]
 mod tests {
     use std::sync::Arc;
 

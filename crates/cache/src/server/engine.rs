@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::{Receiver, Sender, SyncSender};
 
 use futures_channel::oneshot;
 use oncue::Buffer;
@@ -17,6 +17,7 @@ use super::holdings::{Holding, Order};
 use super::links::Links;
 use super::resident::Resident;
 use super::shared::{Input, Shared};
+use super::turned_away::{Bound, TurnedAway};
 use super::workers::{Finished, Retired};
 use crate::wire::{Addressed, NO_RANK};
 
@@ -28,9 +29,16 @@ const STAGED_MAX: usize = 256;
 pub(super) struct Queues {
     pub(super) saves: Sender<Vec<(usize, Save)>>,
     pub(super) snapshots: Sender<(usize, Box<Snapshot>)>,
-    pub(super) retired: Sender<Retired>,
+    pub(super) retired: SyncSender<Retired>,
     pub(super) finished: Receiver<Finished>,
     pub(super) orders: Receiver<Order>,
+}
+
+impl Queues {
+    fn retire(&self, memory: impl IntoIterator<Item = Retired>, turned_away: &TurnedAway) {
+        let unsent = memory.into_iter().filter_map(|memory| self.retired.try_send(memory).err());
+        turned_away.add(Bound::Retired, unsent.count() as u64);
+    }
 }
 
 pub(super) struct Engine {
@@ -80,7 +88,7 @@ impl Engine {
                     (resident.farewell, resident.stirred) = (Some(done), true);
                     resident.waiting.clear();
                     let retired = resident.replica.take().map(|it| Retired::Replica(it.into()));
-                    drop(retired.map(|retired| self.queues.retired.send(retired)));
+                    self.queues.retire(retired, &self.shared.turned_away);
                 }
                 Order::Heed(holdings) => {
                     for &Holding { slot, roster, wish, .. } in &holdings {
@@ -173,6 +181,7 @@ impl Engine {
         }
         let header = &payload[..size_of::<Addressed>()];
         let end = self.staged.iter().find_map(|staged| staged.strip_prefix(header));
+        self.shared.turned_away.add(Bound::Staged, end.is_none().into());
         decode(&[start, end.ok_or(Refusal::Overloaded)?].concat()).map_err(|_| Refusal::Invalid)
     }
 
@@ -196,8 +205,9 @@ impl Engine {
                 resident.stirred = false;
                 // Before any answer, so that a client finds its own write on the leader.
                 let retired = resident.publish(slot, now);
-                drop(retired.map(|view| self.queues.retired.send(Retired::View(view))));
-                carry_out((index, slot.id), resident, (&mut self.links, &self.queues), &mut saves);
+                self.queues.retire(retired.map(Retired::View), &self.shared.turned_away);
+                let ends = (&mut self.links, &self.queues, &self.shared.turned_away);
+                carry_out((index, slot.id), resident, ends, &mut saves);
             }
             wake_at = wake_at.min(due_at(resident));
             !resident.has_left()
@@ -212,12 +222,11 @@ impl Engine {
 fn carry_out(
     (slot, shard_id): (usize, u64),
     resident: &mut Resident,
-    (links, queues): (&mut Links, &Queues),
+    (links, queues, turned_away): (&mut Links, &Queues, &TurnedAway),
     saves: &mut Vec<(usize, Save)>,
 ) {
-    for table in resident.replica.iter_mut().flat_map(Replica::take_garbage) {
-        drop(queues.retired.send(Retired::Table(table)));
-    }
+    let garbage = resident.replica.iter_mut().flat_map(Replica::take_garbage);
+    queues.retire(garbage.map(Retired::Table), turned_away);
     while let Some(output) = resident.replica.as_mut().and_then(Replica::poll_output) {
         match output {
             Output::Send(to, envelope) => {
@@ -234,6 +243,11 @@ fn carry_out(
                 drop(queues.snapshots.send((slot, snapshot)));
             }
             Output::Answer(ticket, answer) => {
+                match answer {
+                    Answer::Refused(Refusal::Overloaded) => turned_away.add(Bound::Waiting, 1),
+                    Answer::Refused(Refusal::NoRoom) => turned_away.add(Bound::Room, 1),
+                    _ => {}
+                }
                 drop(resident.waiting.remove(&ticket).map(|sender| sender.send(answer)));
             }
         }

@@ -10,6 +10,7 @@ use oncue_store::Time;
 use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace};
 
 use super::shared::Shared;
+use super::turned_away::Bound;
 use crate::wire::REPLICATE;
 
 /// No call has ended since the link was last told.
@@ -105,6 +106,7 @@ impl Links {
                 NO_NEWS => {}
                 state => link.handle_receipt(state == DELIVERED),
             }
+            self.shared.turned_away.add(Bound::Link, link.take_dropped());
             match link.poll_frame(&mut self.snapshot_pace, now).map(Buffer::from) {
                 Err(at) => wake_at = wake_at.min(at),
                 Ok(frame) => {

@@ -18,12 +18,15 @@ pub(crate) mod disk;
 mod driver;
 mod engine;
 mod holdings;
+#[cfg(all(test, shuttle))]
+mod interleavings;
 mod links;
 mod resident;
 mod services;
 mod shared;
 mod slot;
 mod status;
+mod turned_away;
 mod workers;
 
 use std::path::{Path, PathBuf};
@@ -98,7 +101,7 @@ impl Server {
 
         let (saves, save_queue) = mpsc::channel();
         let (snapshots, snapshot_queue) = mpsc::channel();
-        let (retired, retired_queue) = mpsc::channel();
+        let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
         let (finisher, finished) = mpsc::channel();
         let ends =
             (Links::new(&client, &shared), Queues { saves, snapshots, retired, finished, orders });
@@ -181,6 +184,11 @@ impl Server {
                 return is_done;
             }
         }
+    }
+
+    /// Each of its bounds by name, with how much that has turned away. `docs/store.md` lists them.
+    pub fn turned_away(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.shared.turned_away.counts()
     }
 
     /// How each replica on it is doing.

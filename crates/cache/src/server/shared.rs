@@ -13,6 +13,7 @@ use oncue_store::{Answer, TrustError};
 use super::driver::Driver;
 use super::engine::Engine;
 use super::slot::{Directory, Slot, directory};
+use super::turned_away::{Bound, TurnedAway};
 use crate::{CacheEntry, ShardMap};
 
 const INBOX_INPUTS_MAX: usize = 8192;
@@ -50,6 +51,7 @@ pub(super) struct Shared {
     pub(super) is_handing_over: AtomicBool,
     pub(super) disk_has_room: AtomicBool,
     pub(super) driver: Driver<Engine>,
+    pub(super) turned_away: TurnedAway,
     inbox: ArrayQueue<Input>,
     inbox_bytes: AtomicUsize,
 }
@@ -71,6 +73,7 @@ impl Shared {
             is_handing_over: AtomicBool::new(false),
             disk_has_room: AtomicBool::new(true),
             driver: Driver::new(),
+            turned_away: TurnedAway::default(),
             inbox: ArrayQueue::new(INBOX_INPUTS_MAX),
             inbox_bytes: AtomicUsize::new(0),
         })
@@ -103,6 +106,7 @@ impl Shared {
         let fits = self.inbox_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= INBOX_BYTES_MAX;
         if !fits || self.is_stopping() || self.inbox.push(input).is_err() {
             self.inbox_bytes.fetch_sub(bytes, Ordering::Relaxed);
+            self.turned_away.add(Bound::Inbox, 1);
             return Err(Failure::Busy);
         }
         self.wake_engine();

@@ -14,6 +14,8 @@ use super::shared::Shared;
 const WRITE_RETRY: Duration = Duration::from_millis(100);
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
 const TIDY_INTERVAL: Duration = Duration::from_millis(200);
+/// More than the views that one interval of the fastest writes retires.
+pub(super) const RETIRED_MAX: usize = 1 << 14;
 /// Saves are gathered into one flush up to about this much.
 const FLUSH_BYTES_MAX: usize = 8 << 20;
 
@@ -107,10 +109,10 @@ impl Worker {
         }
     }
 
-    /// Watches the free space, keeps the stamp, and frees old views: the last reader of one could otherwise be left
-    /// to free a whole table, on a polling core.
+    /// Watches the free space, keeps the stamp, and frees old views: the last reader of one could
+    /// otherwise be left to free a whole table, on a polling core.
     pub(super) fn tidy(self, queue: &Receiver<Retired>) {
-        let (mut retired, mut stamped) = (Vec::new(), self.disk.log.flushes());
+        let (mut retired, mut stamped) = (Vec::new(), 0);
         while !self.shared.is_stopping() {
             self.shared.disk_has_room.store(self.disk.has_room(), Ordering::Relaxed);
             for memory in queue.try_iter() {

@@ -1,14 +1,15 @@
-//! The gateway, under clients that mean it harm.
+//! The gateway and the HTTP endpoints, under clients that mean them harm.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Process, Scratch};
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, Memcached, ONCUE, oncue, printed};
+use crate::support::{Cluster, Memcached, ONCUE, oncue, printed, signal};
 
 const MIB: usize = 1 << 20;
 
@@ -189,4 +190,29 @@ fn everything_listens_on_loopback_unless_told_otherwise() {
     let nodes = &Cluster::start(folder.path(), &[]).nodes;
     assert!(nodes.servers.iter().all(|server| server.http.ip().is_loopback()));
     assert!(nodes.gateways.iter().all(|gateway| gateway.memcached.ip().is_loopback()));
+}
+
+#[test]
+fn idle_http_connections_neither_pile_up_nor_shut_out_a_scrape() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let server = &cluster.nodes.servers[0];
+    let _crowd = Vec::from_iter((0..400).map(|_| TcpStream::connect(server.http).unwrap()));
+    assert!(turned_away(&cluster, 0, "http") >= 400 - 64);
+    let files = || std::fs::read_dir(format!("/proc/{}/fd", server.pid)).unwrap().count();
+    wait_until("it has closed most of them", || files() < 200);
+}
+
+#[test]
+fn what_waits_for_a_dead_server_is_dropped_and_counted() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    signal(cluster.nodes.servers[2].pid, Signal::SIGKILL);
+    wait_until("it is counted", || turned_away(&cluster, 0, "link") > 0);
+}
+
+fn turned_away(cluster: &Cluster, server: usize, bound: &str) -> u64 {
+    let metrics = cluster.http(server, "/metrics");
+    let name = format!("oncue_store_turned_away_total{{bound=\"{bound}\"}} ");
+    metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok()).unwrap()
 }

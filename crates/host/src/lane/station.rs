@@ -153,7 +153,7 @@ impl<M: Half> Station<M> {
         while !self.mail.is_empty() {
             if self.mail.pop(0).is_none() {
                 // It is in a stripe whose holder needs a CPU.
-                oncue_sync::yield_now();
+                oncue_sync::thread::yield_now();
             }
         }
     }

@@ -50,6 +50,7 @@ struct Parcel {
 pub(super) struct Outbox {
     queues: [VecDeque<Parcel>; URGENCIES],
     queued_bytes: [usize; URGENCIES],
+    pub(super) dropped: u64,
 }
 
 impl Outbox {
@@ -64,7 +65,15 @@ impl Outbox {
         if self.queued_bytes[urgency] + bytes.len() <= QUEUE_BYTES_MAX {
             self.queued_bytes[urgency] += bytes.len();
             self.queues[urgency].push_back(Parcel { shard_id, from, number, bytes, packed: 0 });
+        } else {
+            self.dropped += 1;
         }
+    }
+
+    pub(super) fn drop_all(&mut self) {
+        let dropped =
+            self.dropped + self.queues.iter().map(|queue| queue.len() as u64).sum::<u64>();
+        *self = Self { dropped, ..Self::default() };
     }
 
     pub(super) fn holds(&self, urgency: usize) -> bool {

@@ -88,6 +88,11 @@ impl Link {
         self.outbox.push(envelope.urgency(), sender, self.next_number, encode(envelope));
     }
 
+    /// How many envelopes have been dropped since this was last called.
+    pub fn take_dropped(&mut self) -> u64 {
+        std::mem::take(&mut self.outbox.dropped)
+    }
+
     /// Whether any envelope waits for a frame.
     pub fn has_more(&self) -> bool {
         (0..URGENCIES).any(|urgency| self.outbox.holds(urgency))
@@ -121,7 +126,7 @@ impl Link {
         if is_delivered {
             self.failures = 0;
         } else {
-            self.outbox = Outbox::default();
+            self.outbox.drop_all();
         }
     }
 

@@ -128,9 +128,14 @@ impl<Tag> Writer<Tag> {
         }
     }
 
+    /// Whether a further write would end as `Busy` at once.
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= WAITING_MAX
+    }
+
     /// Queues a checked write behind the earlier ones. Deadlines must not fall from one write to the next.
     pub fn push(&mut self, write: Write, deadline: Time, tag: Tag) {
-        if self.waiting.len() < WAITING_MAX {
+        if !self.is_full() {
             self.waiting.push_back((write, deadline, tag));
         } else {
             self.ended.push((tag, Ending::Busy));

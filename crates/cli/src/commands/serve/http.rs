@@ -9,8 +9,10 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
 
+use super::visitors::Visitors;
 use super::{Running, metrics};
 
 /// Empty until the server has loaded its disk.
@@ -24,6 +26,8 @@ pub(super) async fn serve(listener: TcpListener, running: Shared) -> std::io::Re
         .route("/ready", get(ready))
         .route("/metrics", get(scrape))
         .route("/stats", get(stats));
+    let mut visitors = Visitors::default();
+    let listener = listener.tap_io(move |stream| visitors.admit(stream));
     axum::serve(listener, routes.with_state(running)).await
 }
 

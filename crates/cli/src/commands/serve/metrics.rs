@@ -16,6 +16,10 @@ pub(super) fn render(snapshot: &Snapshot) -> String {
     page.gauge("resident_memory_bytes", help, &[], snapshot.process.resident_bytes as f64);
     let help = "The CPU time of all the process's threads.";
     page.counter("process_cpu_seconds", help, &[], snapshot.process.cpu_ns as f64 / 1e9);
+    for (bound, &count) in &snapshot.turned_away {
+        let help = "What each of the store's bounds has turned away.";
+        page.counter("store_turned_away", help, &[("bound", bound)], count as f64);
+    }
     snapshot.replicas.iter().for_each(|replica| add_replica(&mut page, replica));
     page.to_string()
 }

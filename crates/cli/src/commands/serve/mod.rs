@@ -6,6 +6,7 @@ pub(crate) mod file;
 mod http;
 mod metrics;
 mod snapshot;
+mod visitors;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

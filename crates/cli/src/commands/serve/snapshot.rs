@@ -1,5 +1,6 @@
 //! All that a server says of itself.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use oncue::Stats;
@@ -18,12 +19,17 @@ pub(crate) struct Snapshot {
     pub(crate) secret_keys: Vec<String>,
     pub(crate) process: OwnUsage,
     pub(crate) host: Stats,
+    /// By the name of the bound.
+    pub(crate) turned_away: BTreeMap<String, u64>,
     pub(crate) replicas: Vec<ReplicaStatus>,
 }
 
 impl Running {
     pub(super) fn snapshot(&self) -> Snapshot {
+        let http = ("http", super::visitors::DISPLACED.load(Relaxed));
+        let turned_away = self.server.turned_away().chain([http]);
         Snapshot {
+            turned_away: turned_away.map(|(bound, count)| (bound.into(), count)).collect(),
             name: self.name.clone(),
             at_ns: oncue::now().as_nanos(),
             is_draining: self.is_draining.load(Relaxed),

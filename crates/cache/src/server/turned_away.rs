@@ -1,0 +1,36 @@
+//! How much each of a server's bounds has turned away.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+#[derive(Clone, Copy)]
+pub(super) enum Bound {
+    /// Writes and frames that found the engine's inbox full.
+    Inbox,
+    /// Large writes whose other part had been pushed out, or never came.
+    Staged,
+    /// Attempts that a replica could not take now, as with too many waiting or too many clients.
+    Waiting,
+    /// Attempts that found the memory or the disk full.
+    Room,
+    /// Envelopes for another server that found its queue full, or that waited until it was given up.
+    Link,
+    /// Old views that the engine had to free itself.
+    Retired,
+}
+
+const NAMES: [&str; 6] = ["inbox", "staged", "waiting", "room", "link", "retired"];
+
+#[derive(Default)]
+pub(super) struct TurnedAway([AtomicU64; NAMES.len()]);
+
+impl TurnedAway {
+    pub(super) fn add(&self, bound: Bound, count: u64) {
+        if count > 0 {
+            self.0[bound as usize].fetch_add(count, Relaxed);
+        }
+    }
+
+    pub(super) fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        NAMES.into_iter().zip(self.0.iter().map(|count| count.load(Relaxed)))
+    }
+}

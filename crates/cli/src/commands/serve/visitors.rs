@@ -1,0 +1,31 @@
+//! Bounds the HTTP connections, which would otherwise take the file descriptors that the log needs.
+//!
+//! The oldest gives way to the newest, so that idle connections cannot shut out a health check.
+
+use std::collections::VecDeque;
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+const CONNECTIONS_MAX: usize = 64;
+
+/// Open connections that this process has closed to make room.
+pub(super) static DISPLACED: AtomicU64 = AtomicU64::new(0);
+
+/// A second handle on each recent connection, oldest first.
+#[derive(Default)]
+pub(super) struct Visitors(VecDeque<TcpStream>);
+
+impl Visitors {
+    /// `stream` must not block.
+    pub(super) fn admit(&mut self, stream: &impl AsFd) {
+        if self.0.len() == CONNECTIONS_MAX {
+            let has_left = self.0.iter().position(|old| matches!(old.peek(&mut [0]), Ok(0)));
+            DISPLACED.fetch_add(has_left.is_none().into(), Relaxed);
+            let old = self.0.remove(has_left.unwrap_or(0)).expect("the list is full");
+            // It fails only if the connection has ended already.
+            let _ = old.shutdown(Shutdown::Both);
+        }
+        self.0.extend(stream.as_fd().try_clone_to_owned().map(TcpStream::from));
+    }
+}
