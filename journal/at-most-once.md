@@ -13,7 +13,7 @@ datagram to spare for acknowledgements.
   needs a second mechanism.
 - *An incarnation for each session, at both ends.* Chosen. To forget a caller is to restart, as far as
   that caller can tell, so one rule covers both. The caller's incarnation is also the fresh nonce that
-  proves an answer is not old, and the pair is what a key will be derived from. It costs 32 bytes in every
+  proves an answer is not old, and each end's is part of [its nonces](encryption.md). It costs 32 bytes in every
   datagram, about 3% of the link at peak.
 
 Within a session, a floor on each send frees old records, and a watermark stands in for those that expire.

@@ -33,6 +33,10 @@ fn a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out() {
         rotation
     });
     assert_eq!(printed(rotation).lines().count(), 3);
+    // The cluster's patience would hide a gap, since what is dropped is sent again.
+    for server in 0..cluster.nodes.servers.len() {
+        assert!(cluster.http(server, "/metrics").contains("\noncue_unauthentic_total 0\n"));
+    }
     assert_eq!(fs::metadata(&secret).unwrap().permissions().mode() & 0o777, 0o600);
 
     let get = ["get", "k7", "--map", &cluster.map, "--secret-file"];
