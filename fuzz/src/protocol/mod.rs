@@ -16,8 +16,9 @@ use oncue_proto::{Grants, Keys, Prefix, Settings};
 use self::forgery::{Forgery, Number};
 use self::world::{BROKEN, World};
 
-/// Keeps a run short, so that the search gets through many.
+/// These keep a run short, so that the search gets through many.
 const STEPS_MAX: usize = 200;
+const DATAGRAMS_MAX: usize = 300;
 
 #[derive(Arbitrary)]
 enum Step {
@@ -82,6 +83,9 @@ pub(crate) fn run(input: &[u8]) {
         let Some(Ok(step)) = (!steps.is_empty()).then(|| steps.arbitrary()) else { break };
         take(&mut world, step);
         world.settle();
+        if world.datagrams_sent() > DATAGRAMS_MAX {
+            break;
+        }
     }
     world.assert_drains();
 }

@@ -121,6 +121,10 @@ impl World {
         self.jobs.clear();
     }
 
+    pub(super) fn datagrams_sent(&self) -> usize {
+        self.nonces.len()
+    }
+
     pub(super) fn header_of_broken(&mut self, is_to_server: bool) -> &mut Header {
         &mut self.headers[usize::from(is_to_server)]
     }
