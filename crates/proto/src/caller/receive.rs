@@ -15,12 +15,18 @@ const LARGE_RESPONSE_BYTES: usize = 64 << 10;
 
 impl<T> Caller<T> {
     pub(super) fn receive(&mut self, now: Time, datagram: &[u8]) -> Option<()> {
-        let (header, frames) = wire::open(datagram, Direction::ToCaller)?;
+        let (header, mut frames) = wire::open(datagram, Direction::ToCaller)?;
         // Our incarnation is a nonce: whoever echoes it has heard from this very session.
         let key = self.sessions.find(header.caller).filter(|_| header.server != 0)?;
         let session = &mut self.sessions[key];
-        let is_another = session.is_bound() && session.header.server != header.server;
-        if !is_another && !session.seen.is_first(header.number) {
+        if session.is_bound() && session.header.server != header.server {
+            // Anything else answers a first contact, and may be a recording from an earlier life.
+            frames.find(|(frame, _)| *frame == Frame::Reset {})?;
+            session.route.note_heard();
+            self.on_reset(now, key);
+            return Some(());
+        }
+        if !session.seen.is_first(header.number) {
             self.counters.replayed += 1;
             return Some(());
         }
@@ -28,9 +34,6 @@ impl<T> Caller<T> {
         session.route.note_heard();
         if !session.is_bound() {
             self.bind(key, header.server);
-        } else if is_another {
-            self.on_reset(now, key);
-            return Some(());
         }
         for (frame, bytes) in frames {
             if frame == (Frame::Reset {}) {

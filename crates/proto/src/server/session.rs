@@ -30,6 +30,7 @@ pub(super) type Path = (SocketAddr, Option<IpAddr>);
 pub(super) struct Session {
     /// The header of the next datagram to the caller.
     pub(super) header: Header,
+    /// Where its newest datagram came from.
     pub(super) path: Path,
     pub(super) requests: Window,
     /// The caller has finished with every attempt before this one.
@@ -91,6 +92,10 @@ impl Sessions {
             Some(key) if header.server == 0 || header.server == self[key].header.server => {
                 if !self[key].seen.is_first(header.number) {
                     return Lookup::Replayed;
+                }
+                // Or a copy of the first contact, from a forged source, would divert it for good.
+                if self[key].seen.is_newest(header.number) {
+                    self[key].path = path;
                 }
                 self[key].heard_at = now;
                 Lookup::Found(key)

@@ -27,6 +27,10 @@ impl Seen {
         is_first
     }
 
+    pub(crate) fn is_newest(&self, number: u64) -> bool {
+        number == self.highest
+    }
+
     fn place(&mut self, number: u64) -> (&mut u64, u64) {
         (&mut self.bits[(number % REMEMBERED / 64) as usize], 1 << (number % 64))
     }

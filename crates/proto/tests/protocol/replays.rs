@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use oncue_proto::{Settings, Time};
+use oncue_proto::{Call, Settings, Time};
 use rand::Rng;
 
 use crate::workers::{READ, WRITE};
-use crate::world::{Weather, World, micros};
+use crate::world::{TIMEOUT, Weather, World, micros};
 
 /// A header, a `Reply`, the head of a `Data` and a trailer.
 const REPLY_OVERHEAD_BYTES: usize = 44 + 18 + 15 + 16;
@@ -26,6 +26,11 @@ fn recorded() -> World {
 
 fn runs(world: &World) -> Vec<&[Time]> {
     world.records.iter().map(|record| &record.runs[..]).collect()
+}
+
+/// A hedge would take another session.
+fn unhedged(call: Call) -> Call {
+    Call { may_hedge: false, ..call }
 }
 
 fn play(world: &mut World, recording: &[Vec<u8>]) {
@@ -77,4 +82,39 @@ fn no_nonce_is_used_twice_through_restarts_and_replays() {
         let sender = if datagram[1] == 1 { 12..28 } else { 28..44 };
         assert!(nonces.insert([&datagram[sender], &datagram[4..12], &datagram[1..2]].concat()));
     }
+}
+
+/// The player has client 1's address.
+#[test]
+fn a_first_contact_that_is_played_from_elsewhere_does_not_divert_its_session() {
+    let mut world = World::new(1, Settings::default(), 2);
+    (world.recording, world.is_down) = (Some(Vec::new()), true);
+    let call = world.call_with(0, READ, (50, 50), unhedged);
+    world.run_for(micros(100));
+    let first_contact = world.recording.replace(Vec::new()).unwrap().remove(0);
+    world.is_down = false;
+    world.inject(1, first_contact);
+    world.run_for(TIMEOUT);
+    assert!(world.is_answered(call));
+}
+
+#[test]
+fn an_answer_from_an_earlier_life_does_not_end_a_write() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.recording = Some(Vec::new());
+    let read = world.call_with(0, READ, (50, 50), unhedged);
+    world.run_for(micros(30));
+    world.clients[0].is_cut_off = true;
+    world.run_for(micros(100));
+    let lost_answer = world.recording.take().unwrap().remove(1);
+    world.clients[0].is_cut_off = false;
+    world.restart_server();
+    world.run_for(TIMEOUT);
+    assert!(world.is_answered(read));
+
+    let write = world.call(0, WRITE, (50, 50));
+    world.run_for(micros(10));
+    world.inject(0, lost_answer);
+    world.run_for(TIMEOUT);
+    assert!(world.is_answered(write));
 }
