@@ -13,7 +13,8 @@ use crate::{CacheEntry, ShardMap};
 
 /// The service that carries replication and the operator's calls.
 pub(crate) const STORE_SERVICE: &str = "store";
-pub(crate) const REPLICATE: RawMethod = Method::raw_read(STORE_SERVICE, "replicate");
+/// A write, so that no recording of one ever runs: even a greeting can make a replica start over.
+pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 pub(crate) const TRUST: RawMethod = Method::raw_write(STORE_SERVICE, "trust");
 

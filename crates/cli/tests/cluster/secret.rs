@@ -1,14 +1,16 @@
-//! The cluster's secret: who can read it, and replacing it under load.
+//! The cluster's secret: who can read it, replacing it under load, and what a recording holds.
 
 use std::fs::{self, Permissions};
+use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use nix::sys::signal::Signal;
 use oncue_rig::Scratch;
 use oncue_testing::wait_until;
 
 use crate::errors::assert_advises;
-use crate::support::{Cluster, oncue, printed};
+use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
 
 #[test]
 fn a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out() {
@@ -59,4 +61,22 @@ fn a_secret_that_is_open_missing_or_damaged_is_refused() {
     assert_advises(&format!("secret show {file}"), "64 hexadecimal digits");
     fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
     assert_advises(&format!("secret show {file}"), "chmod 600");
+}
+
+/// A first contact is all that a server takes from a recording.
+#[test]
+fn a_first_contact_between_servers_carries_no_replication() {
+    /// A header, a `Floor`, a `Ping` and a trailer.
+    const PING_BYTES: usize = 44 + 9 + 1 + 16;
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::SIGKILL));
+    wait_until("they are gone", || cluster.pids().into_iter().all(is_gone));
+
+    let tap = UdpSocket::bind(cluster.nodes.servers[1].udp).unwrap();
+    tap.set_read_timeout(Some(std::time::Duration::from_secs(120))).unwrap();
+    let _server = respawn(&cluster.nodes.servers[0].command);
+    for _ in 0..10 {
+        assert!(tap.recv(&mut [0; 2000]).unwrap() <= PING_BYTES);
+    }
 }
