@@ -19,10 +19,12 @@ pub(super) enum Width {
 pub(super) enum If {
     Always = 0x05,
     Equal = 0x15,
+    /// Compares the low 32 bits only.
+    WordEqual = 0x16,
     Above = 0x25,
     HasAnyBit = 0x45,
     Unequal = 0x55,
-    /// Compares the low 32 bits only.
+    /// Likewise.
     WordUnequal = 0x56,
     Below = 0xa5,
 }

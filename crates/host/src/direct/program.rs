@@ -48,6 +48,7 @@ pub(super) fn assemble(listen: SocketAddrV4, ip: Ipv4Addr, maps: &Maps) -> Vec<I
     let leave = code.label();
     code.copy(FRAME, 1, 0);
     recognise(&mut code, listen.port(), leave);
+    check_source(&mut code, ip, leave);
     check_destination(&mut code, listen, ip, leave);
     find_ring(&mut code, maps, leave);
     reserve(&mut code, leave);
@@ -76,6 +77,17 @@ fn recognise(code: &mut Assembler, port: u16, leave: Label) {
     leave_if(Width::Half, 20, If::HasAnyBit, 0x3fff); // a fragment
     leave_if(Width::Byte, 23, If::Unequal, libc::IPPROTO_UDP as u32);
     leave_if(Width::Half, 36, If::Unequal, port.into());
+}
+
+/// The kernel drops what claims to be from this host or from a group. Taken here, a recording with
+/// such a source would draw an answer to a port that only this host can reach.
+fn check_source(code: &mut Assembler, ip: Ipv4Addr, leave: Label) {
+    code.load_from_frame(Width::Word, ADDRESSES_OFFSET);
+    code.jump(leave, 0, If::WordEqual, ip.to_bits() as i32);
+    code.load_from_frame(Width::Byte, ADDRESSES_OFFSET);
+    for (test, first_byte) in [(If::Equal, 0), (If::Equal, 127), (If::Above, 223)] {
+        code.jump(leave, 0, test, first_byte);
+    }
 }
 
 /// A call is opened under the address that it came to, so only the kernel, which knows all of this
