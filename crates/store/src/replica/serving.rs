@@ -121,8 +121,6 @@ impl Replica {
     }
 
     fn check_write(&mut self, request: &WriteRequest) -> Result<(), Refusal> {
-        let (limits, results) = (self.settings.limits, &self.state.results);
-        let clients_full = results.len() >= limits.clients && results.get(request.client).is_none();
         if request.writes.len() > REQUEST_WRITES_MAX
             || request.writes.iter().any(|write| write.check().is_err())
         {
@@ -131,8 +129,8 @@ impl Replica {
             || !self.has_memory_room() && !request.writes.iter().all(Write::frees_memory)
         {
             Err(Refusal::NoRoom)
-        } else if clients_full
-            || self.serving.write_bytes >= limits.waiting_bytes
+        } else if !self.can_remember(request)
+            || self.serving.write_bytes >= self.settings.limits.waiting_bytes
             || !self.has_disk_room()
         {
             // A slow flush or a silent peer may be over before the client's time is.
@@ -146,6 +144,20 @@ impl Replica {
         } else {
             Ok(())
         }
+    }
+
+    /// A client is remembered until its request expires. Requests that outlive the usual get half of the
+    /// table at most, or a broken client could fill it for good. A sound one sends them after log time has gone back.
+    fn can_remember(&mut self, request: &WriteRequest) -> bool {
+        if request.expires_ms > self.log_time_ms() + REQUEST_LIFE_MS {
+            return !self.is_crowded();
+        }
+        let results = &self.state.results;
+        results.len() < self.settings.limits.clients || results.get(request.client).is_some()
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.state.results.len() >= self.settings.limits.clients / 2
     }
 
     /// A write needs the disks of a majority.
@@ -186,7 +198,7 @@ impl Replica {
 
     /// As leader, moves log time on when something depends on it and no write has.
     pub(super) fn tick_if_due(&mut self) {
-        let crowded = self.state.results.len() >= self.settings.limits.clients / 2;
+        let crowded = self.is_crowded();
         let Some(due_ms) = self.state.next_due_ms().or(crowded.then_some(u64::MAX)) else { return };
         let idle = self.leads() && self.log_end().index == self.state.summary.index;
         if idle && self.log_time_ms() >= due_ms.min(self.state.summary.time_ms + TICK_INTERVAL_MS) {

@@ -1,0 +1,71 @@
+//! A client that has the secret and follows no rule, against a shard of one replica.
+
+use std::time::Duration;
+
+use oncue_store::*;
+
+struct Shard {
+    replica: Replica,
+    now: Time,
+}
+
+impl Shard {
+    fn start(limits: Limits) -> Self {
+        let (roster, preloaded) = (Roster::default(), TableBuilder::new(0).build());
+        let member = roster.members[0];
+        let settings = Settings { rank: 0, replicas: 1, member, roster, preloaded, limits };
+        let replica = Replica::new(Recovery::new(settings, None, None), 1, Time::ZERO);
+        let mut shard = Self { replica, now: Time::ZERO };
+        shard.run_for_ms(2000);
+        shard
+    }
+
+    /// Returns the last answer.
+    fn run_for_ms(&mut self, millis: u32) -> Option<Answer> {
+        let mut last = None;
+        for _ in 0..millis {
+            self.now += Duration::from_millis(1);
+            self.replica.advance(self.now);
+            while let Some(output) = self.replica.poll_output() {
+                match output {
+                    Output::Save(save) => self.replica.handle_saved(save.number, self.now),
+                    Output::SaveSnapshot(_) => self.replica.handle_snapshot_saved(true, self.now),
+                    Output::Answer(_, answer) => last = Some(answer),
+                    Output::Send(..) => {}
+                }
+            }
+        }
+        last
+    }
+
+    fn takes(&mut self, client: u128, life_ms: u64, writes: Vec<Write>) -> bool {
+        let expires_ms = self.replica.progress().time_ms.saturating_add(life_ms);
+        let request = WriteRequest { client, sequence: 1, expires_ms, writes };
+        self.replica.handle_write(0, request, self.now);
+        matches!(self.run_for_ms(10).expect("it is answered"), Answer::Done(..))
+    }
+}
+
+#[test]
+fn endless_clients_that_never_expire_leave_room_for_others() {
+    let mut shard = Shard::start(Limits { clients: 16, ..Limits::default() });
+    let write = || vec![Write::set("key", "value")];
+    assert_eq!((0..100).filter(|&client| shard.takes(client, u64::MAX, write())).count(), 8);
+    assert!(shard.takes(100, 3000, write()));
+}
+
+#[test]
+fn writes_that_no_replica_could_apply_never_reach_the_log() {
+    let mut shard = Shard::start(Limits::default());
+    let position = shard.replica.progress().position;
+    for writes in [
+        vec![Write::set("", "value")],
+        vec![Write::set([b'k'; KEY_BYTES_MAX + 1], "value")],
+        vec![Write::set("key", vec![0; VALUE_BYTES_MAX + 1])],
+        vec![Write::delete("key"); 100_000],
+    ] {
+        assert!(!shard.takes(1, 3000, writes));
+    }
+    assert_eq!(shard.replica.progress().position, position);
+    assert!(shard.takes(1, 3000, vec![Write::new("key", Change::FlushAll(Duration::MAX))]));
+}
