@@ -10,7 +10,8 @@ use bytes::Bytes;
 use oncue::Outcome;
 
 /// They grow, so that a lasting overload is not made much worse.
-const PAUSES_MS: [u64; 12] = [0, 1, 1, 1, 2, 2, 4, 4, 8, 16, 32, 64];
+const FIRST_PAUSES_MS: [u64; 11] = [0, 1, 1, 1, 2, 2, 4, 4, 8, 16, 32];
+const LATER_PAUSES_MS: u64 = 64;
 
 /// A round with less time than this would turn a `busy` into a `timeout`.
 const ROUND_TIME_MIN: Duration = Duration::from_millis(2);
@@ -27,7 +28,8 @@ where
     let first_round = ask(keys.clone());
     async move {
         let mut outcomes = first_round.await;
-        for pause in PAUSES_MS.map(Duration::from_millis) {
+        let pauses_ms = FIRST_PAUSES_MS.into_iter().chain(std::iter::repeat(LATER_PAUSES_MS));
+        for pause in pauses_ms.map(Duration::from_millis) {
             let refused: Vec<_> =
                 (0..keys.len()).filter(|&index| matches!(outcomes[index], Outcome::Busy)).collect();
             if refused.is_empty() || Instant::now() + pause + ROUND_TIME_MIN > deadline {
@@ -68,10 +70,10 @@ mod tests {
     }
 
     #[test]
-    fn only_refused_keys_are_asked_for_again_and_not_for_ever() {
+    fn only_refused_keys_are_asked_for_again_and_until_the_deadline() {
         let hour = Duration::from_secs(3600);
         assert_eq!(run(hour, &["xx", "", "x"]), (vec![3, 2, 1], vec![true; 3]));
-        assert_eq!(run(hour, &["xxxxxxxxxxxxxxxx"]), (vec![1; 13], vec![false]));
+        assert_eq!(run(hour, &["xxxxxxxxxxxxxxxx"]), (vec![1; 17], vec![true]));
         assert_eq!(run(Duration::ZERO, &["x", ""]), (vec![2], vec![false, true]));
     }
 }
