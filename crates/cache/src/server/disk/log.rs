@@ -162,3 +162,30 @@ fn convert(error: raft_engine::Error) -> io::Error {
         _ => io::Error::new(io::ErrorKind::InvalidData, error.to_string()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_purged_file_is_deleted_and_not_kept_for_reuse() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = Log::open(folder.path()).unwrap();
+        for index in 1..=8 {
+            let entry = Entry { index, data: vec![1; 16 << 20].into(), ..Entry::default() };
+            let (entries, promises) = (vec![entry], Promises::default());
+            let save = Save {
+                number: index,
+                clear: false,
+                entries,
+                compact_before: Some(index),
+                promises,
+            };
+            log.write([(1, &save)].into_iter()).unwrap();
+        }
+        log.purge().unwrap();
+        let files = std::fs::read_dir(folder.path()).unwrap();
+        let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+        assert!(bytes < 64 << 20, "{bytes} bytes are left of 128 MiB, for one entry of 16");
+    }
+}
