@@ -56,6 +56,25 @@ A datagram does not say which key sealed it. During a rotation some are tried tw
 - **A first contact could be answered by the wrong server.** Anyone on the path could pass it to another, and the caller would tie its
   session to that one. The called address is now associated data. That costs no bytes, but a host behind a NAT must be told its alias.
 
+## What a second reading found
+
+It asked of each datagram what a recording of it could do. None of these broke the cipher. Each has a test that failed before.
+
+- **Replication was declared a read**, since Raft takes repeats. So it rode in first contacts, and those can be played at any
+  time. Raft's messages name the receiver's incarnation, but the sender's standing is believed before that is checked. A greeting
+  recorded after `oncue shard trust`, and played to a cluster restored from before it, would have made replicas discard their data.
+  That is from reading the code; the test only shows that first contacts no longer carry any. It is a write now. It was never
+  hedged, so that costs one round trip for each session.
+- **A copy of a first contact could divert a session for good.** Answers went to the address that opened it. A caller repeats
+  itself to a server that is down, so a player had only to be first at the restart, and could then leave. Answers now follow the
+  newest datagram, as in WireGuard. Checking a new address with a challenge, as QUIC does, would also stop a racer, at the price of new frames.
+- **An answer from a server's last life ended a live session**, and its writes with `Timeout`. Any other incarnation was taken for
+  a restart. Now only a `Reset` is.
+- **The direct path took sources that the kernel drops**, such as 127.0.0.1. It leaves those to the kernel now.
+
+A virtual machine that is resumed twice still repeats nonces. A cure needs fresh entropy in each datagram, or a check of the
+machine's generation before each send, and would not stop the copy from running recorded writes again. So it is a stated limit.
+
 ## Broken peers
 
 Every table had a bound, but one peer could fill it: 128 announcements of 1 MiB held all of a lane's memory for a minute. An announcement could
