@@ -8,7 +8,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    bench, call, compare, config, demo, gateway, host, keys, secret, serve, shard, up, verify,
+    bench, call, cluster, compare, config, demo, gateway, host, keys, secret, serve, shard, up,
+    verify,
 };
 
 /// Calls that arrive just as a core frees up.
@@ -55,6 +56,9 @@ enum Command {
     Get(keys::GetArguments),
     /// Saves a value under a key.
     Set(keys::SetArguments),
+    /// Shows, adds, drains and replaces servers, while shards move under load.
+    #[command(subcommand)]
+    Cluster(cluster::Command),
     /// Shows how shards are doing, and restarts one that cannot safely go on.
     #[command(subcommand)]
     Shard(shard::Command),
@@ -79,6 +83,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Gateway(arguments) => gateway::run(arguments),
         Command::Get(arguments) => keys::get(arguments),
         Command::Set(arguments) => keys::set(arguments),
+        Command::Cluster(command) => cluster::run(command),
         Command::Shard(command) => shard::run(command),
         Command::Verify(arguments) => verify::run(arguments),
     }

@@ -2,12 +2,13 @@
 
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use oncue::{Config, Cores, Host, Secret};
 use oncue_cache::{Cache, Session, ShardMap};
+use oncue_fleet::MapSource;
 use tokio::net::{TcpListener, TcpSocket};
 
 /// A fleet of clients reconnects all at once, and one that finds the queue full waits a second.
@@ -25,7 +26,7 @@ pub(crate) const SECRET_FILE: &str = "secret";
 /// Where a cluster's shards are, and the secret to reach them with.
 #[derive(clap::Args)]
 pub(crate) struct MapFlag {
-    /// The shard map. `oncue up` writes one to DIR/map.toml.
+    /// The shard map, or its last copy if it lives in etcd. `oncue up` writes one to DIR/map.toml.
     #[arg(long, value_name = "FILE")]
     map: PathBuf,
     /// The cluster's secret, which only its owner may read [default: `secret`, beside the map].
@@ -34,9 +35,17 @@ pub(crate) struct MapFlag {
 }
 
 impl MapFlag {
-    pub(crate) fn load(&self) -> Result<ShardMap> {
-        ShardMap::load(&self.map)
+    pub(crate) fn path(&self) -> &Path {
+        &self.map
+    }
+
+    pub(crate) fn open(&self, other_copy: Option<&Path>) -> Result<MapSource> {
+        MapSource::open(&self.map, other_copy)
             .context("point --map at a shard map, such as DIR/map.toml of `oncue up`")
+    }
+
+    pub(crate) fn load(&self) -> Result<ShardMap> {
+        Ok(ShardMap::clone(&self.open(None)?.latest()))
     }
 
     /// It keeps up with its file, so a rotation needs no restart.
@@ -105,8 +114,11 @@ impl CacheFlags {
 
     /// For a process with several sessions.
     pub(crate) fn open(&self, config: impl FnOnce(SocketAddr) -> Config) -> Result<(Host, Cache)> {
-        let map = self.map.load()?;
+        let source = self.map.open(None)?;
+        let map = source.latest();
         let cache = Cache::new(&map, &self.cache).context("change --cache")?;
+        let follower = cache.clone();
+        source.follow(move |map| follower.follow(map))?;
         Ok((calling_host(&map, self.map.secret()?, config)?, cache))
     }
 }

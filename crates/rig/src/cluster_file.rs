@@ -15,6 +15,20 @@ pub struct ClusterFile {
     pub servers: Vec<ServerEntry>,
     /// Any of them serves every key.
     pub gateways: Vec<GatewayEntry>,
+    /// The one that holds the shard map, if any does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub etcd: Option<EtcdEntry>,
+}
+
+/// An etcd of one member.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EtcdEntry {
+    /// Its first process.
+    pub pid: u32,
+    /// Where its clients call it.
+    pub url: String,
+    /// Starts it again, in its namespace.
+    pub command: Vec<String>,
 }
 
 /// One server.

@@ -34,6 +34,7 @@ pub struct Package {
 pub const PYTHON: &str = "/usr/bin/python3";
 
 const IPROUTE: Package = Package { name: "iproute2", probe: &["tc", "-V"] };
+const ETCD: Package = Package { name: "etcd-server", probe: &["etcd", "--version"] };
 const NFTABLES: Package = Package { name: "nftables", probe: &["nft", "--version"] };
 const MEMCACHED: Package = Package { name: "memcached", probe: &["memcached", "-V"] };
 const MEMCACHED_TOOLS: Package =
@@ -47,7 +48,7 @@ const COMPILERS: Package = Package { name: "g++", probe: &["g++", "--version"] }
 
 /// Every package that the tests use.
 pub const PACKAGES: &[Package] =
-    &[IPROUTE, NFTABLES, MEMCACHED, MEMCACHED_TOOLS, PYMEMCACHE, COMPILERS, PROMETHEUS];
+    &[IPROUTE, NFTABLES, MEMCACHED, MEMCACHED_TOOLS, PYMEMCACHE, COMPILERS, ETCD, PROMETHEUS];
 
 impl Package {
     /// Whether the tests can use it now.
@@ -65,6 +66,8 @@ pub enum Need {
     Shaping,
     /// Mounting an ext4 file system from a file.
     LoopDevice,
+    /// The `etcd` program.
+    Etcd,
     /// Room for a little over 10,000 open files in one process.
     ManyFiles,
     /// The `memcached` program.
@@ -93,6 +96,7 @@ impl Need {
                 let probe = "unshare --mount true && mkfs.ext4 -V && test -b \"$(losetup -f)\"";
                 return (!succeeds(&["sh", "-c", probe])).then_some("root and a loop device");
             }
+            Need::Etcd => &[ETCD],
             Need::ManyFiles => {
                 return (!succeeds(&["sh", "-c", "ulimit -n 11000"]))
                     .then_some("11,000 open files");

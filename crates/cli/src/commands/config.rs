@@ -1,13 +1,13 @@
 //! `oncue config check` and `oncue config map`.
 
 use std::io::Write;
-use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use oncue::Cores;
 use oncue_cache::{ServerEntry, ShardMap};
 
+use super::cluster::{SERVER_SYNTAX, parse_server};
 use super::serve;
 use crate::node::DEFAULT_CACHE;
 
@@ -19,21 +19,15 @@ pub(crate) enum Command {
         /// The file that `oncue serve --config` takes.
         file: PathBuf,
     },
-    /// Writes a new cluster's shard map. Each server leads one shard, and its next two neighbours
-    /// in the list hold the copies, so list neighbours that do not fail together.
+    /// Writes a new cluster's shard map. Each server leads one shard, and the next two in the
+    /// list that are in other failure domains hold the copies.
     Map {
         /// Where to write it.
         file: PathBuf,
-        /// Each server's name, and the address that it takes calls on.
-        #[arg(value_name = "NAME=HOST:PORT", required = true, value_parser = parse_server)]
+        /// Each server's name, where it takes calls, and its failure domain, such as its rack.
+        #[arg(value_name = SERVER_SYNTAX, required = true, value_parser = parse_server)]
         servers: Vec<ServerEntry>,
     },
-}
-
-fn parse_server(text: &str) -> Result<ServerEntry> {
-    let (name, address) = text.split_once('=').context("write one such as s0=10.0.0.1:7400")?;
-    let address = address.to_socket_addrs()?.next().context("the host has no address")?;
-    Ok(ServerEntry::new(name, address))
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod damage;
 mod errors;
+mod fleet;
 mod gateway;
 mod hostile;
 mod restart;

@@ -74,14 +74,16 @@ impl Cluster {
         Memcached::connect(self.nodes.gateways[gateway].memcached)
     }
 
-    /// The whole response, or nothing if the server does not listen.
     pub(crate) fn http(&self, server: usize, path: &str) -> String {
-        let Ok(mut stream) = TcpStream::connect(self.nodes.servers[server].http) else {
-            return String::new();
-        };
-        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
-        std::io::read_to_string(stream).unwrap()
+        http(self.nodes.servers[server].http, path)
     }
+}
+
+/// The whole response, or nothing if the server does not listen.
+pub(crate) fn http(address: SocketAddr, path: &str) -> String {
+    let Ok(mut stream) = TcpStream::connect(address) else { return String::new() };
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+    std::io::read_to_string(stream).unwrap()
 }
 
 pub(crate) struct Memcached(BufReader<TcpStream>);

@@ -4,7 +4,7 @@
 //! stamp        the folder's format, and how far the log is known to have come
 //! log/         one log for all the shards, so that they share its flushes
 //! snapshots/   one file for each shard
-//! map.toml     the last map used, if that lives in etcd, so that a start does not need etcd
+//! last.toml    the last map used, if that lives in etcd, so that a start does not need etcd
 //! damaged/     the last log and snapshots that were found corrupt; nothing reads them
 //! ```
 //!
@@ -36,7 +36,7 @@ use crate::{Error, ShardMap};
 /// A server that was just killed may take a moment to let go of its folder.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 
-pub(super) const MAP_FILE: &str = "map.toml";
+pub(super) const MAP_FILE: &str = "last.toml";
 
 /// What a map changes in the folder.
 pub(super) struct Change {

@@ -30,8 +30,10 @@ fn is_alike(one: &ReplicaStatus, other: &ReplicaStatus) -> bool {
         == (&other.cache, other.shard, other.leads, &other.problem)
 }
 
-fn log_role(ReplicaStatus { cache, shard, leads, log_end, problem, .. }: &ReplicaStatus) {
+fn log_role(replica: &ReplicaStatus) {
+    let ReplicaStatus { cache, shard, leads, log_end, problem, .. } = replica;
     match problem {
+        Some(news) if !replica.is_member => tracing::info!(cache, shard, news, "a replica moves"),
         Some(problem) => tracing::warn!(cache, shard, problem, "a replica has a problem"),
         None => tracing::info!(cache, shard, leads, term = log_end.0, "a replica is ready"),
     }

@@ -18,6 +18,7 @@ use anyhow::{Context, Result};
 use oncue::{Config, Host, Secret};
 use oncue_bench::node::{guest_read_hook, guest_service};
 use oncue_cache::{Server, ServerConfig, ShardMap};
+use oncue_fleet::{MapSource, steward};
 
 pub(crate) use self::snapshot::Snapshot;
 use super::host::AttachFlags;
@@ -62,18 +63,20 @@ pub(crate) struct Arguments {
 
 impl Arguments {
     /// All that can be read and checked without taking a port or a folder.
-    pub(crate) fn resolve(&self) -> Result<(ShardMap, Config)> {
-        let (map, name) = (self.map.load()?, &self.name);
+    pub(crate) fn resolve(&self) -> Result<(MapSource, Config)> {
+        let source = self.map.open(Some(&Server::kept_map(&self.data_dir)))?;
+        let (map, name) = (source.latest(), &self.name);
         let entry = map.servers.iter().find(|server| server.name == *name).with_context(|| {
             let names: Vec<_> = map.servers.iter().map(|server| &*server.name).collect();
-            format!("the map has no server {name}; give --name one of {}", names.join(", "))
+            let names = names.join(", ");
+            format!("the map has no server {name}; give --name one of {names}, or use `oncue cluster add`")
         })?;
         let mut config = self.host.config(entry.address);
         (config.secret, config.aliases) = (self.map.secret()?, self.alias.clone());
         config.core_wait_max =
             self.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
         config.check()?;
-        Ok((map, config))
+        Ok((source, config))
     }
 }
 
@@ -81,6 +84,7 @@ impl Arguments {
 struct Running {
     name: String,
     secret: Secret,
+    source: MapSource,
     host: Host,
     server: Server,
     is_draining: AtomicBool,
@@ -97,6 +101,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let started = start(arguments, running.clone())?;
     let started = running.get_or_init(|| started);
     runtime.spawn(events::log_changes(running.clone()));
+    let follower = running.clone();
+    started.source.follow(move |map| follower.wait().server.follow(map))?;
+    steward::start(started.source.clone(), started.host.client(), started.name.clone())?;
     drain::on_signal(started)?;
     // Freeing every key, one by one, would take seconds.
     std::mem::forget(running);
@@ -104,13 +111,13 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
-    let ((map, config), name) = (arguments.resolve()?, &arguments.name);
+    let ((source, config), name) = (arguments.resolve()?, &arguments.name);
     let (secret, version) = (config.secret.clone(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, version, address = %config.listen, cores = ?config.cores, "starting");
     let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
-    let mut config = ServerConfig::new(map, name, arguments.data_dir);
+    let mut config = ServerConfig::new(ShardMap::clone(&source.latest()), name, arguments.data_dir);
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
     }
@@ -122,5 +129,5 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let binding =
         server.services().into_iter().fold(binding, |binding, service| binding.service(service));
     let (host, is_draining) = (arguments.attach.add_to(binding).start()?, AtomicBool::new(false));
-    Ok(Running { name: name.clone(), secret, host, server, is_draining })
+    Ok(Running { name: name.clone(), secret, source, host, server, is_draining })
 }

@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use oncue::Secret;
-use oncue_cache::{ServerEntry, ShardMap};
+use oncue_cache::{EtcdEntry, ServerEntry, ShardMap};
+use oncue_fleet::MapSource;
 use oncue_rig::Node;
 
 use super::member::{server_address, server_name};
+use crate::commands::cluster::REPAIR_AFTER_SECONDS;
 use crate::node::{DEFAULT_CACHE, SECRET_FILE};
 
 pub(super) struct Folder {
@@ -56,22 +58,33 @@ impl Folder {
     }
 
     /// Addresses are new in each run. Shards stay where an earlier run put them.
-    pub(super) fn write_map(&self, nodes: &[Node]) -> Result<()> {
-        let entry = |(index, node)| ServerEntry::new(server_name(index), server_address(node));
-        let servers: Vec<_> = nodes.iter().enumerate().map(entry).collect();
+    pub(super) fn write_map(&self, nodes: &[Node], etcd: Option<EtcdEntry>) -> Result<ShardMap> {
         let path = self.map_file();
-        let map = if path.exists() {
-            let earlier = ShardMap::load(&path)?;
-            let count = earlier.servers.len();
-            ensure!(
-                count == servers.len(),
-                "{} holds the data of {count} servers; use --servers {count}, or change --dir",
-                self.path.display()
-            );
-            ShardMap { servers, ..earlier }
+        let earlier = if path.exists() {
+            ShardMap::load(&path)?
         } else {
-            ShardMap::spread(servers, &[DEFAULT_CACHE], nodes.len())
+            let entry = |(index, node)| ServerEntry::new(server_name(index), server_address(node));
+            let servers = nodes.iter().enumerate().map(entry).collect();
+            let map = ShardMap::spread(servers, &[DEFAULT_CACHE], nodes.len());
+            ShardMap { repair_after_seconds: Some(REPAIR_AFTER_SECONDS), ..map }
         };
-        Ok(map.save(&path)?)
+        let folder = self.path.display();
+        ensure!(
+            etcd.is_some() || earlier.etcd.is_none(),
+            "the map of {folder} is in etcd; add --etcd, or change --dir"
+        );
+        ShardMap { etcd, ..earlier }.save(&path)?;
+        let map = MapSource::open(&path, None)?.edit(|map| {
+            let fits = map.servers.len() == nodes.len();
+            let places = map.servers.iter_mut().zip(nodes).filter(|_| fits);
+            places.for_each(|(server, node)| server.address = server_address(node));
+            Ok(())
+        })?;
+        let count = map.servers.len();
+        ensure!(
+            count == nodes.len(),
+            "{folder} holds the data of {count} servers; use --servers {count}, or change --dir"
+        );
+        Ok(ShardMap::clone(&map))
     }
 }

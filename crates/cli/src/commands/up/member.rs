@@ -51,11 +51,11 @@ fn launch(subcommand: &str, folder: &Folder, node: &Node) -> Result<Launch> {
 impl<'a> Member<'a> {
     pub(super) fn server(
         folder: &Folder,
-        index: usize,
+        name: String,
         node: &'a Node,
         arguments: &Arguments,
     ) -> Result<(Member<'a>, ServerEntry)> {
-        let (name, http) = (server_name(index), SocketAddr::new(node.ip(), HTTP_PORT));
+        let http = SocketAddr::new(node.ip(), HTTP_PORT);
         let disk = Disk::create(folder.data_dir(&name))?;
         let launch = launch("serve", folder, node)?
             .args(["--name", &name, "--http", &http.to_string(), "--data-dir"])

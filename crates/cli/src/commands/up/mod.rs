@@ -1,5 +1,6 @@
 //! `oncue up`: a whole cluster on this machine.
 
+mod etcd;
 mod folder;
 mod member;
 
@@ -13,6 +14,7 @@ use anyhow::{Context, Result, bail};
 use oncue_rig::{ClusterFile, Link, Network, Role};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use etcd::Etcd;
 use folder::Folder;
 use member::Member;
 
@@ -28,6 +30,9 @@ pub(crate) struct Arguments {
     /// Holds each server's data, the secret, map.toml and cluster.json. Use it again to get the data back.
     #[arg(long)]
     dir: PathBuf,
+    /// Keeps the shard map in an etcd that it starts too. Needs the `etcd` program.
+    #[arg(long)]
+    etcd: bool,
     /// Gives each node a network namespace and a 10 Gbit/s port. Needs root.
     #[arg(long)]
     shaped: bool,
@@ -48,13 +53,17 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let folder = Folder::claim(&arguments.dir)?;
     let network = build_network(&arguments)?;
     let (servers, gateways) = network.nodes().split_at(arguments.servers.into());
-    folder.write_map(servers)?;
+    let mut etcd = arguments.etcd.then(|| Etcd::start(&folder, &gateways[0])).transpose()?;
+    let entry = etcd.as_ref().map(Etcd::entry);
+    let write_map = || folder.write_map(servers, entry.clone());
+    let map = etcd.as_mut().map_or_else(write_map, |etcd| etcd.when_up(write_map))?;
     folder.write_secret()?;
 
-    let mut file = ClusterFile::default();
+    let etcd_entry = etcd.as_ref().map(|etcd| etcd.description.clone());
+    let mut file = ClusterFile { etcd: etcd_entry, ..ClusterFile::default() };
     let mut members = Vec::new();
-    for (index, node) in servers.iter().enumerate() {
-        let (member, entry) = Member::server(&folder, index, node, &arguments)?;
+    for (server, node) in map.servers.into_iter().zip(servers) {
+        let (member, entry) = Member::server(&folder, server.name, node, &arguments)?;
         members.push(member);
         file.servers.push(entry);
     }
@@ -126,6 +135,9 @@ fn announce(file: &ClusterFile, folder: &Folder) -> std::io::Result<()> {
             gateway.memcached,
             inside(&gateway.netns)
         )?;
+    }
+    if let Some(etcd) = &file.etcd {
+        writeln!(output, "etcd {}", etcd.url)?;
     }
     let enter = file.gateways[0].netns.as_ref().map(|name| format!("ip netns exec {name} "));
     let map = folder.map_file();

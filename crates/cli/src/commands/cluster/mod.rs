@@ -1,0 +1,143 @@
+//! `oncue cluster`: which servers a cluster has, and where its map lives.
+
+mod progress;
+mod status;
+
+use std::io::Write;
+use std::net::ToSocketAddrs;
+
+use anyhow::{Context, Result};
+use oncue_cache::{EtcdEntry, ServerEntry, ShardMap};
+use oncue_fleet::{MapSource, edits};
+
+use crate::node::MapFlag;
+
+pub(crate) const DEFAULT_KEY: &str = "/oncue/map";
+/// Longer than a machine takes to reboot.
+pub(crate) const REPAIR_AFTER_SECONDS: u32 = 300;
+pub(crate) const SERVER_SYNTAX: &str = "NAME=HOST:PORT[@DOMAIN]";
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Shows each server and each move, and fails if a shard lacks a ready replica.
+    Status(status::Arguments),
+    /// Adds a server, and moves its share of the shards to it. Start it once this has begun.
+    Add {
+        /// Its name, where it takes calls, and its failure domain, such as its rack.
+        #[arg(value_name = SERVER_SYNTAX, value_parser = parse_server)]
+        server: ServerEntry,
+        #[command(flatten)]
+        change: Change,
+    },
+    /// Moves all of a server's shards to others. It need not be running. `add` undoes this.
+    Drain {
+        /// Its name.
+        server: String,
+        #[command(flatten)]
+        change: Change,
+    },
+    /// Moves all of a server's shards to a new one, and takes it out of the map.
+    Replace {
+        /// The name of the one that goes. It need not be running.
+        old: String,
+        /// The one that comes. Without a domain, it takes the old one's.
+        #[arg(value_name = SERVER_SYNTAX, value_parser = parse_server)]
+        new: ServerEntry,
+        #[command(flatten)]
+        change: Change,
+    },
+    /// Takes a server that has no shards out of the map.
+    Remove {
+        /// Its name.
+        server: String,
+        #[command(flatten)]
+        map: MapFlag,
+    },
+    /// Sets how long a server may be silent before its shards are copied again.
+    Repair {
+        /// Leave it out to turn repairs off.
+        #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+        after_seconds: Option<u32>,
+        #[command(flatten)]
+        map: MapFlag,
+    },
+    /// Puts the map in etcd and turns repairs on. Give every node the changed file, and restart it.
+    UseEtcd {
+        /// etcd's client URLs.
+        #[arg(value_name = "http://HOST:PORT", required = true)]
+        endpoints: Vec<String>,
+        /// The key that holds the map.
+        #[arg(long, default_value = DEFAULT_KEY)]
+        key: String,
+        #[command(flatten)]
+        map: MapFlag,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Change {
+    #[command(flatten)]
+    map: MapFlag,
+    /// Returns once the map is changed. The servers do the moving in any case.
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub(crate) fn parse_server(text: &str) -> Result<ServerEntry> {
+    let (name, place) = text.split_once('=').context("write one such as s0=10.0.0.1:7400@rack1")?;
+    let (address, domain) = place.split_once('@').map_or((place, None), |(it, at)| (it, Some(at)));
+    let address = address.to_socket_addrs()?.next().context("the host has no address")?;
+    Ok(ServerEntry { domain: domain.map(String::from), ..ServerEntry::new(name, address) })
+}
+
+pub(crate) fn run(command: Command) -> Result<()> {
+    let done = match command {
+        Command::Status(arguments) => return status::run(&arguments),
+        Command::Add { server, change } => {
+            change.make(&server.name, |map| edits::add(map, &server))?
+        }
+        Command::Drain { server, change } => {
+            change.make(&server, |map| edits::drain(map, &server))?
+        }
+        Command::Replace { old, new, change } => {
+            change.make(&old, |map| edits::replace(map, &old, &new))?
+        }
+        Command::Remove { server, map } => {
+            let source = map.open(None)?;
+            source.latest().server_index(&server)?;
+            source.edit(|map| edits::remove(map, &server))?;
+            format!("{server} is out of the map")
+        }
+        Command::Repair { after_seconds, map } => {
+            let map = map.open(None)?.edit(|map| {
+                map.repair_after_seconds = after_seconds;
+                Ok(())
+            })?;
+            status::describe_repair(&map)
+        }
+        Command::UseEtcd { endpoints, key, map } => {
+            let source = MapSource::move_to_etcd(map.path(), EtcdEntry { endpoints, key })?;
+            source.edit(|map| {
+                map.repair_after_seconds.get_or_insert(REPAIR_AFTER_SECONDS);
+                Ok(())
+            })?;
+            format!("the map is in etcd; give {} to every node", map.path().display())
+        }
+    };
+    Ok(writeln!(std::io::stdout(), "{done}")?)
+}
+
+impl Change {
+    fn make(
+        &self,
+        server: &str,
+        edit: impl FnMut(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
+    ) -> Result<String> {
+        let source = self.map.open(None)?;
+        let version = source.edit(edit)?.version;
+        if self.no_wait {
+            return Ok(format!("the map is at version {version}; see `oncue cluster status`"));
+        }
+        progress::wait(&self.map, &source, server)
+    }
+}

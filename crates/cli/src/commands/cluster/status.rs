@@ -1,0 +1,126 @@
+//! `oncue cluster status`.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use oncue::Config;
+use oncue_cache::{CacheEntry, ServerState, ShardMap};
+use oncue_fleet::steward::{self, Survey};
+
+use crate::node::{self, MapFlag};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    map: MapFlag,
+    /// How long to wait for a server.
+    #[arg(long, value_name = "MS", default_value_t = 500, value_parser = node::milliseconds())]
+    timeout_ms: u64,
+}
+
+pub(super) fn run(arguments: &Arguments) -> Result<()> {
+    let source = arguments.map.open(None)?;
+    let (freshness, map) = (source.refresh(), source.latest());
+    let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
+    let time = Duration::from_millis(arguments.timeout_ms);
+    let survey = Survey::take_within(&host.client(), &map, time);
+
+    let home = map.etcd.as_ref().map_or("its file", |_| "etcd");
+    let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
+    lines.extend(freshness.err().map(|error| format!("shards cannot move: {error}")));
+    if map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
+        let advice = "if some are gone for good, drain them";
+        lines.push(format!("too many servers are silent, so none is given up; {advice}"));
+    }
+    lines.extend(server_table(&map, &survey));
+    let (mut count, mut short) = (0, 0);
+    for cache in &map.caches {
+        for shard in 0..cache.shards.len() {
+            let (ready, remarks) = examine(&map, &survey, cache, shard);
+            (count, short) = (count + 1, short + usize::from(ready < cache.shards[shard].len()));
+            lines.extend(remarks.iter().map(|it| format!("{}/{shard} {it}", cache.name)));
+        }
+    }
+    lines.push(format!("{} of {count} shards have all their replicas ready", count - short));
+    writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
+    ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");
+    Ok(())
+}
+
+pub(super) fn describe_repair(map: &ShardMap) -> String {
+    match map.repair_after_seconds {
+        Some(seconds) => format!("repair: after {seconds} s of silence"),
+        None => "repair: off".into(),
+    }
+}
+
+fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
+    let (counts, stewards) = (map.replica_counts(), steward::stewards(map));
+    let header = ["SERVER", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "READY", "LEADS", "MIB", ""];
+    let mut rows = vec![header.map(String::from)];
+    for (index, server) in map.servers.iter().enumerate() {
+        let state = match &server.state {
+            ServerState::Active => "active".into(),
+            ServerState::Filling => "filling".into(),
+            ServerState::Draining if counts[index] == 0 => "drained".into(),
+            ServerState::Draining => "draining".into(),
+            ServerState::ReplacedBy(heir) => format!("replaced by {heir}"),
+            ServerState::Gone => "gone".into(),
+        };
+        let replicas = survey.servers.get(&server.name);
+        let sum = |of: fn(&oncue_cache::ReplicaStatus) -> u64, shift: u32| {
+            replicas
+                .map_or("-".into(), |all| (all.iter().map(of).sum::<u64>() >> shift).to_string())
+        };
+        let duty = if stewards.contains(&index) { "steward" } else { "" };
+        rows.push([
+            server.name.clone(),
+            server.address.to_string(),
+            server.domain.clone().unwrap_or("-".into()),
+            state,
+            counts[index].to_string(),
+            sum(|replica| replica.ready.into(), 0),
+            sum(|replica| replica.leads.into(), 0),
+            sum(|replica| replica.memory_bytes, 20),
+            if replicas.is_some() { duty } else { "silent" }.into(),
+        ]);
+    }
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let widths: Vec<_> = (0..header.len()).map(width).collect();
+    let pad = |(cell, &width): (&String, &usize)| format!("{cell:width$}  ");
+    let line = |row: &[String; 9]| row.iter().zip(&widths).map(pad).collect::<String>();
+    rows.iter().map(|row| line(row).trim_end().into()).collect()
+}
+
+/// How many of a shard's replicas are ready, and whatever about it is unusual.
+fn examine(
+    map: &ShardMap,
+    survey: &Survey,
+    cache: &CacheEntry,
+    shard: usize,
+) -> (usize, Vec<String>) {
+    let (servers, entry) = (&cache.shards[shard], cache.moves.get(&shard));
+    let name = |server: usize| &map.servers[server].name;
+    let replica = |server: usize| survey.replica(name(server), &cache.name, shard);
+    let holders = servers.iter().copied().chain(entry.map(|entry| entry.to));
+    let ready = holders.filter(|&server| replica(server).is_some_and(|it| it.ready)).count();
+    let mut remarks = Vec::new();
+    if let Some(entry) = entry {
+        let stage = match replica(entry.to) {
+            _ if entry.is_called_off => "it is being called off".into(),
+            Some(newcomer) => newcomer.problem.clone().unwrap_or("it is ready".into()),
+            None => "that server has not taken it up".into(),
+        };
+        let (from, to) = (name(servers[entry.rank]), name(entry.to));
+        remarks.push(format!("moves from {from} to {to}: {stage}"));
+    }
+    if ready < servers.len() {
+        remarks.push(format!("has {ready} of {} replicas ready", servers.len()));
+    }
+    let clashes = |rank| steward::clashes(map, servers[rank], servers[..rank].iter().copied());
+    if (0..servers.len()).any(|rank| clashes(rank) > 0) {
+        remarks.push("has two replicas in one failure domain; add a server in another".into());
+    }
+    (ready, remarks)
+}

@@ -1,0 +1,129 @@
+//! `oncue cluster`, with the map in a file and in etcd.
+
+use std::path::Path;
+use std::process::Output;
+
+use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
+use oncue_rig::{Launch, Process};
+use oncue_testing::{Need, require, wait_until};
+
+use crate::support::{Cluster, ONCUE, http, is_gone, oncue, printed, respawn, signal};
+
+fn run(cluster: &Cluster, words: &str) -> Output {
+    let words = ["cluster"].into_iter().chain(words.split(' ')).chain(["--map", &cluster.map]);
+    oncue(&words.collect::<Vec<_>>())
+}
+
+/// Server `number` shares the address of `s0`, at ports of its own.
+fn entry(cluster: &Cluster, number: u16) -> String {
+    format!("s{number}={}:{}", cluster.nodes.servers[0].udp.ip(), 7500 + number)
+}
+
+fn serve(cluster: &Cluster, number: u16) -> Process {
+    let (name, ip) = (format!("s{number}"), cluster.nodes.servers[0].udp.ip());
+    Launch::new(ONCUE)
+        .args(["serve", "--log-level=warn", "--core-wait-max-ms=5000", "--map", &cluster.map])
+        .args(["--name", &name, "--http", &format!("{ip}:{}", 7600 + number), "--data-dir"])
+        .args([Path::new(&cluster.map).with_file_name(&name)])
+        .spawn()
+        .unwrap()
+}
+
+fn kill(pid: u32) {
+    signal(pid, SIGKILL);
+    wait_until("it is gone", || is_gone(pid));
+}
+
+/// Waits until the status has a line that starts with `words`, and every shard is whole.
+#[track_caller]
+fn await_line(cluster: &Cluster, words: &str) {
+    wait_until(words, || {
+        let output = run(cluster, "status");
+        let text = String::from_utf8_lossy(&output.stdout);
+        let has_words = |line: &str| {
+            let mut line = line.split_whitespace();
+            words.split(' ').all(|word| line.next().is_some_and(|it| word == it || word == "_"))
+        };
+        output.status.success() && text.lines().any(has_words)
+    });
+}
+
+#[test]
+fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &[]);
+    let (request, reply) = cluster.connect(0).fill(200);
+    assert!(String::from_utf8_lossy(&run(&cluster, "drain s0").stderr).contains("add one first"));
+
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    let added = serve(&cluster, 3);
+    assert!(printed(run(&cluster, &format!("add {}", entry(&cluster, 3)))).contains("2 replicas"));
+    assert!(!run(&cluster, "remove s1").status.success());
+    assert!(printed(run(&cluster, "drain s1")).contains("s1 is drained"));
+    printed(run(&cluster, "remove s1"));
+
+    kill(cluster.nodes.servers[2].pid);
+    assert!(!run(&cluster, "status").status.success());
+    printed(run(&cluster, &format!("replace s2 {} --no-wait", entry(&cluster, 4))));
+    let heir = serve(&cluster, 4);
+    await_line(&cluster, "s4 _ - active 3 3");
+    wait_until("s2 leaves the map", || !printed(run(&cluster, "status")).contains("s2"));
+    cluster.connect(1).expect(&request, &reply);
+
+    drop((added, heir));
+    cluster.stop(SIGTERM);
+    Cluster::start(folder.path(), &[]).connect(0).expect(&request, &reply);
+}
+
+#[test]
+fn nodes_restart_and_serve_while_etcd_is_down_and_refill_it_when_it_returns_empty() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--etcd"]);
+    let first_map = std::fs::read(&cluster.map).unwrap();
+    let (request, reply) = cluster.connect(0).fill(200);
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    let mut added = serve(&cluster, 3);
+    await_line(&cluster, "s3 _ - active 2 2");
+
+    let etcd = cluster.nodes.etcd.clone().unwrap();
+    kill(etcd.pid);
+    assert!(String::from_utf8_lossy(&run(&cluster, "drain s0").stderr).contains("cannot use etcd"));
+    // Only the server's own copy knows it now, and the gateway has to learn from the servers.
+    std::fs::write(&cluster.map, first_map).unwrap();
+    added.restart().unwrap();
+    kill(cluster.nodes.gateways[0].pid);
+    let _gateway = respawn(&cluster.nodes.gateways[0].command);
+    let address = (cluster.nodes.servers[0].udp.ip(), 7603).into();
+    wait_until("the server is back", || http(address, "/ready").starts_with("HTTP/1.0 200"));
+    cluster.connect(0).expect(&request, &reply);
+    cluster.connect(0).fill(200);
+
+    std::fs::remove_dir_all(folder.path().join("etcd")).unwrap();
+    let _etcd = respawn(&etcd.command);
+    await_line(&cluster, "s3 _ - active 2 2");
+}
+
+#[test]
+fn a_dead_servers_shards_are_copied_again_unasked_and_the_map_outlives_a_restart() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &["--etcd"]);
+    let (request, reply) = cluster.connect(0).fill(200);
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    let added = serve(&cluster, 3);
+    await_line(&cluster, "s3 _ - active");
+    printed(run(&cluster, "repair --after-seconds 2"));
+    kill(cluster.nodes.servers[0].pid);
+    await_line(&cluster, "s0 _ - gone 0");
+    cluster.connect(0).expect(&request, &reply);
+    printed(run(&cluster, "remove s0"));
+
+    drop(added);
+    cluster.stop(SIGTERM);
+    Cluster::start(folder.path(), &["--etcd"]).connect(1).expect(&request, &reply);
+}

@@ -1,0 +1,67 @@
+//! An operator's changes to the map. Each only states a wish, which the stewards carry out. Each
+//! may be repeated, so a command that was interrupted can simply be run again.
+
+use oncue_cache::{REPLICAS_MAX, ServerEntry, ServerState, ShardMap};
+
+use crate::{Error, invalid};
+
+/// Adds a server, and has it given its share. One that the map has already is no longer drained.
+pub fn add(map: &mut ShardMap, server: &ServerEntry) -> Result<(), Error> {
+    put(map, ServerEntry { state: ServerState::Filling, ..server.clone() })
+}
+
+/// Has all of a server's shards moved to others. It need not be running.
+pub fn drain(map: &mut ShardMap, name: &str) -> Result<(), Error> {
+    vacate(map, name, ServerState::Draining)
+}
+
+/// Adds `new`, has the shards of `old` moved to it, and then has `old` removed.
+pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), Error> {
+    if old == new.name {
+        let advice = "to keep the name, just start it with an empty data folder";
+        return Err(invalid(format!("{old} cannot replace itself; {advice}")));
+    }
+    let domain = new.domain.clone().or(map.servers[map.server_index(old)?].domain.clone());
+    put(map, ServerEntry { domain, state: ServerState::Active, ..new.clone() })?;
+    vacate(map, old, ServerState::ReplacedBy(new.name.clone()))
+}
+
+/// Takes a server that holds nothing out of the map.
+pub fn remove(map: &mut ShardMap, name: &str) -> Result<(), Error> {
+    let Ok(index) = map.server_index(name) else { return Ok(()) };
+    let held = || invalid(format!("{name} still has shards; run `oncue cluster drain {name}`"));
+    map.remove_server(index).map(drop).ok_or_else(held)
+}
+
+fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
+    let Ok(index) = map.server_index(&server.name) else {
+        map.servers.push(server);
+        return Ok(());
+    };
+    let known = &mut map.servers[index];
+    // More likely a name that was reused by mistake than a machine that has a new address.
+    if known.address != server.address && known.state.takes_shards() {
+        let ServerEntry { name, address, .. } = known;
+        return Err(invalid(format!("the map has {name} at {address}; choose another name")));
+    }
+    *known = ServerEntry { domain: server.domain.or(known.domain.take()), ..server };
+    Ok(())
+}
+
+fn vacate(map: &mut ShardMap, name: &str, state: ServerState) -> Result<(), Error> {
+    let index = map.server_index(name)?;
+    map.servers[index].state = state;
+    let takers = map.servers.iter().filter(|server| server.state.takes_shards()).count();
+    let mut held =
+        map.caches.iter().flat_map(|cache| &cache.shards).filter(|it| it.contains(&index));
+    if held.clone().any(|servers| servers.len() < REPLICAS_MAX) {
+        return Err(invalid(format!(
+            "{name} has a shard of under three replicas, which cannot move"
+        )));
+    }
+    if takers < REPLICAS_MAX && held.next().is_some() {
+        let advice = "a shard needs three, so add one first";
+        return Err(invalid(format!("without {name} there would be {takers} servers; {advice}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,45 @@
+//! A fleet's shard map over time. Nothing here is on a call's path.
+//!
+//! A [`MapSource`] is where the map lives: a file, or etcd. Servers and clients [follow](MapSource::follow) it. An
+//! operator's [`edits`] say which servers should have shards, and a [`steward`] on a few of the servers asks for the
+//! moves that this takes. None of them can lose data, since each shard's own log decides whether it moves.
+//!
+//! ```no_run
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let source = oncue_fleet::MapSource::open("map.toml".as_ref(), None)?;
+//! let cache = oncue_cache::Cache::new(&source.latest(), "profiles")?;
+//! let follower = cache.clone();
+//! source.follow(move |map| follower.follow(map))?;
+//! # Ok(()) }
+//! ```
+//!
+//! `docs/fleet.md` is for operators.
+
+pub mod edits;
+mod source;
+pub mod steward;
+
+pub use source::MapSource;
+
+/// Why the map could not be read or changed.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The map, its file, or the change that was asked for is wrong.
+    #[error(transparent)]
+    Map(#[from] oncue_cache::Error),
+    /// No endpoint answered.
+    #[error("cannot use etcd ({0}); check it, and `endpoints` in the map's file")]
+    Etcd(String),
+    /// A thread could not be started.
+    #[error("cannot start a thread ({0}); raise the limit on them")]
+    Thread(std::io::Error),
+}
+
+fn invalid(message: String) -> Error {
+    oncue_cache::Error::Invalid(message).into()
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+    std::thread::Builder::new().name(name.into()).spawn(work).map(drop).map_err(Error::Thread)
+}

@@ -1,0 +1,92 @@
+//! Keeping up with the map.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::thread::sleep;
+use std::time::Duration;
+
+use oncue_cache::ShardMap;
+
+use super::MapSource;
+use super::etcd::Etcd;
+use crate::Error;
+
+const FILE_POLL: Duration = Duration::from_millis(250);
+/// On average. It varies, so that a fleet does not return to etcd all at once.
+const RETRY_WAIT: Duration = Duration::from_secs(1);
+
+struct Follower<Take> {
+    source: MapSource,
+    take: Take,
+    taken_version: Option<u64>,
+    is_troubled: bool,
+}
+
+impl MapSource {
+    /// Gives `take` the latest map, and then later ones, on a thread that lasts as long as the
+    /// process. It may skip versions. After an error it is called again.
+    pub fn follow(
+        &self,
+        take: impl FnMut(&ShardMap) -> Result<(), oncue_cache::Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        let source = self.clone();
+        let mut follower =
+            Follower { source: source.clone(), take, taken_version: None, is_troubled: false };
+        crate::spawn("map-follower", move || {
+            loop {
+                let Err(error) = match &source.0.etcd {
+                    Some(etcd) => follower.follow_etcd(etcd),
+                    None => follower.follow_file(),
+                };
+                if !std::mem::replace(&mut follower.is_troubled, true) {
+                    tracing::warn!("cannot follow the shard map, and will keep trying: {error}");
+                }
+                sleep(RETRY_WAIT.mul_f64(rand::random_range(0.5..1.5)));
+            }
+        })
+    }
+}
+
+impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
+    fn hand_over(&mut self) -> Result<(), Error> {
+        let map = self.source.latest();
+        if self.taken_version != Some(map.version) {
+            (self.take)(&map)?;
+            tracing::info!("using version {} of the shard map", map.version);
+            self.taken_version = Some(map.version);
+            if map.etcd.is_some() {
+                self.source.keep_copy();
+            }
+        }
+        self.is_troubled = false;
+        Ok(())
+    }
+
+    fn follow_file(&mut self) -> Result<std::convert::Infallible, Error> {
+        let path = self.source.0.path.clone();
+        let stamp = || fs::metadata(&path).ok().map(|it| (it.ino(), it.len(), it.modified().ok()));
+        loop {
+            let seen = stamp();
+            self.source.refresh()?;
+            self.hand_over()?;
+            while stamp() == seen {
+                sleep(FILE_POLL);
+            }
+        }
+    }
+
+    fn follow_etcd(&mut self, etcd: &Etcd) -> Result<std::convert::Infallible, Error> {
+        let stored = etcd.get()?;
+        let mut since = stored.seen_at;
+        let mut result = self.source.learn_stored(&stored).and_then(|_| self.hand_over());
+        loop {
+            result?;
+            result = Ok(());
+            etcd.watch(since, |stored| {
+                since = stored.seen_at;
+                result = self.source.learn_stored(&stored).and_then(|_| self.hand_over());
+                result.is_ok()
+            })?;
+        }
+    }
+}

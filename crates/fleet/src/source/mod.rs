@@ -1,0 +1,174 @@
+//! Where the map lives.
+
+mod etcd;
+mod follow;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use oncue_cache::{EtcdEntry, ShardMap};
+use parking_lot::Mutex;
+
+use self::etcd::{Etcd, Stored};
+use crate::{Error, invalid};
+
+/// Beyond this many lost races, somebody is writing the map without pause.
+const SWAPS_MAX: usize = 20;
+
+/// A map's file. If that has an `[etcd]` table, the map lives there, and the file is the last copy.
+///
+/// Clones share what they have seen. The version that they show never falls.
+#[derive(Clone)]
+pub struct MapSource(Arc<Inner>);
+
+struct Inner {
+    path: PathBuf,
+    etcd: Option<Etcd>,
+    latest: Mutex<Arc<ShardMap>>,
+}
+
+impl MapSource {
+    /// Reads the file. If the map lives in etcd, it takes the latest of that, `other_copy` and what
+    /// etcd has. etcd need not be up.
+    pub fn open(path: &Path, other_copy: Option<&Path>) -> Result<Self, Error> {
+        let source = Self::of(path, ShardMap::load(path)?);
+        if let Some(etcd) = &source.0.etcd {
+            if let Some(map) = other_copy.and_then(|path| ShardMap::load(path).ok()) {
+                source.learn(map);
+            }
+            if let Err(error) = etcd.get().and_then(|stored| source.learn_stored(&stored)) {
+                tracing::warn!("going on with version {} of the map: {error}", source.version());
+            }
+        }
+        Ok(source)
+    }
+
+    fn of(path: &Path, map: ShardMap) -> Self {
+        let etcd = map.etcd.clone().map(Etcd::new);
+        Self(Arc::new(Inner { path: path.into(), etcd, latest: Mutex::new(Arc::new(map)) }))
+    }
+
+    /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it must
+    /// share a server with this one, and the later of the two is kept.
+    pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
+        let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
+        let source = Self::of(path, own.clone());
+        if let Some(text) = source.0.etcd.as_ref().expect("it was just set").get()?.text {
+            let theirs = ShardMap::parse(&text, "etcd's key")?;
+            if !theirs.servers.iter().any(|server| own.servers.contains(server)) {
+                return Err(invalid("etcd's key holds another cluster's map; use another".into()));
+            }
+        }
+        let _lock = source.lock()?;
+        source.edit_in_etcd(|_| Ok(()))?.save(path)?;
+        Ok(source)
+    }
+
+    /// The latest version that this process has seen.
+    pub fn latest(&self) -> Arc<ShardMap> {
+        Arc::clone(&self.0.latest.lock())
+    }
+
+    fn version(&self) -> u64 {
+        self.0.latest.lock().version
+    }
+
+    /// Asks the file or etcd.
+    pub fn refresh(&self) -> Result<Arc<ShardMap>, Error> {
+        match &self.0.etcd {
+            Some(etcd) => drop(self.learn_stored(&etcd.get()?)?),
+            None => self.learn(ShardMap::load(&self.0.path)?),
+        }
+        Ok(self.latest())
+    }
+
+    /// The way to etcd is each machine's own, and is not part of what is stored there.
+    fn learn(&self, map: ShardMap) {
+        let mut latest = self.0.latest.lock();
+        if map.version > latest.version {
+            let etcd = self.0.etcd.as_ref().map(|etcd| etcd.entry.clone());
+            *latest = Arc::new(ShardMap { etcd, ..map });
+        }
+    }
+
+    /// Returns the version in etcd.
+    fn learn_stored(&self, stored: &Stored) -> Result<Option<u64>, Error> {
+        let Some(text) = &stored.text else { return Ok(None) };
+        let map = ShardMap::parse(text, "etcd's key")?;
+        let version = map.version;
+        self.learn(map);
+        Ok(Some(version))
+    }
+
+    /// Changes the map in one step, and raises its version unless `change` leaves it as it was.
+    ///
+    /// `change` runs again if another writer comes first. It may also be shown its own result, if
+    /// etcd's answer was lost.
+    pub fn edit(
+        &self,
+        mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
+    ) -> Result<Arc<ShardMap>, Error> {
+        if self.0.etcd.is_some() {
+            self.edit_in_etcd(change)?;
+            self.keep_copy();
+        } else {
+            let _lock = self.lock()?;
+            let before = ShardMap::load(&self.0.path)?;
+            let after = changed(&before, &mut change)?;
+            if after != before {
+                after.save(&self.0.path)?;
+            }
+            self.learn(after);
+        }
+        Ok(self.latest())
+    }
+
+    /// It starts from the latest version known, so it also mends an etcd that has lost its data.
+    fn edit_in_etcd(
+        &self,
+        mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
+    ) -> Result<Arc<ShardMap>, Error> {
+        let etcd = self.0.etcd.as_ref().expect("the map lives in etcd");
+        for _ in 0..SWAPS_MAX {
+            let stored = etcd.get()?;
+            let version = self.learn_stored(&stored)?;
+            let after = ShardMap { etcd: None, ..changed(&self.latest(), &mut change)? };
+            if version == Some(after.version) || etcd.swap(&stored, &after.to_toml()?)? {
+                self.learn(after);
+                return Ok(self.latest());
+            }
+        }
+        Err(Error::Etcd("others keep changing the map".into()))
+    }
+
+    /// A copy that cannot be kept only makes a start without etcd use an older one.
+    fn keep_copy(&self) {
+        let keep = || {
+            let (_lock, latest) = (self.lock()?, self.latest());
+            let kept = ShardMap::load(&self.0.path)?;
+            if kept.version < latest.version && kept.etcd == latest.etcd {
+                latest.save(&self.0.path)?;
+            }
+            Ok::<_, Error>(())
+        };
+        drop(keep().inspect_err(|error| tracing::info!("cannot keep a copy of the map: {error}")));
+    }
+
+    /// The file itself is replaced by each write, so the lock is on another.
+    fn lock(&self) -> Result<File, Error> {
+        let path = self.0.path.with_added_extension("lock");
+        let locked = File::create(&path).and_then(|file| file.lock().map(|()| file));
+        Ok(locked.map_err(|cause| oncue_cache::Error::File { path, cause })?)
+    }
+}
+
+fn changed(
+    before: &ShardMap,
+    change: &mut impl FnMut(&mut ShardMap) -> Result<(), Error>,
+) -> Result<ShardMap, Error> {
+    let mut after = before.clone();
+    change(&mut after)?;
+    after.version += u64::from(after != *before);
+    Ok(after)
+}

@@ -1,0 +1,107 @@
+//! Asks for the moves that the map's wishes take, and records how they ended.
+//!
+//! Three servers do this, each by itself. They need no election and keep nothing: every step is one
+//! atomic change to the map, and any of them can take the next. Their work grows with the number of
+//! servers, and not with the calls that those serve.
+
+mod placing;
+mod plan;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use oncue::Client;
+use oncue_cache::{ServerState, ShardMap};
+pub use placing::clashes;
+pub use plan::is_braked;
+pub use survey::Survey;
+
+use self::survey::Ages;
+use crate::{Error, MapSource};
+
+const STEWARDS: usize = 3;
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+const MOVING_INTERVAL: Duration = Duration::from_millis(250);
+/// This often a steward asks etcd even with nothing to change, to notice that it has lost the map.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The servers that act as stewards: the first that hold shards, in different domains if there are
+/// enough. One that is gone loses its shards, and with them this duty.
+pub fn stewards(map: &ShardMap) -> Vec<usize> {
+    let counts = map.replica_counts();
+    let mut chosen = Vec::new();
+    for must_be_apart in [true, false] {
+        for server in (0..counts.len()).filter(|&server| counts[server] > 0) {
+            let is_apart = clashes(map, server, chosen.iter().copied()) == 0;
+            if chosen.len() < STEWARDS && !chosen.contains(&server) && (is_apart || !must_be_apart)
+            {
+                chosen.push(server);
+            }
+        }
+    }
+    chosen
+}
+
+/// Starts the thread with which the server `name` acts whenever it is a steward. It lasts as long as
+/// the process. Something must [follow](MapSource::follow) `source`.
+pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Error> {
+    let (ages, checked_at) = (Ages::default(), Instant::now());
+    let mut steward = Steward { source, client, name, ages, checked_at, is_troubled: false };
+    crate::spawn("steward", move || {
+        loop {
+            let map = steward.source.latest();
+            if steward.is_on_duty(&map) {
+                steward.act(&map);
+            } else {
+                steward.ages = Ages::default();
+            }
+            let is_moving = map.caches.iter().any(|cache| !cache.moves.is_empty());
+            let interval = if is_moving { MOVING_INTERVAL } else { IDLE_INTERVAL };
+            sleep(interval.mul_f64(rand::random_range(0.5..1.5)));
+        }
+    })
+}
+
+struct Steward {
+    source: MapSource,
+    client: Client,
+    name: String,
+    ages: Ages,
+    checked_at: Instant,
+    is_troubled: bool,
+}
+
+impl Steward {
+    fn is_on_duty(&self, map: &ShardMap) -> bool {
+        let has_work = map.repair_after_seconds.is_some()
+            || map.etcd.is_some()
+            || map.servers.iter().any(|server| server.state != ServerState::Active)
+            || map.caches.iter().any(|cache| !cache.moves.is_empty());
+        has_work && stewards(map).iter().any(|&server| map.servers[server].name == self.name)
+    }
+
+    fn act(&mut self, map: &ShardMap) {
+        let survey = Survey::take(&self.client, map);
+        self.ages.update(map, &survey, Instant::now());
+        let mut planned = map.clone();
+        plan::step(&mut planned, &survey, &self.ages);
+        if planned == *map && self.checked_at.elapsed() < CHECK_INTERVAL {
+            return;
+        }
+        self.checked_at = Instant::now();
+        let mut deeds = Vec::new();
+        let result = self.source.edit(|map| {
+            deeds = plan::step(map, &survey, &self.ages);
+            Ok(())
+        });
+        match &result {
+            Ok(_) => deeds.iter().for_each(plan::Deed::log),
+            Err(error) if !self.is_troubled => tracing::warn!("shards cannot move: {error}"),
+            Err(_) => {}
+        }
+        self.is_troubled = result.is_err();
+    }
+}

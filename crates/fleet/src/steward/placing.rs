@@ -1,0 +1,172 @@
+//! Which replica moves where. Failure domains come first, and then equal numbers of replicas.
+
+use std::cmp::Reverse;
+
+use oncue_cache::{MoveEntry, REPLICAS_MAX, ServerState, ShardMap};
+
+use super::plan::Deed;
+use super::survey::{Ages, Survey};
+
+/// A shard is one replica short while it moves, so few do at once, and each is soon done.
+pub(super) const MOVES_TO_A_SERVER_MAX: usize = 2;
+const MOVES_MAX: usize = 64;
+
+/// How many of `others` share a failure domain with `server`.
+pub fn clashes(map: &ShardMap, server: usize, others: impl Iterator<Item = usize>) -> usize {
+    others.filter(|&other| map.servers[other].shares_domain_with(&map.servers[server])).count()
+}
+
+#[derive(Clone, Copy)]
+struct Seat {
+    cache: usize,
+    shard: usize,
+    rank: usize,
+}
+
+struct Placer<'a> {
+    map: &'a mut ShardMap,
+    survey: &'a Survey,
+    deeds: &'a mut Vec<Deed>,
+    /// For each server, its replicas of each rank once the moves under way are done.
+    loads: Vec<[usize; REPLICAS_MAX]>,
+    incoming: Vec<usize>,
+}
+
+pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
+    let mut placer = Placer::new(map, survey, deeds);
+    let mut leaving = placer.seats();
+    leaving.retain(|&seat| !placer.map.servers[placer.holder(seat)].state.takes_shards());
+    // Shards that are a replica short go first.
+    leaving.sort_by_key(|&seat| survey.hears(&placer.map.servers[placer.holder(seat)].name));
+    for seat in leaving {
+        if let Some(to) = placer.is_movable(seat).then(|| placer.refuge(seat, ages)).flatten() {
+            placer.start(seat, to);
+        }
+    }
+    for server in 0..placer.map.servers.len() {
+        if placer.map.servers[server].state == ServerState::Filling {
+            placer.fill(server);
+        }
+    }
+}
+
+impl<'a> Placer<'a> {
+    fn new(map: &'a mut ShardMap, survey: &'a Survey, deeds: &'a mut Vec<Deed>) -> Self {
+        let count = map.servers.len();
+        let (mut loads, mut incoming) = (vec![[0; REPLICAS_MAX]; count], vec![0; count]);
+        for cache in &map.caches {
+            cache.moves.values().for_each(|entry| incoming[entry.to] += 1);
+            for (shard, servers) in cache.shards.iter().enumerate() {
+                for (rank, &server) in servers.iter().enumerate() {
+                    let entry = cache.moves.get(&shard).filter(|entry| entry.rank == rank);
+                    loads[entry.map_or(server, |entry| entry.to)][rank] += 1;
+                }
+            }
+        }
+        Self { map, survey, deeds, loads, incoming }
+    }
+
+    /// Those of the shards that can move at all.
+    fn seats(&self) -> Vec<Seat> {
+        let mut seats = Vec::new();
+        for (cache, entry) in self.map.caches.iter().enumerate() {
+            for shard in
+                (0..entry.shards.len()).filter(|&it| entry.shards[it].len() == REPLICAS_MAX)
+            {
+                seats.extend((0..REPLICAS_MAX).map(|rank| Seat { cache, shard, rank }));
+            }
+        }
+        seats
+    }
+
+    fn servers(&self, seat: Seat) -> &[usize] {
+        &self.map.caches[seat.cache].shards[seat.shard]
+    }
+
+    fn holder(&self, seat: Seat) -> usize {
+        self.servers(seat)[seat.rank]
+    }
+
+    fn stayers(&self, seat: Seat) -> impl Iterator<Item = usize> {
+        self.servers(seat).iter().copied().filter(move |&server| server != self.holder(seat))
+    }
+
+    fn clashes(&self, seat: Seat, server: usize) -> usize {
+        clashes(self.map, server, self.stayers(seat))
+    }
+
+    fn load(&self, server: usize) -> usize {
+        self.loads[server].iter().sum()
+    }
+
+    fn is_movable(&self, seat: Seat) -> bool {
+        let cache = &self.map.caches[seat.cache];
+        let is_ready = |server: usize| {
+            let name = &self.map.servers[server].name;
+            self.survey.replica(name, &cache.name, seat.shard).is_some_and(|it| it.ready)
+        };
+        !cache.moves.contains_key(&seat.shard) && self.stayers(seat).all(is_ready)
+    }
+
+    fn has_room(&self, server: usize) -> bool {
+        self.survey.hears(&self.map.servers[server].name)
+            && self.incoming[server] < MOVES_TO_A_SERVER_MAX
+            && self.incoming.iter().sum::<usize>() < MOVES_MAX
+    }
+
+    /// Where a replica that must leave can go now. It waits for the best place, if that is only busy.
+    fn refuge(&self, seat: Seat, ages: &Ages) -> Option<usize> {
+        let (servers, leaver) = (&self.map.servers, &self.map.servers[self.holder(seat)]);
+        let takers = (0..servers.len()).filter(|server| {
+            servers[*server].state.takes_shards() && !self.servers(seat).contains(server)
+        });
+        let fewest = takers.clone().map(|server| self.clashes(seat, server)).min()?;
+        let best = takers.filter(|&server| self.clashes(seat, server) == fewest);
+        let is_heir = |&server: &usize| matches!(&leaver.state, ServerState::ReplacedBy(name) if *name == servers[server].name);
+        // An heir that has not started yet is waited for, but not beyond the time for a repair.
+        let is_late = ages.silence(&leaver.name).zip(self.map.repair_after_seconds);
+        let is_late = is_late.is_some_and(|(silence, seconds)| silence.as_secs() >= seconds.into());
+        let is_up = |&server: &usize| self.survey.hears(&servers[server].name);
+        let heir = best.clone().find(is_heir).filter(|heir| is_up(heir) || !is_late);
+        let lightest =
+            || best.filter(is_up).min_by_key(|&server| (self.load(server), self.incoming[server]));
+        heir.or_else(lightest).filter(|&server| self.has_room(server))
+    }
+
+    /// Takes replicas from the fullest servers, and any that it would part from their own domain.
+    fn fill(&mut self, server: usize) {
+        loop {
+            let gain = |&seat: &Seat| {
+                let holder = self.holder(seat);
+                let parted = self.clashes(seat, holder).checked_sub(self.clashes(seat, server))?;
+                let is_better = parted > 0 || self.load(holder) >= self.load(server) + 2;
+                // Equal numbers of each rank make for equal numbers of leaders.
+                let key = (parted, self.load(holder), Reverse(self.loads[server][seat.rank]));
+                (is_better && !self.servers(seat).contains(&server)).then_some((key, seat))
+            };
+            let wanted: Vec<_> = self.seats().iter().filter_map(gain).collect();
+            let ready = wanted.iter().filter(|(_, seat)| self.is_movable(*seat));
+            match ready.max_by_key(|(key, _)| *key) {
+                Some(&(_, seat)) if self.has_room(server) => self.start(seat, server),
+                None if wanted.is_empty()
+                    && self.incoming[server] == 0
+                    && self.has_room(server) =>
+                {
+                    return self.map.servers[server].state = ServerState::Active;
+                }
+                _ => return,
+            }
+        }
+    }
+
+    fn start(&mut self, seat: Seat, to: usize) {
+        let (Seat { cache, shard, rank }, from) = (seat, self.holder(seat));
+        self.loads[from][rank] -= 1;
+        self.loads[to][rank] += 1;
+        self.incoming[to] += 1;
+        self.map.caches[cache].moves.insert(shard, MoveEntry { rank, to, is_called_off: false });
+        let ([from, to], cache) =
+            ([from, to].map(|server| &self.map.servers[server].name), &self.map.caches[cache].name);
+        self.deeds.push(Deed::Routine(format!("{cache}/{shard} moves from {from} to {to}")));
+    }
+}

@@ -1,0 +1,112 @@
+//! One step of a steward, as a function of the map and a survey.
+
+use std::time::Duration;
+
+use oncue_cache::{ServerState, ShardMap};
+
+use super::placing;
+use super::survey::{Ages, Survey};
+
+/// A shard agrees to a move within a second, unless the newcomer or another replica is away.
+pub(super) const MOVE_PATIENCE: Duration = Duration::from_secs(10);
+/// If more than one server in this many is silent, the network is more likely at fault than they are.
+const BRAKE_RATIO: usize = 10;
+
+/// What a step did, for the log.
+#[derive(Debug)]
+pub(super) enum Deed {
+    Routine(String),
+    Alarming(String),
+}
+
+impl Deed {
+    pub(super) fn log(&self) {
+        match self {
+            Self::Routine(text) => tracing::info!("{text}"),
+            Self::Alarming(text) => tracing::warn!("{text}"),
+        }
+    }
+}
+
+pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed> {
+    let mut deeds = Vec::new();
+    settle_moves(map, survey, ages, &mut deeds);
+    notice_absence(map, survey, ages, &mut deeds);
+    placing::start_moves(map, survey, ages, &mut deeds);
+    for index in (0..map.servers.len()).rev() {
+        if matches!(map.servers[index].state, ServerState::ReplacedBy(_)) {
+            let removed = map.remove_server(index);
+            deeds.extend(removed.map(|it| Deed::Routine(format!("{} is replaced", it.name))));
+        }
+    }
+    deeds
+}
+
+/// Only a leader's word counts, so a steward that is cut off changes nothing. A move is recorded
+/// once its newcomer is ready, or hopeless. Until then the leaver keeps its data.
+fn settle_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
+    for ((name, shard), leader) in survey.leaders() {
+        let is_it =
+            |cache: &oncue_cache::CacheEntry| cache.name == name && shard < cache.shards.len();
+        let Some(cache) = map.caches.iter().position(is_it) else { continue };
+        let recorded = map.roster(&map.caches[cache], shard).version;
+        let entry = map.caches[cache].moves.get(&shard).copied();
+        let newcomer = entry.map(|entry| &map.servers[entry.to]);
+        let is_overdue = ages.of_move(name, shard, recorded) > MOVE_PATIENCE;
+        let is_wanted = newcomer.is_some_and(|server| server.state.takes_shards());
+        if leader.roster.version > recorded {
+            let is_on_its_way = newcomer.is_some_and(|server| {
+                leader.roster.members.iter().any(|member| member.server == server.id())
+                    && !survey.replica(&server.name, name, shard).is_some_and(|it| it.ready)
+                    && !(is_overdue && leader.unheard.contains(&server.name))
+            });
+            if !(is_wanted && is_on_its_way) {
+                map.record(cache, shard, leader.roster);
+                deeds.push(Deed::Routine(format!("the move of {name}/{shard} is settled")));
+            }
+        } else if let Some(entry) = map.caches[cache].moves.get_mut(&shard)
+            && (is_overdue || !is_wanted)
+            && !std::mem::replace(&mut entry.is_called_off, true)
+        {
+            deeds.push(Deed::Alarming(format!("the move of {name}/{shard} is called off")));
+        }
+    }
+}
+
+/// Whether so many servers are silent that none is given up. Copying all their shards would load
+/// the rest just when they are weakest, and for nothing if a partition heals.
+pub fn is_braked(map: &ShardMap, survey: &Survey) -> bool {
+    let holders = map.servers.iter().zip(map.replica_counts()).filter(|(_, count)| *count > 0);
+    let silent = holders.clone().filter(|(server, _)| {
+        let is_awaited = server.state.takes_shards() || server.state == ServerState::Gone;
+        is_awaited && !survey.hears(&server.name)
+    });
+    silent.count() > (holders.count() / BRAKE_RATIO).max(1)
+}
+
+fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
+    let (is_braked, leaders) = (is_braked(map, survey), survey.leaders());
+    let patience = map.repair_after_seconds.map(|seconds| Duration::from_secs(seconds.into()));
+    for server in &mut map.servers {
+        let (name, id) = (&server.name, server.id());
+        // The leaders of its shards hear it in their ordinary traffic, and all must agree.
+        let is_missed = || {
+            let lists_it = |leader: &&&oncue_cache::ReplicaStatus| {
+                leader.roster.members.iter().any(|member| member.server == id)
+            };
+            let mut witnesses = leaders.values().filter(lists_it).peekable();
+            witnesses.peek().is_some() && witnesses.all(|leader| leader.unheard.contains(name))
+        };
+        if server.state == ServerState::Gone && survey.hears(name) {
+            deeds.push(Deed::Routine(format!("{name} is back")));
+            server.state = ServerState::Filling;
+        } else if ages.silence(name).zip(patience).is_some_and(|(silence, max)| silence >= max)
+            && server.state.takes_shards()
+            && !is_braked
+            && is_missed()
+        {
+            deeds.push(Deed::Alarming(format!("{name} is gone; its shards are copied again")));
+            server.state = ServerState::Gone;
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! What the servers say, and for how long things have been so.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use futures_lite::future::block_on;
+use futures_util::future::join_all;
+use oncue::Client;
+use oncue_cache::{ReplicaStatus, ServerEntry, ServerState, ShardMap, admin};
+
+/// A server that is busy refuses at once, so it is asked again.
+const ATTEMPTS: usize = 2;
+const CALL_TIME: Duration = Duration::from_millis(200);
+
+/// The replicas of every server that answered.
+#[derive(Default)]
+pub struct Survey {
+    /// By name.
+    pub servers: BTreeMap<String, Vec<ReplicaStatus>>,
+}
+
+impl Survey {
+    /// Asks all the map's servers at once, and blocks for under half a second.
+    pub fn take(client: &Client, map: &ShardMap) -> Self {
+        Self::take_within(client, map, CALL_TIME)
+    }
+
+    /// The same, with this much time for each of two attempts.
+    pub fn take_within(client: &Client, map: &ShardMap, time: Duration) -> Self {
+        let (client, mut survey) = (client.with_timeout(time), Self::default());
+        for _ in 0..ATTEMPTS {
+            let silent = map.servers.iter().filter(|server| !survey.hears(&server.name));
+            let ask = async |server: &ServerEntry| {
+                let answer = admin::status(&client, server.address).await.into_result();
+                answer.map(|replicas| (server.name.clone(), replicas))
+            };
+            let answers = block_on(join_all(silent.map(ask)));
+            survey.servers.extend(answers.into_iter().flatten());
+        }
+        survey
+    }
+
+    /// Whether the server answered.
+    pub fn hears(&self, server: &str) -> bool {
+        self.servers.contains_key(server)
+    }
+
+    /// What a server said of its replica of a shard.
+    pub fn replica(&self, server: &str, cache: &str, shard: usize) -> Option<&ReplicaStatus> {
+        self.servers.get(server)?.iter().find(|it| it.cache == cache && it.shard == shard)
+    }
+
+    /// The replicas that lead and are ready, by cache and shard.
+    pub fn leaders(&self) -> BTreeMap<(&str, usize), &ReplicaStatus> {
+        let mut leaders: Vec<_> = self.servers.values().flatten().collect();
+        leaders.retain(|replica| replica.leads && replica.ready);
+        // A deposed leader may not know it yet. Of two, the later is kept.
+        leaders.sort_by_key(|replica| replica.log_end);
+        leaders.into_iter().map(|it| ((it.cache.as_str(), it.shard), it)).collect()
+    }
+}
+
+/// A cache, a shard, and the version of the roster that its move starts from.
+type MoveKey = (String, usize, u32);
+
+/// By one steward's own clock, and from when it first looked. So a new one waits longer, never less.
+#[derive(Default)]
+pub(super) struct Ages {
+    silences: BTreeMap<String, Duration>,
+    moves: BTreeMap<MoveKey, Duration>,
+    updated_at: Option<Instant>,
+}
+
+/// A steward that was paused saw nothing meanwhile, so that time does not count.
+const STEP_MAX: Duration = Duration::from_secs(3);
+
+impl Ages {
+    pub(super) fn update(&mut self, map: &ShardMap, survey: &Survey, now: Instant) {
+        let step = self.updated_at.replace(now).map_or(Duration::ZERO, |at| STEP_MAX.min(now - at));
+        let awaited = map.servers.iter().filter(|server| server.state != ServerState::Gone);
+        let silent = awaited.map(|server| server.name.clone()).filter(|name| !survey.hears(name));
+        self.silences = aged(&self.silences, silent, step);
+        let moves = map.caches.iter().flat_map(|cache| {
+            let key = |&shard| (cache.name.clone(), shard, map.roster(cache, shard).version);
+            cache.moves.keys().map(key)
+        });
+        self.moves = aged(&self.moves, moves, step);
+    }
+
+    pub(super) fn silence(&self, server: &str) -> Option<Duration> {
+        self.silences.get(server).copied()
+    }
+
+    pub(super) fn of_move(&self, cache: &str, shard: usize, version: u32) -> Duration {
+        self.moves.get(&(cache.into(), shard, version)).copied().unwrap_or_default()
+    }
+}
+
+fn aged<Key: Ord>(
+    before: &BTreeMap<Key, Duration>,
+    keys: impl Iterator<Item = Key>,
+    step: Duration,
+) -> BTreeMap<Key, Duration> {
+    keys.map(|key| (before.get(&key).map_or(Duration::ZERO, |age| *age + step), key))
+        .map(|(age, key)| (key, age))
+        .collect()
+}
