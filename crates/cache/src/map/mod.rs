@@ -167,7 +167,7 @@ impl ShardMap {
 impl CacheEntry {
     /// A shard's identity, in calls and on disk. Parties that split the keys differently get errors
     /// instead of wrong answers.
-    pub(crate) fn shard_id(&self, shard: usize) -> u64 {
+    pub fn shard_id(&self, shard: usize) -> u64 {
         xxh3_64(&encode(&(&self.name, shard, self.shards.len())))
     }
 }

@@ -62,7 +62,7 @@ fn shards(cache: &CacheEntry) -> std::ops::Range<usize> {
 
 impl Shared {
     pub(super) fn new(map: &ShardMap, name: &str) -> Arc<Self> {
-        let slots_of = |cache| shards(cache).map(move |shard| Slot::new(map, cache, shard));
+        let slots_of = |cache| shards(cache).map(move |shard| Slot::new(map, cache, shard, name));
         let slots: Vec<_> = map.caches.iter().flat_map(slots_of).collect();
         Arc::new(Self {
             name: name.into(),

@@ -21,6 +21,8 @@ pub(super) struct Slot {
     pub(super) id: u64,
     pub(super) cache: &'static str,
     pub(super) shard: usize,
+    /// The map put it on other servers when this one started, and that map is the only one.
+    is_foreign: bool,
     pub(super) roster_in_map: ArcSwap<Roster>,
     /// [`NO_RANK`] if there is no replica here.
     pub(super) rank: AtomicU8,
@@ -32,8 +34,11 @@ pub(super) struct Slot {
 }
 
 impl Slot {
-    pub(super) fn new(map: &ShardMap, cache: &CacheEntry, shard: usize) -> Self {
+    pub(super) fn new(map: &ShardMap, cache: &CacheEntry, shard: usize, server: &str) -> Self {
+        let newcomer = cache.moves.get(&shard).map(|entry| &entry.to);
+        let mut holders = cache.shards[shard].iter().chain(newcomer);
         Self {
+            is_foreign: map.etcd.is_none() && holders.all(|&it| map.servers[it].name != server),
             id: cache.shard_id(shard),
             cache: Methods::of(&cache.name).service,
             shard,
@@ -61,9 +66,10 @@ impl Slot {
         known.filter(|known| known.version > in_map.version).unwrap_or(in_map)
     }
 
-    /// Whether a caller that asks for it here must have a map that never agreed with ours.
+    /// Whether a caller that asks for it here must have a map that never agreed with ours. A
+    /// copy of etcd's map may merely be behind, and then the caller should ask another replica.
     pub(super) fn was_never_here(&self) -> bool {
-        !self.is_held() && self.roster().version == 0
+        self.is_foreign && !self.is_held() && self.roster().version == 0
     }
 
     /// Where the shard is, if it has ever moved.

@@ -29,15 +29,15 @@ const MOVING_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The servers that act as stewards: the first that hold shards, in different domains if there are
-/// enough. One that is gone loses its shards, and with them this duty.
+/// enough. One that is drained or gone passes the duty on, so draining gets past three dead stewards.
 pub fn stewards(map: &ShardMap) -> Vec<usize> {
     let counts = map.replica_counts();
     let mut chosen = Vec::new();
-    for must_be_apart in [true, false] {
+    for (must_be_apart, must_stay) in [(true, true), (false, true), (false, false)] {
         for server in (0..counts.len()).filter(|&server| counts[server] > 0) {
-            let is_apart = clashes(map, server, chosen.iter().copied()) == 0;
-            if chosen.len() < STEWARDS && !chosen.contains(&server) && (is_apart || !must_be_apart)
-            {
+            let is_fit = (!must_be_apart || clashes(map, server, chosen.iter().copied()) == 0)
+                && (!must_stay || map.servers[server].state.takes_shards());
+            if chosen.len() < STEWARDS && !chosen.contains(&server) && is_fit {
                 chosen.push(server);
             }
         }

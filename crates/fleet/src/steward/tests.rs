@@ -180,3 +180,11 @@ fn the_last_three_servers_cannot_be_drained() {
     let error = edits::drain(&mut Fleet::new(3, 3).map, "s0").unwrap_err();
     assert!(error.to_string().contains("add one first"));
 }
+
+#[test]
+fn draining_the_stewards_passes_their_duty_on_at_once() {
+    let mut map = Fleet::new(12, 4).map;
+    assert_eq!(super::stewards(&map), [0, 1, 2]);
+    ["s0", "s1", "s2"].iter().for_each(|name| edits::drain(&mut map, name).unwrap());
+    assert_eq!(super::stewards(&map), [3, 4, 5]);
+}
