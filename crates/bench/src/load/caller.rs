@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use oncue::{Buffer, Client, RawMethod, Shard};
@@ -48,6 +49,7 @@ pub(super) struct Reach {
     services: Vec<Route<Cache>>,
     /// What every read must have seen.
     position: Option<Position>,
+    timeout: Option<Duration>,
 }
 
 enum Route<Store> {
@@ -87,6 +89,7 @@ impl Reach {
         Ok(Self {
             shards: shards.collect(),
             services: services.collect::<Result<_>>()?,
+            timeout: node.visit.as_ref().and_then(|visit| visit.timeout),
             position: node.visit.as_ref().map(|visit| visit.position.parse()).transpose()?,
         })
     }
@@ -94,6 +97,7 @@ impl Reach {
 
 impl Caller {
     pub(super) fn new(client: Client, reach: &Reach, ledger: &Arc<Ledger>) -> Result<Self> {
+        let client = reach.timeout.map_or(client.clone(), |timeout| client.with_timeout(timeout));
         let shards = reach.shards.iter().map(|replicas| client.shard(replicas));
         let shards = shards.collect::<Result<_, _>>()?;
         let mut services = Vec::new();
@@ -101,7 +105,8 @@ impl Caller {
             services.push(match route {
                 Route::Compute(method) => Route::Compute(*method),
                 Route::Cache(cache) => {
-                    let session = cache.session(client.clone());
+                    let patient = reach.timeout.map(|it| cache.clone().with_timeouts(it, it));
+                    let session = patient.as_ref().unwrap_or(cache).session(client.clone());
                     reach.position.iter().try_for_each(|position| session.observe(position))?;
                     Route::Cache(CacheSession::new(session, ledger))
                 }

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use oncue_cache::ShardMap;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub(crate) struct Visit {
     pub(crate) map: ShardMap,
     /// Of the client that loaded the keys. Without it a read might find what was there before.
     pub(crate) position: String,
+    /// In place of the default ones.
+    pub(crate) timeout: Option<Duration>,
 }
 
 /// The second and last line that a node reads.

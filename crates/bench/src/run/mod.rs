@@ -43,7 +43,8 @@ pub enum Rig {
     /// Small servers that answer whole pages: this many, or as many as fit, up to 8.
     Cluster(Option<usize>),
     /// A running cluster: the `cluster.json` of `oncue up`, or the shard map of any.
-    Running(PathBuf),
+    /// With a time, calls get that long instead of the default.
+    Running(PathBuf, Option<Duration>),
 }
 
 /// How to run a workload.
@@ -138,8 +139,8 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
     usable.rotate_right(1);
     let mut running = None;
     let layout = match options.rig {
-        Rig::Running(ref path) => {
-            let cluster = running.insert(RunningCluster::join(path)?);
+        Rig::Running(ref path, timeout) => {
+            let cluster = running.insert(RunningCluster::join(path, timeout)?);
             Layout::visit(cluster.map.servers.len(), cluster.cores, &usable)
         }
         Rig::Slice if options.peer.is_some() => Layout::slice(workload, &usable).for_peer(),

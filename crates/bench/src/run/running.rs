@@ -28,6 +28,7 @@ pub(super) struct RunningCluster {
     pub(super) cores: usize,
     pub(super) secret: Secret,
     pub(super) map: ShardMap,
+    call_timeout: Option<Duration>,
     host: Host,
 }
 
@@ -44,7 +45,7 @@ struct Reading {
 }
 
 impl RunningCluster {
-    pub(super) fn join(path: &Path) -> Result<Self> {
+    pub(super) fn join(path: &Path, call_timeout: Option<Duration>) -> Result<Self> {
         let file = ClusterFile::read_if_json(path)?;
         let map_path = if file.is_some() { &path.with_file_name("map.toml") } else { path };
         let map = ShardMap::load(map_path)?;
@@ -60,7 +61,7 @@ impl RunningCluster {
         let secret = Secret::load(path.with_file_name("secret"))?;
         let config = Config::new((Ipv4Addr::UNSPECIFIED, 0).into());
         let host = Host::bind(Config { secret: secret.clone(), ..config })?.start()?;
-        let mut cluster = Self { is_shaped, cores: 0, secret, map, host };
+        let mut cluster = Self { is_shaped, cores: 0, secret, map, call_timeout, host };
         cluster.cores = cluster.read_stats()?[0].host.1.cores;
         Ok(cluster)
     }
@@ -108,7 +109,8 @@ impl RunningCluster {
         if plan.workload.portion.count > 1 {
             muster::wait_for_all(&session, plan.workload.portion, observer)?;
         }
-        Ok(Visit { map: self.map.clone(), position: session.position().to_string() })
+        let position = session.position().to_string();
+        Ok(Visit { map: self.map.clone(), position, timeout: self.call_timeout })
     }
 
     /// What the servers did in the measured time. Takes until the end of the run.

@@ -34,6 +34,8 @@ struct Estimate {
     responses: AtomicU32,
     /// How long a healthy server can stay quiet about one call: about the 99.9th percentile.
     patience_ns: AtomicU32,
+    /// About the quickest that a response has come of late. Zero until one has been late.
+    quickest_ns: AtomicU32,
     /// Each method has its own, so that a flood of one leaves the others theirs.
     extras: Extras,
     moves: Moves,
@@ -130,9 +132,14 @@ impl Origin {
     }
 
     /// However slow the method is, a call with `time_left` has time for three rounds of probes.
+    /// But nothing is overdue before even the quickest responses come, as on a slow network.
     pub(super) fn patience(&self, method: MethodId, time_left: Duration) -> Duration {
-        let learned = Duration::from_nanos(self.estimate(method).patience_ns.load(Relaxed).into());
-        learned.min(time_left / 8).max(Duration::from_nanos(PATIENCE_MIN_NS.into()))
+        let Estimate { patience_ns, quickest_ns, .. } = self.estimate(method);
+        let [learned, quickest] =
+            [patience_ns, quickest_ns].map(|it| Duration::from_nanos(it.load(Relaxed).into()));
+        let least = (2 * quickest).min(time_left / 2);
+        let most = (time_left / 8).max(2 * least).min(time_left / 2);
+        learned.min(most).max(least).max(Duration::from_nanos(PATIENCE_MIN_NS.into()))
     }
 
     /// Racing updates lose a sample, which is harmless.
@@ -156,6 +163,20 @@ impl Origin {
             estimate.patience_ns.store(current.max(raised), Relaxed);
         } else if current > PATIENCE_MIN_NS {
             estimate.patience_ns.store(current - current / 4096, Relaxed);
+        }
+    }
+
+    /// Any response may raise this, even one that a probe repaired: the next quick one undoes that.
+    pub(super) fn learn_quickest(&self, method: MethodId, waited: Duration, patience: Duration) {
+        let quickest_ns = &self.estimate(method).quickest_ns;
+        let (current, waited_ns) =
+            (quickest_ns.load(Relaxed), waited.as_nanos().min(PATIENCE_MAX_NS.into()) as u32);
+        if waited_ns < current {
+            quickest_ns.store(waited_ns, Relaxed);
+        } else if waited > patience {
+            // The same step as in `learn_wait`, once this is doubled.
+            let raised_ns = (patience * 5 / 8).as_nanos() as u32;
+            quickest_ns.store(current.max(raised_ns), Relaxed);
         }
     }
 

@@ -118,6 +118,7 @@ impl<T> Caller<T> {
         let call = &self.calls[attempt.call].call;
         let origin = &call.replicas.origin;
         origin.learn_size(call.method, size);
+        origin.learn_quickest(call.method, now - attempt.progress_at, attempt.patience);
         if !attempt.may_be_repaired {
             origin.learn_wait(call.method, now - attempt.progress_at, attempt.patience);
         }

@@ -1,6 +1,7 @@
 //! Callers and a server on a simulated wire. A seed repeats a run exactly.
 
 mod broken_peers;
+mod distance;
 mod faults;
 mod grants;
 mod links;

@@ -62,6 +62,7 @@ pub(crate) struct World {
     pub(crate) weather: Weather,
     pub(crate) host: Host,
     pub(crate) is_down: bool,
+    pub(crate) one_way: Duration,
     pub(crate) clients: Vec<Client>,
     pub(crate) records: Vec<Record>,
     /// Datagrams and bytes sent toward the server, and toward callers.
@@ -116,6 +117,7 @@ impl World {
             now: Time::from_nanos(1_000_000_000),
             weather: Weather::default(),
             is_down: false,
+            one_way: ONE_WAY,
             records: Vec::new(),
             sent: Default::default(),
             recording: None,
@@ -287,7 +289,7 @@ impl World {
             for _ in 0..1 + usize::from(self.random.random_bool(duplicate)) {
                 let longest_us = if self.random.random_bool(0.1) { 200_000 } else { 2_000 };
                 let late_us = u64::from(self.random.random_bool(delay)) * longest_us;
-                let at = self.now + ONE_WAY + micros(self.random.random_range(0..=late_us));
+                let at = self.now + self.one_way + micros(self.random.random_range(0..=late_us));
                 let order =
                     self.wire.range(..=(at, u64::MAX)).next_back().map_or(0, |(key, _)| key.1 + 1);
                 if !self.random.random_bool(loss) {

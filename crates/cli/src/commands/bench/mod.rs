@@ -7,6 +7,7 @@ use std::fs;
 use std::os::unix::{fs::MetadataExt, process::CommandExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
@@ -45,6 +46,10 @@ pub(crate) struct Arguments {
     /// then makes and reports its part.
     #[arg(long, value_name = "I/N", requires = "cluster", conflicts_with = "find_capacity")]
     builder: Option<Portion>,
+    /// For a slow network: how long a call may take [default: 20 for reads, 22 for writes].
+    #[arg(long, value_name = "MS", requires = "cluster")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=45))]
+    timeout_ms: Option<u64>,
     /// Multiplies the number of keys.
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
     scale_keys: f64,
@@ -133,7 +138,10 @@ impl Arguments {
                 bail!("a slice is one server; drop --servers, or use --on cluster")
             }
             (On::Cluster, servers) => {
-                self.cluster.clone().map_or(Rig::Cluster(servers), Rig::Running)
+                let timeout = self.timeout_ms.map(Duration::from_millis);
+                self.cluster
+                    .clone()
+                    .map_or(Rig::Cluster(servers), |path| Rig::Running(path, timeout))
             }
         };
         Ok(Options {
