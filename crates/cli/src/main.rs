@@ -3,13 +3,14 @@
 mod commands;
 mod logging;
 mod node;
+mod probe;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    bench, call, cluster, compare, config, demo, gateway, host, keys, secret, serve, shard, up,
-    verify,
+    bench, call, cluster, compare, config, demo, doctor, gateway, host, keys, secret, serve, shard,
+    top, up, verify,
 };
 
 /// Calls that arrive just as a core frees up.
@@ -62,6 +63,10 @@ enum Command {
     /// Shows how shards are doing, and restarts one that cannot safely go on.
     #[command(subcommand)]
     Shard(shard::Command),
+    /// Shows each service's queue, cores, grants and refusals, live.
+    Top(top::Arguments),
+    /// Finds what will hurt the tail on this machine, and says how to fix each.
+    Doctor(doctor::Arguments),
     /// Calls a running cluster while you break it, and checks the record against the promises.
     Verify(verify::Arguments),
 }
@@ -85,6 +90,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Set(arguments) => keys::set(arguments),
         Command::Cluster(command) => cluster::run(command),
         Command::Shard(command) => shard::run(command),
+        Command::Top(arguments) => top::run(arguments),
+        Command::Doctor(arguments) => doctor::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
     }
 }

@@ -10,3 +10,4 @@ mod secret;
 mod shard;
 mod support;
 mod up;
+mod watch;

@@ -205,7 +205,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// A shaped cluster is reached only from its own namespaces, so this starts again in a gateway's.
-fn enter_namespace_of(cluster: &Path) -> Result<()> {
+pub(super) fn enter_namespace_of(cluster: &Path) -> Result<()> {
     let gateways = ClusterFile::read_if_json(cluster)?.unwrap_or_default().gateways;
     let Some(name) = gateways.last().and_then(|gateway| gateway.netns.as_ref()) else {
         return Ok(());

@@ -1,24 +1,22 @@
 //! One process of the cluster: how it is started, and how it says that it is ready.
 
 use std::ffi::OsString;
-use std::io::{self, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::io;
+use std::net::SocketAddr;
 use std::process::ExitStatus;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue_rig::{Disk, GatewayEntry, Launch, Node, Process, ServerEntry};
 
 use super::Arguments;
 use super::folder::Folder;
+use crate::probe;
 
 // Every node has an address to itself, so these never clash.
 const CALL_PORT: u16 = 7400;
 const HTTP_PORT: u16 = 7480;
 /// Not 11211: on loopback that would clash with a memcached that listens on every address.
 const MEMCACHED_PORT: u16 = 7411;
-
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A question that makes the node hang up once it has answered, and how a good answer starts.
 struct Probe {
@@ -108,21 +106,16 @@ impl<'a> Member<'a> {
     }
 
     pub(super) fn why_not_ready(&self) -> Option<String> {
-        let answer = self.node.enter(|| self.probe.ask()).map_err(io::Error::other).flatten();
+        let answer = self
+            .node
+            .enter(|| probe::ask(self.probe.address, self.probe.question))
+            .map_err(io::Error::other)
+            .flatten();
         let reason = match answer {
             Ok(answer) if answer.starts_with(self.probe.answer) => return None,
-            Ok(answer) => answer.rsplit("\r\n\r\n").next().unwrap_or_default().trim().into(),
+            Ok(answer) => probe::body(&answer).into(),
             Err(error) => error.to_string(),
         };
         Some(format!("{}: {reason}", self.name))
-    }
-}
-
-impl Probe {
-    fn ask(&self) -> io::Result<String> {
-        let mut stream = TcpStream::connect_timeout(&self.address, PROBE_TIMEOUT)?;
-        stream.set_read_timeout(Some(PROBE_TIMEOUT))?;
-        stream.write_all(self.question.as_bytes())?;
-        io::read_to_string(stream)
     }
 }

@@ -1,0 +1,82 @@
+//! Reads every server's `/stats`, again and again.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::rates::HostRates;
+use crate::commands::serve::Snapshot;
+use crate::probe;
+
+const READERS_MAX: usize = 64;
+
+/// One server, at one look.
+pub(super) struct Server {
+    pub(super) name: String,
+    pub(super) state: String,
+    pub(super) is_well: bool,
+    /// Since the look before, if it answered both and did not restart in between.
+    pub(super) rates: Option<HostRates>,
+}
+
+pub(super) struct Watch {
+    addresses: Vec<SocketAddr>,
+    interval: Duration,
+    /// Each server's latest answer, however old.
+    last: Vec<Option<Snapshot>>,
+}
+
+impl Watch {
+    pub(super) fn new(addresses: Vec<SocketAddr>, interval: Duration) -> Self {
+        let last = read_all(&addresses).into_iter().map(Result::ok).collect();
+        Self { addresses, interval, last }
+    }
+
+    /// Takes at least the interval.
+    pub(super) fn next_look(&mut self) -> Vec<Server> {
+        std::thread::sleep(self.interval);
+        let answers = read_all(&self.addresses).into_iter().zip(&self.addresses);
+        let look =
+            |((answer, address), last): ((_, &SocketAddr), &mut Option<Snapshot>)| match answer {
+                Ok(snapshot) => {
+                    let before = last.replace(snapshot);
+                    describe(before.as_ref(), last.as_ref().expect("it was just put there"))
+                }
+                Err(state) => {
+                    let name =
+                        last.as_ref().map_or_else(|| address.to_string(), |it| it.name.clone());
+                    Server { name, state, is_well: false, rates: None }
+                }
+            };
+        answers.zip(&mut self.last).map(look).collect()
+    }
+}
+
+fn describe(before: Option<&Snapshot>, now: &Snapshot) -> Server {
+    let troubled = now.replicas.iter().find_map(|it| Some((it, it.problem.as_ref()?)));
+    let state = match troubled {
+        _ if now.is_draining => "draining".into(),
+        Some((replica, problem)) => format!("{}/{}: {problem}", replica.cache, replica.shard),
+        None => "ready".into(),
+    };
+    let is_well = troubled.is_none() && !now.is_draining;
+    let rates = before.and_then(|before| HostRates::between(before, now));
+    Server { name: now.name.clone(), state, is_well, rates }
+}
+
+fn read_all(addresses: &[SocketAddr]) -> Vec<Result<Snapshot, String>> {
+    std::thread::scope(|scope| {
+        let parts = addresses.chunks(addresses.len().div_ceil(READERS_MAX).max(1));
+        let readers: Vec<_> =
+            parts.map(|part| scope.spawn(|| part.iter().map(read).collect::<Vec<_>>())).collect();
+        readers.into_iter().flat_map(|it| it.join().expect("reading does not panic")).collect()
+    })
+}
+
+fn read(&address: &SocketAddr) -> Result<Snapshot, String> {
+    let response = probe::ask(address, "GET /stats HTTP/1.0\r\n\r\n");
+    let response = response.map_err(|error| format!("no answer: {error}"))?;
+    if response.starts_with("HTTP/1.0 503") {
+        return Err(probe::body(&response).into());
+    }
+    serde_json::from_str(probe::body(&response)).map_err(|_| "not a server of this version".into())
+}

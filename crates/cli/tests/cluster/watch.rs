@@ -1,0 +1,30 @@
+//! `oncue top` and `oncue verify`, on a cluster that loses a server.
+
+use nix::sys::signal::Signal;
+use oncue_rig::Scratch;
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, is_gone, oncue, printed, signal};
+
+#[test]
+fn top_shows_the_load_of_verify_and_a_dead_server() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    signal(cluster.nodes.servers[2].pid, Signal::SIGKILL);
+    wait_until("it is dead", || is_gone(cluster.nodes.servers[2].pid));
+    let verify = ["verify", "--seconds=1", "--timeout-ms=5000", "--map", &cluster.map];
+    let file = folder.path().join("cluster.json");
+    let top = ["top", "--interval-ms=1000", "--cluster", file.to_str().unwrap()];
+
+    wait_until("top sees the calls", || {
+        let (verdict, screen) = std::thread::scope(|scope| {
+            let screen = scope.spawn(|| printed(oncue(&top)));
+            (printed(oncue(&verify)), screen.join().unwrap())
+        });
+        assert!(verdict.ends_with("every promise was kept\n"), "{verdict}");
+        assert!(screen.contains("of 3 ready") && screen.contains("no answer"), "{screen}");
+        let calls =
+            |line: &str| line.strip_prefix("default")?.split_whitespace().next().map(String::from);
+        screen.lines().find_map(calls).unwrap() != "0"
+    });
+}
