@@ -54,7 +54,7 @@ pub fn service(trace: &Path) -> io::Result<Service> {
     Ok(Service::new("errand").handle_async(WRITE, write).handle(READ, read))
 }
 
-fn respond(request: &[u8]) -> Result<(u32, Buffer), Failure> {
+pub(crate) fn respond(request: &[u8]) -> Result<(u32, Buffer), Failure> {
     let garbled = || Failure::Error("the request arrived garbled".into());
     let (header, body) = request.split_at_checked(REQUEST_BYTES_MIN).ok_or_else(garbled)?;
     let [id, response_bytes] = [0, 1].map(|word| u32::from_le_bytes(header.as_chunks().0[word]));

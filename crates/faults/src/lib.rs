@@ -14,6 +14,7 @@ mod disks;
 pub mod errand;
 mod harness;
 mod relay;
+pub mod tenant;
 
 pub use disks::{Rot, Volume, files_in};
 pub use harness::{Crew, Nodes, Stop, now_ns, pattern, random};

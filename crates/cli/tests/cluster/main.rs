@@ -7,6 +7,7 @@ mod gateway;
 mod hostile;
 mod restart;
 mod secret;
+mod services;
 mod shard;
 mod support;
 mod up;

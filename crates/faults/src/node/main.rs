@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use oncue::{Binding, Config, Host, Secret};
+use oncue::{AttachConfig, Attachable, Attachment, Binding, Config, Cores, Host, Secret};
 use oncue_cache::{Cache, Server, ServerConfig, ShardMap};
-use oncue_faults::errand;
+use oncue_faults::{errand, tenant};
 
 #[derive(Parser)]
 struct Arguments {
@@ -24,6 +24,18 @@ struct Arguments {
 enum Role {
     /// A plain service.
     Errand { listen: SocketAddr, trace: PathBuf, aliases: Vec<SocketAddr> },
+    /// A host for `tenant`s, with one linked in.
+    Landlord {
+        listen: SocketAddr,
+        socket: PathBuf,
+        /// The shipped limits, and not those that a loaded machine needs.
+        #[arg(long)]
+        strict: bool,
+        #[arg(long, value_delimiter = ',')]
+        pin: Vec<usize>,
+    },
+    /// An attached service.
+    Tenant { name: String, socket: PathBuf, host: SocketAddr, trace: PathBuf },
     /// A server of the store.
     Store { map: PathBuf, index: usize, data: PathBuf, memory_limit_bytes: u64 },
     /// A gateway to the map's first cache.
@@ -37,6 +49,11 @@ fn main() -> Result<()> {
         .init();
     std::thread::spawn(clock::follow_input);
     let Arguments { role, secret } = Arguments::parse();
+    if let Role::Tenant { name, socket, host, trace } = role {
+        let attachment = Attachment::to(socket);
+        let service = tenant::service(name.leak(), &trace, (attachment.client(), host))?;
+        return Ok(attachment.serve(service)?);
+    }
     let secret = Secret::load(secret)?;
     let config = |listen| Config { secret, ..Config::new(listen) };
     match role {
@@ -44,6 +61,23 @@ fn main() -> Result<()> {
             run(Host::bind(Config { aliases, ..config(listen) })?
                 .service(errand::service(&trace)?)
                 .start()?)
+        }
+        Role::Tenant { .. } => unreachable!("it needs no secret, and has been run"),
+        Role::Landlord { listen, socket, strict, pin } => {
+            let mut config = config(listen);
+            let names = [tenant::VICTIM, tenant::NEIGHBOUR].map(Attachable::new);
+            let mut attachments = AttachConfig::new(socket, names);
+            if !strict {
+                config.core_wait_max = Duration::from_secs(30);
+                attachments.hang_limit = Duration::from_secs(3);
+            }
+            if !pin.is_empty() {
+                config.cores = Cores::Pinned(pin);
+            }
+            let binding = Host::bind(config)?.attachments(attachments);
+            let linked =
+                tenant::service(tenant::LINKED, "/dev/null".as_ref(), (binding.client(), listen))?;
+            run(binding.service(linked).start()?)
         }
         Role::Store { map, index, data, memory_limit_bytes } => {
             let map = ShardMap::load(&map)?;
