@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::seat::Garbled;
 
 /// Goes up with any change to these messages or to a seat. The first two of each kind never change.
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = 2;
 
 /// Bounds what a core does for one turn, besides its answer. More go by the line.
 pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
@@ -25,8 +25,10 @@ pub(crate) enum ToHost<'a> {
         name: &'a str,
         methods: &'a str,
     },
-    /// Its workers are parked, and it can take over.
-    Ready,
+    /// Its workers are parked, and it can take over from a process that started before it.
+    Ready {
+        started_at_ns: u64,
+    },
     /// It wants no new requests.
     Leave,
     /// In a seat only: the end of the turn's request.

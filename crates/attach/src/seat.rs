@@ -1,8 +1,8 @@
 //! The shared memory: a seat for each core, which it and its worker use in strict turn.
 //!
 //! Each side keeps the number of the turn to itself, and takes only messages whose checksum is of
-//! that number. So what has been scribbled on is never taken for an answer, and an old request is
-//! never run again.
+//! that number and that seat. So what has been scribbled on is never taken for an answer, and no
+//! request is run again, however it is copied about.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -84,7 +84,9 @@ impl Seat<'_> {
         assert!(messages.len() <= BODY_BYTES);
         self.memory.write(self.start + BODY, messages);
         self.memory.word(self.start + LENGTH).store(messages.len() as u32, Relaxed);
-        self.memory.long_word(self.start + CHECKSUM).store(checksum(to, turn, messages), Relaxed);
+        self.memory
+            .long_word(self.start + CHECKSUM)
+            .store(self.checksum(to, turn, messages), Relaxed);
         self.memory.word(self.start + to as usize).store(turn, Release);
         self.nudge(to);
     }
@@ -116,7 +118,7 @@ impl Seat<'_> {
         }
         self.memory.read(self.start + BODY, bytes, copy);
         let expected = self.memory.long_word(self.start + CHECKSUM).load(Relaxed);
-        (checksum(side, turn, copy) == expected).then_some(()).ok_or(Garbled)
+        (self.checksum(side, turn, copy) == expected).then_some(()).ok_or(Garbled)
     }
 
     /// A signal can come late, so this says which turn it is meant to end.
@@ -136,10 +138,11 @@ impl Seat<'_> {
     pub(crate) fn began_at(self) -> Time {
         Time::from_nanos(self.memory.long_word(self.start + BEGAN_AT).load(Relaxed))
     }
-}
 
-fn checksum(to: Side, turn: u32, messages: &[u8]) -> u64 {
-    xxh3_64_with_seed(messages, (to as u64) << 32 | u64::from(turn))
+    fn checksum(self, to: Side, turn: u32, messages: &[u8]) -> u64 {
+        let core = (self.start / SEAT_BYTES) as u64;
+        xxh3_64_with_seed(messages, core << 40 | (to as u64) << 32 | u64::from(turn))
+    }
 }
 
 #[cfg(test)]
@@ -161,6 +164,15 @@ mod tests {
                 seats.0.word(offset).fetch_xor(1 << bit, Relaxed);
             }
         }
+    }
+
+    #[test]
+    fn a_copy_of_another_seat_at_the_same_turn_is_not_taken_either() {
+        let ((seats, _), mut copy) = (Seats::create(2, 6).unwrap(), Vec::new());
+        seats.seat(0).pass(Side::Worker, 7, b"a write!");
+        seats.0.read(0, 512, &mut copy);
+        seats.0.write(SEAT_BYTES, &copy);
+        assert_eq!(seats.seat(1).take(Side::Worker, 7, &mut copy), Err(Garbled));
     }
 
     #[test]

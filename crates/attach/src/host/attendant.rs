@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::socket::{UnixCredentials, getsockopt, sockopt};
+use oncue_proto::Time;
 
 use super::lodging::Lodging;
 use super::tenancy::Tenancy;
@@ -88,14 +89,14 @@ fn attend(socket: &UnixStream, peer: UnixCredentials, lodgings: &[Arc<Lodging>])
     let (tenancy, welcome, files) = Tenancy::new(lodging, socket, about)?;
     Letter::new(&ToService::Welcome(welcome), None).write_to(socket)?;
     files.into_iter().try_for_each(|file| os::send_file(socket, file.as_fd()))?;
-    let ToHost::Ready = line::read(socket, &mut buffer)? else {
+    let ToHost::Ready { started_at_ns } = line::read(socket, &mut buffer)? else {
         return Err(ErrorKind::InvalidData.into());
     };
     socket.set_read_timeout(None)?;
     socket.set_write_timeout(None)?;
 
     lodging.house.warden.watch(&tenancy);
-    lodging.move_in(&tenancy);
+    lodging.move_in(&tenancy, Time::from_nanos(started_at_ns).min(oncue_host::now()));
     tracing::info!(service = lodging.name, pid = peer.pid(), "attached");
     listen(socket, lodging, &tenancy, &mut buffer);
     lodging.move_out(&tenancy);

@@ -21,6 +21,8 @@ pub(super) struct Lodging {
     pub(super) house: Arc<House>,
     /// The process that gets new requests.
     current: ArcSwapOption<Lease>,
+    /// When that process started. It is locked to change which that is.
+    current_started_at: Mutex<Time>,
     /// Each is locked only by its own core.
     loans: Arc<[CachePadded<Mutex<Loans>>]>,
 }
@@ -33,13 +35,22 @@ impl Lodging {
             users: service.user_ids()?,
             house: Arc::clone(house),
             current: ArcSwapOption::empty(),
+            current_started_at: Mutex::default(),
             loans: (0..house.cpus.len()).map(|core| Mutex::new(Loans::new(core)).into()).collect(),
         }))
     }
 
     /// The queue is the host's, so a request goes to one version or the other and none is lost.
-    pub(super) fn move_in(&self, tenancy: &Arc<Tenancy>) {
-        let old = self.current.swap(Some(Arc::new(Lease(Arc::clone(tenancy)))));
+    pub(super) fn move_in(&self, tenancy: &Arc<Tenancy>, started_at: Time) {
+        let mut current_started_at = self.current_started_at.lock();
+        let lease = Arc::new(Lease(Arc::clone(tenancy)));
+        // An old version that was frozen or cut off must not take the name back from a new one.
+        let is_taken = self.current.load().as_ref().is_some_and(|it| !it.0.is_over());
+        if is_taken && started_at < *current_started_at {
+            return tenancy.release();
+        }
+        *current_started_at = started_at;
+        let old = self.current.swap(Some(lease));
         old.inspect(|old| old.0.release());
         tenancy.line.tell(&ToService::Attached);
     }

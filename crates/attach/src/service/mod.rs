@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use oncue_host::{Error, Hosted, Outcome, Sink};
-use oncue_proto::Call;
+use oncue_proto::{Call, Time};
 
 use self::session::Session;
 use crate::messages::ToHost;
@@ -56,10 +56,11 @@ impl Uplink {
 
     /// Runs `service` until it is replaced or stopped, and has answered all that it was given.
     pub fn serve(&self, service: Hosted) -> Result<(), Error> {
-        let (service, mut warn_at) = (Arc::new(service), oncue_host::now());
+        let (service, started_at) = (Arc::new(service), oncue_host::now());
+        let mut warn_at = started_at;
         while !self.is_stopping.load(SeqCst) {
             match Session::open(&self.socket, &service) {
-                Ok(session) if self.see_out(&session)? => break,
+                Ok(session) if self.see_out(&session, started_at)? => break,
                 Ok(_) => tracing::warn!("detached from the host; attaching again"),
                 Err(Failure::Lasting(error)) => return Err(error),
                 Err(Failure::Passing(error)) if warn_at <= oncue_host::now() => {
@@ -75,11 +76,11 @@ impl Uplink {
     }
 
     /// Stays with a session to its end. Returns whether the host has released the service.
-    fn see_out(&self, session: &Arc<Session>) -> Result<bool, Error> {
+    fn see_out(&self, session: &Arc<Session>, started_at: Time) -> Result<bool, Error> {
         // A handler may make a call as soon as the host hears this, but no call may go before it.
         let calls = session.calls.lock();
         self.session.store(Some(Arc::clone(session)));
-        session.line.tell(&ToHost::Ready);
+        session.line.tell(&ToHost::Ready { started_at_ns: started_at.as_nanos() });
         drop(calls);
         let mut has_asked_to_leave = false;
         while !session.is_over() {

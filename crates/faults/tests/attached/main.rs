@@ -126,6 +126,21 @@ fn new_versions_take_over_without_a_failed_call() {
 }
 
 #[test]
+fn an_old_version_that_thaws_does_not_take_the_name_back() {
+    let mut trial = Trial::start([HASTY, PATIENT], &[]);
+    trial.victim.pause();
+    trial.await_listed(VICTIM, "not attached");
+    let new = trial.launch_victim().spawn().unwrap();
+    let mut old = std::mem::replace(&mut trial.victim, new);
+    trial.await_attached(VICTIM, trial.victim.pid());
+    old.resume();
+    wait_until("one of them exits", || old.exit_status().or(trial.victim.exit_status()).is_some());
+    assert!(old.exit_status().is_some_and(|status| status.success()));
+    trial.await_answers();
+    only_the_victim_suffered(trial);
+}
+
+#[test]
 fn services_attach_again_after_their_host_restarts() {
     let mut trial = Trial::start([HASTY, HASTY], &[]);
     for round in 0..6 {
