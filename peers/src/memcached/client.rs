@@ -28,7 +28,7 @@ impl Protocol for Client {
         self.started = call + 1;
         match request {
             Request::Read { key, .. } => {
-                self.unsent.extend([b"mg ", &key[..], b" v f c\r\n"].into_iter().flatten());
+                [b"mg ", &key[..], b" v f c\r\n"].iter().for_each(|it| self.unsent.extend(*it));
             }
             Request::Write { key, value, flags } => {
                 write_set(&mut self.unsent, &key, &value, format_args!("F{flags} c"))?;

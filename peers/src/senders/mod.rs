@@ -2,7 +2,7 @@
 //!
 //! A slice plays a fleet's builders on a dozen cores, so the client must not be what limits a peer.
 //! It is therefore built like oncue's own: no thread sleeps, no lock is waited for, and any core
-//! takes over a lane that has been left for 100 µs.
+//! takes over a lane that has been left.
 
 mod connection;
 mod socket;
@@ -23,13 +23,14 @@ use connection::Connection;
 pub(crate) use connection::Protocol;
 pub(crate) use socket::Socket;
 
-const TAKEOVER_NS: u64 = 100_000;
+/// Longer than a busy core's turn, or all cores would serve all lanes just when they have least time.
+const TAKEOVER_NS: u64 = 250_000;
 /// How often a core looks at the others' lanes. Each look pulls their cache lines over.
 const SCAN_PERIOD_NS: u64 = 50_000;
 /// How often a lane looks for calls whose deadline has passed.
 const SWEEP_PERIOD_NS: u64 = 1_000_000;
 /// Few, so that a core soon goes back to starting calls.
-const EVENTS_PER_TURN_MAX: usize = 4;
+const EVENTS_PER_TURN_MAX: usize = 8;
 /// For the server to load its keys, and to answer every connection's first calls.
 const PATIENCE: Duration = Duration::from_secs(300);
 

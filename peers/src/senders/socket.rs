@@ -51,7 +51,11 @@ impl Socket {
 
     /// Returns `None` if there is no room. The connection then gets another turn.
     pub(crate) fn write(&self, parts: &[IoSlice]) -> io::Result<Option<usize>> {
-        let bytes = unless_blocked((&self.stream).write_vectored(parts))?;
+        let bytes = unless_blocked(match parts {
+            // `send` is a shorter way into the kernel than `writev`.
+            [only] => (&self.stream).write(only),
+            _ => (&self.stream).write_vectored(parts),
+        })?;
         self.is_full.store(bytes.is_none(), Relaxed);
         Ok(bytes)
     }

@@ -32,6 +32,8 @@ use running::RunningCluster;
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 /// For nodes to load their keys, or to hand in their results.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// Builders that are busier than this start calls late, whatever the server does.
+const BUILDER_CPU_MAX: f64 = 0.85;
 /// Time for the start to reach every node before it comes.
 const START_NOTICE: Duration = Duration::from_millis(200);
 
@@ -183,7 +185,15 @@ pub fn find_capacity(
             chosen = Some(report);
         }
     }
-    let chosen = chosen.expect("a search makes a first run");
+    let mut chosen = chosen.expect("a search makes a first run");
+    // The rates that miss only ever fall, so the last is the one that bounds the capacity.
+    if let Some(bound) = tries.iter().rfind(|it| !it.slo_held)
+        && bound.builder_cpu.handlers + bound.builder_cpu.transport > BUILDER_CPU_MAX
+    {
+        let note = "the builders ran out of CPU, so the server's own capacity may be higher";
+        observer(Progress::Note(note));
+        chosen.setting.notes.push(note.into());
+    }
     Ok(Report { capacity: Some(search.capacity()), tries, ..chosen })
 }
 

@@ -177,6 +177,10 @@ impl Arguments {
 /// Runs `oncue bench`. It succeeds if it made a measurement, whether or not the SLO held.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let workload = arguments.workload()?;
+    ensure!(
+        arguments.system == System::Oncue || !arguments.attached,
+        "only oncue's services can be attached; drop --attached"
+    );
     arguments.system.check(&workload, matches!(arguments.on, On::Slice))?;
     arguments.cluster.iter().try_for_each(|path| enter_namespace_of(path))?;
     // A path that cannot be written should not cost a whole run.
