@@ -8,7 +8,7 @@ use nix::time::{ClockId, clock_getcpuclockid};
 use nix::unistd::Pid;
 use oncue::{ServiceStats, Stats};
 use oncue_bench::peer::Site;
-use oncue_rig::{Hog, Launch, Process};
+use oncue_rig::{Launch, Process};
 
 /// For listeners, `epoll` and pipes.
 pub(crate) const OTHER_FILES: usize = 512;
@@ -29,35 +29,11 @@ pub(crate) fn on_cores_of(site: &Site, launch: Launch) -> Launch {
     launch.pinned(site.own_cores.as_ref().unwrap_or(&site.spare_cores))
 }
 
-/// The server's cores, kept from sleeping as oncue keeps its own by polling.
-pub(crate) struct AwakeCores {
-    count: usize,
-    _spinners: Hog,
-}
-
-impl AwakeCores {
-    pub(crate) fn new(site: &Site) -> Result<Self> {
-        let mut own = site.own_cores.as_deref().unwrap_or_default();
-        if std::env::var_os("X_SLEEP").is_some() {
-            own = &[];
-        }
-        let spinners = Hog::of_idle_time(own)?;
-        spinners.hold();
-        Ok(Self { count: site.cores, _spinners: spinners })
-    }
-
-    /// Whatever the services' processes used outside handlers counts as transport.
-    pub(crate) fn stats(&self, services: Vec<ServiceStats>, handlers_ns: u64) -> Stats {
-        let used_ns: u64 = services.iter().map(|service| service.used_ns).sum();
-        Stats {
-            cores: self.count,
-            handlers_ns,
-            transport_ns: used_ns.saturating_sub(handlers_ns),
-            polling_ns: read_ns(ClockId::CLOCK_PROCESS_CPUTIME_ID),
-            services,
-            ..Stats::default()
-        }
-    }
+/// Whatever the services' processes used outside handlers counts as transport. They do not poll.
+pub(crate) fn stats(cores: usize, services: Vec<ServiceStats>, handlers_ns: u64) -> Stats {
+    let used_ns: u64 = services.iter().map(|service| service.used_ns).sum();
+    let transport_ns = used_ns.saturating_sub(handlers_ns);
+    Stats { cores, handlers_ns, transport_ns, services, ..Stats::default() }
 }
 
 /// The CPU time of a process, with the kernel's work on its behalf.
@@ -67,9 +43,6 @@ impl AwakeCores {
 pub(crate) fn usage(name: &str, process: &mut Process) -> ServiceStats {
     assert_eq!(process.exit_status(), None, "{name} ended; any reason is above");
     let clock = clock_getcpuclockid(Pid::from_raw(process.pid().cast_signed()));
-    ServiceStats { name: name.into(), used_ns: clock.map_or(0, read_ns), ..<_>::default() }
-}
-
-fn read_ns(clock: ClockId) -> u64 {
-    clock.now().map_or(0, |time| Duration::from(time).as_nanos() as u64)
+    let used = clock.and_then(ClockId::now).map(Duration::from).unwrap_or_default();
+    ServiceStats { name: name.into(), used_ns: used.as_nanos() as u64, ..<_>::default() }
 }

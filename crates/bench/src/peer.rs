@@ -30,7 +30,7 @@ const GRACE_NS: u64 = 5 * OUTCOME_LIMIT_NS;
 
 /// The processes that answer a peer's calls.
 pub trait PeerServer {
-    /// Their CPU time so far: `handlers_ns`, `transport_ns`, `polling_ns` and each service's.
+    /// Their CPU time so far: `handlers_ns`, `transport_ns` and each service's.
     fn stats(&mut self) -> Stats;
 
     /// The sum of the most memory that each has held.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use plotters::coord::ranged1d::{KeyPointHint, NoDefaultFormatting, Ranged, ValueFormatter};
 
 /// Where a latency axis puts a call that had no right answer: well above the longest outcome.
-pub(crate) const NO_ANSWER_US: f64 = 200_000.0;
+pub(crate) const NO_ANSWER_US: f64 = 100_000.0;
 
 #[derive(Clone)]
 pub(crate) struct Axis {

@@ -45,27 +45,14 @@ pub struct Hog {
 impl Hog {
     /// Pins a thread to each core. They sleep until [`hold`](Hog::hold).
     pub fn new(cores: &[usize]) -> Result<Hog> {
-        Hog::start(cores, crate::sys::raise_thread_priority, std::hint::spin_loop)
-    }
-
-    /// One that takes only the time that nothing else wants. It keeps the cores from sleeping.
-    pub fn of_idle_time(cores: &[usize]) -> Result<Hog> {
-        Hog::start(
-            cores,
-            crate::sys::run_thread_only_when_idle,
-            if std::env::var_os("X_NOYIELD").is_some() { || () } else { thread::yield_now },
-        )
-    }
-
-    fn start(cores: &[usize], set_priority: fn(), spin: fn()) -> Result<Hog> {
         let mut hog = Hog { state: Arc::new(AtomicU8::new(RELEASED)), threads: Vec::new() };
         for &core in cores {
             let (set, state) = (core_set(&[core])?, hog.state.clone());
             let (report, pinned) = mpsc::sync_channel(1);
             let thread = thread::Builder::new().name("hog".into()).spawn(move || {
                 let _ = report.send(sched_setaffinity(Pid::from_raw(0), &set));
-                set_priority();
-                spin_while_holding(&state, spin);
+                crate::sys::raise_thread_priority();
+                spin_while_holding(&state);
             });
             hog.threads.push(thread.to("start a thread")?);
             pinned.recv().expect("the thread reports first").to(format!("use core {core}"))?;
@@ -89,11 +76,11 @@ impl Hog {
     }
 }
 
-fn spin_while_holding(state: &AtomicU8, spin: fn()) {
+fn spin_while_holding(state: &AtomicU8) {
     loop {
         match state.load(Relaxed) {
             RELEASED => thread::park(),
-            HOLDING => spin(),
+            HOLDING => std::hint::spin_loop(),
             _ => return,
         }
     }

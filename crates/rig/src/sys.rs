@@ -53,9 +53,3 @@ pub(crate) fn raise_thread_priority() {
     // SAFETY: the call takes only integers.
     unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, -20) };
 }
-
-/// Puts the calling thread behind all others. The kernel then counts its core as idle.
-pub(crate) fn run_thread_only_when_idle() {
-    // SAFETY: `sched_param` is plain data, for which all zeroes are valid, and it outlives the call.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-}

@@ -1,6 +1,7 @@
 //! gRPC: tonic on tokio, a process for each service, and a connection from each sender to each.
 
 mod client;
+mod cores;
 mod messages;
 mod service;
 
@@ -16,7 +17,7 @@ use oncue_bench::workload::ServiceKind;
 use oncue_rig::{Launch, Process};
 
 use crate::senders::{Destination, FIRST_CALL_BYTES, Senders, first_cache_calls};
-use crate::server::{AwakeCores, allow_open_files, on_cores_of, usage};
+use crate::server::{allow_open_files, on_cores_of, stats, usage};
 pub use service::service_main;
 
 /// So wide that flow control never holds a message up, and is seldom heard from.
@@ -33,13 +34,17 @@ pub struct Grpc {
 impl Peer for Grpc {
     fn serve(&self, site: &Site) -> Result<Box<dyn PeerServer>> {
         allow_open_files(site.senders)?;
-        let launch = on_cores_of(site, self.service_command.clone().piped());
-        let services =
-            (0..site.workload.services.len()).map(|it| Service::spawn(&launch, site, it));
+        let divided = cores::divide(&site.workload.services, site.cores).into_iter().enumerate();
+        let services = divided.map(|(index, range)| {
+            let mut site = site.clone();
+            site.cores = range.len();
+            site.own_cores = site.own_cores.map(|all| all[range].to_vec());
+            Service::spawn(&on_cores_of(&site, self.service_command.clone().piped()), &site, index)
+        });
         let mut services = services.collect::<Result<Vec<_>>>()?;
         // Each answers once it has its keys and listens.
         services.iter_mut().try_for_each(|service| service.handlers_ns(None).map(drop))?;
-        Ok(Box::new(Server { site: site.clone(), cores: AwakeCores::new(site)?, services }))
+        Ok(Box::new(Server { site: site.clone(), services }))
     }
 
     fn connect(&self, site: &Site, senders: &[IpAddr]) -> Result<Arc<dyn PeerClient>> {
@@ -62,7 +67,6 @@ fn address(site: &Site, service: usize) -> SocketAddr {
 
 struct Server {
     site: Site,
-    cores: AwakeCores,
     services: Vec<Service>,
 }
 
@@ -73,7 +77,7 @@ impl PeerServer for Server {
             used.push(usage(&named.name, &mut service.process));
             handlers_ns += service.handlers_ns(self.site.epoch()).expect("a live service answers");
         }
-        self.cores.stats(used, handlers_ns)
+        stats(self.site.cores, used, handlers_ns)
     }
 
     fn peak_rss_bytes(&self) -> u64 {

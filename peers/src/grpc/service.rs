@@ -1,6 +1,7 @@
 //! One service's process: an ordinary tonic server.
 
-use std::io::stdin;
+use std::io::{self, stdin};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,7 +14,7 @@ use oncue_bench::peer::{Site, Worker};
 use oncue_bench::plan::PRELOADED;
 use oncue_bench::workload::ServiceKind;
 use rustc_hash::FxBuildHasher;
-use socket2::{Domain, Socket, Type};
+use tokio::net::TcpSocket;
 use tonic::transport::{Server, server::TcpIncoming};
 use tonic::{Request, Response, Status};
 
@@ -21,86 +22,24 @@ use super::messages::shard_server::{Shard, ShardServer};
 use super::messages::{ComputeReply, ComputeRequest, GetReply, GetRequest, SetReply, SetRequest};
 use super::{FRAME_BYTES_MAX, WINDOW_BYTES, address};
 
+/// All senders connect at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
 type Reply<T> = Result<Response<T>, Status>;
 
 /// Takes its orders from standard input, and serves until that ends.
-#[expect(clippy::too_many_lines, reason = "it holds all the settings that are being tried")]
 pub fn service_main() -> Result<()> {
     let mut lines = stdin().lines();
     let orders = lines.next().context("`oncue bench` starts this command; run that instead")??;
     let (site, index): (Site, usize) = serde_json::from_str(&orders)?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Ok(n) = std::env::var("X_EVENT") {
+        builder.event_interval(n.parse()?);
+    }
+    let runtime = builder.worker_threads(site.cores).enable_all().build()?;
     let handlers = Arc::new(Handlers::new(&site, index));
-    let x = |name: &str| std::env::var(name).ok();
-    let mode = x("X_MODE").unwrap_or("mt".into());
-    let all = site.own_cores.clone().unwrap_or(site.spare_cores.clone());
-    let cost: Vec<f64> = site
-        .workload
-        .services
-        .iter()
-        .map(|s| {
-            s.calls_per_page
-                * (40.0
-                    + (0..100).map(|q| s.work_us.at((q as f64 + 0.5) / 100.0)).sum::<f64>() / 100.0)
-        })
-        .collect();
-    let total: f64 = cost.iter().sum();
-    let share = cost[index] / total * site.cores as f64;
-    let threads = match x("X_OVER") {
-        Some(f) => ((share * f.parse::<f64>()?).ceil() as usize).max(2),
-        None => site.cores,
-    };
-    let (mut threads, mut mine) = (threads, all.clone());
-    if x("X_SPLIT").is_some() {
-        let mut counts = vec![1usize; cost.len()];
-        for _ in cost.len()..site.cores {
-            let i = (0..cost.len())
-                .max_by(|&a, &b| {
-                    (cost[a] / counts[a] as f64).total_cmp(&(cost[b] / counts[b] as f64))
-                })
-                .unwrap();
-            counts[i] += 1;
-        }
-        let from: usize = counts[..index].iter().sum();
-        mine = all[from..from + counts[index]].to_vec();
-        threads = mine.len();
-        oncue_rig::keep_thread_to(&mine)?;
-    }
-    let pin = x("X_PIN").is_some();
-    let mut runtimes = Vec::new();
-    if mode == "mt" {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(threads).enable_all();
-        if let Some(n) = x("X_EVENT") {
-            builder.event_interval(n.parse()?);
-        }
-        if pin {
-            let next = AtomicU64::new(0);
-            let mine = mine.clone();
-            builder.on_thread_start(move || {
-                let n = next.fetch_add(1, Relaxed) as usize % mine.len();
-                oncue_rig::keep_thread_to(&mine[n..=n]).unwrap();
-            });
-        }
-        let runtime = builder.build()?;
-        runtime.spawn(serve(listen(&site, index)?, handlers.clone()));
-        runtimes.push(runtime);
-    } else {
-        for n in 0..threads {
-            let (listener, handlers, mine) =
-                (listen(&site, index)?, handlers.clone(), mine.clone());
-            std::thread::spawn(move || {
-                if pin {
-                    let n = n % mine.len();
-                    oncue_rig::keep_thread_to(&mine[n..=n]).unwrap();
-                }
-                tokio::runtime::Builder::new_current_thread()
-                    .enable_all()
-                    .build()
-                    .unwrap()
-                    .block_on(serve(listener, handlers))
-            });
-        }
-    }
+    let listener = runtime.block_on(async { listen(address(&site, index)) })?;
+    runtime.spawn(serve(listener, handlers.clone()));
     oncue_rig::keep_thread_to(&site.spare_cores)?;
     for line in lines {
         if let Some(epoch_ns) = serde_json::from_str(&line?)? {
@@ -111,17 +50,13 @@ pub fn service_main() -> Result<()> {
     Ok(())
 }
 
-fn listen(site: &Site, index: usize) -> Result<std::net::TcpListener> {
-    let socket = Socket::new(Domain::for_address(site.server), Type::STREAM, None)?;
-    socket.set_reuse_port(true)?;
-    socket.set_nonblocking(true)?;
-    socket.bind(&address(site, index).into())?;
-    socket.listen(i32::MAX)?;
-    Ok(socket.into())
+fn listen(address: SocketAddr) -> io::Result<TcpIncoming> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind(address)?;
+    Ok(TcpIncoming::from(socket.listen(LISTEN_BACKLOG)?).with_nodelay(Some(true)))
 }
 
-async fn serve(listener: std::net::TcpListener, handlers: Arc<Handlers>) -> Result<()> {
-    let incoming = TcpIncoming::from(tokio::net::TcpListener::from_std(listener)?);
+async fn serve(incoming: TcpIncoming, handlers: Arc<Handlers>) -> Result<()> {
     let server = Server::builder()
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
@@ -129,16 +64,15 @@ async fn serve(listener: std::net::TcpListener, handlers: Arc<Handlers>) -> Resu
         // Under overload many calls are cancelled, which must not be taken for an attack.
         .http2_max_pending_accept_reset_streams(Some(usize::MAX));
     let service = ShardServer::from_arc(handlers);
-    Ok(server.serve_with_incoming(service, incoming.with_nodelay(Some(true))).await?)
+    Ok(server.serve_with_incoming(service, incoming).await?)
 }
 
 /// The same work as oncue's handlers do. A cache is a map in memory, with no log and no replica.
 struct Handlers {
-    worker: Arc<Worker>,
+    worker: Worker,
     worked_ns: AtomicU64,
     items: DashMap<[u8; 16], GetReply, FxBuildHasher>,
     writes: AtomicU64,
-    blocking: bool,
 }
 
 impl Handlers {
@@ -150,15 +84,10 @@ impl Handlers {
                 items.insert(key.name(), GetReply { value, flags: PRELOADED, version: 0 });
             }
         }
-        Self {
-            worker: site.worker(index).into(),
-            worked_ns: 0.into(),
-            items,
-            writes: 0.into(),
-            blocking: std::env::var_os("X_BLOCKING").is_some(),
-        }
+        Self { worker: site.worker(index), worked_ns: 0.into(), items, writes: 0.into() }
     }
 
+    /// On the runtime's own threads: to hand it to others would cost more than it saves.
     fn work(&self, work_ns: u32) {
         self.worked_ns.fetch_add(self.worker.spin(work_ns), Relaxed);
     }
@@ -173,15 +102,7 @@ impl Shard for Handlers {
     async fn compute(&self, request: Request<ComputeRequest>) -> Reply<ComputeReply> {
         let (work_ns, answer) = payload::ComputeRequest::answer(&request.get_ref().payload)
             .ok_or_else(|| Status::invalid_argument("the request is shorter than its header"))?;
-        if self.blocking {
-            let worker = self.worker.clone();
-            self.worked_ns.fetch_add(
-                tokio::task::spawn_blocking(move || worker.spin(work_ns)).await.unwrap(),
-                Relaxed,
-            );
-        } else {
-            self.work(work_ns);
-        }
+        self.work(work_ns);
         Ok(Response::new(ComputeReply { payload: answer.to_vec().into() }))
     }
 

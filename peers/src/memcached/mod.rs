@@ -2,7 +2,6 @@
 
 mod client;
 
-use std::fs;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::net::{IpAddr, TcpStream};
 use std::sync::Arc;
@@ -15,7 +14,7 @@ use oncue_bench::workload::{ServiceKind, Workload};
 use oncue_rig::{Launch, Process};
 
 use crate::senders::{Destination, Senders, first_cache_calls, wait_for_listener};
-use crate::server::{AwakeCores, OTHER_FILES, allow_open_files, on_cores_of, usage};
+use crate::server::{OTHER_FILES, allow_open_files, on_cores_of, stats, usage};
 
 /// A key, and memcached's header beside it.
 const ITEM_OVERHEAD_BYTES: usize = 96;
@@ -59,12 +58,7 @@ impl Peer for Memcached {
                 .into_iter()
                 .try_for_each(|loader| loader.join().expect("loading does not panic"))
         })?;
-        if let Some(cores) = &site.own_cores
-            && std::env::var_os("X_PIN").is_some()
-        {
-            pin_workers(&process, cores)?;
-        }
-        Ok(Box::new(Server { cores: AwakeCores::new(site)?, process }))
+        Ok(Box::new(Server { cores: site.cores, process }))
     }
 
     fn connect(&self, site: &Site, senders: &[IpAddr]) -> Result<Arc<dyn PeerClient>> {
@@ -74,14 +68,14 @@ impl Peer for Memcached {
 }
 
 struct Server {
-    cores: AwakeCores,
+    cores: usize,
     process: Process,
 }
 
 impl PeerServer for Server {
     /// It has no handlers that can be told apart, so all its time counts as transport.
     fn stats(&mut self) -> Stats {
-        self.cores.stats(vec![usage("memcached", &mut self.process)], 0)
+        stats(self.cores, vec![usage("memcached", &mut self.process)], 0)
     }
 
     fn peak_rss_bytes(&self) -> u64 {
@@ -94,11 +88,10 @@ fn command(site: &Site, plan: &Plan) -> Launch {
     let sizes = keys.map(|key| plan.value(key, PRELOADED).bytes + ITEM_OVERHEAD_BYTES);
     let (count, bytes) = sizes.fold((0_usize, 0), |(count, sum), bytes| (count + 1, sum + bytes));
     let hash_power = (2 * count).next_power_of_two().ilog2().clamp(16, 32);
-    let threads = std::env::var("X_THREADS").map_or(site.cores, |it| it.parse().unwrap());
     Launch::new("memcached").args([
         format!("--listen={}", site.server.ip()),
         format!("--port={}", site.server.port()),
-        format!("--threads={threads}"),
+        format!("--threads={}", site.cores),
         format!("--conn-limit={}", site.senders + OTHER_FILES),
         format!("--listen-backlog={}", site.senders + OTHER_FILES),
         // Slab classes round a size up by at most a quarter. Nothing may be evicted.
@@ -106,8 +99,9 @@ fn command(site: &Site, plan: &Plan) -> Launch {
         "--disable-evictions".into(),
         "--enable-largepages".into(),
         "--max-item-size=2m".into(),
-        // With no eviction and no expiry, the threads that tend the LRU would only be in the way.
-        format!("--extended=hashpower={hash_power},hash_algorithm=xxh3,no_lru_crawler,no_slab_automove{}", std::env::var("X_EXT").unwrap_or_default()),
+        // Nothing expires, so there is nothing to crawl for, and the table must not grow in a run.
+        format!("--extended=hashpower={hash_power},hash_algorithm=xxh3,no_lru_crawler"),
+        "--extended=no_slab_automove".into(),
         // It stays whoever started it, but wants to be told so if that is root.
         "--user=root".into(),
     ])
@@ -126,20 +120,5 @@ fn load_keys(site: &Site, plan: &Plan, cache: usize) -> Result<()> {
     let mut line = String::new();
     BufReader::new(&stream).read_line(&mut line)?;
     ensure!(line.trim() == "MN", "memcached did not take its keys: {}", line.trim());
-    Ok(())
-}
-
-/// Gives each worker thread a core of its own.
-fn pin_workers(process: &Process, cores: &[usize]) -> Result<()> {
-    let mut cores = cores.iter().cycle();
-    for thread in fs::read_dir(format!("/proc/{}/task", process.pid()))? {
-        let thread = thread?;
-        if fs::read_to_string(thread.path().join("comm"))?.trim() == "mc-worker" {
-            let mut set = nix::sched::CpuSet::new();
-            set.set(*cores.next().expect("a server has cores"))?;
-            let id = thread.file_name().to_string_lossy().parse()?;
-            nix::sched::sched_setaffinity(nix::unistd::Pid::from_raw(id), &set)?;
-        }
-    }
     Ok(())
 }

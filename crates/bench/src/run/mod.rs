@@ -9,6 +9,7 @@ mod member;
 mod muster;
 mod results;
 mod running;
+mod search;
 mod steal;
 
 use std::path::PathBuf;
@@ -20,7 +21,7 @@ use oncue::{Datapath, Grants, Lending, Prefix};
 use oncue_rig::Launch;
 
 pub use crate::load::Pulse;
-use crate::measure::{CapacitySearch, Report, Slo, Try};
+use crate::measure::{Report, Slo};
 use crate::plan::{Plan, REPLICAS};
 use crate::workload::{Effect, Workload};
 use fleet::Fleet;
@@ -28,12 +29,11 @@ use layout::Layout;
 use member::Member;
 use results::Watched;
 use running::RunningCluster;
+pub use search::find_capacity;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 /// For nodes to load their keys, or to hand in their results.
 const PATIENCE: Duration = Duration::from_secs(600);
-/// Builders that are busier than this start calls late, whatever the server does.
-const BUILDER_CPU_MAX: f64 = 0.85;
 /// Time for the start to reach every node before it comes.
 const START_NOTICE: Duration = Duration::from_millis(200);
 
@@ -160,41 +160,6 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
     thread::scope(|scope| {
         join(scope.spawn(|| conduct(workload, layout, running, options, observer)))
     })
-}
-
-/// Searches over the page rate, with one call of `measure` for each try. Reports the last run that held,
-/// or if none did, the last run.
-pub fn find_capacity(
-    workload: &Workload,
-    measure: impl Fn(&Workload, Observer) -> Result<Report>,
-    observer: Observer,
-) -> Result<Report> {
-    let mut search = CapacitySearch::new(workload.pages_per_server_per_second);
-    let (mut chosen, mut tries) = (None::<Report>, Vec::new());
-    while let Some(rate) = search.next_rate() {
-        let report =
-            measure(&Workload { pages_per_server_per_second: rate, ..workload.clone() }, observer)?;
-        observer(Progress::Tried(&report));
-        search.record(rate, report.slo_held);
-        tries.push(Try::from(&report));
-        // A broken promise is no matter of load, and a later run must not hide it.
-        if report.calls.wrong > 0 {
-            return Ok(Report { capacity: Some(0.0), tries, ..report });
-        }
-        if report.slo_held || chosen.as_ref().is_none_or(|chosen| !chosen.slo_held) {
-            chosen = Some(report);
-        }
-    }
-    let mut chosen = chosen.expect("a search makes a first run");
-    // The rates that miss only ever fall, so the last is the one that bounds the capacity.
-    if let Some(bound) = tries.iter().rfind(|it| !it.slo_held)
-        && bound.builder_cpu.handlers + bound.builder_cpu.transport > BUILDER_CPU_MAX
-    {
-        let note = "the builders ran out of CPU, so the server's own capacity may be higher";
-        observer(Progress::Note(note));
-        chosen.setting.notes.push(note.into());
-    }
-    Ok(Report { capacity: Some(search.capacity()), tries, ..chosen })
 }
 
 fn conduct(
