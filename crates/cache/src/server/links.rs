@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8};
 
 use oncue::{Buffer, Client, Outcome, Shard, Sink};
 use oncue_store::Time;
-use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace};
+use oncue_store::link::{CALL_TIMEOUT, Frame, Link, SnapshotPace};
 
 use super::shared::Shared;
 use super::turned_away::Bound;
@@ -27,7 +27,10 @@ struct Receipt {
 }
 
 impl Sink for Receipt {
-    fn finish(&self, _: u64, outcome: Outcome<Buffer>) {
+    fn finish(&self, needs_receipt: u64, outcome: Outcome<Buffer>) {
+        if needs_receipt == 0 {
+            return;
+        }
         let delivered = matches!(outcome, Outcome::Response(Ok(_)));
         self.state.store(if delivered { DELIVERED } else { FAILED }, SeqCst);
         if !delivered || self.awaited.load(SeqCst) {
@@ -107,11 +110,12 @@ impl Links {
                 state => link.handle_receipt(state == DELIVERED),
             }
             self.shared.turned_away.add(Bound::Link, link.take_dropped());
-            match link.poll_frame(&mut self.snapshot_pace, now).map(Buffer::from) {
+            match link.poll_frame(&mut self.snapshot_pace, now) {
                 Err(at) => wake_at = wake_at.min(at),
-                Ok(frame) => {
+                Ok(Frame { bytes, needs_receipt }) => {
+                    let (frame, token) = (Buffer::from(bytes), needs_receipt.into());
                     receipt.awaited.store(link.has_more(), SeqCst);
-                    self.client.batch().start(route, REPLICATE, frame, receipt.clone(), 0);
+                    self.client.batch().start(route, REPLICATE, frame, receipt.clone(), token);
                 }
             }
         }

@@ -72,6 +72,8 @@ pub(crate) enum Token {
     Builder(Errand),
     /// The server's link of this number.
     Link(usize),
+    /// Nobody.
+    Unheeded,
 }
 
 pub(crate) struct Host {

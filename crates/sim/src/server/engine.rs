@@ -230,8 +230,11 @@ impl Engine {
                 Err(at) => wake_at = wake_at.min(at),
                 Ok(frame) => {
                     let (route, deadline) = (Arc::clone(&peer.route), context.now() + CALL_TIMEOUT);
-                    let call = plain_call(route, method, frame.into(), deadline);
-                    context.calls.push((call, Token::Link(number)));
+                    let call = plain_call(route, method, frame.bytes.into(), deadline);
+                    context.calls.push((
+                        call,
+                        if frame.needs_receipt { Token::Link(number) } else { Token::Unheeded },
+                    ));
                 }
             }
         }

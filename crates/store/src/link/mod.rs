@@ -1,5 +1,6 @@
 //! The way from one server to another: one call at a time, which keeps envelopes in order and lets
-//! those that come meanwhile share the next.
+//! those that come meanwhile share the next. A call with nothing but notices of commits does not
+//! count: one follows every write, and the next write would often wait for it.
 
 mod frames;
 
@@ -56,9 +57,19 @@ enum State {
     Failed(Option<Time>),
 }
 
+/// What one call carries.
+pub struct Frame<'a> {
+    /// For [`pieces`].
+    pub bytes: &'a [u8],
+    /// Whether the call's end must go to [`Link::handle_receipt`]. If not, it must not.
+    pub needs_receipt: bool,
+}
+
 /// Both directions between this server and one other, for all the shards that they share.
 pub struct Link {
     outbox: Outbox,
+    /// Nothing else has been queued since the outbox was last empty.
+    holds_only_notices: bool,
     assembler: Assembler,
     next_number: u64,
     state: State,
@@ -73,6 +84,7 @@ impl Link {
     pub fn new(seed: u64) -> Self {
         Self {
             outbox: Outbox::default(),
+            holds_only_notices: false,
             assembler: Assembler::default(),
             next_number: seed,
             state: State::Idle,
@@ -84,6 +96,8 @@ impl Link {
 
     /// Queues an envelope. Its `sender` is a shard, and our rank in that.
     pub fn push(&mut self, sender: (u64, usize), envelope: &Envelope) {
+        self.holds_only_notices =
+            envelope.is_notice() && (self.holds_only_notices || !self.has_more());
         self.next_number = self.next_number.wrapping_add(1);
         self.outbox.push(envelope.urgency(), sender, self.next_number, encode(envelope));
     }
@@ -99,10 +113,19 @@ impl Link {
     }
 
     /// The frame to send now, or else when there may be one.
-    pub fn poll_frame(&mut self, snapshots: &mut SnapshotPace, now: Time) -> Result<&[u8], Time> {
+    pub fn poll_frame(
+        &mut self,
+        snapshots: &mut SnapshotPace,
+        now: Time,
+    ) -> Result<Frame<'_>, Time> {
         match self.state {
             State::InFlight => return Err(Time::MAX),
-            State::Idle => self.frame = self.pack(&mut snapshots.0, now)?,
+            State::Idle => {
+                self.frame = self.pack(&mut snapshots.0, now)?;
+                if self.holds_only_notices && !self.has_more() {
+                    return Ok(Frame { bytes: &self.frame, needs_receipt: false });
+                }
+            }
             State::Failed(resend_at) => {
                 let resend_at = resend_at.unwrap_or(now + RESEND_AFTER * (1 << self.failures));
                 if now < resend_at {
@@ -113,7 +136,7 @@ impl Link {
             }
         }
         self.state = State::InFlight;
-        Ok(&self.frame)
+        Ok(Frame { bytes: &self.frame, needs_receipt: true })
     }
 
     /// Takes the end of the call that carried the last frame.

@@ -36,6 +36,12 @@ impl Envelope {
             _ => Urgency::Control,
         }
     }
+
+    /// Whether it only tells of a commit. The next append or heartbeat says the same and more, so
+    /// it may be lost, or overtaken by them.
+    pub fn is_notice(&self) -> bool {
+        matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append && it.entries.is_empty())
+    }
 }
 
 /// How the sender is doing; on every envelope.
