@@ -84,7 +84,7 @@ fn grpc_takes_the_same_load_as_oncue() {
 
 #[test]
 fn memcached_takes_the_same_load_as_oncue() {
-    if require(Need::Memccapable) {
+    if require(Need::Memcached) {
         assert_takes_the_same_load_as_oncue("memcached", CACHES);
     }
 }
