@@ -2,7 +2,7 @@
 //!
 //! Each is a real server, tuned as its own users would, and the lightest client that speaks its
 //! protocol. The load, the checks and the report are those of [`oncue_bench::peer`].
-//! `docs/peers.md` says what was tuned, and what the comparison leaves out.
+//! `README.md`, beside this crate, says what was tuned, and what the comparison leaves out.
 
 mod grpc;
 mod memcached;

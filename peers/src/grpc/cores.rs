@@ -14,17 +14,6 @@ pub(super) fn divide(services: &[Service], cores: usize) -> Vec<Range<usize>> {
     if cores < services.len() {
         return vec![0..cores; services.len()];
     }
-    if std::env::var_os("X_OVERLAP").is_some() {
-        let (total, mut at) = (services.iter().map(page_us).sum::<f64>(), 0.0);
-        return services
-            .iter()
-            .map(|it| {
-                let from = at;
-                at += page_us(it) / total * cores as f64;
-                from as usize..(at.ceil() as usize).min(cores)
-            })
-            .collect();
-    }
     let mut shares: Vec<_> = services.iter().map(|service| (page_us(service), 1)).collect();
     for _ in services.len()..cores {
         let load = |&(page_us, count): &(f64, usize)| page_us / count as f64;

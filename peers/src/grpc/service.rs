@@ -33,9 +33,6 @@ pub fn service_main() -> Result<()> {
     let orders = lines.next().context("`oncue bench` starts this command; run that instead")??;
     let (site, index): (Site, usize) = serde_json::from_str(&orders)?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if let Ok(n) = std::env::var("X_EVENT") {
-        builder.event_interval(n.parse()?);
-    }
     let runtime = builder.worker_threads(site.cores).enable_all().build()?;
     let handlers = Arc::new(Handlers::new(&site, index));
     let listener = runtime.block_on(async { listen(address(&site, index)) })?;
