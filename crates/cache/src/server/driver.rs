@@ -2,6 +2,8 @@
 //! turn does. Nobody but the engine's own thread waits for it. That one keeps the timers, and takes
 //! over whatever would hold a polling core for long.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::abort;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
@@ -99,7 +101,9 @@ impl<Engine: Driven> Driver<Engine> {
     fn take_turn(&self, engine: &mut Engine) -> Time {
         self.has_news.swap(false, SeqCst);
         let started_at = crate::now();
-        let due_at = engine.turn();
+        // A visitor may be a handler, whose panics are forgiven. But half a turn may have dropped a
+        // save, and a later flush would then be taken to cover it.
+        let due_at = catch_unwind(AssertUnwindSafe(|| engine.turn())).unwrap_or_else(|_| abort());
         let took = crate::now().saturating_sub(started_at);
         if took > SHORT_TURN_MAX {
             let visits_from = started_at + took + REST_MAX.min(took * REST_FACTOR);
@@ -118,6 +122,7 @@ impl<Engine: Driven> Driver<Engine> {
 
 #[cfg(all(test, not(shuttle)))]
 mod tests {
+    use std::process::Command;
     use std::sync::Arc;
 
     use oncue_testing::wait_until;
@@ -175,6 +180,22 @@ mod tests {
                 bring(driver, counts);
             });
         });
+    }
+
+    #[test]
+    fn an_engine_that_panics_ends_the_process() {
+        struct Broken;
+        impl Driven for Broken {
+            fn turn(&mut self) -> Time {
+                panic!("an invariant");
+            }
+        }
+        if std::env::var_os("IS_CHILD").is_some() {
+            Driver::new().take_turn(&mut Broken);
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let ending = child.arg("an_engine_that_panics").env("IS_CHILD", "").output().unwrap();
+        assert_eq!(ending.status.code(), None, "it should have died of a signal");
     }
 
     #[test]
