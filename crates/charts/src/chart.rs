@@ -29,6 +29,12 @@ pub(crate) fn colour(index: usize) -> RGBColor {
     COLOURS[index % COLOURS.len()]
 }
 
+/// Keeps `strength` of the colour, from 0 to 1.
+pub(crate) fn faded(RGBColor(red, green, blue): RGBColor, strength: f64) -> RGBColor {
+    let fade = |part: u8| 255 - (f64::from(255 - part) * strength) as u8;
+    RGBColor(fade(red), fade(green), fade(blue))
+}
+
 pub(crate) struct Chart {
     pub(crate) title: String,
     pub(crate) size: (u32, u32),

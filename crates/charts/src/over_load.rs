@@ -4,7 +4,7 @@ use anyhow::Result;
 use plotters::style::RGBColor;
 
 use crate::axis::{Axis, NO_ANSWER_US, duration, number, percent};
-use crate::chart::{Chart, GREY, Look, Series, colour};
+use crate::chart::{Chart, GREY, Look, Series, colour, faded};
 use crate::run::{Point, Quantiles, Run};
 
 pub(crate) const WIDE: (u32, u32) = (920, 440);
@@ -102,6 +102,8 @@ pub fn latency_against_load(runs: &[Run]) -> Result<String> {
 pub(crate) fn tail(runs: &[Run]) -> Result<String> {
     let (mut series, mut least) = (limits(runs), 1.0_f64);
     for curve in curves(runs) {
+        let highest_rate =
+            curve.runs.iter().map(|run| run.result.rate).fold(f64::EPSILON, f64::max);
         for run in curve.runs.iter().filter(|run| !run.latency_tail_us.is_empty()) {
             let mut points = run.latency_tail_us.clone();
             let (last, one_call) = (points[points.len() - 1].0, 1.0 / run.offered as f64);
@@ -110,7 +112,8 @@ pub(crate) fn tail(runs: &[Run]) -> Result<String> {
                 points.extend([(last, NO_ANSWER_US), (one_call, NO_ANSWER_US)]);
             }
             let name = format!("{} at {}", curve.label, number(run.result.rate.round()));
-            series.push(Look::Line.of(name, curve.colour, points));
+            let strength = 0.3 + 0.7 * (run.result.rate / highest_rate).powi(2);
+            series.push(Look::Line.of(name, faded(curve.colour, strength), points));
         }
     }
     let (x, y) = (Axis::percentile(least), Axis::latency(""));

@@ -27,6 +27,8 @@ pub fn report_page(run: &Run) -> Result<String> {
             h2 { "The search" }
             (against_load(runs)?)
             (tries(run))
+        } @else {
+            p.quiet { "This is one load. For latency against load, add --find-capacity, or give several runs to oncue compare." }
         }
         h2 { "At " (number(run.result.rate.round())) " pages a second" }
         (pictures([over_load::tail(runs)?]))
@@ -104,9 +106,12 @@ fn warnings(runs: &[Run]) -> Markup {
             .map(|it| format!("the hypervisor took up to {} of the machine's time", percent(it)));
         let skipped = run.skipped_events.iter().map(|kind| format!("`{kind}` events were skipped"));
         let whose = if runs.len() > 1 { format!("{}: ", run.label()) } else { String::new() };
-        lines.extend(
-            run.notes.iter().cloned().chain(skipped).chain(steal).map(|it| whose.clone() + &it),
-        );
+        for line in run.notes.iter().cloned().chain(skipped).chain(steal) {
+            let line = whose.clone() + &line;
+            if !lines.contains(&line) {
+                lines.push(line);
+            }
+        }
     }
     html! { @if !lines.is_empty() { ul.notes { @for line in lines { li { (line) } } } } }
 }
