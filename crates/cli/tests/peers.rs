@@ -66,6 +66,9 @@ impl Folder {
 }
 
 fn assert_takes_the_same_load_as_oncue(peer: &str, workload: &str) {
+    // On a large machine a peer's builders get more cores, and each core draws its own calls.
+    let few_cores: Vec<_> = oncue_rig::usable_cores().into_iter().take(8).collect();
+    oncue_rig::keep_thread_to(&few_cores).unwrap();
     let folder = Folder::with_workload(workload);
     let [ours, theirs] =
         ["oncue", peer].map(|system| folder.measure(&format!("--on slice --system {system}")));
