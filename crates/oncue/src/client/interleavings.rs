@@ -36,8 +36,7 @@ fn a_call_that_was_given_up_does_not_end_the_next_one_in_its_slot() {
         let client = host.client();
         let start = |outcome: Outcome<Buffer>| {
             let (slot, id) = Slot::take();
-            let call =
-                Pending::new(slot.clone(), METHOD.response, client.identity.dialer.clone(), 0);
+            let call = Pending::new(slot.clone(), METHOD.response, client.identity.link.clone(), 0);
             (call, spawn(move || slot.finish(id, outcome)))
         };
         let (given_up, first_core) = start(Outcome::Busy);
