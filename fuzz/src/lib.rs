@@ -14,6 +14,7 @@
 mod disk;
 mod gateway_parser;
 mod protocol;
+mod store_messages;
 
 /// Runs one input.
 pub type Target = fn(&[u8]);
@@ -23,6 +24,8 @@ pub const TARGETS: &[(&str, Target)] = &[
     // Datagrams, and the machines behind the encryption.
     ("packet", protocol::run_one_datagram),
     ("protocol", protocol::run),
+    // The store's frames and requests, from a peer that has the secret.
+    ("store_messages", store_messages::run),
     // A data folder's files, after any harm.
     ("log_reader", disk::log::run),
     ("snapshot_reader", disk::snapshot::run),
