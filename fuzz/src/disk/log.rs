@@ -1,6 +1,8 @@
 //! A harmed log is refused, or is exactly as it was after the count of flushes that it reports.
 //! The stamp then tells whether that count is too low.
 
+use std::path::Path;
+
 use arbitrary::{Arbitrary, Unstructured};
 use oncue_cache::Log;
 use oncue_store::{Entry, Promises, Save, decode, encode};
@@ -44,11 +46,18 @@ pub(crate) fn run(input: &[u8]) {
     drop(log);
     harm_file(&folder.path().join("0000000000000001.raftlog"), &harms);
 
-    let log = match Log::open(folder.path()) {
+    // The library keeps each thread's last block, whichever log that was from.
+    std::thread::scope(|scope| {
+        _ = scope.spawn(|| check(folder.path(), &history, harms.is_empty()))
+    });
+}
+
+fn check(folder: &Path, history: &[[Shard; SHARDS]], is_unharmed: bool) {
+    let log = match Log::open(folder) {
         Ok(log) => log,
         Err(error) => return assert_is_corruption(&error),
     };
-    assert!(!harms.is_empty() || log.flushes() as usize == history.len() - 1);
+    assert!(!is_unharmed || log.flushes() as usize == history.len() - 1);
     for (shard_id, written) in (1..).zip(&history[log.flushes() as usize]) {
         let mut found = Shard { entries: Vec::new(), promises: log.promises(shard_id) };
         if let Err(error) = log.replay(shard_id, |entry| found.entries.push(entry)) {

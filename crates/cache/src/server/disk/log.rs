@@ -117,7 +117,13 @@ impl Log {
             return Ok(());
         };
         for index in first..=last {
-            let entry = reading(|| self.engine.get_entry::<Entries>(shard_id, index))?;
+            let entry = reading(|| match self.engine.get_entry::<Entries>(shard_id, index) {
+                // No checksum covers the byte that says whether a batch is compressed.
+                Err(raft_engine::Error::Other(error)) => {
+                    Err(raft_engine::Error::Corruption(error.to_string()))
+                }
+                result => result,
+            })?;
             take(entry.ok_or(io::ErrorKind::InvalidData)?);
         }
         Ok(())
