@@ -15,6 +15,8 @@
 //! The host believes nothing that a service writes or does. Users want the `oncue` crate.
 
 mod host;
+#[cfg(test)]
+mod impostor;
 mod line;
 mod messages;
 mod os;

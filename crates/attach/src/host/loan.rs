@@ -150,16 +150,19 @@ impl Loans {
         if self.messages.is_empty() {
             return Ok(Seen::Paused);
         }
-        let mut answer = None;
         for message in messages::each(&self.messages).take(messages::MESSAGES_A_TURN_MAX + 1) {
-            match message? {
-                ToHost::Answer(verdict) => answer = Some(verdict.into()),
-                ToHost::Waiting => {}
-                message => tenancy.obey(message, Some(visit))?,
-            }
+            let answer = match message? {
+                ToHost::Answer(verdict) => Some(verdict.into()),
+                ToHost::Waiting => None,
+                message => {
+                    tenancy.obey(message, Some(visit))?;
+                    continue;
+                }
+            };
+            visit.end_turn(answer);
+            return Ok(Seen::Ended);
         }
-        visit.end_turn(answer);
-        Ok(Seen::Ended)
+        Err(Garbled)
     }
 }
 
