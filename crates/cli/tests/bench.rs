@@ -103,6 +103,21 @@ fn a_slice_plays_its_events_and_skips_faults() {
     assert_eq!((timeline.len(), &report["offered"]), (30, &json!(without_incasts + 3 * 20 + 7)));
 }
 
+/// Each burst is ten times what the host's cores can start in 1 ms.
+#[test]
+fn an_attached_service_is_granted_and_refused_by_its_queue() {
+    let events = [
+        "kind = 'slow', at = 0, service = 'rank', factor = 80",
+        "kind = 'incast', at = 0.1, every_ms = 50, service = 'rank', senders = 50, within_us = 20",
+    ];
+    let report = measure(&events, "--on slice --attached");
+    assert_eq!(report["attached"], true);
+    for counter in ["grants", "refused_early"] {
+        assert!(report["server_counters"][counter].as_u64() > Some(0), "{counter}");
+    }
+    assert!(report["core_wait_max_us"].as_u64().unwrap() <= 1000);
+}
+
 #[test]
 fn one_seed_offers_the_same_calls_twice() {
     let offered = |seed: u64| {

@@ -28,6 +28,7 @@ mod sleep;
 mod stats;
 mod stripes;
 
+pub use crate::core::TASKS_A_SERVICE_MAX;
 pub use config::{Config, Cores, Datapath};
 pub use dialer::{Dialer, Wakeups};
 pub use error::Error;

@@ -68,11 +68,11 @@ impl Guest for Lodging {
     fn start(&self, core: usize, order: Order) -> (Started, Option<Time>) {
         let mut loans = self.loans[core].lock();
         let is_usable = |lease: &Arc<Lease>| !lease.0.is_over() && !loans.occupies(&lease.0);
-        let Some(lease) = self.current.load_full().filter(is_usable) else {
+        let Order { method, is_write, start_by, request } = order;
+        let open = |lease| Visit::open(lease, core, is_write, request.deadline);
+        let Some(visit) = self.current.load_full().filter(is_usable).and_then(open) else {
             return (Started::Done(Answer::Declined), None);
         };
-        let Order { method, is_write, start_by, request } = order;
-        let visit = Visit::open(lease, core, is_write, request.deadline);
         let content = Content {
             is_write,
             is_traced: request.is_traced,

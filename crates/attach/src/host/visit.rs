@@ -15,6 +15,10 @@ use crate::line::Letter;
 use crate::messages::{ToService, append};
 use crate::seat::TURN_BYTES_FULL;
 
+/// Half of what the host lets a service have waiting. So a process whose handlers wait for ever
+/// leaves room for the version that mends it.
+const VISITS_A_PROCESS_MAX: usize = oncue_host::TASKS_A_SERVICE_MAX / 2;
+
 pub(super) struct Visit {
     /// Modulo the number of cores, it is the one on which the request started.
     pub(super) id: u64,
@@ -42,21 +46,24 @@ enum Stage {
 }
 
 impl Visit {
-    /// A visit whose first turn is about to be given.
+    /// A visit whose first turn is about to be given, unless its process has too many.
     pub(super) fn open(
         lease: Arc<Lease>,
         core: usize,
         is_write: bool,
         deadline: Time,
-    ) -> Arc<Self> {
+    ) -> Option<Arc<Self>> {
         let desks = &lease.0.desks;
         let mut visits = desks[core].visits.lock();
+        if visits.open.len() >= VISITS_A_PROCESS_MAX / desks.len() {
+            return None;
+        }
         visits.started += 1;
         let id = visits.started * desks.len() as u64 + core as u64;
         let (lease, state) = (Arc::clone(&lease), Mutex::default());
         let visit = Arc::new(Self { id, deadline, is_write, lease, state });
         visits.open.insert(id, Arc::downgrade(&visit));
-        visit
+        Some(visit)
     }
 
     pub(super) fn tenancy(&self) -> &Arc<Tenancy> {

@@ -23,6 +23,7 @@ use self::meter::{Meter, Spent};
 use self::network::Network;
 use self::port::Port;
 pub(crate) use self::shared::Shared;
+pub use self::task::TASKS_A_SERVICE_MAX;
 use crate::guest::{THIS_CORE, Unfinished};
 use crate::os;
 use crate::stats::CoreFigures;

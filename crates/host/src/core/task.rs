@@ -14,7 +14,8 @@ use super::Shared;
 use crate::lane::Work;
 use crate::panicked;
 
-const TASKS_A_SERVICE_MAX: usize = 1 << 16;
+/// How many of a service's requests may be waiting at once. More are refused.
+pub const TASKS_A_SERVICE_MAX: usize = 1 << 16;
 
 /// A task's place in its service's count. Weak, since the host's queues own the task.
 struct Place {

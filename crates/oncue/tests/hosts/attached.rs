@@ -1,8 +1,8 @@
 //! Attached services, here as threads of the test. `crates/faults` breaks real processes.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -147,6 +147,26 @@ async fn an_old_version_answers_what_it_has_and_then_returns() {
     assert_eq!(waiting.await, said("old"));
     old.join().unwrap().unwrap();
     new.stop();
+}
+
+#[tokio::test]
+async fn handlers_that_wait_for_ever_leave_room_for_a_new_version() {
+    const WAIT: RawMethod = Method::raw_write("test", "wait");
+    let site = Site::new(Config { cores: Cores::Floating(1), ..config() });
+    let waiting = Arc::new(AtomicUsize::new(0));
+    let count = Arc::clone(&waiting);
+    let (old, _) = site.attach(Service::new("test").handle_async(WAIT, move |_, _| {
+        count.fetch_add(1, SeqCst);
+        std::future::pending()
+    }));
+    let (hasty, mut before) = (site.pair.client.with_timeout(Duration::from_millis(100)), 0);
+    while before < 30_000 || waiting.load(SeqCst) > before {
+        before = waiting.load(SeqCst);
+        hasty.fan_out(WAIT, (0..4000).map(|_| (&site.pair.shard, pattern(0)))).await;
+    }
+    let (new, _) = site.attach(Service::new("test").handle(ASK, |_, ()| Ok("new".into())));
+    assert_eq!(site.ask().await, said("new"));
+    [old, new].iter().for_each(Attachment::stop);
 }
 
 /// The host has one core, so the neighbour can run only if that is taken back.
