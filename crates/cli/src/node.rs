@@ -14,6 +14,9 @@ use tokio::net::{TcpListener, TcpSocket};
 /// A fleet of clients reconnects all at once, and one that finds the queue full waits a second.
 const BACKLOG: u32 = 4096;
 
+/// A thread that has to take a CPU from a polling one stalls both.
+const CPUS_A_SPARE: usize = 8;
+
 /// The one cache that `oncue up` makes.
 pub(crate) const DEFAULT_CACHE: &str = "default";
 
@@ -64,7 +67,7 @@ pub(crate) struct HostFlags {
     /// Pins a polling thread to each of these cores instead, for the lowest latency.
     #[arg(long, value_name = "0,1,..", value_delimiter = ',', conflicts_with = "threads")]
     pin: Vec<usize>,
-    /// Pins a polling thread to every CPU that the process's cgroup gives it.
+    /// Polls on the CPUs that its cgroup gives it, but leaves one in eight for the disk and TCP.
     #[arg(long, conflicts_with_all = ["threads", "pin"])]
     dedicated: bool,
     /// The network's largest IP packet [default: 1500].
@@ -73,20 +76,42 @@ pub(crate) struct HostFlags {
     /// The rate of this host's link [default: 10].
     #[arg(long, value_name = "GBIT")]
     link_gbit: Option<f64>,
+    /// A request that has waited this long for a core is refused. Callers need their servers'
+    /// value, or they take an ordinary wait for overload [default: 1].
+    #[arg(long, value_name = "MS", value_parser = milliseconds())]
+    core_wait_max_ms: Option<u64>,
 }
 
 impl HostFlags {
     pub(crate) fn config(&self, listen: SocketAddr) -> Config {
         let mut config = Config::new(listen);
         config.cores = match &self.pin[..] {
-            [] if self.dedicated => Cores::all(),
+            [] if self.dedicated => leave_spare(Cores::all()),
             [] => Cores::Floating(self.threads).within_cgroup(),
             cpus => Cores::Pinned(cpus.into()).within_cgroup(),
         };
         config.mtu = self.mtu.unwrap_or(config.mtu);
         config.link_gbit = self.link_gbit.unwrap_or(config.link_gbit);
+        config.core_wait_max =
+            self.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
         config
     }
+}
+
+/// The first CPUs are the ones left, since kernels send most interrupts there.
+fn leave_spare(cores: Cores) -> Cores {
+    match cores {
+        Cores::Pinned(cpus) if cpus.len() > 1 => {
+            Cores::Pinned(cpus[cpus.len().div_ceil(CPUS_A_SPARE)..].into())
+        }
+        cores => cores,
+    }
+}
+
+/// The CPUs for the threads that do not poll. Empty if they may as well run anywhere.
+pub(crate) fn spare_cpus(cores: &Cores) -> Vec<usize> {
+    let Cores::Pinned(polling) = cores else { return Vec::new() };
+    oncue_rig::usable_cores().into_iter().filter(|cpu| !polling.contains(cpu)).collect()
 }
 
 /// Which cache a client uses.

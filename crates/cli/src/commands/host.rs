@@ -46,9 +46,6 @@ pub(crate) struct Arguments {
     /// The cluster's secret, from `oncue secret new`.
     #[arg(long, value_name = "FILE", default_value = node::SECRET_FILE)]
     secret_file: PathBuf,
-    /// A request that has waited this long for a core is refused [default: 1].
-    #[arg(long, value_name = "MS", value_parser = node::milliseconds())]
-    core_wait_max_ms: Option<u64>,
     #[command(flatten)]
     attach: AttachFlags,
     #[command(flatten)]
@@ -63,8 +60,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let mut config = arguments.host.config(arguments.listen);
     config.secret = Secret::follow(arguments.secret_file).context("change --secret-file")?;
-    config.core_wait_max =
-        arguments.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
     let host = arguments.attach.add_to(Host::bind(config)?).start()?;
     println!("listening on {}", host.address());
     signals.forever().next();

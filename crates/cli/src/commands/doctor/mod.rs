@@ -14,9 +14,13 @@ use anyhow::{Result, ensure};
 use console::style;
 
 use self::machine::Machine;
+use super::serve;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    /// A server's file, from which to take the interface and the data folder.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["interface", "data_dir"])]
+    config: Option<PathBuf>,
     /// A running server, whose cgroup to look at [default: this command's own].
     #[arg(long)]
     pid: Option<u32>,
@@ -63,8 +67,21 @@ const CHECKS: &[(&str, Check)] = &[
     ("flushes", storage::flushes),
 ];
 
-pub(crate) fn run(Arguments { pid, interface, data_dir }: Arguments) -> Result<()> {
-    let machine = Machine::new("/".into(), pid, interface, data_dir)?;
+impl Arguments {
+    fn machine(self) -> Result<Machine> {
+        let Self { config, pid, mut interface, mut data_dir } = self;
+        if let Some(file) = config {
+            let server = serve::file::load(&file)?;
+            interface = Some(network::interface_with(server.resolve()?.1.listen.ip())?);
+            // Before its first start, a server has no folder yet.
+            data_dir = server.data_dir.ancestors().find(|it| it.is_dir()).map(PathBuf::from);
+        }
+        Machine::new("/".into(), pid, interface, data_dir)
+    }
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    let machine = arguments.machine()?;
     let (mut output, mut problems) = (std::io::stdout(), 0);
     for (name, check) in CHECKS {
         match check(&machine) {

@@ -1,6 +1,10 @@
 //! What loses datagrams, or makes each cost more.
 
+use std::net::IpAddr;
 use std::process::Command;
+
+use anyhow::{Context, Result};
+use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 
 use super::Finding;
 use super::machine::Machine;
@@ -19,6 +23,18 @@ const OFFLOADS: [(&str, &str); 5] = [
     ("generic-receive-offload", "gro"),
     ("tx-udp-segmentation", "tx-udp-segmentation"),
 ];
+
+pub(super) fn interface_with(ip: IpAddr) -> Result<String> {
+    let has_it = |entry: &InterfaceAddress| {
+        entry.address.is_some_and(|address| match ip {
+            _ if ip.is_loopback() => entry.interface_name == "lo",
+            IpAddr::V4(ip) => address.as_sockaddr_in().is_some_and(|it| it.ip() == ip),
+            IpAddr::V6(ip) => address.as_sockaddr_in6().is_some_and(|it| it.ip() == ip),
+        })
+    };
+    let name = getifaddrs()?.find(has_it).map(|entry| entry.interface_name);
+    name.with_context(|| format!("no interface has {ip}; run this on the server's own machine"))
+}
 
 pub(super) fn socket_buffers(machine: &Machine) -> Option<Finding> {
     let limit = |name| machine.number(format!("proc/sys/net/core/{name}"));

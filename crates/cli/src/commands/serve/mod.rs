@@ -12,7 +12,6 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::{Config, Host, Secret};
@@ -40,16 +39,13 @@ pub(crate) struct Arguments {
     alias: Vec<SocketAddr>,
     /// Where it keeps its data.
     #[arg(long, value_name = "DIR")]
-    data_dir: PathBuf,
+    pub(crate) data_dir: PathBuf,
     /// Where it serves /metrics, /ready and /healthz.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     http: SocketAddr,
     /// Writes are refused beyond this much data [default: 4096].
     #[arg(long, value_name = "MIB")]
     memory_limit_mib: Option<u32>,
-    /// A request that has waited this long for a core is refused [default: 1].
-    #[arg(long, value_name = "MS", value_parser = node::milliseconds())]
-    core_wait_max_ms: Option<u64>,
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
     #[arg(long)]
     benchmarks: bool,
@@ -73,8 +69,6 @@ impl Arguments {
         })?;
         let mut config = self.host.config(entry.address);
         (config.secret, config.aliases) = (self.map.secret()?, self.alias.clone());
-        config.core_wait_max =
-            self.core_wait_max_ms.map_or(config.core_wait_max, Duration::from_millis);
         config.check()?;
         Ok((source, config))
     }
@@ -114,10 +108,12 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let ((source, config), name) = (arguments.resolve()?, &arguments.name);
     let (secret, version) = (config.secret.clone(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, version, address = %config.listen, cores = ?config.cores, "starting");
+    let background_cpus = node::spare_cpus(&config.cores);
     let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
     let mut config = ServerConfig::new(ShardMap::clone(&source.latest()), name, arguments.data_dir);
+    config.background_cpus = background_cpus;
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
     }

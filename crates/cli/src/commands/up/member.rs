@@ -87,7 +87,8 @@ impl<'a> Member<'a> {
         let (name, memcached) = (format!("g{index}"), SocketAddr::new(node.ip(), MEMCACHED_PORT));
         let launch = launch("gateway", folder, node)?
             .args(["--listen", &memcached.to_string()])
-            .args(timeout_ms.map(|ms| format!("--timeout-ms={ms}")));
+            .args(timeout_ms.map(|ms| format!("--timeout-ms={ms}")))
+            .args(timeout_ms.map(|ms| format!("--core-wait-max-ms={ms}")));
         let process = launch.spawn()?;
         let entry = GatewayEntry {
             name: name.clone(),
