@@ -12,6 +12,7 @@
 
 use std::fs::OpenOptions;
 use std::io::Write;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -80,6 +81,8 @@ pub enum Need {
     Compilers,
     /// Starting a process as another user.
     OtherUsers,
+    /// Making a cgroup with a CPU quota, under [`cpu_cgroup_root`].
+    CpuQuota,
     /// The `promtool` program.
     Promtool,
 }
@@ -107,11 +110,23 @@ impl Need {
             Need::OtherUsers => {
                 return (!succeeds(&["setpriv", "--reuid=65534", "true"])).then_some("root");
             }
+            Need::CpuQuota => {
+                let probe = "mkdir $0/probe-$$ || exit; ls $0/probe-$$ | grep -E 'cpu.(max|cfs)'; \
+                             found=$?; rmdir $0/probe-$$; exit $found";
+                let can = succeeds(&["sh", "-c", probe, &cpu_cgroup_root().to_string_lossy()]);
+                return (!can).then_some("root, with the right to make cgroups");
+            }
             Need::Promtool => &[PROMETHEUS],
             Need::Pymemcache => &[PYMEMCACHE],
         };
         packages.iter().find(|package| !package.is_installed()).map(|package| package.name)
     }
+}
+
+/// Where cgroups that limit CPU time are made, in either version.
+pub fn cpu_cgroup_root() -> &'static Path {
+    let first_version = Path::new("/sys/fs/cgroup/cpu");
+    if first_version.exists() { first_version } else { Path::new("/sys/fs/cgroup") }
 }
 
 /// Whether the calling test can run. If it cannot, it is recorded as skipped.
