@@ -28,6 +28,7 @@ pub(super) struct Meter<'a> {
     now: Time,
     /// Since the last sample.
     awake: Duration,
+    slept: Duration,
     network: Duration,
     lent: Duration,
     sampled_cpu_time: Duration,
@@ -41,6 +42,7 @@ impl<'a> Meter<'a> {
             presence,
             now: os::now(),
             awake: Duration::ZERO,
+            slept: Duration::ZERO,
             network: Duration::ZERO,
             lent: Duration::ZERO,
             sampled_cpu_time,
@@ -82,11 +84,12 @@ impl<'a> Meter<'a> {
         self.lent += time;
     }
 
-    /// Runs `sleep`, whose time counts as nothing.
+    /// Runs `sleep`, whose time counts only as idle.
     pub(super) fn asleep<T>(&mut self, sleep: impl FnOnce() -> T) -> T {
         self.presence.expect_back_at(Time::NEVER);
         let result = sleep();
-        self.now = os::now();
+        let now = os::now();
+        self.slept += now - std::mem::replace(&mut self.now, now);
         result
     }
 
@@ -96,8 +99,35 @@ impl<'a> Meter<'a> {
             let cpu_time = os::thread_cpu_time();
             let ran = cpu_time - std::mem::replace(&mut self.sampled_cpu_time, cpu_time);
             let ran = ran + std::mem::take(&mut self.lent);
-            let left = ran.saturating_sub(std::mem::take(&mut self.network));
-            self.presence.note_sample(left, std::mem::take(&mut self.awake));
+            let [awake, slept, network] =
+                [&mut self.awake, &mut self.slept, &mut self.network].map(std::mem::take);
+            self.presence.note_sample(left_for_requests(ran, network, awake, slept), awake);
         }
+    }
+}
+
+/// The network's share is of all the time, as on a core that polls. Of its time awake, a core that
+/// sleeps between datagrams spends most on them, and would seem full when it is nearly idle.
+fn left_for_requests(
+    ran: Duration,
+    network: Duration,
+    awake: Duration,
+    slept: Duration,
+) -> Duration {
+    ran.saturating_sub(network.mul_f64(awake.div_duration_f64(awake + slept)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_core_that_sleeps_has_as_much_left_as_one_that_polls() {
+        let millis = Duration::from_millis;
+        let share = |awake, slept| {
+            left_for_requests(awake, millis(8), awake, slept).div_duration_f64(awake)
+        };
+        let (polling, sleeping) = (share(millis(100), millis(0)), share(millis(10), millis(90)));
+        assert!((polling - 0.92).abs() < 0.001 && (sleeping - polling).abs() < 0.001);
     }
 }
