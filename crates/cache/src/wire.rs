@@ -62,6 +62,8 @@ pub(crate) struct GetRequest {
     pub(crate) work: U64,
     /// Comes back in the response, so that the caller need remember nothing.
     pub(crate) shard: U32,
+    /// On the caller's clock. It comes back too, so that further calls get only the time that is left.
+    pub(crate) deadline_ns: U64,
     /// Asks for what did not fit in [`FOUND_START`].
     pub(crate) wants_rest: u8,
 }

@@ -66,12 +66,12 @@ impl Barrier {
             Answer::Done(_, progress) => {
                 self.routes.advance(self.shard, progress.position);
                 let client = self.routes.client.with_deadline(self.deadline);
-                let reader = Reader::new(Arc::clone(&self.routes), self.sink, Some(self.deadline));
+                let reader = Reader::new(Arc::clone(&self.routes), self.sink);
                 return reader.start(&mut client.batch(), self.shard, &self.key, 0, 0);
             }
             Answer::Refused(Refusal::NotLeader(Some(leader))) => leader,
             Answer::Refused(Refusal::Overloaded) => rank,
-            _ => rank + 1,
+            _ => self.routes.next_rank(self.shard, rank),
         } % place.replicas;
         place.leader_hint.store(next, Relaxed);
         if self.attempts < ATTEMPTS_WITHOUT_PAUSE {

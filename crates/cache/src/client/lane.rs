@@ -83,7 +83,8 @@ impl Lane {
                 writer.push(write, now + self.routes.cache.write_timeout, done);
             }
             Input::Answer(answer) => {
-                writer.handle_answer(answer);
+                writer
+                    .handle_answer_choosing(answer, |rank| self.routes.next_rank(self.shard, rank));
                 self.routes.advance(self.shard, writer.progress().position);
                 place.share(writer.hints());
             }

@@ -50,22 +50,18 @@ pub struct Reader(Arc<Call>);
 struct Call {
     routes: Arc<Routes>,
     sink: Arc<dyn ReadSink>,
-    deadline: Option<Time>,
     number: u32,
     /// The start of the value whose rest this call fetches.
     start: Option<Item>,
 }
 
 impl Reader {
-    pub(super) fn new(
-        routes: Arc<Routes>,
-        sink: Arc<dyn ReadSink>,
-        deadline: Option<Time>,
-    ) -> Self {
-        Self(Arc::new(Call { routes, sink, deadline, number: 1, start: None }))
+    pub(super) fn new(routes: Arc<Routes>, sink: Arc<dyn ReadSink>) -> Self {
+        Self(Arc::new(Call { routes, sink, number: 1, start: None }))
     }
 
-    /// Adds a read to a batch of the session's client. `work` goes to the server's read hook.
+    /// Adds a read to a batch of the session's client, whose deadline it keeps however many
+    /// calls it takes. `work` goes to the server's read hook.
     ///
     /// # Panics
     /// If the cache has no such shard.
@@ -76,6 +72,7 @@ impl Reader {
             position: routes.position(shard).into(),
             work: work.into(),
             shard: (shard as u32).into(),
+            deadline_ns: batch.deadline().as_nanos().into(),
             wants_rest: 0,
         };
         match check_key(key) {
@@ -173,12 +170,11 @@ impl Call {
             return self.sink.finish(token, Outcome::Busy);
         }
         request.wants_rest = start.is_some().into();
+        let deadline = Time::from_nanos(request.deadline_ns.get());
         let request = join(&[request.as_bytes(), key]);
-        let deadline =
-            self.deadline.unwrap_or_else(|| oncue::now() + self.routes.cache.read_timeout);
         let (routes, sink, number) = (self.routes.clone(), self.sink.clone(), self.number + 1);
         let at_once = number <= CALLS_WITHOUT_PAUSE || start.is_some();
-        let call = Arc::new(Self { routes, sink, deadline: Some(deadline), number, start });
+        let call = Arc::new(Self { routes, sink, number, start });
         let send = move || {
             let client = call.routes.client.with_deadline(deadline);
             call.send(&mut client.batch(), to, request, token);

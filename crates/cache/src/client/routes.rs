@@ -103,6 +103,16 @@ impl Routes {
         .map(Cow::Owned)
     }
 
+    /// The replica to try when `rank` has not answered, or knows of no leader. One that is away is
+    /// passed over: if it leads after all, the others will say so.
+    pub(super) fn next_rank(&self, shard: usize, rank: usize) -> usize {
+        let replicas = self.place(shard).replicas;
+        let is_away =
+            |rank| self.to(shard, Target::Only(rank), None).is_ok_and(|route| route.is_away());
+        let mut others = (1..replicas).map(|step| (rank + step) % replicas);
+        others.find(|&other| !is_away(other)).unwrap_or((rank + 1) % replicas)
+    }
+
     /// Makes exactly one attempt, on one replica.
     pub(super) fn attempt(
         &self,

@@ -77,7 +77,7 @@ impl Session {
     fn start_reads(&self, keys: &[impl AsRef<[u8]>], timeout: Duration, sink: Arc<dyn ReadSink>) {
         let cache = &self.routes.cache;
         let deadline = oncue::now() + timeout.min(cache.read_timeout);
-        let reader = Reader::new(Arc::clone(&self.routes), sink, Some(deadline));
+        let reader = Reader::new(Arc::clone(&self.routes), sink);
         let client = self.routes.client.with_deadline(deadline);
         let mut batch = client.batch();
         for (token, key) in (0..).zip(keys) {
@@ -87,7 +87,7 @@ impl Session {
 
     /// A way to read without futures or allocation. Make it once and keep it.
     pub fn reader(&self, sink: Arc<dyn ReadSink>) -> Reader {
-        Reader::new(Arc::clone(&self.routes), sink, None)
+        Reader::new(Arc::clone(&self.routes), sink)
     }
 
     /// Writes, after this session's earlier writes to the shard, whether or not those have ended.

@@ -27,6 +27,11 @@ impl<'a> Batch<'a> {
         Self { client, now: crate::now(), wakeups: Wakeups::default(), calls: 0 }
     }
 
+    /// When its calls time out.
+    pub fn deadline(&self) -> Time {
+        self.client.deadline.min(self.now + self.client.timeout)
+    }
+
     /// Adds a call. Dropping the result gives the call up.
     pub fn call<Request, Response>(
         &mut self,
@@ -60,7 +65,7 @@ impl<'a> Batch<'a> {
         method: &Method<Request, Response>,
         mut payload: Buffer,
     ) -> Call {
-        let Client { timeout, deadline, priority, may_hedge, may_retry, .. } = *self.client;
+        let Client { priority, may_hedge, may_retry, .. } = *self.client;
         Call {
             first_replica: shard.0.choose(self.now, method.id.service, rand::random()),
             replicas: Arc::clone(&shard.0),
@@ -68,7 +73,7 @@ impl<'a> Batch<'a> {
             is_write: method.is_write,
             is_traced: self.client.trace.as_ref().is_some_and(|it| it.append_to(&mut payload)),
             payload,
-            deadline: deadline.min(self.now + timeout),
+            deadline: self.deadline(),
             priority,
             may_hedge,
             may_retry,

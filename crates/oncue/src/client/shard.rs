@@ -17,6 +17,14 @@ use crate::Error;
 #[derive(Clone)]
 pub struct Shard(pub(super) Arc<Replicas>);
 
+impl Shard {
+    /// Whether all its hosts have left this client unanswered for tens of milliseconds. It is only a
+    /// hint: the next call may find one back.
+    pub fn is_away(&self) -> bool {
+        self.0.are_away(crate::now())
+    }
+}
+
 impl fmt::Debug for Shard {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_list().entries(self.0.addresses()).finish()

@@ -31,6 +31,11 @@ impl Replicas {
         self.routes.iter().map(|route| route.address)
     }
 
+    /// Whether all of them have been silent for tens of milliseconds.
+    pub fn are_away(&self, now: Time) -> bool {
+        self.routes.iter().all(|route| route.is_away(now))
+    }
+
     /// Picks the replica for a call's first attempt.
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
         self.choose_untried(now, service, entropy, 0)
@@ -42,13 +47,16 @@ impl Replicas {
     }
 
     /// The better of two, at random, among the best class: those that answer and have not been
-    /// tried. Always taking the best of all would send every caller to the same one.
+    /// tried, or else those that are only late. Always taking the best of all would send every
+    /// caller to the same one.
     pub(super) fn choose_untried(&self, now: Time, service: u32, entropy: u32, tried: u8) -> usize {
         if self.routes.len() == 1 {
             return 0;
         }
         let classes: ArrayVec<_, REPLICAS_MAX> = (self.routes.iter().enumerate())
-            .map(|(replica, route)| (route.is_silent(), tried & (1 << replica) != 0))
+            .map(|(replica, route)| {
+                (route.is_away(now), route.is_silent(), tried & (1 << replica) != 0)
+            })
             .collect();
         let best_class = classes.iter().min();
         let mut pool: ArrayVec<_, REPLICAS_MAX> =
@@ -57,5 +65,28 @@ impl Replicas {
         let second = pool.get((entropy >> 16) as usize % pool.len().max(1)).copied();
         let start_us = |replica: usize| self.routes[replica].start_us(now, service);
         second.filter(|&second| start_us(second) < start_us(first)).unwrap_or(first)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Downlink, Settings};
+
+    #[test]
+    fn a_replica_that_is_late_is_chosen_over_one_that_is_away() {
+        let settings = Settings::default();
+        let origin = Origin::new(&settings, None, Arc::new(Downlink::new(&settings, 1)));
+        let route = |port| Arc::new(Route::new(([10, 0, 0, 1], port).into(), 0, 0));
+        let replicas = Replicas::new(Arc::new(origin), [route(1), route(2)]);
+        let died_at = Time::from_nanos(1);
+        let now = died_at + Duration::from_secs(1);
+        replicas.routes[0].note_silence(died_at);
+        replicas.routes.iter().for_each(|route| route.note_silence(now));
+        assert!((0..4).all(|entropy| replicas.choose(now, 0, entropy) == 1));
+        replicas.routes[0].note_heard();
+        assert!((0..4).all(|entropy| replicas.choose(now, 0, entropy) == 0));
     }
 }

@@ -14,6 +14,9 @@ const REPORT_LIFETIME_US: u32 = 4_000;
 
 const PING_EVERY: Duration = Duration::from_millis(5);
 
+/// A silence that lasts this long is more than a late answer or a stall.
+const AWAY_AFTER: Duration = Duration::from_millis(50);
+
 /// One server, as one origin sees it.
 pub struct Route {
     pub(super) address: SocketAddr,
@@ -22,6 +25,7 @@ pub struct Route {
     pub(super) server_lane: u8,
     /// Zero while the server answers. Once it has gone silent, when to ping it next.
     ping_at_ns: AtomicU64,
+    silent_since_ns: AtomicU64,
     /// For each service: the report's time in microseconds, its start and its prefix.
     reports: Table<AtomicU64, 8>,
 }
@@ -30,15 +34,22 @@ impl Route {
     /// A server of which nothing is known yet. Calls to it leave from `lane` and arrive on
     /// `server_lane`, each modulo the number of lanes there. Vary both to spread the load.
     pub fn new(address: SocketAddr, lane: usize, server_lane: u8) -> Self {
-        let (ping_at_ns, reports) = Default::default();
-        Self { address, lane, server_lane, ping_at_ns, reports }
+        let (ping_at_ns, silent_since_ns, reports) = Default::default();
+        Self { address, lane, server_lane, ping_at_ns, silent_since_ns, reports }
     }
 
     pub(super) fn is_silent(&self) -> bool {
         self.ping_at_ns.load(Relaxed) != 0
     }
 
+    pub(super) fn is_away(&self, now: Time) -> bool {
+        self.is_silent() && Time::from_nanos(self.silent_since_ns.load(Relaxed)) + AWAY_AFTER <= now
+    }
+
     pub(super) fn note_silence(&self, now: Time) {
+        if !self.is_silent() {
+            self.silent_since_ns.store(now.as_nanos(), Relaxed);
+        }
         self.ping_at_ns.store((now + PING_EVERY).as_nanos(), Relaxed);
     }
 

@@ -203,11 +203,16 @@ impl<Tag> Writer<Tag> {
 
     /// Takes the end of the attempt last sent. The transport's own definite refusal is `NotLeader(None)`.
     pub fn handle_answer(&mut self, answer: Answer) {
+        let replicas = self.replicas;
+        self.handle_answer_choosing(answer, |replica| (replica + 1) % replicas);
+    }
+
+    /// The same, where the caller knows better which replica to try after one that was no help.
+    pub fn handle_answer_choosing(&mut self, answer: Answer, after: impl Fn(usize) -> usize) {
         assert_eq!(self.phase, Phase::Sent);
         let flight = self.flight.as_mut().expect("an attempt was sent, so there is a flight");
         self.phase =
             if flight.attempts < ATTEMPTS_WITHOUT_PAUSE { Phase::Ready } else { Phase::MustPause };
-        let next = (self.leader + 1) % self.replicas;
         match answer {
             Answer::Done(replies, progress) if replies.len() == flight.tags.len() => {
                 self.known.position = self.known.position.max(progress.position);
@@ -218,10 +223,11 @@ impl<Tag> Writer<Tag> {
             Answer::Done(..) | Answer::Unknown => {
                 flight.unknown += u32::from(flight.probe.is_none());
                 flight.silences += 1;
-                self.leader = next;
+                self.leader = after(self.leader);
             }
             Answer::Refused(Refusal::NotLeader(hint)) => {
-                self.leader = hint.filter(|&leader| leader < self.replicas).unwrap_or(next);
+                let hint = hint.filter(|&leader| leader < self.replicas);
+                self.leader = hint.unwrap_or_else(|| after(self.leader));
             }
             Answer::Refused(Refusal::Expired { time_ms }) => {
                 self.known.time_ms = self.known.time_ms.max(time_ms);

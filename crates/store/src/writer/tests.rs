@@ -32,3 +32,20 @@ fn a_heavy_request_is_split_and_stays_in_order() {
     }
     assert!(writer.take_ended().into_iter().map(|(key, _)| key).eq(0..5));
 }
+
+#[test]
+fn the_caller_chooses_the_next_replica_unless_one_names_the_leader() {
+    let mut writer = Writer::new(1, 3);
+    writer.push(Write::delete("k"), Time::from_millis(22), ());
+    let not_leader = |hint| Answer::Refused(Refusal::NotLeader(hint));
+    for (replica, answer) in [
+        (0, Answer::Unknown),
+        (2, not_leader(None)),
+        (0, not_leader(Some(1))),
+        (1, Answer::Unknown),
+    ] {
+        let Step::Send(attempt) = writer.poll(Time::ZERO) else { panic!("it should send") };
+        assert_eq!(attempt.replica, replica);
+        writer.handle_answer_choosing(answer, |replica| 2 - replica);
+    }
+}
