@@ -70,6 +70,12 @@ pub(crate) struct HostFlags {
     /// Polls on the CPUs that its cgroup gives it, but leaves one in eight for the disk and TCP.
     #[arg(long, conflicts_with_all = ["threads", "pin"])]
     dedicated: bool,
+    /// How datagrams reach the threads: auto, direct, or plain sockets. See docs/datapath.md.
+    #[arg(long, default_value_t)]
+    datapath: oncue::Datapath,
+    /// The direct path's interface, for a host that listens on every address.
+    #[arg(long, value_name = "NAME")]
+    interface: Option<String>,
     /// The network's largest IP packet [default: 1500].
     #[arg(long, value_name = "BYTES")]
     mtu: Option<usize>,
@@ -90,6 +96,7 @@ impl HostFlags {
             [] => Cores::Floating(self.threads).within_cgroup(),
             cpus => Cores::Pinned(cpus.into()).within_cgroup(),
         };
+        (config.datapath, config.interface) = (self.datapath, self.interface.clone());
         config.mtu = self.mtu.unwrap_or(config.mtu);
         config.link_gbit = self.link_gbit.unwrap_or(config.link_gbit);
         config.core_wait_max =

@@ -65,6 +65,8 @@ pub enum Need {
     Ipv6,
     /// Network namespaces, shaped links and network faults.
     Shaping,
+    /// That, and a kernel that can attach BPF programs to an interface.
+    DirectPath,
     /// Mounting an ext4 file system from a file.
     LoopDevice,
     /// The `etcd` program.
@@ -95,6 +97,12 @@ impl Need {
                 return Some("root, with the right to make namespaces");
             }
             Need::Shaping => &[IPROUTE, NFTABLES],
+            Need::DirectPath => {
+                let probe =
+                    r#"printf '6.6\n%s\n' "$(uname -r)" | sort --version-sort --check=quiet"#;
+                let is_recent = succeeds(&["sh", "-c", probe]);
+                return Need::Shaping.missing().or((!is_recent).then_some("Linux 6.6"));
+            }
             Need::LoopDevice => {
                 let probe = "unshare --mount true && mkfs.ext4 -V && test -b \"$(losetup -f)\"";
                 return (!succeeds(&["sh", "-c", probe])).then_some("root and a loop device");

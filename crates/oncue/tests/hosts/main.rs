@@ -6,6 +6,7 @@
 mod attached;
 mod calls;
 mod context;
+mod direct;
 mod drain;
 mod runtime;
 mod secrets;
