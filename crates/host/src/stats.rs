@@ -97,6 +97,8 @@ oncue_proto::with_counters! {
         direct_reads: u64::wrapping_add,
         /// Sends that the kernel would not take.
         send_errors: u64::wrapping_add,
+        /// Looks at the kernel's send queue that found it backed up.
+        send_backlogs: u64::wrapping_add,
         /// Times that a core went from one service's request to another's.
         core_moves: u64::wrapping_add,
         /// Times that a core found work on a lane that was not its own.

@@ -1,5 +1,6 @@
 //! The loop that every core runs. No other kind of thread touches a call.
 
+mod backlog;
 mod cipher;
 mod guests;
 mod idle;

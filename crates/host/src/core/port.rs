@@ -6,6 +6,7 @@ use std::time::Duration;
 use oncue_proto::{Time, Transmit};
 
 use super::Shared;
+use super::backlog::Backlog;
 use crate::direct::FrameSender;
 use crate::os::{self, Batch, Inbox};
 use crate::stats::CoreFigures;
@@ -20,6 +21,7 @@ pub(super) struct Port<'a> {
     batch: Batch,
     sender: Option<FrameSender>,
     ask_socket_at: Time,
+    backlog: Backlog,
 }
 
 impl<'a> Port<'a> {
@@ -36,6 +38,7 @@ impl<'a> Port<'a> {
             batch: Batch::new(),
             sender,
             ask_socket_at: Time::ZERO,
+            backlog: Backlog::default(),
         }
     }
 
@@ -59,6 +62,16 @@ impl<'a> Port<'a> {
             self.figures.direct_reads.add(1);
             &self.batch
         })
+    }
+
+    /// Call it after each send.
+    pub(super) fn watch_backlog(&mut self, now: Time, lane: usize, sent_bytes: usize) {
+        let lane_socket = &self.shared.lanes[lane].socket;
+        let socket = self.sender.as_ref().map_or(lane_socket, FrameSender::socket);
+        if self.backlog.is_found(now, sent_bytes, || os::unsent_bytes(socket)) {
+            self.figures.send_backlogs.add(1);
+            self.shared.dialer.link.note_send_backlog(now);
+        }
     }
 
     pub(super) fn send(&mut self, lane: usize, transmit: &Transmit) -> io::Result<()> {

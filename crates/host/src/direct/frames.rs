@@ -69,6 +69,10 @@ impl FrameSender {
         })
     }
 
+    pub(crate) fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
     /// Returns whether it went. If not, an ordinary socket may still find a way.
     pub(crate) fn send(&mut self, transmit: &Transmit) -> bool {
         let SocketAddr::V4(remote) = transmit.remote else { return false };

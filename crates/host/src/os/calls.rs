@@ -39,6 +39,14 @@ pub(crate) fn frame_socket(interface: u32) -> io::Result<Socket> {
     if result == 0 { Ok(socket) } else { Err(io::Error::last_os_error()) }
 }
 
+/// The kernel's memory for what `socket` has sent and the device has not yet taken.
+pub(crate) fn unsent_bytes(socket: &Socket) -> usize {
+    let mut bytes: c_int = 0;
+    // SAFETY: this request writes one `int`, and `bytes` outlives the call.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes as usize
+}
+
 /// `epoll_wait`, with a timeout finer than a millisecond where the kernel has that (5.11 on).
 pub(crate) fn wait_for_events(
     epoll: &Epoll,

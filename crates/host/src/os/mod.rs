@@ -14,7 +14,7 @@ use nix::time::{ClockId, clock_gettime};
 use oncue_proto::Time;
 
 pub(crate) use self::batch::{Batch, Received};
-pub(crate) use self::calls::{frame_socket, wait_for_events};
+pub(crate) use self::calls::{frame_socket, unsent_bytes, wait_for_events};
 pub use self::cpus::pin_to;
 pub(crate) use self::cpus::{allowed_cpus, pinnable_cpus};
 pub(crate) use self::datagrams::{Inbox, send};

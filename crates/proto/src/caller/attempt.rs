@@ -75,7 +75,9 @@ impl<T> Caller<T> {
                 first_grant.bytes.min(prefix_budget(&self.settings, Duration::ZERO));
         }
         let first_bytes = prefix_bytes as usize + ANNOUNCEMENT_WIRE_BYTES;
-        self.unbooked.add(now, first_bytes, &self.settings, &origin.link.uplink);
+        if let Some(bytes) = self.unbooked_prefixes.add(first_bytes) {
+            origin.link.uplink.overtake(now, self.settings.wire_time(bytes));
+        }
         let patience = origin.patience(call.method, call.deadline - now);
         // A server may hold an announcement without a word, and then it is least in need of a hedge.
         let is_held = (prefix_bytes as usize) < call.payload.len();

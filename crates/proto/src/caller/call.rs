@@ -101,8 +101,7 @@ impl<T> Caller<T> {
     pub(super) fn on_call_timer(&mut self, now: Time, key: usize) {
         let open = &mut self.calls[key];
         if open.call.deadline <= now {
-            let ending = if open.attempts.is_empty() { Ending::Busy } else { Ending::Timeout };
-            return self.end(key, ending);
+            return self.time_out(now, key);
         }
         if open.retry_at <= now {
             open.retry_at = Time::NEVER;
@@ -117,6 +116,17 @@ impl<T> Caller<T> {
         self.set_timer(key);
     }
 
+    /// A server that is heard from, and yet does not answer in time, is behind a congested path.
+    /// Its reports are too late to say so.
+    fn time_out(&mut self, now: Time, key: usize) {
+        let OpenCall { call, attempts, .. } = &self.calls[key];
+        let Some(&attempt) = attempts.last() else { return self.end(key, Ending::Busy) };
+        if self.sessions[self.attempts[attempt].session].backoff.is_congested(now) {
+            call.replicas.origin.shedding(call.method).note(now, None);
+        }
+        self.end(key, Ending::Timeout);
+    }
+
     /// An attempt has made no progress for too long. The likeliest cause is an overloaded server,
     /// to which more datagrams are fuel, so one that has heard nothing leaves the probing to a
     /// newer one if it can, and at first it spends budget.
@@ -128,7 +138,17 @@ impl<T> Caller<T> {
         let is_superseded = newest.is_some_and(|&newest| {
             newest != attempt && (!is_long_overdue || self.attempts[newest].replica == this.replica)
         });
-        if this.has_progressed || (!is_superseded && (is_long_overdue || self.take_extra(key))) {
+        let is_wanted = this.has_progressed || !is_superseded;
+        let session = this.session;
+        let may_probe = match is_long_overdue {
+            _ if !is_wanted => false,
+            true => self.sessions[session].backoff.take(now),
+            false => {
+                this.has_progressed
+                    || !self.sessions[session].backoff.is_congested(now) && self.take_extra(key)
+            }
+        };
+        if may_probe {
             self.probe(now, attempt);
         }
     }
@@ -151,7 +171,9 @@ impl<T> Caller<T> {
         let is_failover = is_long_overdue
             && replica != slow.replica
             && open.call.replicas.routes[slow.replica].is_silent();
-        if is_failover || (open.attempts_made < ATTEMPTS_MAX && self.take_extra(key)) {
+        let is_fuel =
+            replica == slow.replica && self.sessions[slow.session].backoff.is_congested(now);
+        if is_failover || (!is_fuel && open.attempts_made < ATTEMPTS_MAX && self.take_extra(key)) {
             self.counters.hedges += 1;
             self.open_attempt(now, key, replica);
         }

@@ -20,9 +20,11 @@ const STANDING: i32 = 3 * UNITS_AN_EXTRA;
 /// Enough for a busy caller to move whole pages off a replica that has just died.
 const SAVED_MAX: i32 = 300 * UNITS_AN_EXTRA;
 
-/// Savings and debts both fade. Otherwise thousands of quiet callers, each with a small reserve,
-/// would hold a storm between them.
-const HALF_LIFE_US: f32 = 400_000.0;
+/// Savings fade, or thousands of quiet callers would hold a storm between them.
+const SAVINGS_HALF_LIFE_US: f32 = 400_000.0;
+
+/// Debts fade too, but slowly: what is forgiven can be spent again, by each of those callers.
+const DEBT_HALF_LIFE_US: f32 = 2_000_000.0;
 const FADE_EVERY_US: u32 = 50_000;
 
 #[derive(Default)]
@@ -37,8 +39,10 @@ impl Extras {
         let elapsed_us = now.micros_from(self.faded_at_us.load(Relaxed));
         if elapsed_us >= FADE_EVERY_US {
             self.faded_at_us.store(now.wrapping_micros(), Relaxed);
-            let kept = (-(elapsed_us as f32) / HALF_LIFE_US).exp2();
-            let fade = |units| Some((units as f32 * kept) as i32);
+            let fade = |units| {
+                let half_life_us = if units > 0 { SAVINGS_HALF_LIFE_US } else { DEBT_HALF_LIFE_US };
+                Some((units as f32 * (-(elapsed_us as f32) / half_life_us).exp2()) as i32)
+            };
             let _ = self.units.fetch_update(Relaxed, Relaxed, fade);
         }
         let _ = self.units.fetch_update(Relaxed, Relaxed, |it| (it < SAVED_MAX).then_some(it + 1));

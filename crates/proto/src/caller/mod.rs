@@ -6,6 +6,7 @@
 //! `grant.rs` paces the responses.
 
 mod attempt;
+mod backoff;
 mod call;
 mod extras;
 mod grant;
@@ -103,7 +104,8 @@ pub struct Caller<T> {
     timers: Timers,
     line: Line,
     paced: Paced,
-    unbooked: Unbooked,
+    unbooked_prefixes: Unbooked,
+    unbooked_sent: Unbooked,
     endings: VecDeque<(T, Ending)>,
     counters: Counters,
 }
@@ -124,7 +126,8 @@ impl<T> Caller<T> {
             timers: Timers::default(),
             line: Line::default(),
             paced: Paced::default(),
-            unbooked: Unbooked::default(),
+            unbooked_prefixes: Unbooked::default(),
+            unbooked_sent: Unbooked::default(),
             endings: VecDeque::new(),
             counters: Counters::default(),
         }

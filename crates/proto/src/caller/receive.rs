@@ -47,6 +47,8 @@ impl<T> Caller<T> {
             let attempts = &self.sessions[key].attempts;
             if let Some(attempt) = frame.attempt().and_then(|number| attempts.get(number)) {
                 self.on_frame(now, attempt, frame, bytes);
+            } else if matches!(frame, Frame::Reply { .. }) {
+                self.sessions[key].backoff.note_answer(false);
             }
         }
         Some(())
@@ -118,9 +120,11 @@ impl<T> Caller<T> {
         let call = &self.calls[attempt.call].call;
         let origin = &call.replicas.origin;
         origin.learn_size(call.method, size);
-        origin.learn_quickest(call.method, now - attempt.progress_at, attempt.patience);
+        let waited = now - attempt.progress_at;
+        self.sessions[attempt.session].backoff.note_answer(waited <= attempt.patience);
+        origin.learn_quickest(call.method, waited, attempt.patience);
         if !attempt.may_be_repaired {
-            origin.learn_wait(call.method, now - attempt.progress_at, attempt.patience);
+            origin.learn_wait(call.method, waited, attempt.patience);
         }
         origin.release_first_grant(&mut attempt.first_grant);
         if size as usize > self.settings.mtu {

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::Route;
+use super::backoff::Backoff;
 use crate::Time;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
@@ -35,6 +36,7 @@ pub(super) struct Session {
     pub(super) owes_ping: bool,
     pub(super) heard_at: Time,
     pub(super) seen: Seen,
+    pub(super) backoff: Backoff,
     pub(super) probation: Probation,
     /// When a response that held no credit was last granted.
     pub(super) granted_at: Time,
@@ -91,6 +93,7 @@ impl Sessions {
                 owes_ping: false,
                 heard_at: Time::ZERO,
                 seen: Seen::default(),
+                backoff: Backoff::default(),
                 probation: Probation::default(),
                 granted_at: Time::ZERO,
                 detour,

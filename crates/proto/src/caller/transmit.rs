@@ -43,6 +43,12 @@ impl<T> Caller<T> {
             packer.frame(Frame::Ping {});
         }
         packer.finish();
+        if let Some(bytes) = self.unbooked_sent.add(transmit.wire_bytes())
+            && let Some(attempt) = session.attempts.keys().next()
+        {
+            let link = &self.calls[self.attempts[attempt].call].call.replicas.origin.link;
+            link.uplink.note_sent(now, self.settings.transfer_time(bytes));
+        }
         if !session.sending.is_empty() {
             self.sessions.ready.join(key);
         }

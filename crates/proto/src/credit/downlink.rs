@@ -82,6 +82,12 @@ impl Downlink {
         self.dropping_until_ns.store((now + DROP_MEMORY).as_nanos(), Relaxed);
     }
 
+    /// Tells the link that the kernel is slower to send than its speed says. Other traffic may share
+    /// it, or it may be short of packets a second.
+    pub fn note_send_backlog(&self, now: Time) {
+        self.uplink.note_backlog(now);
+    }
+
     pub(crate) fn is_dropping(&self, now: Time) -> bool {
         now.as_nanos() < self.dropping_until_ns.load(Relaxed)
     }
@@ -101,14 +107,13 @@ impl Downlink {
 
     /// Books the link for `bytes` that have just been granted.
     pub(crate) fn book(&self, now: Time, bytes: u32) {
-        let time = self.settings.transfer_time(bytes);
+        let time = self.settings.wire_time(bytes);
         let extend = |at| Some((now.max(Time::from_nanos(at)) + time).as_nanos());
         let _ = self.granted.carried_at_ns.fetch_update(Relaxed, Relaxed, extend);
     }
 
     /// Books the link for the start of a message, which came without a grant of its own. If grants
-    /// took all of the link besides, the port's queue could only grow. Small calls are left out,
-    /// to spare them a write that all cores share.
+    /// took all of the link besides, the port's queue could only grow.
     pub(crate) fn book_unscheduled(&self, now: Time, bytes: u32) {
         self.book(now, bytes.min(self.window_bytes()) + ANNOUNCEMENT_WIRE_BYTES as u32);
     }
@@ -153,8 +158,10 @@ mod tests {
     fn grants_run_no_more_than_a_burst_ahead_of_the_link() {
         let link = Downlink::new(&Settings::default(), 1);
         link.book(Time::ZERO, 128 << 10);
-        let has_room_at =
-            |micros| link.has_room(Time::ZERO + Duration::from_micros(micros), 12_500);
+        let headers_us = 8;
+        let has_room_at = |micros: u64| {
+            link.has_room(Time::ZERO + Duration::from_micros(headers_us + micros), 12_500)
+        };
         assert_eq!([0, 9, 11].map(has_room_at), [false, false, true]);
     }
 

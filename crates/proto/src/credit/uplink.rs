@@ -6,31 +6,33 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 
-use crate::{Settings, Time};
+use crate::Time;
 
 /// A lane books small sends in lumps of this much, to spare them a write that all cores share.
 const UNBOOKED_BYTES_MAX: usize = 8 << 10;
 
-/// A shorter queue is not published, so that while all is well every core has the answer cached.
-const NOTICED_AFTER: Duration = Duration::from_micros(100);
+/// The queue that keeps the link busy until some core looks again. A shorter one is not published,
+/// so that while all is well every core has the answer cached.
+pub(crate) const UPLINK_LEAD: Duration = Duration::from_micros(40);
+
+/// What a backlog counts for: enough to hold responses back until the kernel is next asked.
+const BACKLOG_WAIT: Duration = Duration::from_micros(400);
 
 /// A host's outgoing link. No receiver can pace it, since each sees only its own part.
 #[derive(Default)]
 pub(crate) struct Uplink {
     booked: CachePadded<Booked>,
-    /// `rushed_until_ns`, as of the last time that it was far off.
+    /// `drained_at_ns`, as of the last time that it was far off.
     noticed_ns: AtomicU64,
-    /// Since when it has been.
-    backed_up_at_ns: AtomicU64,
 }
 
 #[derive(Default)]
 struct Booked {
     /// When the link will have carried all that was booked.
     carried_at_ns: AtomicU64,
-    /// The same, for only what was sent without waiting for a turn.
-    rushed_until_ns: AtomicU64,
-    /// The sum of that.
+    /// The same, for only what has been handed to the kernel.
+    drained_at_ns: AtomicU64,
+    /// The sum of what has put turns off.
     overtaken_ns: AtomicU64,
 }
 
@@ -53,26 +55,28 @@ impl Uplink {
         turn.at + Duration::from_nanos(self.booked.overtaken_ns.load(Relaxed) - turn.overtaken_ns)
     }
 
-    /// Books `time` for what has been sent already.
-    fn overtake(&self, now: Time, time: Duration) {
+    /// Books `time` ahead of the turns that have been taken.
+    pub(crate) fn overtake(&self, now: Time, time: Duration) {
         self.booked.overtaken_ns.fetch_add(time.as_nanos() as u64, Relaxed);
-        book(&self.booked.carried_at_ns, now, time);
-        let start = book(&self.booked.rushed_until_ns, now, time);
-        if start - now > NOTICED_AFTER
-            && self.noticed_ns.swap((start + time).as_nanos(), Relaxed) < now.as_nanos()
-        {
-            self.backed_up_at_ns.store(now.as_nanos(), Relaxed);
+        self.take_turn(now, time);
+    }
+
+    /// Says that the kernel has been given `time` more to send.
+    pub(crate) fn note_sent(&self, now: Time, time: Duration) {
+        let end = book(&self.booked.drained_at_ns, now, time) + time;
+        if end - now > UPLINK_LEAD {
+            self.noticed_ns.fetch_max(end.as_nanos(), Relaxed);
         }
     }
 
-    /// How long the link will be busy with what was sent without a turn.
-    pub(crate) fn wait(&self, now: Time) -> Duration {
-        Time::from_nanos(self.noticed_ns.load(Relaxed)) - now
+    /// Says that the kernel's queue is long, whatever we had reckoned.
+    pub(crate) fn note_backlog(&self, now: Time) {
+        self.noticed_ns.fetch_max((now + BACKLOG_WAIT).as_nanos(), Relaxed);
     }
 
-    /// For how long there has been a [wait](Self::wait), if there is one.
-    pub(crate) fn backed_up_for(&self, now: Time) -> Duration {
-        now - Time::from_nanos(self.backed_up_at_ns.load(Relaxed))
+    /// How long the kernel's queue is.
+    pub(crate) fn wait(&self, now: Time) -> Duration {
+        Time::from_nanos(self.noticed_ns.load(Relaxed)) - now
     }
 }
 
@@ -84,15 +88,14 @@ fn book(free_at_ns: &AtomicU64, now: Time, time: Duration) -> Time {
     start(before)
 }
 
-/// The bytes that one lane has sent and not yet booked.
+/// The bytes that one lane has put on a link, or taken off it, and not yet booked.
 #[derive(Default)]
 pub(crate) struct Unbooked(usize);
 
 impl Unbooked {
-    pub(crate) fn add(&mut self, now: Time, bytes: usize, settings: &Settings, uplink: &Uplink) {
+    /// Returns a lump to book, when there is one.
+    pub(crate) fn add(&mut self, bytes: usize) -> Option<u32> {
         self.0 += bytes;
-        if self.0 >= UNBOOKED_BYTES_MAX {
-            uplink.overtake(now, settings.wire_time(std::mem::take(&mut self.0) as u32));
-        }
+        (self.0 >= UNBOOKED_BYTES_MAX).then(|| std::mem::take(&mut self.0) as u32)
     }
 }

@@ -23,6 +23,10 @@ impl Outbound {
         self.sent > 0
     }
 
+    pub(crate) fn unsent_bytes(&self) -> u32 {
+        self.size - self.sent
+    }
+
     pub(crate) fn is_all_sent(&self) -> bool {
         self.sent == self.size
     }

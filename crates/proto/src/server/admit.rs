@@ -15,6 +15,9 @@ const REQUESTS_A_SESSION_MAX: usize = 1 << 14;
 const HELD_BYTES_MAX: usize = 128 << 20;
 const TURNED_AWAY_MAX: usize = 8;
 
+/// What a request takes on the link besides its prefix, between a datagram of its own and a shared one.
+const SMALL_CALL_BYTES: usize = 150;
+
 /// Forgetting an attempt also shuts out older ones that have not arrived yet. They get this long.
 const MEMORY_MIN: Duration = Duration::from_millis(50);
 
@@ -55,10 +58,10 @@ impl Server {
         if !self.has_room_for(session, size) || needs_grant && !self.may_claim(now, session) {
             return self.refuse(key);
         }
-        if needs_grant {
-            self.link.book_unscheduled(now, prefix);
+        if let Some(bytes) = self.unbooked_in.add(prefix as usize + SMALL_CALL_BYTES) {
+            self.link.book_unscheduled(now, bytes);
         }
-        if announce.kind == Kind::MovableRead && self.deflects(now, key, target) {
+        if self.requests[key].is_movable && self.deflects(now, key, target) {
             return;
         }
         if needs_grant && self.is_hopeless(now, target, announce.priority) {
@@ -143,7 +146,7 @@ impl Server {
     /// Sends a read on to another replica, if it would wait long here.
     fn deflects(&mut self, now: Time, key: usize, target: Target) -> bool {
         let start_in =
-            self.workers.start_in(target, Commitment::Announced) + self.link.uplink.wait(now);
+            self.workers.start_in(target, Commitment::Announced) + self.outflow_wait(now);
         let is_long = start_in > self.settings.core_wait_max.mul_f32(MOVE_WAIT_SHARE);
         if !(is_long && self.settings.grants.policy().refuses_early()) {
             return false;
@@ -191,6 +194,7 @@ impl Server {
             attempt,
             serial: self.next_serial,
             target: self.workers.find(announce.method, announce.kind == Kind::Write),
+            is_movable: announce.kind == Kind::MovableRead,
             start_in: Duration::ZERO,
             response_grant: announce.response_grant,
             timed_from: Some(at),

@@ -1,8 +1,8 @@
 //! The half of a lane that answers calls.
 //!
 //! A request moves through the stages in `request.rs`. `receive.rs` moves it on a caller's frames,
-//! `admit.rs` decides whether it may run, `grant.rs` when its bytes may come, and `transmit.rs`
-//! says all that on the wire. The server never retransmits by itself: callers probe.
+//! `admit.rs` decides whether it may run, `grant.rs` when its bytes may come, `outflow.rs` when its
+//! response may leave, and `transmit.rs` says all that on the wire. The server never retransmits by itself: callers probe.
 //! `peers.rs` keeps any one caller from taking it all.
 
 mod admit;
@@ -28,6 +28,7 @@ use slab::Slab;
 pub use self::drain::Drain;
 use self::floods::Floods;
 use self::grant::Line;
+use self::outflow::Outflow;
 use self::request::{Request, Stage};
 use self::session::Sessions;
 use self::tally::Tallies;
@@ -51,10 +52,12 @@ pub struct Server {
     requests: Slab<Request>,
     timers: Timers,
     line: Line,
+    outflow: Outflow,
     floods: Floods,
     jobs: VecDeque<Job>,
     held_bytes: usize,
-    unbooked: Unbooked,
+    unbooked_in: Unbooked,
+    unbooked_out: Unbooked,
     next_serial: u64,
     drain: Drain,
     counters: Counters,
@@ -81,10 +84,12 @@ impl Server {
             requests: Slab::new(),
             timers: Timers::default(),
             line: Line::default(),
+            outflow: Outflow::default(),
             floods: Floods::default(),
             jobs: VecDeque::new(),
             held_bytes: 0,
-            unbooked: Unbooked::default(),
+            unbooked_in: Unbooked::default(),
+            unbooked_out: Unbooked::default(),
             next_serial: 0,
             drain: Drain::Staying,
             counters: Counters::default(),
@@ -152,11 +157,15 @@ impl Machine for Server {
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         self.grant(now);
-        self.pack(now, transmit)
+        self.pack(now, transmit) || {
+            self.release_response(now);
+            self.pack(now, transmit)
+        }
     }
 
     fn due_at(&self) -> Time {
-        self.timers.next().min(self.line.reconsider_at()).min(self.sessions.due_at())
+        let lines_at = self.line.reconsider_at().min(self.outflow.reconsider_at);
+        self.timers.next().min(lines_at).min(self.sessions.due_at())
     }
 
     fn counters(&self) -> Counters {

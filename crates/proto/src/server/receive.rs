@@ -1,6 +1,7 @@
 //! What each of a caller's frames does.
 
 use super::Server;
+use super::outflow::Clearance;
 use super::request::Stage;
 use super::session::Lookup;
 use crate::message::Piece;
@@ -101,6 +102,9 @@ impl Server {
             // It waited here while the answer left. A server that is behind has many of these,
             // and to answer each again would keep it behind.
             Stage::Answered(_) | Stage::Refused(_) if has_crossed => {}
+            Stage::Answered(answered) if answered.clearance == Clearance::Waiting => {
+                self.pong(self.requests[key].session);
+            }
             Stage::Arriving(arriving) => {
                 arriving.inbound.ask_again();
                 if arriving.inbound.holds_credit() {

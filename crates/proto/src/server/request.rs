@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::outflow::Clearance;
 use super::{Claim, Server, Target};
 use crate::message::{Inbound, Outbound};
 use crate::wire::Reason;
@@ -19,6 +20,8 @@ pub(super) struct Request {
     pub(super) serial: u64,
     /// `None` if the host has no such method.
     pub(super) target: Option<Target>,
+    /// Whether it is a read that its caller could take to another replica.
+    pub(super) is_movable: bool,
     /// Its wait for a grant or, if longer, the wait for a core that was predicted for it. Its
     /// response reports that, which saves a second look at what all cores share.
     pub(super) start_in: Duration,
@@ -67,6 +70,7 @@ pub(super) struct Answered {
     pub(super) body: Buffer,
     pub(super) outbound: Outbound,
     pub(super) owes_reply: bool,
+    pub(super) clearance: Clearance,
 }
 
 impl Request {
@@ -94,7 +98,9 @@ impl Server {
         });
         let outbound = Outbound::new(body.len() as u32, self.requests[key].response_grant);
         self.hold_bytes(key, body.len());
-        self.enter(key, Stage::Answered(Answered { status, body, outbound, owes_reply: true }));
+        let clearance = Clearance::Unasked;
+        let answered = Answered { status, body, outbound, owes_reply: true, clearance };
+        self.enter(key, Stage::Answered(answered));
         self.send(key);
     }
 
@@ -136,6 +142,7 @@ impl Server {
                 self.release(key, &mut arriving);
             }
             Stage::Running => self.sessions[request.session].running -= 1,
+            Stage::Answered(it) if it.clearance == Clearance::Waiting => self.outflow.leave(key),
             Stage::Answered(_) | Stage::Refused(_) => {}
         }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::floods::Floods;
+use super::outflow::Clearance;
 use super::request::{Request, Stage};
 use super::{Commitment, Drain, Server, Target, Workers};
 use crate::credit::prefix_budget;
@@ -11,9 +12,6 @@ use crate::{Settings, Time, Transmit};
 
 /// A read that is refused in a flood is told to stay away for this long: past a usual deadline.
 const FLOODED_RETRY_AFTER: Duration = Duration::from_millis(50);
-
-/// About what an answer takes on the link besides its body, if it shares no datagram.
-const HEADER_BYTES: usize = 100;
 
 /// Writes the report of a service's queue that rides on each answer.
 struct Reporter<'a> {
@@ -47,8 +45,13 @@ impl Reporter<'_> {
 impl Server {
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         while let Some(session) = self.sessions.ready.next() {
-            self.refuse_stuck_responses(now, session);
             if self.pack_session(now, session, transmit) {
+                if let Some(bytes) = self.unbooked_out.add(transmit.wire_bytes()) {
+                    // Callers' turns are not put off, or a full link would starve replication.
+                    let time = self.settings.transfer_time(bytes);
+                    self.link.uplink.take_turn(now, time);
+                    self.link.uplink.note_sent(now, time);
+                }
                 return true;
             }
         }
@@ -66,7 +69,7 @@ impl Server {
             floods: &self.floods,
             now,
             is_dropping: self.link.is_dropping(now),
-            uplink_wait: self.link.uplink.wait(now),
+            uplink_wait: self.outflow_wait(now),
         };
         let session = &mut self.sessions[key];
         let datagram_bytes = self.settings.datagram_bytes(session.path.0);
@@ -83,15 +86,24 @@ impl Server {
         while packer.has_room()
             && let Some(attempt) = session.sending.pop_front()
         {
-            let Some(request) = session.requests.get(attempt) else { continue };
-            let request = &mut self.requests[request];
-            if matches!(request.stage, Stage::Answered(_))
-                && let Some(from) = request.timed_from.take()
-            {
-                self.tallies.count(request.target, |tally| tally.latency.record(now - from));
+            let Some(key) = session.requests.get(attempt) else { continue };
+            let request = &mut self.requests[key];
+            if let Stage::Answered(answered) = &mut request.stage {
+                if answered.clearance == Clearance::Unasked {
+                    let service = request.target.map(|target| target.service);
+                    let waiter = (key, service, answered.outbound.unsent_bytes());
+                    let wait = self.link.uplink.wait(now);
+                    answered.clearance = self.outflow.ask(now, waiter, wait, &self.settings);
+                }
+                if answered.clearance == Clearance::Waiting {
+                    request.is_sending = false;
+                    continue;
+                }
+                answered.clearance = Clearance::Unasked;
+                if let Some(from) = request.timed_from.take() {
+                    self.tallies.count(request.target, |tally| tally.latency.record(now - from));
+                }
             }
-            let bytes = HEADER_BYTES + unscheduled_bytes(request);
-            self.unbooked.add(now, bytes, &self.settings, &self.link.uplink);
             request.told_at = now;
             request.is_sending =
                 !pack_request(request, &mut packer, &reporter, &mut self.counters.resends);
@@ -104,14 +116,6 @@ impl Server {
             self.sessions.ready.join(key);
         }
         wrote
-    }
-}
-
-/// The part of a response that is about to go under its first grant.
-fn unscheduled_bytes(request: &Request) -> usize {
-    match &request.stage {
-        Stage::Answered(it) if it.owes_reply => it.body.len().min(request.response_grant as usize),
-        _ => 0,
     }
 }
 

@@ -13,6 +13,9 @@ const DATAGRAMS_MAX: usize = 64;
 const PIECE_BYTES_MIN: usize = 128;
 const DATA_FRAME_BYTES: usize = 15;
 
+/// Of Ethernet, IPv4 and UDP.
+const LOWER_HEADERS_BYTES: usize = 42;
+
 /// Datagrams for one peer, back to back. All but the last are `datagram_bytes` long.
 pub struct Transmit {
     /// The peer.
@@ -46,6 +49,11 @@ impl Transmit {
     /// The datagrams one by one.
     pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
         self.bytes().chunks(self.datagram_bytes)
+    }
+
+    /// What they take on an Ethernet link.
+    pub(crate) fn wire_bytes(&self) -> usize {
+        self.len + self.len.div_ceil(self.datagram_bytes) * LOWER_HEADERS_BYTES
     }
 
     pub(super) fn datagrams_mut(&mut self) -> impl Iterator<Item = &mut [u8]> {

@@ -40,8 +40,8 @@ fn a_response_of_a_few_packets_needs_no_grant_of_its_own() {
     world.run_for(micros(100));
     let page: Vec<_> =
         (0..300).map(|at| world.call(0, READ, (50, [5000, 500][1.min(at % 9)]))).collect();
-    // The last few are held for a round trip, until the port has room for their responses.
-    world.run_for(micros(160));
+    // That is the time that the responses take on the server's link, and a round trip.
+    world.run_for(micros(330));
     assert!(page.iter().all(|&call| world.is_answered(call)));
     assert_eq!(world.counters().grants, 1, "only the first contact needed one");
     assert!(world.sent[0].0 < 30, "a page's requests share datagrams");

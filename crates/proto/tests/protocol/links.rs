@@ -1,9 +1,9 @@
 //! What a host does about its own link, in both directions.
 
-use oncue_proto::{Ending, Settings};
+use oncue_proto::{Call, Ending, Settings};
 
-use crate::workers::{OTHER_READ, READ};
-use crate::world::{World, micros};
+use crate::workers::{OTHER_READ, READ, WRITE};
+use crate::world::{Record, World, micros};
 
 /// Its callers have sessions, and know that `READ` answers with `response_bytes`.
 fn warm_world(clients: usize, response_bytes: usize) -> World {
@@ -19,9 +19,9 @@ fn warm_world(clients: usize, response_bytes: usize) -> World {
 fn calls_are_held_until_the_port_has_room_for_their_responses() {
     let mut world = warm_world(1, 4000);
     let calls: Vec<_> = (0..300).map(|_| world.call(0, READ, (8, 4000))).collect();
-    let before = world.sent[1].1;
     world.run_for(micros(60));
-    assert!((300 << 10..=400 << 10).contains(&(world.sent[1].1 - before)));
+    let started = calls.iter().filter(|&&call| !world.records[call].runs.is_empty()).count();
+    assert!((300 << 10..=400 << 10).contains(&(started * 4200)));
     world.clients[0].caller.cancel(calls[299] as u64);
     world.assert_drains();
     assert!(calls[..299].iter().all(|&call| world.is_answered(call)));
@@ -58,6 +58,8 @@ fn granted_bytes_leave_no_faster_than_the_link() {
 fn large_reads_pay_for_a_full_outgoing_link_and_small_ones_do_not() {
     let mut world = warm_world(20, 30_000);
     let before = world.sent[1].1;
+    (0..20).for_each(|client| _ = world.call(client, OTHER_READ, (8, 1000)));
+    world.run_for(micros(100));
     let mut small = Vec::new();
     // Twice what the link can carry, for 12 ms.
     for call in 0..1000 {
@@ -65,9 +67,46 @@ fn large_reads_pay_for_a_full_outgoing_link_and_small_ones_do_not() {
         small.push(world.call(call % 20, OTHER_READ, (8, 1000)));
         world.run_for(micros(12));
     }
+    let is_prompt = |record: &Record| {
+        record.ending.as_ref().is_some_and(|(at, _)| *at - record.started_at < micros(200))
+    };
+    assert!(small[..980].iter().all(|&call| is_prompt(&world.records[call])));
     let link_bytes = 12_000 * 1250;
-    assert!((link_bytes..link_bytes * 11 / 10).contains(&(world.sent[1].1 - before)));
+    assert!((link_bytes * 95 / 100..link_bytes).contains(&(world.sent[1].1 - before)));
     world.assert_drains();
     assert!(world.records.iter().any(|it| matches!(it.ending, Some((_, Ending::Busy)))));
     assert!(small.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
+fn a_link_that_is_full_of_responses_still_carries_granted_requests() {
+    let mut world = warm_world(20, 30_000);
+    let uplink = world.host.link.clone();
+    world.add_client_on(uplink);
+    let mut write = None;
+    for call in 0..400 {
+        world.call(call % 20, READ, (8, 30_000));
+        if call == 100 {
+            write = Some(world.call(20, WRITE, (200_000, 8)));
+        }
+        world.run_for(micros(12));
+    }
+    assert!(world.is_answered(write.unwrap()));
+}
+
+#[test]
+fn callers_stop_probing_and_hedging_into_a_congested_path() {
+    let mut world = warm_world(20, 100);
+    world.one_way = micros(12_000);
+    let mut offer = |calls: usize| {
+        for call in 0..calls {
+            world.call_with(call % 20, READ, (8, 100), |it| Call { priority: 0, ..it });
+            world.run_for(micros(150));
+        }
+        world.counters()
+    };
+    let (before, after) = (offer(1000), offer(2000));
+    let extras = after.probes + after.hedges - before.probes - before.hedges;
+    assert!(extras < 200, "{extras} for 2,000 calls");
+    assert!(after.shed > before.shed);
 }

@@ -90,6 +90,16 @@ fn word(bytes: &[u8], index: usize) -> usize {
     u32::from_le_bytes(bytes[4 * index..][..4].try_into().unwrap()) as usize
 }
 
+impl Client {
+    fn new(settings: Settings, index: usize, link: Arc<Downlink>, random: &mut StdRng) -> Self {
+        let origin = Arc::new(Origin::new(&settings, None, link.clone()));
+        let route = Arc::new(Route::new(address(9999), 0, index as u8));
+        let replicas = Arc::new(Replicas::new(origin.clone(), [route]));
+        let caller = Caller::new(settings, 0, random.random());
+        Self { caller, origin, link, replicas, is_cut_off: false }
+    }
+}
+
 impl Host {
     fn new(settings: Settings, random: &mut StdRng) -> Self {
         let (workers, link) =
@@ -104,12 +114,7 @@ impl World {
     pub(crate) fn new(seed: u64, settings: Settings, clients: usize) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let client = |index| {
-            let link = Arc::new(Downlink::new(&settings, 0));
-            let origin = Arc::new(Origin::new(&settings, None, link.clone()));
-            let route = Arc::new(Route::new(address(9999), 0, index as u8));
-            let replicas = Arc::new(Replicas::new(origin.clone(), [route]));
-            let caller = Caller::new(settings, 0, random.random());
-            Client { caller, origin, link, replicas, is_cut_off: false }
+            Client::new(settings, index, Arc::new(Downlink::new(&settings, 0)), &mut random)
         };
         Self {
             clients: (0..clients).map(client).collect(),
@@ -126,6 +131,10 @@ impl World {
             random,
             settings,
         }
+    }
+
+    pub(crate) fn add_client_on(&mut self, link: Arc<Downlink>) {
+        self.clients.push(Client::new(self.settings, self.clients.len(), link, &mut self.random));
     }
 
     /// Sizes under eight bytes are raised to that, to hold the call's number.
