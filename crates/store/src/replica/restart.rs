@@ -243,6 +243,10 @@ impl Replica {
         if !self.majority_with(|peer| peer.present(now).is_some()) {
             return Err(TrustError::Alone);
         }
+        // Starting over would let a script that repeats its command keep the shard stopped.
+        if self.restart.chosen && history == self.promises.history {
+            return Ok(());
+        }
         self.promises.history =
             (history_number(history) + 1) << 32 | u64::from(self.restart.incarnation as u32);
         self.promises.disk = Disk::Whole;
