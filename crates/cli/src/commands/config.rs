@@ -27,19 +27,23 @@ pub(crate) enum Command {
         /// Each server's name, where it takes calls, and its failure domain, such as its rack.
         #[arg(value_name = SERVER_SYNTAX, required = true, value_parser = parse_server)]
         servers: Vec<ServerEntry>,
+        /// How many shards, for good. Give one for each server that the cluster may grow to
+        /// [default: one for each server].
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+        shards: Option<u16>,
     },
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Check { file } => check(&file),
-        Command::Map { file, servers } => {
+        Command::Map { file, servers, shards } => {
             ensure!(
                 !file.exists(),
                 "{} exists, and data may depend on it; name another",
                 file.display()
             );
-            let shards = servers.len();
+            let shards = shards.map_or(servers.len(), usize::from);
             Ok(ShardMap::spread(servers, &[DEFAULT_CACHE], shards).save(&file)?)
         }
     }

@@ -93,7 +93,8 @@ fn read_input() -> Result<Vec<u8>> {
 }
 
 fn answer<T>(outcome: Outcome<T>, on_timeout: &str) -> Result<T> {
-    const ADVICE: &str = "check that the servers are up, and what `/ready` says on each";
+    const ADVICE: &str = "check that the servers are up, and what `/ready` says on each; their \
+        logs say if this is another release, or has another secret";
     match outcome {
         Outcome::Response(Ok(value)) => Ok(value),
         Outcome::Response(Err(error)) => bail!("{}", error.message),

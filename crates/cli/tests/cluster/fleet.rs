@@ -1,5 +1,6 @@
 //! `oncue cluster`, with the map in a file and in etcd.
 
+use std::net::UdpSocket;
 use std::path::Path;
 use std::process::Output;
 
@@ -20,13 +21,15 @@ fn entry(cluster: &Cluster, number: u16) -> String {
 }
 
 fn serve(cluster: &Cluster, number: u16) -> Process {
+    launch(cluster, number).spawn().unwrap()
+}
+
+fn launch(cluster: &Cluster, number: u16) -> Launch {
     let (name, ip) = (format!("s{number}"), cluster.nodes.servers[0].udp.ip());
     Launch::new(ONCUE)
         .args(["serve", "--log-level=warn", "--core-wait-max-ms=5000", "--map", &cluster.map])
         .args(["--name", &name, "--http", &format!("{ip}:{}", 7600 + number), "--data-dir"])
         .args([Path::new(&cluster.map).with_file_name(&name)])
-        .spawn()
-        .unwrap()
 }
 
 fn kill(pid: u32) {
@@ -126,4 +129,35 @@ fn a_dead_servers_shards_are_copied_again_unasked_and_the_map_outlives_a_restart
     drop(added);
     cluster.stop(SIGTERM);
     Cluster::start(folder.path(), &["--etcd"]).connect(1).expect(&request, &reply);
+}
+
+#[test]
+fn a_server_names_the_sender_and_both_versions_when_it_hears_another_wire_format() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cluster, log) = (Cluster::start(folder.path(), &[]), folder.path().join("s3.log"));
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    let _server = launch(&cluster, 3).log_to(&log).spawn().unwrap();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let words = format!("on both hosts from={} theirs=15 ours=", socket.local_addr().unwrap());
+    // Every version starts with its number and a direction.
+    let datagram = [&[15, 1][..], &[0; 200]].concat();
+    wait_until("it says so", || {
+        socket.send_to(&datagram, (cluster.nodes.servers[0].udp.ip(), 7503)).unwrap();
+        std::fs::read_to_string(&log).unwrap().contains(&words)
+    });
+}
+
+#[test]
+fn a_new_map_keeps_racks_apart_and_has_shards_to_grow_into() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("map.toml");
+    let server = |number: u16| format!("s{number}=10.0.0.1:{}@rack{}", 7400 + number, number / 2);
+    let servers: Vec<_> = (0..6).map(server).collect();
+    let words = ["config", "map", "--shards=24", path.to_str().unwrap()].into_iter();
+    printed(oncue(&words.chain(servers.iter().map(String::as_str)).collect::<Vec<_>>()));
+    let map = oncue_cache::ShardMap::load(&path).unwrap();
+    assert_eq!(map.replica_counts(), [12; 6]);
+    for shard in &map.caches[0].shards {
+        assert!((0..3).all(|rack| shard.iter().any(|server| server / 2 == rack)), "{shard:?}");
+    }
 }
