@@ -11,6 +11,7 @@ use clap::Parser;
 use oncue::{AttachConfig, Attachable, Attachment, Binding, Config, Cores, Host, Secret};
 use oncue_cache::{Cache, Server, ServerConfig, ShardMap};
 use oncue_faults::{errand, tenant};
+use oncue_fleet::{MapSource, steward};
 
 #[derive(Parser)]
 struct Arguments {
@@ -37,7 +38,7 @@ enum Role {
     /// An attached service.
     Tenant { name: String, socket: PathBuf, host: SocketAddr, trace: PathBuf },
     /// A server of the store.
-    Store { map: PathBuf, index: usize, data: PathBuf, memory_limit_bytes: u64 },
+    Store { map: PathBuf, name: String, data: PathBuf, memory_limit_bytes: u64 },
     /// A gateway to the map's first cache.
     Gateway { map: PathBuf, listen: SocketAddr, timeout_ms: Option<u64> },
 }
@@ -79,18 +80,23 @@ fn main() -> Result<()> {
                 tenant::service(tenant::LINKED, "/dev/null".as_ref(), (binding.client(), listen))?;
             run(binding.service(linked).start()?)
         }
-        Role::Store { map, index, data, memory_limit_bytes } => {
-            let map = ShardMap::load(&map)?;
-            let entry = map.servers[index].clone();
-            let binding = Host::bind(config(entry.address))?;
-            let config =
-                ServerConfig { memory_limit_bytes, ..ServerConfig::new(map, &entry.name, data) };
+        Role::Store { map, name, data, memory_limit_bytes } => {
+            let source = MapSource::open(&map, Some(&Server::kept_map(&data)))?;
+            let map = ShardMap::clone(&source.latest());
+            let binding = Host::bind(config(map.servers[map.server_index(&name)?].address))?;
+            let config = ServerConfig { memory_limit_bytes, ..ServerConfig::new(map, &name, data) };
             let server = Server::start(config, binding.client())?;
-            run(server.services().into_iter().fold(binding, Binding::service).start()?)
+            let host = server.services().into_iter().fold(binding, Binding::service).start()?;
+            source.follow(move |map| server.follow(map))?;
+            steward::start(source, host.client(), name)?;
+            run(host)
         }
         Role::Gateway { map, listen, timeout_ms } => {
-            let map = ShardMap::load(&map)?;
+            let source = MapSource::open(&map, None)?;
+            let map = source.latest();
             let mut cache = Cache::new(&map, &map.caches[0].name)?;
+            let follower = cache.clone();
+            source.follow(move |map| follower.follow(map))?;
             let mut limits = oncue_gateway::Limits::default();
             if let Some(timeout) = timeout_ms.map(Duration::from_millis) {
                 limits.read_timeout = timeout;

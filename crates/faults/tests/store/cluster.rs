@@ -1,4 +1,4 @@
-//! Three servers and two gateways, as real processes.
+//! Three servers and two gateways, as real processes, and spare servers if shards are to move.
 
 use std::io::BufReader;
 use std::net::{SocketAddr, TcpStream};
@@ -9,22 +9,23 @@ use std::time::Duration;
 
 use futures_lite::future::block_on;
 use oncue::{Config, Host};
-use oncue_cache::{Cache, ReplicaStatus, ServerEntry, ShardMap, admin};
+use oncue_cache::{Cache, ReplicaStatus, ShardMap, admin};
 use oncue_faults::{Nodes, Volume, now_ns};
-use oncue_rig::{Disk, DiskState, Launch, Link, Network, Role};
+use oncue_rig::{Disk, DiskState, Launch, Link, Network, Node, Role};
 
 use crate::doors::Door;
+use crate::fleet::{self, Fleet, Home};
 
 pub(crate) const SERVERS: usize = 3;
 /// Each server leads one while it is well, so every fault strikes a leader and two followers.
 pub(crate) const SHARDS: usize = 3;
-/// The node of the network that holds the clients and the gateways.
+/// Without spares, the node of the network that holds the clients and the gateways.
 pub(crate) const CLIENTS: usize = SERVERS;
 
 /// Long enough that a write is still being retried when there is a new leader, or a restarted one.
 pub(crate) const PATIENT_TIMEOUT: Duration = Duration::from_millis(1000);
 
-const CACHE: &str = "default";
+pub(crate) const CACHE: &str = "default";
 const SERVER_PORT: u16 = 7000;
 /// The first has the default timeouts, and the second is patient.
 const GATEWAY_PORTS: [u16; 2] = [11211, 11212];
@@ -32,6 +33,8 @@ const GATEWAY_PORTS: [u16; 2] = [11211, 11212];
 #[derive(Default)]
 pub(crate) struct Setup {
     pub(crate) is_shaped: bool,
+    /// If set, there are spare servers too, and the map lives there.
+    pub(crate) fleet: Option<Home>,
     pub(crate) has_ballast: bool,
     pub(crate) memory_limit_bytes: Option<u64>,
     pub(crate) volume: Option<fn(std::path::PathBuf) -> Volume>,
@@ -40,33 +43,35 @@ pub(crate) struct Setup {
 pub(crate) struct Cluster {
     pub(crate) host: Host,
     pub(crate) volumes: Vec<Volume>,
+    pub(crate) fleet: Option<Fleet>,
     /// The servers, and then the gateways.
     pub(crate) nodes: Nodes,
     pub(crate) network: Network,
     pub(crate) disks: Vec<Disk>,
     /// A time before each server's present life, and after its last.
-    pub(crate) started_ns: Arc<[AtomicU64; SERVERS]>,
-    map: ShardMap,
+    pub(crate) started_ns: Arc<[AtomicU64]>,
+    /// As it was when the shards last came to rest.
+    pub(crate) map: ShardMap,
 }
 
 impl Cluster {
     pub(crate) fn start(setup: &Setup) -> Self {
-        let roles = [Role::Host; SERVERS + 1];
+        let count = setup.fleet.map_or(SERVERS, |_| fleet::SERVERS);
+        let roles = vec![Role::Host; count + 1];
         let network = if setup.is_shaped {
             Network::shaped(&Link::default(), &roles)
         } else {
             Network::loopback(&roles)
         };
         let (network, mut nodes) = (network.unwrap(), Nodes::default());
-        let (places, home) = (&network.nodes()[..SERVERS], &network.nodes()[CLIENTS]);
-        let entry = |index: usize| {
-            ServerEntry::new(format!("s{index}"), (places[index].ip(), SERVER_PORT).into())
-        };
-        let map = ShardMap::spread((0..SERVERS).map(entry).collect(), &[CACHE], SHARDS);
+        let (places, home) = (&network.nodes()[..count], &network.nodes()[count]);
+        let map = fleet::first_map(places.iter().map(address));
         let map_path = nodes.path("map.toml");
         map.save(&map_path).unwrap();
-        let launch = |role| {
-            Launch::new(env!("CARGO_BIN_EXE_oncue-fault-node")).args([role]).args([&map_path])
+        let fleet = setup.fleet.map(|kind| Fleet::start(kind, &map_path, home));
+        let launch = |role, node: usize| {
+            let file = fleet.as_ref().map_or(map_path.clone(), |fleet| fleet.first_file_for(node));
+            Launch::new(env!("CARGO_BIN_EXE_oncue-fault-node")).args([role]).args([file])
         };
 
         let (mut volumes, mut disks) = (Vec::new(), Vec::new());
@@ -75,25 +80,50 @@ impl Cluster {
             volumes.extend(setup.volume.map(|mount| mount(folder.clone())));
             disks.push(Disk::create(folder.join("data")).unwrap());
             let memory_limit = setup.memory_limit_bytes.unwrap_or(u64::MAX).to_string();
-            let server = launch("store").args([index.to_string()]).args([disks[index].path()]);
+            let server =
+                launch("store", index).args([format!("s{index}")]).args([disks[index].path()]);
             nodes.add(server.args([memory_limit]).on(place));
         }
         for (port, timeout) in GATEWAY_PORTS.into_iter().zip([None, Some(PATIENT_TIMEOUT)]) {
-            let gateway = launch("gateway").args([SocketAddr::new(home.ip(), port).to_string()]);
+            let gateway =
+                launch("gateway", count).args([SocketAddr::new(home.ip(), port).to_string()]);
             nodes
                 .add(gateway.args(timeout.map(|timeout| timeout.as_millis().to_string())).on(home));
         }
         let binding = home.enter(|| Host::bind(Config::new((home.ip(), 0).into()))).unwrap();
         let host = binding.unwrap().start().unwrap();
-        let mut cluster =
-            Self { host, volumes, nodes, network, disks, started_ns: Arc::default(), map };
+        let started_ns = places.iter().map(|_| AtomicU64::default()).collect();
+        let mut cluster = Self { host, volumes, fleet, nodes, network, disks, started_ns, map };
         cluster.await_ready();
         cluster
     }
 
+    /// Where the clients and the gateways are.
+    pub(crate) fn home(&self) -> &Node {
+        self.network.nodes().last().unwrap()
+    }
+
+    pub(crate) fn address(&self, server: usize) -> SocketAddr {
+        address(&self.network.nodes()[server])
+    }
+
+    /// The servers that have replicas.
+    pub(crate) fn holders(&self) -> Vec<usize> {
+        let counts = self.map.servers.iter().zip(self.map.replica_counts());
+        counts.filter(|(_, count)| *count > 0).map(|(server, _)| fleet::number(server)).collect()
+    }
+
+    /// The cache for reads that only `server` can answer, wherever the shards go.
+    pub(crate) fn cache_on(&self, server: usize) -> Cache {
+        let mut map = self.map.clone();
+        map.caches[0].shards.fill(vec![server]);
+        Cache::new(&map, CACHE).unwrap()
+    }
+
     /// The cache, with its reads confined to `server` if there is one.
     pub(crate) fn cache(&self, server: Option<usize>, is_patient: bool) -> Cache {
-        let cache = match server {
+        let index = |server| self.map.server_index(&format!("s{server}")).unwrap();
+        let cache = match server.map(index) {
             Some(server) => Cache::reading_from(&self.map, CACHE, server).unwrap(),
             None => Cache::new(&self.map, CACHE).unwrap(),
         };
@@ -105,7 +135,7 @@ impl Cluster {
     }
 
     pub(crate) fn connect(&mut self, is_patient: bool) -> Door {
-        let (home, mut stream) = (&self.network.nodes()[CLIENTS], None);
+        let (home, mut stream) = (self.network.nodes().last().unwrap(), None);
         self.nodes.wait_until("a gateway listens", || {
             let address = (home.ip(), GATEWAY_PORTS[usize::from(is_patient)]);
             stream = home.enter(|| TcpStream::connect(address)).unwrap().ok();
@@ -126,7 +156,7 @@ impl Cluster {
     ) {
         let client = self.host.client();
         let ask = |&server: &usize| {
-            block_on(admin::status(&client, self.map.servers[server].address)).into_result()
+            block_on(admin::status(&client, address(&self.network.nodes()[server]))).into_result()
         };
         let mut last_heard = LastHeard(Vec::new());
         self.nodes.wait_until(what, || {
@@ -137,13 +167,16 @@ impl Cluster {
     }
 
     pub(crate) fn await_ready(&mut self) {
+        let map = self.map.clone();
+        let first = |shard: usize| &map.servers[map.caches[0].shards[shard][0]].name;
         self.await_status(
-            "every replica is ready, and each server leads its own shard",
-            &[0, 1, 2],
+            "every replica is ready, and each shard is led by its first",
+            &self.holders(),
             |replicas| {
-                let is_first =
-                    |replica: &ReplicaStatus| replica.server == format!("s{}", replica.shard);
-                replicas.iter().all(|replica| replica.ready && replica.leads == is_first(replica))
+                replicas.len() == SHARDS * SERVERS
+                    && replicas
+                        .iter()
+                        .all(|it| it.ready && it.leads == (it.server == *first(it.shard)))
             },
         );
     }
@@ -160,6 +193,10 @@ impl Cluster {
         (0..SERVERS).for_each(|server| self.nodes.process(server).pause());
         (0..SERVERS).for_each(|server| self.nodes.kill(server));
     }
+}
+
+fn address(server: &Node) -> SocketAddr {
+    (server.ip(), SERVER_PORT).into()
 }
 
 /// Shows what the servers last said, if a wait for them fails.

@@ -6,12 +6,15 @@
 mod clients;
 mod cluster;
 mod doors;
+mod fleet;
 mod journal;
 mod trial;
 
 mod faults {
     mod disks;
+    mod etcd;
     mod limits;
+    mod moves;
     mod networks;
     mod processes;
 }

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use crate::clients::{Client, Commons, Step};
 use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but};
 use crate::doors::Door;
+use crate::fleet::{self, Home};
 use crate::journal::{LISTS, REGISTERS, Tally, name};
 
 /// Far beyond the end of any test, unless a wall clock that jumps is believed.
@@ -47,8 +48,10 @@ impl Trial {
                 false,
                 Client::read_latest,
             );
-            trial.add_prober(server);
         }
+        // With its map in a file, a server that is asked for a shard that it never had says so.
+        let probed = if setup.fleet == Some(Home::Etcd) { fleet::SERVERS } else { SERVERS };
+        (0..probed).for_each(|server| trial.add_prober(server));
         if setup.has_ballast {
             trial.add_client(trial.cluster.session(None, true), true, Client::write_ballast);
         }
@@ -78,7 +81,7 @@ impl Trial {
     }
 
     fn add_prober(&mut self, server: usize) {
-        let (cache, caller) = (self.cluster.cache(Some(server), false), self.cluster.host.client());
+        let (cache, caller) = (self.cluster.cache_on(server), self.cluster.host.client());
         let (commons, started_ns) = (self.commons.clone(), self.cluster.started_ns.clone());
         self.repeat(move |random| {
             let newcomer =
@@ -148,7 +151,7 @@ impl Trial {
     pub(crate) fn finish(mut self) {
         self.await_recovery();
         self.crew.finish();
-        for server in 0..SERVERS {
+        for server in self.cluster.holders() {
             let mut client =
                 Client::new(self.cluster.session(Some(server), true), false, &self.commons);
             for key in LISTS.chain(REGISTERS) {
