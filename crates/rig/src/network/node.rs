@@ -6,7 +6,8 @@ use super::counters::{self, Counters};
 use super::namespace;
 use crate::error::{Error, Result};
 
-const NODES_MAX: usize = 250;
+/// Within one /24, and enough for 250 servers and their gateways.
+const NODES_MAX: usize = 252;
 const CROWDS_MAX: usize = 100;
 const CROWD_ADDRESSES_MAX: usize = 65_000;
 
