@@ -91,6 +91,15 @@ impl Replica {
         })
     }
 
+    /// Once an operator has made this log the truth, so is a move in it. Only the two that stay could commit that, and
+    /// one of them may be the very server that is lost.
+    pub(super) fn adopt_move_in_log(&mut self) {
+        let own = self.settings.rank;
+        if let Some(next) = self.roster_in_log().filter(|&next| !self.replaces(Some(next), own)) {
+            self.adopt(next);
+        }
+    }
+
     fn replaces(&self, next: Option<Roster>, rank: usize) -> bool {
         let roster = self.roster();
         next.is_some_and(|next| {

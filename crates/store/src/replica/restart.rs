@@ -256,6 +256,7 @@ impl Replica {
             history_is_saved: false,
             ..Restart::new(self.next_incarnation())
         };
+        self.adopt_move_in_log();
         self.peers = Default::default();
         self.serving.stop_reads();
         self.save_then(AfterFlush::AnnounceHistory);

@@ -239,3 +239,32 @@ fn a_move_waits_for_its_newcomer_and_can_be_called_off() {
     assert_eq!(world.roster, Roster { version: 1, ..Roster::founding(0..3) });
     world.check();
 }
+
+/// At first the move is in the leader's log and cannot be committed. Later the newcomer is not yet trusted.
+#[test]
+fn trusting_the_longest_log_gets_past_a_stayer_that_dies_at_any_moment_of_a_move() {
+    let mut stops = 0;
+    for delay_ms in (0..150).step_by(3) {
+        let (mut world, mut mover, newcomer) = started(delay_ms, 1);
+        mover.tell_all(&mut world);
+        world.run_ms(delay_ms);
+        world.crash(2);
+        world.run_ms(1_500);
+        let statuses = [0, 1, newcomer].map(|index| (world.status(index).unwrap(), index));
+        if statuses.iter().all(|(status, _)| !status.ready) {
+            let members = statuses.iter().filter(|(status, index)| {
+                status.roster.members.contains(&world.servers[*index].member)
+            });
+            let (.., best) =
+                members.map(|(it, at)| (it.last_term, it.last_index, *at)).max().unwrap();
+            let clock = world.clock(best);
+            world.replica(best).trust(clock).unwrap();
+            stops += 1;
+        }
+        world.await_write();
+        world.start(2);
+        mover.await_settled(&mut world);
+        world.check();
+    }
+    assert!((1..50).contains(&stops), "{stops}");
+}
