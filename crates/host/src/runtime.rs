@@ -132,18 +132,19 @@ impl Drop for Runtime {
 fn open_direct(config: &Config, dialer: &Dialer) -> Result<Option<Direct>, Error> {
     let is_wanted = match config.datapath {
         Datapath::Auto => matches!(config.cores, Cores::Pinned(_)),
-        datapath => datapath == Datapath::Direct,
+        datapath => matches!(datapath, Datapath::Direct | Datapath::Xdp | Datapath::XdpSend),
     };
     if !is_wanted {
         return Ok(None);
     }
-    match Direct::open(dialer.address(), config.interface.as_deref(), dialer.callers.len()) {
+    let direct = Direct::open(dialer.address(), config.interface.as_deref(), dialer.callers.len());
+    match direct.and_then(|direct| direct.with_xdp(config.datapath)) {
         Ok(direct) => {
             let interface = direct.interface_name();
             tracing::info!(interface, "on the direct path, which the firewall does not see");
             Ok(Some(direct))
         }
-        Err(error) if config.datapath == Datapath::Direct => Err(Error::Direct(error)),
+        Err(error) if config.datapath != Datapath::Auto => Err(Error::Direct(error)),
         Err(reason) => {
             tracing::info!(%reason, "on plain sockets, since the direct path cannot be had");
             Ok(None)
