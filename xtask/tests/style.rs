@@ -27,10 +27,6 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/host/src/os/datagrams.rs",
     // Memory that the kernel writes datagrams to.
     "crates/host/src/os/ring.rs",
-    // Memory that io_uring reads and writes.
-    "crates/host/src/os/uring.rs",
-    // Memory that AF_XDP reads and writes.
-    "crates/host/src/os/xsk.rs",
     // Child processes and TUN devices, for tests and benchmarks.
     "crates/rig/src/sys.rs",
 ];

@@ -70,17 +70,9 @@ pub enum Datapath {
     Direct,
     /// Plain UDP sockets, which need no privilege.
     Sockets,
-    /// On trial: the same sockets, through an io_uring for each core.
-    Uring,
-    /// On trial: likewise, with one kernel thread that makes all the system calls.
-    UringPolled,
-    /// On trial: AF_XDP both ways. The interface needs 64 queues, and to steer by lane.
-    Xdp,
-    /// On trial: the direct path, but lone datagrams leave through AF_XDP.
-    XdpSend,
 }
 
-oncue_proto::spelled!(Datapath { Auto => "auto", Direct => "direct", Sockets => "sockets", Uring => "uring", UringPolled => "uring-polled", Xdp => "xdp", XdpSend => "xdp-send" });
+oncue_proto::spelled!(Datapath { Auto => "auto", Direct => "direct", Sockets => "sockets" });
 
 /// A host's settings. Start from [`Config::new`].
 #[derive(Clone, Debug)]

@@ -31,7 +31,6 @@ mod stripes;
 pub use crate::core::TASKS_A_SERVICE_MAX;
 pub use config::{Config, Cores, Datapath};
 pub use dialer::{Dialer, Wakeups};
-pub use direct::steer_to_lanes;
 pub use error::Error;
 pub use guest::{Guest, Order, Unfinished, this_core};
 pub use handler::{Handler, Hosted, Poller, Request, Started, panicked};

@@ -132,19 +132,18 @@ impl Drop for Runtime {
 fn open_direct(config: &Config, dialer: &Dialer) -> Result<Option<Direct>, Error> {
     let is_wanted = match config.datapath {
         Datapath::Auto => matches!(config.cores, Cores::Pinned(_)),
-        datapath => matches!(datapath, Datapath::Direct | Datapath::Xdp | Datapath::XdpSend),
+        datapath => datapath == Datapath::Direct,
     };
     if !is_wanted {
         return Ok(None);
     }
-    let direct = Direct::open(dialer.address(), config.interface.as_deref(), dialer.callers.len());
-    match direct.and_then(|direct| direct.with_xdp(config.datapath)) {
+    match Direct::open(dialer.address(), config.interface.as_deref(), dialer.callers.len()) {
         Ok(direct) => {
             let interface = direct.interface_name();
             tracing::info!(interface, "on the direct path, which the firewall does not see");
             Ok(Some(direct))
         }
-        Err(error) if config.datapath != Datapath::Auto => Err(Error::Direct(error)),
+        Err(error) if config.datapath == Datapath::Direct => Err(Error::Direct(error)),
         Err(reason) => {
             tracing::info!(%reason, "on plain sockets, since the direct path cannot be had");
             Ok(None)

@@ -30,8 +30,7 @@ impl Sources<'_> {
     fn descriptors(&self) -> impl Iterator<Item = (usize, BorrowedFd<'_>)> {
         let sockets = self.lanes.iter().map(|lane| lane.socket.as_fd());
         let rings = self.direct.iter().flat_map(|it| &it.rings).map(|ring| ring.map().as_fd());
-        let xdp = self.direct.iter().flat_map(|it| it.xdp_descriptors()).map(AsFd::as_fd);
-        sockets.enumerate().chain(rings.enumerate()).chain(xdp.enumerate())
+        sockets.enumerate().chain(rings.enumerate())
     }
 }
 

@@ -102,7 +102,7 @@ fn jumbo_frames_cross_whole() {
 
 #[test]
 fn a_full_port_and_a_full_socket_count_their_drops() {
-    let link = Link { gbit: 0.001, port_buffer_bytes: 16 * 1024, ..Link::default() };
+    let link = Link { gbit: 0.001, port_buffer_bytes: 16 * 1024, mtu: 1500 };
     let Some(network) = shaped(link, &[Role::Host, Role::Crowd { addresses: 1 }]) else { return };
     let sockets = sockets(&network);
     (0..5000).for_each(|number| send(&sockets[1], &sockets[0], number, 1400));

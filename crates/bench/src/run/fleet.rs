@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
-use oncue::{Datapath, Secret};
+use oncue::Secret;
 use oncue_rig::{Link, Network, Role, Scratch};
 
 use super::Options;
@@ -41,16 +41,6 @@ impl Fleet {
         if options.peer.is_some() {
             network.tune_tcp()?;
         }
-        if options.server_datapath == Some(Datapath::Xdp) {
-            let steering =
-                network.at_port(0, |port| oncue_host::steer_to_lanes(port, plan.size.cores))??;
-            // It ends with the port.
-            std::mem::forget(steering);
-        } else if options.server_datapath == Some(Datapath::XdpSend) {
-            // With one queue the port's shaper lets packets go in bulk, as for the other paths.
-            let mut narrow = std::process::Command::new("ethtool");
-            network.at_port(0, |port| narrow.args(["-L", port, "tx", "1"]).status())??;
-        }
         let seats = || layout.seats.iter().zip(network.nodes());
         let servers = seats().filter(|(seat, _)| seat.holds_replicas);
         let servers: Vec<_> = servers.map(|(_, node)| SocketAddr::new(node.ip(), PORT)).collect();
@@ -75,12 +65,7 @@ impl Fleet {
                 workload: plan.workload.clone(),
                 size: plan.size,
                 slo: options.slo,
-                policies: match options.server_datapath.filter(|_| index == 0) {
-                    Some(datapath) => {
-                        Policies { datapath: datapath.to_string(), ..policies.clone() }
-                    }
-                    None => policies.clone(),
-                },
+                policies: policies.clone(),
                 listen: match role(seat) {
                     Role::Host if visit.is_none() => SocketAddr::new(node.ip(), PORT),
                     _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
@@ -134,7 +119,6 @@ fn network(plan: &Plan, layout: &Layout, options: &Options) -> oncue_rig::Result
         gbit: fleet.link_gbit,
         port_buffer_bytes: fleet.port_buffer_kb << 10,
         mtu: fleet.mtu,
-        is_for_xdp: matches!(options.server_datapath, Some(Datapath::Xdp | Datapath::XdpSend)),
     };
     if options.shape && layout.seats[0].holds_replicas {
         Network::shaped_or_loopback(&link, &roles)

@@ -68,8 +68,6 @@ pub struct Options {
     pub attached: bool,
     /// How datagrams reach the cores.
     pub datapath: Datapath,
-    /// In its place, for a slice's server alone.
-    pub server_datapath: Option<Datapath>,
     /// A command that runs [`crate::node::main`].
     pub node_command: Launch,
     /// The name of a system to measure in oncue's place, on a slice. The command must then run
@@ -127,7 +125,6 @@ impl Options {
             lending,
             attached: false,
             datapath,
-            server_datapath: None,
             node_command,
             peer: None,
         }

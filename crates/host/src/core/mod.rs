@@ -88,7 +88,7 @@ impl<'a> Core<'a> {
             meter: Meter::new(figures, &shared.presences[index].time),
             network: Network::new(),
             cipher: Cipher::new(shared),
-            port: Port::new(shared, figures, index),
+            port: Port::new(shared, figures),
             transmit: Transmit::default(),
             picker: Picker::new(&shared.scheduler, index),
             helping: None,
@@ -107,9 +107,6 @@ impl<'a> Core<'a> {
         let moved_datagrams = self.attend_lanes();
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
         let ran_handler = self.run_until(now + (now - began_at).min(2 * VISIT_MAX));
-        if self.port.flush() {
-            self.meter.lap(Spent::Network);
-        }
         self.review();
         if !moved_datagrams && !ran_handler {
             self.idle();

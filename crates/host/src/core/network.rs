@@ -199,9 +199,8 @@ impl Core<'_> {
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
         self.cipher.seal(&mut self.transmit);
-        let bytes = self.transmit.bytes().len();
-        let result = self.port.send(lane, &mut self.transmit);
-        self.port.watch_backlog(now, lane, bytes);
+        let result = self.port.send(lane, &self.transmit);
+        self.port.watch_backlog(now, lane, self.transmit.bytes().len());
         let Err(error) = result else { return };
         self.figures.send_errors.add(1);
         if now >= self.network.warn_at {

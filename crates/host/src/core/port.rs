@@ -1,16 +1,13 @@
 //! A core's way to the network: the direct path where the host has it, and the lanes' sockets.
 
 use std::io;
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use oncue_proto::{Time, Transmit};
 
 use super::Shared;
 use super::backlog::Backlog;
-use crate::Datapath;
 use crate::direct::FrameSender;
-use crate::os::uring::Uring;
 use crate::os::{self, Batch, Inbox};
 use crate::stats::CoreFigures;
 
@@ -23,23 +20,16 @@ pub(super) struct Port<'a> {
     inbox: Inbox,
     batch: Batch,
     sender: Option<FrameSender>,
-    uring: Option<Uring>,
     ask_socket_at: Time,
     backlog: Backlog,
 }
 
 impl<'a> Port<'a> {
-    pub(super) fn new(shared: &'a Shared, figures: &'a CoreFigures, core: usize) -> Self {
+    pub(super) fn new(shared: &'a Shared, figures: &'a CoreFigures) -> Self {
         let direct = shared.direct.as_ref();
         let sender = direct.and_then(|direct| {
             let warn = |error: &_| tracing::warn!(%error, "a core sends through sockets instead");
-            direct.sender(core).inspect_err(warn).ok()
-        });
-        let datapath = shared.config.datapath;
-        let uring = matches!(datapath, Datapath::Uring | Datapath::UringPolled).then(|| {
-            let sockets: Vec<_> = shared.lanes.iter().map(|lane| lane.socket.as_raw_fd()).collect();
-            let is_polled = datapath == Datapath::UringPolled;
-            Uring::new(&sockets, core % sockets.len(), is_polled).expect("io_uring is allowed")
+            direct.sender().inspect_err(warn).ok()
         });
         Self {
             shared,
@@ -47,7 +37,6 @@ impl<'a> Port<'a> {
             inbox: Inbox::new(),
             batch: Batch::new(),
             sender,
-            uring,
             ask_socket_at: Time::ZERO,
             backlog: Backlog::default(),
         }
@@ -60,9 +49,6 @@ impl<'a> Port<'a> {
 
     /// Reads what is waiting for a lane.
     pub(super) fn receive(&mut self, now: Time, lane: usize, is_home: bool) -> Option<&Batch> {
-        if is_home && let Some(uring) = &mut self.uring {
-            return uring.receive();
-        }
         let direct = self.shared.direct.as_ref();
         if direct.is_none() || !is_home || now >= self.ask_socket_at {
             if self.inbox.receive(&self.shared.lanes[lane].socket, &mut self.batch) {
@@ -88,17 +74,7 @@ impl<'a> Port<'a> {
         }
     }
 
-    /// Starts the sends that were gathered. Returns whether there were any.
-    pub(super) fn flush(&mut self) -> bool {
-        let Some(uring) = &mut self.uring else { return false };
-        self.figures.send_errors.add(uring.take_failed_sends());
-        uring.flush()
-    }
-
-    pub(super) fn send(&mut self, lane: usize, transmit: &mut Transmit) -> io::Result<()> {
-        if self.uring.as_mut().is_some_and(|uring| uring.queue(lane, transmit)) {
-            return Ok(());
-        }
+    pub(super) fn send(&mut self, lane: usize, transmit: &Transmit) -> io::Result<()> {
         if self.sender.as_mut().is_some_and(|sender| sender.send(transmit)) {
             self.figures.direct_sends.add(1);
             return Ok(());

@@ -176,7 +176,6 @@ impl Core<'_> {
     pub(super) fn flush(&mut self) -> bool {
         let sent =
             lanes_in(self.unflushed_lanes).fold(false, |sent, lane| self.drive_server(lane) | sent);
-        let sent = self.port.flush() | sent;
         if sent {
             self.meter.lap(Spent::Network);
         }

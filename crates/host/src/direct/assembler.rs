@@ -108,10 +108,6 @@ impl Assembler {
 
     pub(super) fn exit(&mut self, result: i32) {
         self.compute(0, Operation::Set, result);
-        self.exit_with_result();
-    }
-
-    pub(super) fn exit_with_result(&mut self) {
         self.emit(0x95, 0, 0, 0, 0);
     }
 

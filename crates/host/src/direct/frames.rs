@@ -15,7 +15,6 @@ use zerocopy::{Immutable, IntoBytes};
 use super::interface::{HardwareAddress, Interface};
 use super::next_hops::NextHops;
 use crate::os;
-use crate::os::xsk::Xsk;
 
 const ETHERNET_BYTES: usize = 14;
 const IP_BYTES: usize = 20;
@@ -54,9 +53,6 @@ pub(crate) struct FrameSender {
     next_hops: Cache<Arc<ArcSwap<NextHops>>, Arc<NextHops>>,
     sender: HardwareAddress,
     source: SocketAddrV4,
-    pub(super) xsk: Option<Xsk>,
-    /// Whether `xsk` also takes sends of many datagrams, which it has to cut up itself.
-    pub(super) is_xsk_only: bool,
 }
 
 impl FrameSender {
@@ -70,8 +66,6 @@ impl FrameSender {
             next_hops: Cache::new(next_hops),
             sender: interface.hardware_address,
             source: SocketAddrV4::new(interface.ip, port),
-            xsk: None,
-            is_xsk_only: false,
         })
     }
 
@@ -88,21 +82,11 @@ impl FrameSender {
             _ => self.source,
         };
         let bytes = transmit.bytes();
-        let headers_of = |bytes: &[u8]| Headers {
+        let headers = Headers {
             next_hop,
             sender: self.sender,
             ..Headers::new(source, remote, bytes.len(), transmit.datagram_bytes)
         };
-        if let Some(xsk) = &mut self.xsk
-            && (self.is_xsk_only || bytes.len() <= transmit.datagram_bytes)
-        {
-            for datagram in transmit.datagrams() {
-                xsk.queue([&headers_of(datagram).as_bytes()[size_of::<Offload>()..], datagram]);
-            }
-            xsk.flush();
-            return true;
-        }
-        let headers = headers_of(bytes);
         self.socket.send_vectored(&[IoSlice::new(headers.as_bytes()), IoSlice::new(bytes)]).is_ok()
     }
 }

@@ -16,7 +16,6 @@ mod netlink;
 mod next_hops;
 mod program;
 mod records;
-mod xdp;
 
 use std::io;
 use std::net::{SocketAddr, SocketAddrV4};
@@ -30,10 +29,7 @@ pub(crate) use self::frames::FrameSender;
 use self::interface::Interface;
 use self::netlink::Netlink;
 use self::next_hops::NextHops;
-pub use self::xdp::steer_to_lanes;
-use crate::Datapath;
 use crate::os::ring::Ring;
-use crate::os::xsk::Xsk;
 use crate::os::{Batch, bpf};
 
 /// Twice a port's buffer. What does not fit goes to the lane's socket.
@@ -52,8 +48,6 @@ pub(crate) struct Direct {
     next_hops: Arc<ArcSwap<NextHops>>,
     wake_flags: OwnedFd,
     _attachment: OwnedFd,
-    datapath: Datapath,
-    receivers: Option<xdp::Receivers>,
 }
 
 impl Direct {
@@ -78,30 +72,7 @@ impl Direct {
         let shared = Arc::downgrade(&next_hops);
         let thread = std::thread::Builder::new().name("oncue-routes".into());
         thread.spawn(move || follow_routes(netlink, &shared))?;
-        Ok(Self {
-            rings,
-            interface,
-            listen,
-            next_hops,
-            wake_flags,
-            _attachment,
-            datapath: Datapath::Direct,
-            receivers: None,
-        })
-    }
-
-    /// Hands to AF_XDP the directions that `datapath` asks for.
-    pub(crate) fn with_xdp(mut self, datapath: Datapath) -> io::Result<Self> {
-        if datapath == Datapath::Xdp {
-            let (interface, port) = (self.interface.index, self.listen.port());
-            self.receivers = Some(xdp::Receivers::open(interface, port, self.rings.len())?);
-        }
-        Ok(Self { datapath, ..self })
-    }
-
-    /// One for each lane, or none.
-    pub(crate) fn xdp_descriptors(&self) -> &[OwnedFd] {
-        self.receivers.as_ref().map_or(&[], |receivers| &receivers.descriptors)
+        Ok(Self { rings, interface, listen, next_hops, wake_flags, _attachment })
     }
 
     pub(crate) fn interface_name(&self) -> &str {
@@ -110,21 +81,11 @@ impl Direct {
 
     /// Reads what is waiting in a lane's ring. Returns whether there was anything.
     pub(crate) fn receive(&self, lane: usize, batch: &mut Batch) -> bool {
-        if let Some(receivers) = &self.receivers {
-            return receivers.receive(lane, batch);
-        }
         records::take(&self.rings[lane], batch, self.listen.ip().is_unspecified())
     }
 
-    pub(crate) fn sender(&self, core: usize) -> io::Result<FrameSender> {
-        let mut sender =
-            FrameSender::new(&self.interface, self.listen.port(), Arc::clone(&self.next_hops))?;
-        if matches!(self.datapath, Datapath::Xdp | Datapath::XdpSend) {
-            sender.xsk =
-                Some(Xsk::sender(self.interface.index, xdp::FIRST_SENDING_QUEUE + core as u32)?);
-            sender.is_xsk_only = self.datapath == Datapath::Xdp;
-        }
-        Ok(sender)
+    pub(crate) fn sender(&self) -> io::Result<FrameSender> {
+        FrameSender::new(&self.interface, self.listen.port(), Arc::clone(&self.next_hops))
     }
 
     /// Whether a datagram wakes whoever waits for its ring. That costs its sender an interrupt.

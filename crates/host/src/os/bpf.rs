@@ -14,11 +14,6 @@ const LINK_CREATE: u32 = 28;
 
 const TYPE_ARRAY: u32 = 2;
 const TYPE_ARRAY_OF_MAPS: u32 = 12;
-const TYPE_SOCKET_MAP: u32 = 17;
-const TYPE_XDP: u32 = 6;
-const ATTACH_XDP: u32 = 37;
-const ATTACH_EGRESS: u32 = 47;
-const IN_DRIVER: u32 = 4;
 const TYPE_RING_BUFFER: u32 = 27;
 const TYPE_CLASSIFIER: u32 = 3;
 const ATTACH_INGRESS: u32 = 46;
@@ -50,13 +45,6 @@ pub(crate) fn map_of_maps(maps: &[&OwnedFd]) -> io::Result<OwnedFd> {
     Ok(outer)
 }
 
-/// A map from each index to that one of the AF_XDP `sockets`.
-pub(crate) fn socket_map(sockets: &[OwnedFd]) -> io::Result<OwnedFd> {
-    let map = create_map([TYPE_SOCKET_MAP, 4, 4, sockets.len() as u32, 0, 0])?;
-    (0..).zip(sockets).try_for_each(|(index, socket)| store(&map, index, number(socket)))?;
-    Ok(map)
-}
-
 pub(crate) fn store(map: &OwnedFd, index: u32, word: u32) -> io::Result<()> {
     let attributes = [number(map).into(), address(&index), address(&word), 0];
     // SAFETY: every map made here has keys and values of four bytes, which outlive the call.
@@ -66,30 +54,14 @@ pub(crate) fn store(map: &OwnedFd, index: u32, word: u32) -> io::Result<()> {
 /// Runs `program` on every frame that `interface` receives, until the result is dropped or the
 /// process ends.
 pub(crate) fn attach_to_ingress(program: &[Instruction], interface: u32) -> io::Result<OwnedFd> {
-    attach(program, TYPE_CLASSIFIER, [interface, ATTACH_INGRESS, 0])
-}
-
-pub(crate) fn attach_to_egress(program: &[Instruction], interface: u32) -> io::Result<OwnedFd> {
-    attach(program, TYPE_CLASSIFIER, [interface, ATTACH_EGRESS, 0])
-}
-
-pub(crate) fn attach_to_driver(program: &[Instruction], interface: u32) -> io::Result<OwnedFd> {
-    attach(program, TYPE_XDP, [interface, ATTACH_XDP, IN_DRIVER])
-}
-
-fn attach(
-    program: &[Instruction],
-    kind: u32,
-    [interface, hook, flags]: [u32; 3],
-) -> io::Result<OwnedFd> {
-    let kind_and_length = [kind, program.len() as u32];
+    let kind_and_length = [TYPE_CLASSIFIER, program.len() as u32];
     let attributes: [u64; 3] =
         [zerocopy::transmute!(kind_and_length), address(program), address(c"MIT")];
     // SAFETY: the program has the stated length, the licence ends in a zero, and both outlive the
     // call. Both commands return a new descriptor.
     unsafe {
         let program = OwnedFd::from_raw_fd(command(PROGRAM_LOAD, attributes.as_bytes())?);
-        let attributes = [number(&program), interface, hook, flags];
+        let attributes = [number(&program), interface, ATTACH_INGRESS, 0];
         Ok(OwnedFd::from_raw_fd(command(LINK_CREATE, attributes.as_bytes())?))
     }
 }

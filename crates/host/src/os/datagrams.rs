@@ -16,7 +16,7 @@ const BATCH: usize = oncue_sched::rhythm::RECEIVES_A_READ;
 const SLOT_BYTES: usize = Batch::SLOT_BYTES;
 
 /// Room for a timestamp, a drop count, a segment size and an address, aligned for `cmsghdr`.
-pub(super) type Control = [u64; 16];
+type Control = [u64; 16];
 
 /// What the kernel says about each send in a batch.
 pub(crate) struct Inbox {
@@ -61,47 +61,36 @@ impl Inbox {
         let arrival = Arrival { remote: address(&self.names[slot]), local: None, at: now };
         let mut received =
             Received { arrival, drops: None, range: start..start + bytes, datagram_bytes: bytes };
-        // SAFETY: the kernel has filled the header.
-        unsafe { read_controls(&self.headers[slot].msg_hdr, &mut received, now, wall) };
-        received
-    }
-}
-
-/// # Safety
-/// The header's control buffer must be as the kernel filled it.
-pub(super) unsafe fn read_controls(
-    header: &msghdr,
-    received: &mut Received,
-    now: Time,
-    wall: Duration,
-) {
-    // SAFETY: the kernel has filled the header's control buffer, and the `CMSG` functions stay
-    // inside it. Each message is read as the type that its level and type stand for.
-    unsafe {
-        let mut next = libc::CMSG_FIRSTHDR(header);
-        while let Some(message) = next.as_ref() {
-            match (message.cmsg_level, message.cmsg_type) {
-                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
-                    let stamp: libc::timespec = data(next);
-                    let stamp = Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32);
-                    received.arrival.at = now - wall.saturating_sub(stamp);
+        let header = &self.headers[slot].msg_hdr;
+        // SAFETY: the kernel has filled the header's control buffer, and the `CMSG` functions stay
+        // inside it. Each message is read as the type that its level and type stand for.
+        unsafe {
+            let mut next = libc::CMSG_FIRSTHDR(header);
+            while let Some(message) = next.as_ref() {
+                match (message.cmsg_level, message.cmsg_type) {
+                    (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                        let stamp: libc::timespec = data(next);
+                        let stamp = Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32);
+                        received.arrival.at = now - wall.saturating_sub(stamp);
+                    }
+                    (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => received.drops = Some(data(next)),
+                    (libc::SOL_UDP, libc::UDP_GRO) => {
+                        received.datagram_bytes = data::<c_int>(next) as usize;
+                    }
+                    (libc::SOL_IP, libc::IP_PKTINFO) => {
+                        let octets = data::<in_pktinfo>(next).ipi_addr.s_addr.to_ne_bytes();
+                        received.arrival.local = Some(octets.into());
+                    }
+                    (libc::SOL_IPV6, libc::IPV6_PKTINFO) => {
+                        let octets = data::<in6_pktinfo>(next).ipi6_addr.s6_addr;
+                        received.arrival.local = Some(octets.into());
+                    }
+                    _ => {}
                 }
-                (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => received.drops = Some(data(next)),
-                (libc::SOL_UDP, libc::UDP_GRO) => {
-                    received.datagram_bytes = data::<c_int>(next) as usize;
-                }
-                (libc::SOL_IP, libc::IP_PKTINFO) => {
-                    let octets = data::<in_pktinfo>(next).ipi_addr.s_addr.to_ne_bytes();
-                    received.arrival.local = Some(octets.into());
-                }
-                (libc::SOL_IPV6, libc::IPV6_PKTINFO) => {
-                    let octets = data::<in6_pktinfo>(next).ipi6_addr.s6_addr;
-                    received.arrival.local = Some(octets.into());
-                }
-                _ => {}
+                next = libc::CMSG_NXTHDR(header, next);
             }
-            next = libc::CMSG_NXTHDR(header, next);
         }
+        received
     }
 }
 
@@ -112,7 +101,7 @@ unsafe fn data<T>(message: *const cmsghdr) -> T {
     unsafe { libc::CMSG_DATA(message).cast::<T>().read_unaligned() }
 }
 
-pub(super) fn address(name: &sockaddr_in6) -> SocketAddr {
+fn address(name: &sockaddr_in6) -> SocketAddr {
     let port = u16::from_be(name.sin6_port);
     if c_int::from(name.sin6_family) == libc::AF_INET {
         // An IPv4 address lies where an IPv6 one has its flow label.
@@ -137,52 +126,42 @@ pub(crate) fn send(socket: &Socket, transmit: &Transmit) -> io::Result<()> {
 }
 
 fn send_bytes(socket: &Socket, transmit: &Transmit, bytes: &[u8]) -> io::Result<()> {
-    let mut control = Controls::of(transmit, bytes);
+    let mut control = Controls { buffer: Control::default(), len: 0 };
+    if bytes.len() > transmit.datagram_bytes {
+        control.push(libc::SOL_UDP, libc::UDP_SEGMENT, transmit.datagram_bytes as u16);
+    }
+    match transmit.local {
+        Some(IpAddr::V4(local)) => {
+            let local = libc::in_addr { s_addr: u32::from_ne_bytes(local.octets()) };
+            let info = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: local, ipi_addr: local };
+            control.push(libc::SOL_IP, libc::IP_PKTINFO, info);
+        }
+        Some(IpAddr::V6(local)) => {
+            let ipi6_addr = libc::in6_addr { s6_addr: local.octets() };
+            let info = in6_pktinfo { ipi6_addr, ipi6_ifindex: 0 };
+            control.push(libc::SOL_IPV6, libc::IPV6_PKTINFO, info);
+        }
+        None => {}
+    }
     let remote = SockAddr::from(transmit.remote);
     let mut vector = iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
-    let header = control.header(&remote, &mut vector);
+    // SAFETY: a C structure of integers and pointers, for which zero is a value.
+    let mut header: msghdr = unsafe { mem::zeroed() };
+    (header.msg_name, header.msg_namelen) = (remote.as_ptr().cast_mut().cast(), remote.len());
+    (header.msg_iov, header.msg_iovlen) = (&raw mut vector, 1);
+    header.msg_control = (&raw mut control.buffer).cast();
+    header.msg_controllen = control.len as _;
     // SAFETY: all that the header points to lives until the call returns, and is only read.
     let sent = unsafe { libc::sendmsg(socket.as_raw_fd(), &header, 0) };
     if sent < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
-pub(super) struct Controls {
+struct Controls {
     buffer: Control,
     len: usize,
 }
 
 impl Controls {
-    pub(super) fn of(transmit: &Transmit, bytes: &[u8]) -> Self {
-        let mut control = Controls { buffer: Control::default(), len: 0 };
-        if bytes.len() > transmit.datagram_bytes {
-            control.push(libc::SOL_UDP, libc::UDP_SEGMENT, transmit.datagram_bytes as u16);
-        }
-        match transmit.local {
-            Some(IpAddr::V4(local)) => {
-                let local = libc::in_addr { s_addr: u32::from_ne_bytes(local.octets()) };
-                let info = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: local, ipi_addr: local };
-                control.push(libc::SOL_IP, libc::IP_PKTINFO, info);
-            }
-            Some(IpAddr::V6(local)) => {
-                let ipi6_addr = libc::in6_addr { s6_addr: local.octets() };
-                let info = in6_pktinfo { ipi6_addr, ipi6_ifindex: 0 };
-                control.push(libc::SOL_IPV6, libc::IPV6_PKTINFO, info);
-            }
-            None => {}
-        }
-        control
-    }
-
-    pub(super) fn header(&mut self, remote: &SockAddr, vector: *mut iovec) -> msghdr {
-        // SAFETY: a C structure of integers and pointers, for which zero is a value.
-        let mut header: msghdr = unsafe { mem::zeroed() };
-        (header.msg_name, header.msg_namelen) = (remote.as_ptr().cast_mut().cast(), remote.len());
-        (header.msg_iov, header.msg_iovlen) = (vector, 1);
-        header.msg_control = (&raw mut self.buffer).cast();
-        header.msg_controllen = self.len as _;
-        header
-    }
-
     fn push<T>(&mut self, level: c_int, kind: c_int, value: T) {
         let size = size_of::<T>() as u32;
         // SAFETY: the message is asserted to fit, and `len` is a sum of `CMSG_SPACE`s into a

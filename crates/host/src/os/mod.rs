@@ -7,8 +7,6 @@ mod cpus;
 mod datagrams;
 pub(crate) mod ring;
 mod socket;
-pub(crate) mod uring;
-pub(crate) mod xsk;
 
 use std::time::Duration;
 

@@ -36,14 +36,11 @@ pub struct Link {
     pub port_buffer_bytes: usize,
     /// The largest IP packet.
     pub mtu: usize,
-    /// The first host will go round its own queue. So it gets 64 queues, and what it sends to a
-    /// crowd is held to the rate at the crowd's port.
-    pub is_for_xdp: bool,
 }
 
 impl Default for Link {
     fn default() -> Link {
-        Link { gbit: 10.0, port_buffer_bytes: 512 * 1024, mtu: 1500, is_for_xdp: false }
+        Link { gbit: 10.0, port_buffer_bytes: 512 * 1024, mtu: 1500 }
     }
 }
 
@@ -109,12 +106,6 @@ impl Network {
             Medium::Shaped(_) => None,
             Medium::Loopback { fallback_reason, .. } => fallback_reason.as_deref(),
         }
-    }
-
-    /// Runs `work` in the switch's namespace, with the name of a node's port.
-    pub fn at_port<T: Send>(&self, node: usize, work: impl FnOnce(&str) -> T + Send) -> Result<T> {
-        let Medium::Shaped(switch) = &self.medium else { return Err(Error::NeedsShaping) };
-        namespace::enter(&switch.namespace, || work(&node::port_name(node)))
     }
 
     /// Sets TCP up as a datacenter would. On loopback the settings are the machine's, and stay.

@@ -37,7 +37,7 @@ const SETTINGS: &[(&str, &str)] = &[
 
 #[derive(Debug)]
 pub(super) struct Switch {
-    pub(super) namespace: String,
+    namespace: String,
     port_count: usize,
     mtu: usize,
     faults: Mutex<(Faults, Option<Detour>)>,
@@ -116,11 +116,9 @@ fn build_ports(link: &Link, nodes: &[Node]) -> Result<()> {
     let (mut forwarding, mut shapers) = (String::new(), String::new());
     for node in nodes {
         let (port, address) = (port_name(node.index), hardware_address(node.index));
-        let is_wide = link.is_for_xdp && node.index == 0;
-        let queues = if is_wide { "numtxqueues 64 numrxqueues 64" } else { "" };
         devices += &format!(
-            "link add {port} index {} mtu {mtu} {queues} master switch up \
-             type veth peer name eth0 index 900 mtu {mtu} {queues} address {address} netns {}\n",
+            "link add {port} index {} mtu {mtu} master switch up \
+             type veth peer name eth0 index 900 mtu {mtu} address {address} netns {}\n",
             FIRST_PORT_INDEX + node.index,
             namespace_of(node),
         );
@@ -128,8 +126,6 @@ fn build_ports(link: &Link, nodes: &[Node]) -> Result<()> {
         forwarding += &format!("fdb add {address} dev {port} master static\n");
         if node.role == Role::Host {
             shapers += &shaper(link, &port, link.port_buffer_bytes);
-        } else if link.is_for_xdp {
-            shapers += &shaper(link, &port, HOST_QUEUE_BYTES);
         }
     }
     IP.batch(&devices)?;
@@ -152,7 +148,6 @@ fn build_interface(link: &Link, node: &Node, nodes: &[Node]) -> Result<()> {
     }
     IP.batch(&script)?;
     match node.role {
-        Role::Host if link.is_for_xdp && node.index == 0 => Ok(()),
         Role::Host => TC.batch(&shaper(link, "eth0", HOST_QUEUE_BYTES)),
         Role::Crowd { .. } => Ok(()),
     }

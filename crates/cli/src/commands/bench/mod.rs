@@ -87,9 +87,6 @@ pub(crate) struct Arguments {
     /// How datagrams reach the cores: auto, direct, or plain sockets.
     #[arg(long, default_value_t)]
     datapath: Datapath,
-    /// The same for a slice's server alone; also uring, uring-polled, xdp or xdp-send.
-    #[arg(long)]
-    server_datapath: Option<Datapath>,
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
@@ -154,7 +151,6 @@ impl Arguments {
             lending: self.cores,
             attached: self.attached,
             datapath: self.datapath,
-            server_datapath: self.server_datapath,
             ..self.system.options(rig)?
         })
     }
