@@ -188,3 +188,16 @@ fn draining_the_stewards_passes_their_duty_on_at_once() {
     ["s0", "s1", "s2"].iter().for_each(|name| edits::drain(&mut map, name).unwrap());
     assert_eq!(super::stewards(&map), [3, 4, 5]);
 }
+
+#[test]
+fn among_a_thousand_servers_a_rack_is_swapped_for_a_new_one() {
+    let mut fleet = Fleet::new(1000, 25);
+    for number in (0..1000).step_by(25) {
+        edits::drain(&mut fleet.map, &format!("s{number}")).unwrap();
+        edits::add(&mut fleet.map, &server(1000 + number, 25)).unwrap();
+    }
+    fleet.run(30);
+    let (fewest, most) = fleet.spread();
+    assert!(fewest >= 11 && most <= 13, "{fewest} to {most}");
+    assert_eq!((fleet.held_by("s0"), fleet.held_by("s975")), (0, 0));
+}
