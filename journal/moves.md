@@ -1,0 +1,43 @@
+# Moving a replica
+
+**Problem.** Shards must move under load with every promise kept. The usual answer, Raft's change of membership, assumes
+that a disk is what it was. [Ours does not](restart-rule.md): any server may come back with last week's disk and last
+week's map, and a server that was replaced may come back believing that it is a member.
+
+**Options.** These were weighed by reasoning. Only the last was built.
+
+| | for | against |
+|---|---|---|
+| the map decides, and servers obey | simple | Two servers with different maps form two majorities. The model shows it (`RosterNeedsNoCommit`). etcd would have to be up, and never restored. |
+| add a learner, then joint consensus | three full copies throughout | The restart rule is about exactly three. It would need a second form, and a second model, for four members and two majorities. |
+| the two that stay commit the swap, and the newcomer is a restart with an empty disk | one new rule; filling, trust and saved results use the restart's code | The shard has two working replicas while the newcomer fills. |
+
+[store.md](../docs/store.md#moves) states the rule. The model finds a lost write or two leaders if the leaver may
+acknowledge, if it may vote, or if a roster holds before it is committed.
+
+**What it costs.** Five servers and etcd on loopback, 100 MB of values, `oncue verify` with the default timeouts, and an
+otherwise idle machine. One run of 22 s held a drain (1.0 s), an add (1.3 s) and a restart of all five in turn (2.5 s). It
+saved 51,804 writes and answered 103,622 reads. None failed, and the slowest took 9.5 ms.
+
+**What the tests found.** The first fault tests killed or cut off each part of a move and then let it back, and all passed.
+Then we wrote one in which a stayer never returns, and expected only to record that `oncue shard trust` is needed. It hung
+in one run of four, for two reasons.
+
+1. If the stayer died while the new roster was in the leader's log but not committed, even `trust` did not help. The
+   trusted replica won election after election, but would not count the leaver, and the only server that could commit the
+   entry was the dead one. The simulation had missed it because its dead servers always came back. Now a trusted log's
+   roster holds at once: the operator has said that this log is the truth. A new simulation kills the stayer at each
+   3 ms of a move, and failed before the change.
+2. Each `trust` started over with a new history, so a script that repeated it kept the shard stopped. One run gave the
+   command 906 times. A repeat now does nothing.
+
+Reading the code found a third. A server that had lost its disk while etcd was down knew only its first map, and told
+callers that their map was wrong, instead of sending them to the other two replicas. So did any server in the moment
+between its start and its engine's first turn.
+
+**That the tests can fail.** With the saved results left out of snapshots, `a_retry_gets_its_first_result_*` fails. With the
+third bug put back, the test with etcd down fails.
+
+**Still open.** A planned move should not need an operator after one failure. Two steps would get there. Copy the snapshot
+before the swap, so that the window is a few round trips whatever the shard's size. And let a stayer go on with a newcomer
+that it knows was never trusted, since it then holds every saved write. Both change the rule, so the model comes first.
