@@ -98,6 +98,14 @@ fn metrics_count_the_keys_and_the_calls() {
     );
     assert!(cluster.http(0, "/healthz").starts_with("HTTP/1.0 200"));
 
+    let page = cluster.http(0, "/metrics");
+    let alerts = include_str!("../../../../deploy/alerts.yml");
+    let texts = [alerts, include_str!("../../../../docs/operating.md")].concat();
+    let words = texts.split(|it: char| !it.is_ascii_lowercase() && it != '_');
+    for series in words.filter(|word| word.starts_with("oncue_")) {
+        assert!(page.contains(&format!("\n{series}")), "{series} is documented, but not served");
+    }
+
     if require(Need::Promtool) {
         let page = folder.path().join("metrics");
         std::fs::write(&page, cluster.http(0, "/metrics").split_once("\r\n\r\n").unwrap().1)

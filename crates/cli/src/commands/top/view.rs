@@ -80,7 +80,7 @@ impl View {
         let [top, bottom] =
             Layout::vertical([Length(self.refusals.len() as u16 + 3), Fill(1)]).areas(area);
         let rows = host.services.iter().map(|(name, it)| self.service_row(name, it, host.cores));
-        let title = format!("Services on {} ", selected.name);
+        let title = format!("Services on {}: {} ", selected.name, selected.state);
         Widget::render(table(title, &SERVICE_COLUMNS, rows, area), top, buffer);
 
         let title = "Servers (↑↓ select, q quit) ".into();
@@ -117,9 +117,11 @@ impl View {
 fn server_row(server: &Server) -> Row<'static> {
     let state =
         Cell::new(server.state.clone()).fg(if server.is_well { Color::Green } else { Color::Red });
+    // A narrow terminal has no room for the state.
+    let name = if server.is_well { server.name.clone() } else { format!("! {}", server.name) };
     let Some(host) = &server.rates else {
         let blanks = vec![Cell::new(""); SERVER_COLUMNS.len() - 2];
-        return Row::new(once(server.name.clone().into()).chain(blanks).chain([state]));
+        return Row::new(once(name.red().into()).chain(blanks).chain([state]));
     };
     let rest = [
         number(format!("{:.1}%", 100.0 * host.cores_stalled / host.cores.max(1) as f64)),
@@ -129,7 +131,7 @@ fn server_row(server: &Server) -> Row<'static> {
         number(host.lag_max.to_string()),
         state,
     ];
-    Row::new(load_cells(&server.name, &host.of_all_services(), host.cores).into_iter().chain(rest))
+    Row::new(load_cells(&name, &host.of_all_services(), host.cores).into_iter().chain(rest))
 }
 
 fn load_cells(name: &str, rates: &Rates, cores: usize) -> [Cell<'static>; 5] {

@@ -14,12 +14,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use oncue::Config;
 use oncue_history::Record;
 
 use self::client::{Client, Commons};
 use self::lists::Lists;
-use crate::node::{self, CacheFlags};
+use crate::node::{self, CacheFlags, HostFlags};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -37,10 +36,12 @@ pub(crate) struct Arguments {
     /// Also saves the record, as a line of JSON for each call.
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
+    #[command(flatten)]
+    host: HostFlags,
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let (host, mut cache) = arguments.cache.open(Config::new)?;
+    let (host, mut cache) = arguments.cache.open(|listen| arguments.host.config(listen))?;
     let lists = Lists::create(&cache, &host.client())?;
     if let Some(timeout) = arguments.timeout_ms.map(Duration::from_millis) {
         cache = cache.with_timeouts(timeout, timeout);
