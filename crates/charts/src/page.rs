@@ -89,7 +89,7 @@ fn against_load(runs: &[Run]) -> Result<Markup> {
 
 fn setting(run: &Run) -> String {
     let Run { rig, servers, cores, builders, seconds, seed, .. } = run;
-    let links = if run.shaped { "shaped links" } else { "loopback" };
+    let links = if run.shaped { "shaped links" } else { "unshaped links" };
     let secrecy = if run.encrypted { "encrypted" } else { "not encrypted" };
     let builders = number(*builders as f64);
     format!(

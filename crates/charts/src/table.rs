@@ -12,7 +12,7 @@ const ROWS: &[Row] = &[
     ("system", |run| Some(run.system.clone())),
     ("workload", |run| Some(run.workload.clone())),
     ("rig", |run| Some(format!("{}, {} × {} cores", run.rig, run.servers, run.cores))),
-    ("links", |run| Some(if run.shaped { "shaped" } else { "loopback" }.into())),
+    ("links", |run| Some(if run.shaped { "shaped" } else { "unshaped" }.into())),
     ("encrypted", |run| Some(yes_or_no(run.encrypted))),
     ("limit for a call", |run| Some(duration(run.slo_us))),
     ("capacity", |run| run.capacity.map(|capacity| number(capacity.round()))),

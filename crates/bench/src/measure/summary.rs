@@ -28,7 +28,7 @@ impl Report {
             setting.cores,
             if setting.pinned { "pinned" } else { "shared" },
             setting.builders,
-            if setting.shaped { "shaped links" } else { "loopback" },
+            if setting.shaped { "shaped links" } else { "unshaped links" },
             self.seed,
         )?;
         writeln!(
