@@ -1,10 +1,12 @@
 //! What a host does with datagrams from strangers, and with copies of its friends'.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use oncue::{Config, Host, Outcome, Rotation, Secret, Stats};
-use oncue_testing::wait_until;
+use oncue::{Config, Datapath, Error, Host, Outcome, Rotation, Secret, Stats};
+use oncue_rig::{Link, Network, Role};
+use oncue_testing::{Need, require, wait_until};
+use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::{ECHO, PATIENCE, config, echo, pattern};
 
@@ -90,4 +92,39 @@ async fn hosts_that_are_one_step_apart_in_a_rotation_drop_no_datagram() {
         }
     }
     assert_eq!(hosts.map(|host| host.stats().unauthentic), [0, 0]);
+}
+
+#[test]
+fn on_the_direct_path_noise_draws_nothing_and_impossible_sources_are_dropped() {
+    /// An IP socket whose headers are the sender's own.
+    const RAW: i32 = 255;
+    if !require(Need::Shaping) {
+        return;
+    }
+    let network = Network::shaped(&Link::default(), &[Role::Host; 2]).unwrap();
+    let [here, there] = network.nodes() else { unreachable!() };
+    let (IpAddr::V4(from), IpAddr::V4(to)) = (here.ip(), there.ip()) else { unreachable!() };
+    let config = Config { listen: (to, 0).into(), datapath: Datapath::Direct, ..config() };
+    let host = match there.enter(|| Host::bind(config)?.start()).unwrap() {
+        Err(error @ Error::Direct(_)) => return eprintln!("skipped: {error}"),
+        host => host.unwrap(),
+    };
+    let open = || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::from(RAW)));
+    let forger = here.enter(open).unwrap().unwrap();
+    // All are for one lane, so they are read in order.
+    let send = |source: [u8; 4], payload: &[u8]| {
+        let ip = [[0x45, 0, 0, 0], [0; 4], [64, 17, 0, 0], source, to.octets()];
+        let udp = [9, host.address().port(), 8 + payload.len() as u16, 0].map(u16::to_be_bytes);
+        let packet = [ip.as_flattened(), udp.as_flattened(), payload].concat();
+        forger.send_to(&packet, &SocketAddr::from((to, 0)).into()).unwrap();
+    };
+    for source in [[127, 0, 0, 1], [224, 0, 0, 1], [255; 4], to.octets()] {
+        send(source, &[0; 100]);
+    }
+    [3, 60, 100, 1400].into_iter().for_each(|bytes| send(from.octets(), &vec![0; bytes]));
+    send(from.octets(), &[&[15, 1][..], &[0; 100]].concat());
+
+    wait_until("the last is read", || host.stats().wrong_version == 1);
+    assert!(host.stats().direct_reads > 0);
+    assert_eq!((host.stats().unauthentic, host.stats().sends), (4, 0));
 }
