@@ -4,8 +4,8 @@
 //!
 //! ```text
 //! cargo xtask fuzz gateway_parser --seconds 600      # search; a failing input lands in inputs/
-//! cargo xtask fuzz gateway_parser --keep             # add what reached new code to inputs/
-//! cargo test --package oncue-fuzz                    # run everything in inputs/
+//! cargo xtask fuzz gateway_parser --keep             # save what reached new code in corpus/
+//! cargo test --package oncue-fuzz                    # run everything in both
 //! ```
 //!
 //! To add one, write its module, list it in [`TARGETS`], and put a first input in `inputs/NAME/`.

@@ -22,3 +22,21 @@ fn every_kept_input_passes() {
         }
     });
 }
+
+#[test]
+fn every_corpus_passes() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus");
+    std::thread::scope(|scope| {
+        for (name, target) in TARGETS {
+            let corpus = fs::read_to_string(folder.join(format!("{name}.hex")))
+                .unwrap_or_else(|_| panic!("run `cargo xtask fuzz {name}`, and then with --keep"));
+            scope.spawn(move || {
+                for (number, line) in (1..).zip(corpus.lines()) {
+                    let input = hex::decode(line).unwrap();
+                    let passed = std::panic::catch_unwind(|| target(&input)).is_ok();
+                    assert!(passed, "line {number} of {name}.hex failed; see above");
+                }
+            });
+        }
+    });
+}

@@ -19,7 +19,7 @@ pub(crate) struct Arguments {
     /// How long to search.
     #[arg(long, default_value_t = 600)]
     seconds: u32,
-    /// Do not search, but keep the inputs of earlier searches that reach code which no kept one does.
+    /// Do not search, but save in fuzz/corpus the fewest inputs that reach all that searches have.
     #[arg(long)]
     keep: bool,
     /// Passed to libFuzzer, such as `-- -fork=4 -max_len=512`.
@@ -32,7 +32,8 @@ pub(crate) fn run(Arguments { target, seconds, keep, libfuzzer }: Arguments) -> 
     let kept = format!("fuzz/inputs/{target}/");
     ensure!(Path::new(&kept).is_dir(), "there is no {kept}; name one of the folders beside it");
     let found = format!("target/fuzz/found/{target}/");
-    fs::create_dir_all(&found)?;
+    let (corpus, chosen) = (format!("fuzz/corpus/{target}.hex"), tempfile::tempdir()?);
+    unpack(&corpus, &found)?;
 
     let mut cargo = crate::cargo();
     // Naming the machine keeps the flags away from build scripts, which cannot link with them.
@@ -41,7 +42,8 @@ pub(crate) fn run(Arguments { target, seconds, keep, libfuzzer }: Arguments) -> 
     cargo.env("RUSTFLAGS", COVERAGE_FLAGS).env("ONCUE_FUZZ_TARGET", &target);
     cargo.env("CARGO_INCREMENTAL", "0").env("CARGO_PROFILE_DEV_CODEGEN_UNITS", "1");
     if keep {
-        cargo.args(["-set_cover_merge=1", "-use_counters=0"]).args(libfuzzer).args([&kept, &found]);
+        cargo.args(["-set_cover_merge=1", "-use_counters=0"]).args(libfuzzer);
+        cargo.arg(chosen.path()).arg(&found);
     } else {
         let dictionary = format!("fuzz/dictionaries/{target}.txt");
         cargo.args(Path::new(&dictionary).exists().then(|| format!("-dict={dictionary}")));
@@ -51,5 +53,21 @@ pub(crate) fn run(Arguments { target, seconds, keep, libfuzzer }: Arguments) -> 
     }
     let passed = cargo.status().context("cannot run cargo")?.success();
     ensure!(passed, "see above; a failing input is now in {kept}, where the tests will run it");
+    if keep { pack(chosen.path(), &corpus) } else { Ok(()) }
+}
+
+/// A corpus has an input on each line, since thousands of tiny files would swamp the repository.
+fn pack(folder: &Path, corpus: &str) -> Result<()> {
+    let lines = fs::read_dir(folder)?.map(|file| Ok(hex::encode(fs::read(file?.path())?) + "\n"));
+    let mut lines = lines.collect::<Result<Vec<_>>>()?;
+    lines.sort();
+    Ok(fs::write(corpus, lines.concat())?)
+}
+
+fn unpack(corpus: &str, folder: &str) -> Result<()> {
+    fs::create_dir_all(folder)?;
+    for (number, line) in fs::read_to_string(corpus).unwrap_or_default().lines().enumerate() {
+        fs::write(format!("{folder}line-{number}"), hex::decode(line)?)?;
+    }
     Ok(())
 }

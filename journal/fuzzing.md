@@ -1,0 +1,56 @@
+# Fuzzing what reads bytes from outside
+
+**Problem.** Random bytes never pass a tag or a checksum, so a plain fuzzer tests only the rejection.
+
+**Choice.** The protocol's targets start behind the encryption, and build datagrams that decode. The disk's targets write a sound
+file and harm it. Each checks promises, and not only that nothing panics. They use libFuzzer on the stable compiler, with
+overflow checks and no sanitizer, since all but the cipher and the log library is safe code.
+
+## Runs
+
+`cargo xtask fuzz NAME`, from one or two inputs written by hand, on a shared machine. So the time is CPU time.
+
+| target | CPU seconds | inputs tried | edges | found |
+|---|---|---|---|---|
+| `packet` | 611 | 13,234,524 | 1,430 | nothing |
+| `protocol` | 611 | 1,650,350 | 2,073 | nothing |
+| `gateway_parser` | 611 | 7,306,010 | 547 | nothing |
+| `gateway_limits` | 611 | 300,558 | 546 | nothing |
+| `store_messages` | 610 | 20,984,176 | 3,009 | nothing |
+| `snapshot_reader` | 610 | 37,079,939 | 1,447 | nothing |
+| `log_reader`, four processes | 299 | 170,731 | about 2,450 | the two things below |
+| the same once mended, five processes | 654 | 341,871 | 2,491 | nothing |
+
+`log_reader` mostly waits for the library's threads, which is why it ran several times over. `fuzz/corpus` keeps the inputs that
+reached new code, and the tests run them.
+
+**One flipped bit stopped a server for good.** The log library's checksums leave out the byte that says whether a batch is
+compressed. It reports the failed decompression as an error of no particular kind, which we took for a failing system and not for
+corruption. So the server would have refused to start, where it should have been repaired from the others. The input is
+`fuzz/inputs/log_reader/marked_as_compressed`. Before it fails, the library also reserves up to 4 GiB, which it hardly touches.
+
+**The fuzzer was fooling itself.** Its output showed 140 caught panics. The library keeps each thread's last block by its place in
+the file, whichever log that was from, so a run could read the run before. That passed for corruption, which the target forgives.
+It now reads on a new thread, and the panics are gone. A server loads each shard on a new thread already.
+
+## Can they find anything?
+
+One bug was planted for each, and the search started from the hand-written inputs, for up to 100 seconds.
+
+| target | planted | inputs until found |
+|---|---|---|
+| `packet` | a `Data` frame's length is believed | 428 |
+| `protocol` | a `Reset` goes out under the old incarnation, and repeats a nonce | 443 |
+| `gateway_parser` | keys of up to 260 bytes pass | 497,460 |
+| `gateway_limits` | the same | 4,234 |
+| `snapshot_reader` | only the first chunk's checksum is checked | 202,585 |
+| `log_reader` | a header's alignment is believed | 932 |
+| `store_messages` | a time to live is added without saturating | **missed** in 1,938,258 |
+
+The last needs a sum of two decoded numbers to fall within a few thousand of 2⁶⁴, and no comparison leads there.
+
+## Not covered
+
+Raft's messages are fuzzed only as far as their decoding. No fuzzer found the flaws in
+[what a recording can do](encryption.md#what-a-second-reading-found), nor that a client could ask a shard to remember it for
+ever. Reading did: no target states those promises.
