@@ -4,7 +4,7 @@
 
 **Choice.** The protocol's targets start behind the encryption, and build datagrams that decode. The disk's targets write a sound
 file and harm it. Each checks promises, and not only that nothing panics. They use libFuzzer on the stable compiler, with
-overflow checks and no sanitizer, since all but the cipher and the log library is safe code.
+overflow checks and no sanitizer, since our own code there has no `unsafe`.
 
 ## Runs
 
@@ -47,7 +47,7 @@ One bug was planted for each, and the search started from the hand-written input
 | `log_reader` | a header's alignment is believed | 932 |
 | `store_messages` | a time to live is added without saturating | **missed** in 1,938,258 |
 
-The last needs a sum of two decoded numbers to fall within a few thousand of 2⁶⁴, and no comparison leads there.
+The last needs a sum of two decoded numbers to fall within a few thousand of 2⁶⁴.
 
 ## Not covered
 
