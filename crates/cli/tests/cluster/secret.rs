@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use nix::sys::signal::Signal;
+use oncue_proto::{Keys, frame_table};
 use oncue_rig::Scratch;
 use oncue_testing::wait_until;
 
@@ -66,8 +67,6 @@ fn a_secret_that_is_open_missing_or_damaged_is_refused() {
 /// A first contact is all that a server takes from a recording.
 #[test]
 fn a_first_contact_between_servers_carries_no_replication() {
-    /// A header, a `Floor`, a `Ping` and a trailer.
-    const PING_BYTES: usize = 44 + 9 + 1 + 16;
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
     cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::SIGKILL));
@@ -76,7 +75,26 @@ fn a_first_contact_between_servers_carries_no_replication() {
     let tap = UdpSocket::bind(cluster.nodes.servers[1].udp).unwrap();
     tap.set_read_timeout(Some(std::time::Duration::from_secs(120))).unwrap();
     let _server = respawn(&cluster.nodes.servers[0].command);
+    let secret = fs::read_to_string(folder.path().join("secret")).unwrap();
+    let key = hex::FromHex::from_hex(secret.lines().last().unwrap()).unwrap();
+    let (keys, mut sealed, mut room) = (Keys::new(&[key]).unwrap(), [0; 2000], Vec::new());
     for _ in 0..10 {
-        assert!(tap.recv(&mut [0; 2000]).unwrap() <= PING_BYTES);
+        let (bytes, names) = (tap.recv(&mut sealed).unwrap(), tap.local_addr().into_iter());
+        let (_, clear) = keys.open(&sealed[..bytes], names, &mut room).unwrap();
+        for name in frame_names(clear) {
+            assert!(["Floor", "Cancel", "Ping"].contains(&name), "it has a {name}");
+        }
     }
+}
+
+/// Right up to the first `Data`.
+fn frame_names(datagram: &[u8]) -> impl Iterator<Item = &'static str> {
+    let (header_bytes, trailer_bytes) = (44, 16);
+    let mut rest = &datagram[header_bytes..datagram.len() - trailer_bytes];
+    std::iter::from_fn(move || {
+        let tag = *rest.first()?;
+        let (_, name, bytes) = *frame_table().iter().find(|frame| frame.0 == tag)?;
+        rest = &rest[bytes..];
+        Some(name)
+    })
 }

@@ -129,6 +129,8 @@ async fn a_write_is_not_run_again_by_a_restarted_server() {
 
     let listen = server.address();
     drop(server);
+    // A child of another test holds a copy of each socket until it has started its program.
+    wait_until("the port is free", || std::net::UdpSocket::bind(listen).is_ok());
     let _server = Host::bind(Config { listen, ..config() }).unwrap().service(service()).start();
     assert_eq!(write.await, Outcome::Timeout);
     assert_eq!(client.call(&shard, HANG, false).await, Outcome::Response(Ok(())));

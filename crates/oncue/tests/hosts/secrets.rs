@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use oncue::{Config, Datapath, Error, Host, Outcome, Rotation, Secret, Stats};
+use oncue::{Config, Datapath, Host, Outcome, Rotation, Secret, Stats};
 use oncue_rig::{Link, Network, Role};
 use oncue_testing::{Need, require, wait_until};
 use socket2::{Domain, Protocol, Socket, Type};
@@ -98,17 +98,14 @@ async fn hosts_that_are_one_step_apart_in_a_rotation_drop_no_datagram() {
 fn on_the_direct_path_noise_draws_nothing_and_impossible_sources_are_dropped() {
     /// An IP socket whose headers are the sender's own.
     const RAW: i32 = 255;
-    if !require(Need::Shaping) {
+    if !require(Need::DirectPath) {
         return;
     }
     let network = Network::shaped(&Link::default(), &[Role::Host; 2]).unwrap();
     let [here, there] = network.nodes() else { unreachable!() };
     let (IpAddr::V4(from), IpAddr::V4(to)) = (here.ip(), there.ip()) else { unreachable!() };
     let config = Config { listen: (to, 0).into(), datapath: Datapath::Direct, ..config() };
-    let host = match there.enter(|| Host::bind(config)?.start()).unwrap() {
-        Err(error @ Error::Direct(_)) => return eprintln!("skipped: {error}"),
-        host => host.unwrap(),
-    };
+    let host = there.enter(|| start(config)).unwrap();
     let open = || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::from(RAW)));
     let forger = here.enter(open).unwrap().unwrap();
     // All are for one lane, so they are read in order.
