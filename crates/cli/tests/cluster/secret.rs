@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use nix::sys::signal::Signal;
-use oncue_proto::{Keys, frame_table};
+use oncue_proto::{Keys, MethodId};
 use oncue_rig::Scratch;
 use oncue_testing::wait_until;
 
@@ -78,23 +78,11 @@ fn a_first_contact_between_servers_carries_no_replication() {
     let secret = fs::read_to_string(folder.path().join("secret")).unwrap();
     let key = hex::FromHex::from_hex(secret.lines().last().unwrap()).unwrap();
     let (keys, mut sealed, mut room) = (Keys::new(&[key]).unwrap(), [0; 2000], Vec::new());
-    for _ in 0..10 {
+    let replicate = MethodId::new("store", "replicate");
+    let replicate = [replicate.service, replicate.method].map(u32::to_le_bytes).concat();
+    for _ in 0..50 {
         let (bytes, names) = (tap.recv(&mut sealed).unwrap(), tap.local_addr().into_iter());
         let (_, clear) = keys.open(&sealed[..bytes], names, &mut room).unwrap();
-        for name in frame_names(clear) {
-            assert!(["Floor", "Cancel", "Ping"].contains(&name), "it has a {name}");
-        }
+        assert!(!clear.windows(8).any(|window| window == replicate));
     }
-}
-
-/// Right up to the first `Data`.
-fn frame_names(datagram: &[u8]) -> impl Iterator<Item = &'static str> {
-    let (header_bytes, trailer_bytes) = (44, 16);
-    let mut rest = &datagram[header_bytes..datagram.len() - trailer_bytes];
-    std::iter::from_fn(move || {
-        let tag = *rest.first()?;
-        let (_, name, bytes) = *frame_table().iter().find(|frame| frame.0 == tag)?;
-        rest = &rest[bytes..];
-        Some(name)
-    })
 }
