@@ -1,4 +1,4 @@
-//! A test of the host against a process that knows the protocol and keeps none of its rules. Its
+//! Tests of the host against a process that knows the protocol and keeps none of its rules. Its
 //! checksums are right, so what it says gets as far as it can.
 
 use std::net::{SocketAddr, UdpSocket};
@@ -16,7 +16,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::line::{self, Letter};
-use crate::messages::{self, Content, Outgoing, ToHost, ToService, VERSION, Verdict, append};
+use crate::messages::{
+    self, Content, Outgoing, ToHost, ToService, VERSION, Verdict, Welcome, append,
+};
 use crate::os;
 use crate::seat::{Seats, Side};
 
@@ -28,6 +30,33 @@ const TURNS: u32 = 5_000;
 
 static ZEROS: [u8; MESSAGE_BYTES_MAX + 1] = [0; _];
 
+fn tell(socket: &UnixStream, message: &ToHost<'_>) -> Option<()> {
+    Letter::new(message, None).write_to(socket).ok()
+}
+
+fn attach(path: &Path, started_at_ns: u64) -> Option<(UnixStream, Welcome, Seats)> {
+    let socket = UnixStream::connect(path).ok()?;
+    tell(&socket, &ToHost::Hello { version: VERSION, name: "impostor", methods: "\n\x1b[2J" })?;
+    let ToService::Welcome(welcome) = line::read(&socket, &mut Vec::new()).ok()? else {
+        panic!("it has the right to the name");
+    };
+    let seats = Seats::map(&os::receive_file(&socket).ok()?, 1).ok()?;
+    tell(&socket, &ToHost::Ready { started_at_ns })?;
+    Some((socket, welcome, seats))
+}
+
+fn config() -> Config {
+    let config = Config::new("127.0.0.1:0".parse().unwrap());
+    Config { cores: Cores::Floating(1), core_wait_max: PATIENCE, ..config }
+}
+
+fn start_host(path: &Path) -> Host {
+    let attachments = AttachConfig::new(path, [Attachable::new("impostor")]);
+    let neighbour = Service::new("neighbour").handle(ECHO, |_, request| Ok(request));
+    let host = Host::bind(config()).unwrap().service(neighbour);
+    host.attachments(AttachConfig { hang_limit: PATIENCE, ..attachments }).start().unwrap()
+}
+
 struct Impostor {
     random: SmallRng,
     /// What it may call: its host, a socket that never answers, and addresses that cannot be.
@@ -37,16 +66,9 @@ struct Impostor {
 }
 
 impl Impostor {
-    /// Attaches to a host of one core, and takes turns until it is thrown out or tires of it.
+    /// Takes turns until it is thrown out or tires of it.
     fn stay(&mut self, path: &Path) -> Option<()> {
-        let (socket, mut bytes) = (UnixStream::connect(path).ok()?, Vec::new());
-        let tell = |message: &ToHost<'_>| Letter::new(message, None).write_to(&socket).ok();
-        tell(&ToHost::Hello { version: VERSION, name: "impostor", methods: "\n\x1b[2J" })?;
-        let ToService::Welcome(welcome) = line::read(&socket, &mut bytes).ok()? else {
-            panic!("it has the right to the name");
-        };
-        let seats = Seats::map(&os::receive_file(&socket).ok()?, 1).ok()?;
-        tell(&ToHost::Ready { started_at_ns: self.number() })?;
+        let ((socket, welcome, seats), mut bytes) = (attach(path, self.number())?, Vec::new());
         let seat = seats.seat(0);
         for turn in (1..100).map(|turns| welcome.last_turn.wrapping_add(turns)) {
             seat.wait(Side::Worker, turn, Some(Duration::from_millis(10)));
@@ -55,7 +77,7 @@ impl Impostor {
                 self.last_request = incoming.request;
             }
             if self.random.random_bool(0.2) {
-                tell(&self.request())?;
+                tell(&socket, &self.request())?;
             }
             self.write_turn(&mut bytes);
             seat.note_began(Time::from_nanos(self.number()));
@@ -76,9 +98,8 @@ impl Impostor {
             0 => ToHost::Waiting,
             1 => ToHost::Answer(Verdict::Busy),
             2 => ToHost::Answer(Verdict::Nothing),
-            _ => ToHost::Answer(Verdict::Response(self.mostly(Status::Ok, &[Status::Failed]), {
-                self.payload()
-            })),
+            3 => ToHost::Answer(Verdict::Response(Status::Failed, self.payload())),
+            _ => ToHost::Answer(Verdict::Response(Status::Ok, self.payload())),
         };
         append(bytes, &end);
         let length = bytes.len();
@@ -131,13 +152,7 @@ fn nothing_that_a_service_says_harms_its_host_or_its_successor() {
     let folder = tempfile::tempdir().unwrap();
     let (path, seed) = (folder.path().join("socket"), rand::random());
     println!("the seed is {seed}");
-    let config = Config::new("127.0.0.1:0".parse().unwrap());
-    let config = Config { cores: Cores::Floating(1), core_wait_max: PATIENCE, ..config };
-    let attachments = AttachConfig::new(&path, [Attachable::new("impostor")]);
-    let neighbour = Service::new("neighbour").handle(ECHO, |_, request| Ok(request));
-    let host = Host::bind(config.clone()).unwrap().service(neighbour);
-    let host = host.attachments(AttachConfig { hang_limit: PATIENCE, ..attachments });
-    let (host, caller) = (host.start().unwrap(), Host::bind(config).unwrap().start().unwrap());
+    let (host, caller) = (start_host(&path), Host::bind(config()).unwrap().start().unwrap());
     let client = caller.client().with_timeout(PATIENCE);
     let shard = client.shard(&[host.address()]).unwrap();
     let echo = |method| block_on(client.call(&shard, method, b"right"[..].into())).into_result();
@@ -168,4 +183,17 @@ fn nothing_that_a_service_says_harms_its_host_or_its_successor() {
     oncue_testing::wait_until("its successor has attached", || honest.is_attached());
     assert_eq!(echo(WRITE).as_deref(), Ok(&b"right"[..]));
     honest.stop();
+}
+
+#[test]
+fn a_service_that_calls_and_never_listens_is_cut_off() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("socket");
+    let (_host, (socket, ..)) = (start_host(&path), attach(&path, 0).unwrap());
+    let content =
+        Content { is_write: false, is_traced: false, deadline_ns: 0, priority: 0, payload: &[] };
+    let (replicas, may_hedge, may_retry) = (Default::default(), false, false);
+    let call = Outgoing { call: 0, replicas, service: 0, method: 0, may_hedge, may_retry, content };
+    let call = ToHost::Call(call);
+    assert!((0..200_000).any(|_| tell(&socket, &call).is_none()));
 }

@@ -97,7 +97,7 @@ pub(crate) fn read<'a, Message: Deserialize<'a>>(
 /// The sending end.
 pub(crate) struct Line {
     socket: UnixStream,
-    /// `None` closes the line.
+    /// `None` closes the line. The letters' charges bound it: see `Tenancy::call`.
     letters: mpsc::Sender<Option<Letter>>,
 }
 
