@@ -14,6 +14,7 @@ overflow checks and no sanitizer, since our own code there has no `unsafe`.
 |---|---|---|---|---|
 | `packet` | 611 | 13,234,524 | 1,430 | nothing |
 | `protocol` | 611 | 1,650,350 | 2,073 | nothing |
+| the same, going on from there | 525 | 1,116,825 | 2,084 | nothing |
 | `gateway_parser` | 611 | 7,306,010 | 547 | nothing |
 | `gateway_limits` | 611 | 300,558 | 546 | nothing |
 | `store_messages` | 610 | 20,984,176 | 3,009 | nothing |

@@ -98,6 +98,11 @@ impl<Engine: Driven> Driver<Engine> {
         self.thread.get().into_iter().for_each(Thread::unpark);
     }
 
+    #[cfg(all(test, shuttle))]
+    pub(super) fn has_had_a_long_turn(&self) -> bool {
+        self.visits_from_ns.load(Relaxed) > 0
+    }
+
     fn take_turn(&self, engine: &mut Engine) -> Time {
         self.has_news.swap(false, SeqCst);
         let started_at = crate::now();

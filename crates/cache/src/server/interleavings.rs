@@ -10,7 +10,6 @@ use oncue_sync::thread::{self, Thread};
 
 use super::driver::{Driven, Driver};
 
-/// Has no timer, so a missed turn is never made up for, and the scheduler reports a deadlock.
 struct News {
     brought: AtomicU64,
     seen: AtomicU64,
@@ -43,6 +42,27 @@ fn all_news_gets_a_turn() {
             }
             is_over.store(true, SeqCst);
             driver.wake_thread();
+        });
+    });
+}
+
+/// The engine's own thread is kept away, since its timer would make up for a missed turn.
+#[test]
+fn visitors_leave_no_news_behind() {
+    schedules(|| {
+        let driver = Driver::new();
+        let news = Arc::new(News { brought: 0.into(), seen: 0.into(), watcher: thread::current() });
+        driver.run(Arc::clone(&news), || {
+            scope(|scope| {
+                for _ in 0..2 {
+                    scope.spawn(|| {
+                        news.brought.fetch_add(1, SeqCst);
+                        driver.visit();
+                    });
+                }
+            });
+            assert!(news.seen.load(SeqCst) == 2 || driver.has_had_a_long_turn());
+            true
         });
     });
 }
