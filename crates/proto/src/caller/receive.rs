@@ -74,6 +74,11 @@ impl<T> Caller<T> {
             }
             // The request was there before the probe was.
             Frame::Running { .. } => attempt.may_be_repaired = false,
+            // Its response is waiting for the server's link, which a hedge would only fill.
+            Frame::Delayed { by, .. } => {
+                let time_left = self.calls[attempt.call].call.deadline - now;
+                attempt.note_progress(now + by.min(time_left / 2));
+            }
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
                 self.note_gap(now, key, start);

@@ -145,8 +145,9 @@ impl Server {
 
     /// Sends a read on to another replica, if it would wait long here.
     fn deflects(&mut self, now: Time, key: usize, target: Target) -> bool {
-        let start_in =
-            self.workers.start_in(target, Commitment::Announced) + self.outflow_wait(now);
+        let link_wait =
+            self.link.uplink.wait(now).max(self.outflow.wait(now, Some(target.service)));
+        let start_in = self.workers.start_in(target, Commitment::Announced) + link_wait;
         let is_long = start_in > self.settings.core_wait_max.mul_f32(MOVE_WAIT_SHARE);
         if !(is_long && self.settings.grants.policy().refuses_early()) {
             return false;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::Server;
-use super::request::Stage;
+use super::request::{Request, Stage};
 use crate::credit::{RECONSIDER_AFTER, UPLINK_LEAD};
 use crate::wire::Reason;
 use crate::{Settings, Time};
@@ -21,21 +21,24 @@ const PACKET_ALLOWANCE: Duration = Duration::from_micros(80);
 /// The same for a service that has nothing waiting, so that a hot key hurts no other service.
 const SERVICE_ALLOWANCE: Duration = Duration::from_micros(60);
 
-/// After this share of the longest wait a read is sent to another replica, if it has one. That is
-/// short of a caller's least patience, so it is not hedged.
-const MOVE_WAIT_SHARE: f32 = 0.4;
+/// Responses of this many packets or more are all equal, so that none of them starves.
+const LARGE_PACKETS: f32 = 4.0;
 
-/// After this share a response makes way for those that can still be in time.
-const STALE_WAIT_SHARE: f32 = 1.2;
+/// After this share of the longest wait a read is sent to another replica, or else its caller is
+/// told to be patient. That is before any caller would hedge.
+const NOTICE_WAIT_SHARE: f32 = 0.4;
 
-/// A read is refused after twice the longest wait, and after this many more like it could have gone.
+/// A refusal breaks a page and a late answer only slows it. So a read waits for this many times the
+/// longest wait, and for as long again as this many like it take on the link.
+const REFUSAL_WAIT_FACTOR: u32 = 4;
 const TURNS_WAITED_MAX: u32 = 16;
 
 /// Where a response's next bytes stand with the link.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Clearance {
     Unasked,
-    Waiting,
+    /// With how much longer it may wait, if its caller is yet to be told.
+    Waiting(Option<Duration>),
     Given,
 }
 
@@ -45,6 +48,7 @@ struct Waiter {
     since: Time,
     /// The longest queue that it may join.
     allowance: Duration,
+    review_at: Time,
 }
 
 /// The responses that wait, oldest first.
@@ -60,8 +64,27 @@ impl Default for Outflow {
 }
 
 impl Outflow {
-    /// Whether a response with `bytes` to go may join a queue of `wait`. If not, it is put in line.
-    pub(super) fn ask(
+    /// Whether what `request` has to send must wait in line, while the link's queue is `wait` long.
+    pub(super) fn holds(
+        &mut self,
+        now: Time,
+        (key, request): (usize, &mut Request),
+        wait: Duration,
+        settings: &Settings,
+    ) -> bool {
+        let service = request.service();
+        let Stage::Answered(answered) = &mut request.stage else { return false };
+        if answered.clearance == Clearance::Unasked {
+            let waiter = (key, service, answered.outbound.unsent_bytes());
+            answered.clearance = self.ask(now, waiter, wait, settings);
+        }
+        if answered.clearance == Clearance::Given {
+            answered.clearance = Clearance::Unasked;
+        }
+        answered.clearance != Clearance::Unasked
+    }
+
+    fn ask(
         &mut self,
         now: Time,
         (key, service, bytes): (usize, Option<usize>, u32),
@@ -74,17 +97,18 @@ impl Outflow {
         if is_idle || is_tiny || !settings.grants.policy().is_scheduled() {
             return Clearance::Given;
         }
-        let packets = bytes as f32 / settings.mtu as f32;
+        let packets = LARGE_PACKETS.min(bytes as f32 / settings.mtu as f32);
         let mut allowance = UPLINK_LEAD + PACKET_ALLOWANCE.div_f32(packets.sqrt());
-        if self.line.iter().all(|waiter| waiter.service != service) {
+        if self.eldest(service).is_none() {
             allowance += SERVICE_ALLOWANCE;
         }
         if wait <= allowance && self.line.iter().all(|waiter| waiter.allowance < allowance) {
             return Clearance::Given;
         }
-        self.line.push(Waiter { key, service, since: now, allowance });
+        let review_at = now + settings.core_wait_max.mul_f32(NOTICE_WAIT_SHARE);
+        self.line.push(Waiter { key, service, since: now, allowance, review_at });
         self.reconsider_at = now;
-        Clearance::Waiting
+        Clearance::Waiting(None)
     }
 
     pub(super) fn leave(&mut self, key: usize) {
@@ -92,33 +116,30 @@ impl Outflow {
         self.line.remove(position.expect("a response that is waiting is in line"));
     }
 
-    /// How long the eldest has waited.
-    pub(super) fn wait(&self, now: Time) -> Duration {
-        self.line.first().map_or(Duration::ZERO, |eldest| now - eldest.since)
+    /// How long a service's responses have been waiting.
+    pub(super) fn wait(&self, now: Time, service: Option<usize>) -> Duration {
+        self.eldest(service).map_or(Duration::ZERO, |eldest| now - eldest.since)
+    }
+
+    fn eldest(&self, service: Option<usize>) -> Option<&Waiter> {
+        self.line.iter().find(|waiter| waiter.service == service)
     }
 }
 
 impl Server {
-    /// How long a response can expect to wait for the link.
-    pub(super) fn outflow_wait(&self, now: Time) -> Duration {
-        self.link.uplink.wait(now).max(self.outflow.wait(now))
-    }
-
     /// Lets one response go, if there is room. The next must first see that one booked.
     pub(super) fn release_response(&mut self, now: Time) {
         if now < self.outflow.reconsider_at {
             return;
         }
-        self.age_responses(now);
+        for place in (0..self.outflow.line.len()).rev() {
+            if now >= self.outflow.line[place].review_at || place >= LINE_MAX {
+                self.review_wait(now, place);
+            }
+        }
         let (wait, line) = (self.link.uplink.wait(now), &self.outflow.line);
-        let has_room = |waiter: &&Waiter| wait <= waiter.allowance;
-        let best = if self.outflow.wait(now) < self.settings.core_wait_max.mul_f32(MOVE_WAIT_SHARE)
-        {
-            line.iter().rev().filter(has_room).max_by_key(|waiter| waiter.allowance)
-        } else {
-            // Not all will be in time. Of equals the newest now goes, so that some are.
-            line.iter().filter(has_room).max_by_key(|waiter| waiter.allowance)
-        };
+        let with_room = line.iter().filter(|waiter| wait <= waiter.allowance);
+        let best = with_room.rev().max_by_key(|waiter| waiter.allowance);
         self.outflow.reconsider_at = match best {
             Some(_) => now,
             None if line.is_empty() => Time::NEVER,
@@ -129,37 +150,27 @@ impl Server {
         }
     }
 
-    fn age_responses(&mut self, now: Time) {
-        for place in (0..self.outflow.line.len()).rev() {
-            let waiter = &mut self.outflow.line[place];
-            let share = (now - waiter.since).div_duration_f32(self.settings.core_wait_max);
-            if share > STALE_WAIT_SHARE {
-                waiter.allowance = UPLINK_LEAD;
-            }
-            if share > MOVE_WAIT_SHARE || place >= LINE_MAX {
-                self.reconsider_wait(now, place);
-            }
-        }
-    }
-
     /// A read changed nothing, so until its first byte has left it can still be turned down.
-    fn reconsider_wait(&mut self, now: Time, place: usize) {
+    fn review_wait(&mut self, now: Time, place: usize) {
         let Waiter { key, since, .. } = self.outflow.line[place];
-        let request = &self.requests[key];
-        let Stage::Answered(answered) = &request.stage else {
-            unreachable!("it has left the line")
-        };
+        let Request { target, is_movable, stage, .. } = &mut self.requests[key];
+        let Stage::Answered(answered) = stage else { unreachable!("it has left the line") };
         let turn = self.settings.transfer_time(answered.body.len() as u32);
-        let refuse_at = since + 2 * self.settings.core_wait_max + TURNS_WAITED_MAX * turn;
-        if answered.outbound.has_begun() || request.target.is_none_or(|it| it.is_write) {
+        let refuse_at =
+            since + REFUSAL_WAIT_FACTOR * self.settings.core_wait_max + TURNS_WAITED_MAX * turn;
+        if answered.outbound.has_begun() || target.is_none_or(|it| it.is_write) {
             self.clear(key);
-        } else if request.is_movable && self.settings.grants.policy().refuses_early() {
+        } else if *is_movable && self.settings.grants.policy().refuses_early() {
             self.counters.deflected += 1;
             self.discard(key, Reason::Deflected);
             self.send(key);
         } else if now >= refuse_at || place >= LINE_MAX {
             self.counters.refused_responses += 1;
             self.refuse(key);
+        } else {
+            answered.clearance = Clearance::Waiting(Some(refuse_at - now));
+            self.outflow.line[place].review_at = refuse_at;
+            self.send(key);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Server;
 use super::outflow::Clearance;
-use super::request::Stage;
+use super::request::{Answered, Stage};
 use super::session::Lookup;
 use crate::message::Piece;
 use crate::wire::{self, Announce, Direction, Frame, Kind, Reason};
@@ -102,7 +102,7 @@ impl Server {
             // It waited here while the answer left. A server that is behind has many of these,
             // and to answer each again would keep it behind.
             Stage::Answered(_) | Stage::Refused(_) if has_crossed => {}
-            Stage::Answered(answered) if answered.clearance == Clearance::Waiting => {
+            Stage::Answered(Answered { clearance: Clearance::Waiting(_), .. }) => {
                 self.pong(self.requests[key].session);
             }
             Stage::Arriving(arriving) => {

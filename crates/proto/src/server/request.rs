@@ -74,6 +74,17 @@ pub(super) struct Answered {
 }
 
 impl Request {
+    pub(super) fn service(&self) -> Option<usize> {
+        self.target.map(|target| target.service)
+    }
+
+    pub(super) fn take_notice_of_delay(&mut self) -> Option<Duration> {
+        match &mut self.stage {
+            Stage::Answered(Answered { clearance: Clearance::Waiting(by), .. }) => by.take(),
+            _ => None,
+        }
+    }
+
     pub(super) fn arriving(&mut self) -> &mut Arriving {
         match &mut self.stage {
             Stage::Arriving(arriving) => arriving,
@@ -142,7 +153,9 @@ impl Server {
                 self.release(key, &mut arriving);
             }
             Stage::Running => self.sessions[request.session].running -= 1,
-            Stage::Answered(it) if it.clearance == Clearance::Waiting => self.outflow.leave(key),
+            Stage::Answered(Answered { clearance: Clearance::Waiting(_), .. }) => {
+                self.outflow.leave(key)
+            }
             Stage::Answered(_) | Stage::Refused(_) => {}
         }
     }

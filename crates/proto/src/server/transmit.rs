@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::floods::Floods;
-use super::outflow::Clearance;
 use super::request::{Request, Stage};
 use super::{Commitment, Drain, Server, Target, Workers};
 use crate::credit::prefix_budget;
@@ -24,21 +23,30 @@ struct Reporter<'a> {
 }
 
 impl Reporter<'_> {
-    fn report(&self, start_in: Duration) -> Report {
+    fn report(&self, start_in: Duration, line_wait: Duration) -> Report {
         let pressure = if self.is_dropping { self.settings.core_wait_max } else { start_in };
+        let wait = start_in.max(self.uplink_wait).max(line_wait);
         Report {
-            start_us: start_in.max(self.uplink_wait).as_micros().try_into().unwrap_or(u16::MAX),
+            start_us: wait.as_micros().try_into().unwrap_or(u16::MAX),
             prefix_bytes: prefix_budget(self.settings, pressure) as u16,
         }
     }
 
-    fn refusal(&self, attempt: u64, reason: Reason, target: Option<Target>) -> Frame {
+    fn refusal(
+        &self,
+        attempt: u64,
+        reason: Reason,
+        target: Option<Target>,
+        line_wait: Duration,
+    ) -> Frame {
         let start_in = |target| self.workers.start_in(target, Commitment::Announced);
         let start_in = target.map(start_in).unwrap_or_default().max(self.uplink_wait);
-        let is_flooded = |it: Target| !it.is_write && self.floods.has(self.now, it.service);
+        let is_stuck = line_wait > self.settings.core_wait_max;
+        let is_flooded =
+            |it: Target| !it.is_write && (is_stuck || self.floods.has(self.now, it.service));
         let stays_away = reason == Reason::Busy && target.is_some_and(is_flooded);
         let retry_after = if stays_away { FLOODED_RETRY_AFTER } else { start_in };
-        Frame::Refuse { attempt, reason, retry_after, report: self.report(start_in) }
+        Frame::Refuse { attempt, reason, retry_after, report: self.report(start_in, line_wait) }
     }
 }
 
@@ -69,7 +77,7 @@ impl Server {
             floods: &self.floods,
             now,
             is_dropping: self.link.is_dropping(now),
-            uplink_wait: self.outflow_wait(now),
+            uplink_wait: self.link.uplink.wait(now),
         };
         let session = &mut self.sessions[key];
         let datagram_bytes = self.settings.datagram_bytes(session.path.0);
@@ -81,32 +89,30 @@ impl Server {
             packer.frame(Frame::Pong {});
         }
         for (attempt, reason) in session.turned_away.drain(..) {
-            packer.frame(reporter.refusal(attempt, reason, None));
+            packer.frame(reporter.refusal(attempt, reason, None, Duration::ZERO));
         }
         while packer.has_room()
             && let Some(attempt) = session.sending.pop_front()
         {
             let Some(key) = session.requests.get(attempt) else { continue };
             let request = &mut self.requests[key];
-            if let Stage::Answered(answered) = &mut request.stage {
-                if answered.clearance == Clearance::Unasked {
-                    let service = request.target.map(|target| target.service);
-                    let waiter = (key, service, answered.outbound.unsent_bytes());
-                    let wait = self.link.uplink.wait(now);
-                    answered.clearance = self.outflow.ask(now, waiter, wait, &self.settings);
+            request.is_sending = false;
+            if self.outflow.holds(now, (key, request), reporter.uplink_wait, &self.settings) {
+                if let Some(by) = request.take_notice_of_delay() {
+                    packer.frame(Frame::Delayed { attempt, by });
                 }
-                if answered.clearance == Clearance::Waiting {
-                    request.is_sending = false;
-                    continue;
-                }
-                answered.clearance = Clearance::Unasked;
-                if let Some(from) = request.timed_from.take() {
-                    self.tallies.count(request.target, |tally| tally.latency.record(now - from));
-                }
+                continue;
+            }
+            if matches!(request.stage, Stage::Answered(_))
+                && let Some(from) = request.timed_from.take()
+            {
+                self.tallies.count(request.target, |tally| tally.latency.record(now - from));
             }
             request.told_at = now;
+            let line_wait = self.outflow.wait(now, request.service());
+            let resends = &mut self.counters.resends;
             request.is_sending =
-                !pack_request(request, &mut packer, &reporter, &mut self.counters.resends);
+                !pack_request(request, &mut packer, (&reporter, line_wait), resends);
             if request.is_sending {
                 session.sending.push_back(attempt);
             }
@@ -123,18 +129,20 @@ impl Server {
 fn pack_request(
     request: &mut Request,
     packer: &mut Packer<'_>,
-    reporter: &Reporter<'_>,
+    (reporter, line_wait): (&Reporter<'_>, Duration),
     resends: &mut u64,
 ) -> bool {
     let Request { attempt, target, start_in, .. } = *request;
     match &mut request.stage {
         Stage::Arriving(arriving) => *resends += arriving.inbound.pack(packer, attempt),
         Stage::Running => packer.frame(Frame::Running { attempt }),
-        Stage::Refused(reason) => packer.frame(reporter.refusal(attempt, *reason, target)),
+        Stage::Refused(reason) => {
+            packer.frame(reporter.refusal(attempt, *reason, target, line_wait))
+        }
         Stage::Answered(answered) => {
             if std::mem::take(&mut answered.owes_reply) {
                 let (status, size) = (answered.status, answered.body.len() as u32);
-                let report = reporter.report(start_in);
+                let report = reporter.report(start_in, line_wait);
                 packer.head(Frame::Reply { attempt, status, size, report }, size);
             }
             return answered.outbound.pack(packer, attempt, &answered.body);

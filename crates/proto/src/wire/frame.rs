@@ -128,6 +128,7 @@ frames! {
     12 => Running { attempt: u64 },
     13 => Leaving {},
     14 => AnnounceTraced { announce: Announce },
+    15 => Delayed { attempt: u64, by: Duration },
 }
 
 impl Frame {
@@ -140,6 +141,7 @@ impl Frame {
             | Self::Resend { attempt, .. }
             | Self::Refuse { attempt, .. }
             | Self::Running { attempt }
+            | Self::Delayed { attempt, .. }
             | Self::Cancel { attempt } => Some(attempt),
             _ => None,
         }
