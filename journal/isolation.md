@@ -19,8 +19,8 @@ The hand-over is counted as handlers' time. Where the SLO gives way:
 
 - `hot-cpu`. Linked held at 1.0 and failed at 1.1, twice each. Attached had 99.99% within 2 ms at 0.94, twice, and failed at 1.0, twice.
   In slow phases it failed at 0.95, and at 0.92 under a profiler. So it keeps between about 85 and 95% of the capacity.
-- `peak`. Attached held at 0.87, twice, and failed at 0.95 and 1.02. Linked failed at 1.02 and 1.2, and held at 1.1, twice each.
-  Short bursts decide these runs, with a fifth of the cores idle, so they do not settle the ratio.
+- `peak`. Attached held at 0.87, twice. At 0.95 and 1.02 both failed, always on `profiles`, which is linked in either way. Yet linked held
+  at 1.1, twice. Short bursts decide these runs, with a fifth of the cores idle, so they do not settle the ratio.
 
 ## Where it goes
 
