@@ -73,6 +73,24 @@ fn an_incast_drops_packets_only_without_grants_or_with_a_full_prefix() {
 }
 
 #[test]
+fn an_overload_is_not_fed_by_retries_hedges_or_probes() {
+    let report = run(&workload("hot-cpu", 3.0, 0.04), &on(3));
+    let counters = &report.servers.builder_counters;
+    assert!(report.calls.refusals > report.calls.offered / 10, "{report}");
+    // A quarter of calls may move, and a twentieth do anything else. Some moves are on credit.
+    let extras = counters["retries"] + counters["hedges"] + counters["probes"];
+    assert!(extras < report.calls.offered * 3 / 10, "{extras} extras in {report}");
+}
+
+#[test]
+fn a_full_page_rate_overflows_no_builders_port() {
+    let mut workload = workload("peak", 1.0, 0.01);
+    // Half as many builders as there should be, so that their pages overlap often.
+    workload.fleet.builders /= 2;
+    assert_eq!(run(&workload, &on(16)).servers.port_drops, 0);
+}
+
+#[test]
 fn servers_can_build_their_own_pages() {
     assert_eq!(run(&workload("colocated", 0.2, 0.02), &on(4)).setting.builders, 0);
 }

@@ -19,6 +19,7 @@ mod transmit;
 mod workers;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -129,6 +130,16 @@ impl Server {
     /// How many callers are remembered.
     pub fn open_sessions(&self) -> usize {
         self.sessions.len()
+    }
+
+    /// The callers that hold credit, of the link or of the workers, and when each was last granted.
+    pub fn creditors(&self) -> impl Iterator<Item = (SocketAddr, Time)> {
+        self.requests.iter().filter_map(|(_, request)| {
+            let Stage::Arriving(arriving) = &request.stage else { return None };
+            let holds = arriving.claim.is_some() || arriving.inbound.holds_credit();
+            let since = arriving.granted_at.max(arriving.announced_at);
+            holds.then(|| (self.sessions[request.session].path.0, since))
+        })
     }
 
     /// The bytes of the requests and responses that are held.

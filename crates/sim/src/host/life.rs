@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use oncue_bench::workload::Fault;
 use oncue_proto::Downlink;
@@ -14,7 +15,7 @@ use super::turns::Core;
 use super::watch::Post;
 use super::{Figures, Host, Process, Surroundings};
 use crate::builder::Builder;
-use crate::hardware::{Clock, Cpu, Port};
+use crate::hardware::{Clock, Cpu, Port, host_of_address};
 use crate::server::Server;
 use crate::world::World;
 
@@ -133,6 +134,14 @@ impl Host {
         self.state == State::Running
             && !self.port.is_cut_off
             && self.server.as_ref().is_none_or(|server| server.is_ready(now))
+    }
+
+    /// The hosts that have held its credit for `time`, on lanes that are not behind with their work.
+    pub(crate) fn creditors(&self, now_ns: u64, time: Duration) -> impl Iterator<Item = usize> {
+        let before = self.clock.read(now_ns) - time;
+        let lanes = self.process.lanes.iter().filter(move |lane| lane.server_due_ns > now_ns);
+        let creditors = lanes.flat_map(|lane| lane.server.creditors());
+        creditors.filter(move |&(_, since)| since < before).map(|(it, _)| host_of_address(it))
     }
 
     /// Whether any bytes of its link or time of its workers are promised to anybody.

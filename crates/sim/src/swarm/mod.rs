@@ -7,8 +7,9 @@ mod nemesis;
 mod scenario;
 
 use std::panic::catch_unwind;
+use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use oncue_bench::measure::Report;
 use oncue_bench::plan::OUTCOME_LIMIT_NS;
 use rand::SeedableRng;
@@ -31,6 +32,9 @@ const CALM_NS: u64 = 200 * MILLISECOND_NS;
 
 /// How long credit may stay held after the last call has ended. Replicas go on calling each other.
 const DRAIN_NS: u64 = 200 * MILLISECOND_NS;
+
+/// How long a sender that is down may keep its credit. Its requests are remembered for far longer.
+const LEASE_MAX: Duration = Duration::from_millis(10);
 
 /// What a seed's run went through, which shows that a swarm is not passing for want of trying.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,6 +74,7 @@ fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
     while simulation.now_ns() < TROUBLE_NS {
         nemesis.act(&mut simulation);
         simulation.run_until(TROUBLE_NS.min(simulation.now_ns() + nemesis.pause_ns()));
+        demand_credit_from_the_dead(&simulation, &nemesis)?;
     }
     let coverage = nemesis.heal_all(&mut simulation);
 
@@ -84,6 +89,18 @@ fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
     check(&report)?;
     let calls = report.calls;
     Ok(Coverage { calls: calls.offered, unanswered: calls.offered - calls.responses, ..coverage })
+}
+
+fn demand_credit_from_the_dead(simulation: &Simulation, nemesis: &Nemesis) -> Result<()> {
+    let (fleet, at_ns) =
+        (&simulation.fleet, simulation.now_ns().saturating_sub(LEASE_MAX.as_nanos() as u64));
+    for (server, host) in fleet.hosts().enumerate() {
+        let mut creditors = host.creditors(fleet.now_ns, LEASE_MAX);
+        if let Some(sender) = creditors.find(|&sender| nemesis.was_struck_by(sender, at_ns)) {
+            bail!("host {sender} is down, and still holds credit of host {server}");
+        }
+    }
+    Ok(())
 }
 
 /// Every host must be seen without credit held at some time after the load.

@@ -2,7 +2,8 @@
 //!
 //! Only the loss of a disk is rationed. Each shard keeps two replicas with all that they saved.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oncue_bench::workload::{Disk, Fault};
 use rand::Rng;
@@ -16,7 +17,8 @@ pub(super) struct Nemesis {
     narrate: fn(std::fmt::Arguments),
     /// The longest between two of its acts.
     pause_max_ns: u64,
-    struck: BTreeSet<usize>,
+    /// With when.
+    struck: BTreeMap<usize, u64>,
     /// Servers that lost their disks, and have not caught up since.
     forgetful: BTreeSet<usize>,
     coverage: Coverage,
@@ -33,6 +35,11 @@ impl Nemesis {
         self.random.random_range(1..self.pause_max_ns)
     }
 
+    /// Whether `host` has been down since `at_ns` or before.
+    pub(super) fn was_struck_by(&self, host: usize, at_ns: u64) -> bool {
+        self.struck.get(&host).is_some_and(|&struck_ns| struck_ns <= at_ns)
+    }
+
     pub(super) fn act(&mut self, simulation: &mut Simulation) {
         let fleet = &simulation.fleet;
         self.forgetful.retain(|&server| !fleet.host(server).is_ready(fleet.now_ns));
@@ -41,7 +48,7 @@ impl Nemesis {
         let choice = self.random.random_range(0..20);
         // Healing is the likelier the more are down, so that a cluster is often just well enough.
         if self.random.random_range(0..4) < self.struck.len() {
-            let host = self.struck.iter().nth(self.random.random_range(0..self.struck.len()));
+            let host = self.struck.keys().nth(self.random.random_range(0..self.struck.len()));
             return self.heal(simulation, *host.expect("it is within the set"));
         }
         match choice {
@@ -60,7 +67,7 @@ impl Nemesis {
     fn lose_disk(&mut self, simulation: &mut Simulation, server: usize) {
         let placement = simulation.fleet.world.placement;
         let is_safe = self.forgetful.iter().all(|&other| !placement.share_a_shard(server, other));
-        if is_safe && !self.struck.contains(&server) {
+        if is_safe && !self.struck.contains_key(&server) {
             let disk = if self.random.random() { Disk::Old } else { Disk::Empty };
             self.strike(simulation, server, Fault::Kill(disk));
             self.forgetful.insert(server);
@@ -69,7 +76,8 @@ impl Nemesis {
     }
 
     fn strike(&mut self, simulation: &mut Simulation, host: usize, fault: Fault) {
-        if self.struck.insert(host) {
+        if let Entry::Vacant(entry) = self.struck.entry(host) {
+            entry.insert(simulation.now_ns());
             (self.narrate)(format_args!(
                 "{:>10} ns: {fault:?} on host {host}",
                 simulation.now_ns()
@@ -86,7 +94,7 @@ impl Nemesis {
     }
 
     pub(super) fn heal_all(mut self, simulation: &mut Simulation) -> Coverage {
-        while let Some(&host) = self.struck.first() {
+        while let Some(&host) = self.struck.keys().next() {
             self.heal(simulation, host);
         }
         self.coverage
