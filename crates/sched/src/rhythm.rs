@@ -36,6 +36,12 @@ pub const SENDS_A_VISIT: usize = 8;
 /// Likewise. It is short enough that a core that is behind is not mistaken for a stalled one.
 pub const VISIT_MAX: Duration = Duration::from_micros(40);
 
+/// How long a core goes on starting handlers after its lanes took `network`. If they got less, a
+/// backlog would be read, and refused, ahead of what has been admitted, until nothing was answered.
+pub fn handlers_span(network: Duration) -> Duration {
+    network.min(2 * VISIT_MAX)
+}
+
 /// How long an answer may wait for others to the same caller. A send costs about a third of this.
 pub const MERGE_WINDOW: Duration = Duration::from_micros(30);
 

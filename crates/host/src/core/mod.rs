@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use oncue_proto::{Time, Transmit};
 use oncue_sched::Picker;
-use oncue_sched::rhythm::VISIT_MAX;
+use oncue_sched::rhythm::handlers_span;
 
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
@@ -106,15 +106,13 @@ impl<'a> Core<'a> {
         let began_at = self.meter.now();
         let moved_datagrams = self.attend_lanes();
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
-        let ran_handler = self.run_until(now + (now - began_at).min(2 * VISIT_MAX));
+        let ran_handler = self.run_until(now + handlers_span(now - began_at));
         self.review();
         if !moved_datagrams && !ran_handler {
             self.idle();
         }
     }
 
-    /// Handlers get as long as the network has had. Otherwise a backlog would be read, and refused,
-    /// ahead of what has been admitted, until nothing was answered at all.
     fn run_until(&mut self, end: Time) -> bool {
         let ran_any = self.run_next();
         while ran_any && self.meter.now() < end && self.run_next() {}

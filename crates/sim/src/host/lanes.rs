@@ -6,7 +6,7 @@ use std::sync::Arc;
 use oncue_proto::{
     Arrival, Call, Caller, Direction, Downlink, Machine, Server, Settings, address_of,
 };
-use oncue_sched::rhythm::{RECEIVES_A_READ, SENDS_A_VISIT};
+use oncue_sched::rhythm::{BUSY_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, VISIT_MAX};
 use oncue_sched::{Queue, Scheduler};
 use rand::Rng;
 
@@ -19,6 +19,14 @@ use crate::hardware::{Packet, address_of_host, host_of_address};
 /// What the kernel allows a socket that asks for 4 MiB, and what it adds to each packet's size.
 const SOCKET_BYTES_MAX: usize = 8 << 20;
 const SOCKET_OVERHEAD_BYTES: usize = 768;
+
+/// One core's stay at one lane.
+#[derive(Clone, Copy)]
+pub(super) struct Visit {
+    lane: usize,
+    began_at_ns: u64,
+    reads: usize,
+}
 
 pub(super) struct Lane {
     /// With those that are still in the switch port, and will come in this order.
@@ -107,19 +115,34 @@ impl Host {
         }
     }
 
-    pub(super) fn read(
-        &mut self,
-        core: usize,
-        index: usize,
-        reads_left: usize,
-        surroundings: &Surroundings,
-    ) -> Spent {
-        let (hardware, now_ns) = (&surroundings.world.options.hardware, self.now_ns);
-        let process = &mut self.process;
-        process.posts[index].attended_at_ns = now_ns;
-        if process.posts[index].ready_at_ns > now_ns {
-            return Spent::Nothing;
+    pub(super) fn attend(&mut self, core: usize, lane: usize) {
+        let post = &mut self.process.posts[lane];
+        post.attended_at_ns = self.now_ns;
+        if post.ready_at_ns <= self.now_ns {
+            let visit = Visit { lane, began_at_ns: self.now_ns, reads: 0 };
+            self.process.cores[core].agenda.push(Step::Read(visit));
         }
+    }
+
+    /// Reads again, or leaves. Another's lane that is still behind goes to whoever looks next.
+    pub(super) fn linger(&mut self, core: usize, visit: Visit, was_full: bool) {
+        let lane = &self.process.lanes[visit.lane];
+        let is_due = lane.server_due_ns.min(lane.caller_due_ns) <= visit.began_at_ns;
+        if !was_full && (visit.lane == core || !is_due) {
+            return;
+        }
+        let has_time = self.now_ns - visit.began_at_ns <= VISIT_MAX.as_nanos() as u64;
+        if visit.reads < READS_A_VISIT && has_time {
+            self.process.cores[core].agenda.push(Step::Read(visit));
+        } else if visit.lane != core {
+            self.process.posts[visit.lane].attended_at_ns =
+                self.now_ns.saturating_sub(BUSY_WATCH.left_for.as_nanos() as u64);
+        }
+    }
+
+    pub(super) fn read(&mut self, core: usize, visit: Visit, surroundings: &Surroundings) -> Spent {
+        let (hardware, now_ns) = (&surroundings.world.options.hardware, self.now_ns);
+        let (process, index) = (&mut self.process, visit.lane);
         let (lane, now) = (&mut process.lanes[index], self.clock.read(now_ns));
         let (mut count, mut work_ns) = (0, 0);
         while count < RECEIVES_A_READ
@@ -141,11 +164,8 @@ impl Host {
         }
         process.refresh(index);
         let state = &mut process.cores[core];
-        match (count, reads_left) {
-            (..RECEIVES_A_READ, _) => {}
-            (_, 1) => state.urgent_lanes |= 1 << index,
-            _ => state.agenda.push(Step::Read { lane: index, reads_left: reads_left - 1 }),
-        }
+        let visit = Visit { reads: visit.reads + 1, ..visit };
+        state.agenda.push(Step::Linger(visit, count == RECEIVES_A_READ));
         state.agenda.extend([Direction::ToCaller, Direction::ToServer].map(|it| drive(index, it)));
         if count == 0 { Spent::Nothing } else { Spent::Transport(work_ns) }
     }
@@ -162,6 +182,7 @@ impl Host {
         if *lane.half(half).1 > self.now_ns {
             return Spent::Nothing;
         }
+        self.process.posts[core].attended_at_ns = self.now_ns;
         if half == Direction::ToCaller {
             lane.mail.drain(..).for_each(|(call, token)| lane.caller.start(now, call, token));
         }

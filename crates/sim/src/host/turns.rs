@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use oncue_proto::{Answer, Call, Claim, Direction, Time};
-use oncue_sched::rhythm::{READS_A_VISIT, REVIEW_EVERY, SAMPLE_EVERY};
+use oncue_sched::rhythm::{REVIEW_EVERY, SAMPLE_EVERY, handlers_span};
 use oncue_sched::{Picker, Presence, Scheduler};
 
+use super::lanes::Visit;
 use super::work::{Ticket, Work};
 use super::{Host, Surroundings, Token};
 use crate::builder::Builder;
@@ -15,10 +16,10 @@ pub(super) enum Step {
     Build,
     /// Hands those to their lanes.
     Submit,
-    Read {
-        lane: usize,
-        reads_left: usize,
-    },
+    Attend(usize),
+    Read(Visit),
+    /// Decides whether to read again, after a read that filled its batch or did not.
+    Linger(Visit, bool),
     /// Steps a lane's server or its caller, while it is due.
     Drive {
         lane: usize,
@@ -27,6 +28,8 @@ pub(super) enum Step {
     },
     /// Stands in for a core that has left its lane.
     Scan,
+    /// Turns from the lanes to the handlers.
+    Serve,
     Pick,
     Start(Work),
     Answer(Ticket, Answer),
@@ -60,8 +63,10 @@ pub(super) struct Core {
     /// Whether its last turn was long, and it has not looked round since.
     pub(super) was_away: bool,
     pub(super) last_service: Option<usize>,
-    pub(super) urgent_lanes: u64,
     pub(super) unflushed_lanes: u64,
+    /// When it turned to the lanes, and until when it may then start handlers.
+    attending_from_ns: u64,
+    serving_until_ns: u64,
     batch: Vec<(Call, Token)>,
     sampled_at_ns: u64,
     sampled_lost_ns: u64,
@@ -80,8 +85,9 @@ impl Core {
             is_serving: false,
             was_away: false,
             last_service: None,
-            urgent_lanes: 0,
             unflushed_lanes: 0,
+            attending_from_ns: 0,
+            serving_until_ns: 0,
             batch: Vec::new(),
             sampled_at_ns: 0,
             sampled_lost_ns: 0,
@@ -99,7 +105,7 @@ impl Host {
         loop {
             let state = &mut self.process.cores[core];
             let Some(step) = state.agenda.pop() else {
-                if state.urgent_lanes | state.unflushed_lanes == 0 && state.helping.is_none() {
+                if state.unflushed_lanes == 0 && state.helping.is_none() {
                     self.process.cores[core].presence.expect_back_at(self.gone_at(core));
                     self.process.posts[core].busy_until_ns = None;
                     return;
@@ -148,11 +154,8 @@ impl Host {
     fn begin_turn(&mut self, core: usize) {
         self.review(core);
         let state = &mut self.process.cores[core];
-        state.had_work = false;
-        state.agenda.extend([Step::Pick, Step::Scan]);
-        let urgent_lanes = std::mem::take(&mut state.urgent_lanes) & !(1 << core);
-        let visit = |lane| Step::Read { lane, reads_left: READS_A_VISIT };
-        state.agenda.extend(lanes_in(urgent_lanes).chain([core]).map(visit));
+        (state.had_work, state.attending_from_ns) = (false, self.now_ns);
+        state.agenda.extend([Step::Serve, Step::Scan, Step::Attend(core)]);
         if self.builder.as_ref().is_some_and(|builder| builder.due_ns() <= self.now_ns) {
             state.agenda.extend([Step::Submit, Step::Build]);
         }
@@ -171,19 +174,28 @@ impl Host {
                 self.calls.append(&mut self.process.cores[core].batch);
                 self.post_calls();
             }
-            Step::Read { lane, reads_left } => {
-                return self.read(core, lane, reads_left, surroundings);
-            }
+            Step::Attend(lane) => self.attend(core, lane),
+            Step::Read(visit) => return self.read(core, visit, surroundings),
+            Step::Linger(visit, was_full) => self.linger(core, visit, was_full),
             Step::Drive { lane, half, sends_left } => {
                 return self.drive(core, (lane, half), sends_left, surroundings);
             }
             Step::Scan => self.look_round(core),
+            Step::Serve => {
+                let state = &mut self.process.cores[core];
+                let span =
+                    handlers_span(Duration::from_nanos(self.now_ns - state.attending_from_ns));
+                state.serving_until_ns = self.now_ns + span.as_nanos() as u64;
+                self.pick(core);
+            }
             Step::Pick => self.pick(core),
             Step::Start(work) => return self.start(core, work, surroundings),
             Step::Answer(ticket, answer) => self.answer(core, ticket, answer),
             Step::Settle { claim, started_at, has_run } => {
                 let took = self.clock.read(self.now_ns) - started_at;
                 self.process.settle(core, claim, took, has_run);
+                let state = &mut self.process.cores[core];
+                state.agenda.extend((self.now_ns < state.serving_until_ns).then_some(Step::Pick));
             }
         }
         Spent::Nothing

@@ -3,7 +3,7 @@
 //! A real core polls. One here sleeps instead, and wakes at the instant at which polling would
 //! have found something.
 
-use oncue_sched::rhythm::{BUSY_WATCH, IDLE_WATCH, READS_A_VISIT};
+use oncue_sched::rhythm::{BUSY_WATCH, IDLE_WATCH};
 use std::time::Duration;
 
 use super::turns::{Core, Step};
@@ -116,7 +116,7 @@ impl Host {
             }
             if is_left && post.ready_at_ns <= now_ns {
                 self.figures.takeovers += 1;
-                return state.agenda.push(Step::Read { lane, reads_left: READS_A_VISIT });
+                return state.agenda.push(Step::Attend(lane));
             }
         }
     }

@@ -117,6 +117,7 @@ impl Host {
         let (target, now) = (work.claim().target, self.clock.read(self.now_ns));
         let state = &mut self.process.cores[core];
         state.is_serving = true;
+        self.process.posts[core].attended_at_ns = self.now_ns;
         let last_service = state.last_service.replace(target.service);
         self.figures.core_moves += u64::from(last_service.is_some_and(|it| it != target.service));
         state.presence.expect_back_at(now + 2 * self.process.scheduler.cost(target));
