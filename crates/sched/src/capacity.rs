@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use oncue_proto::{Commitment, Time};
 
-use crate::{Lending, Scheduler};
+use crate::{Lending, Presence, Scheduler};
 
 /// How far back a service's use of cores is remembered.
 const USAGE_MEMORY: Duration = Duration::from_millis(2);
@@ -23,6 +23,7 @@ pub struct Reviewer {
     reviewed_at: Time,
     usage: Vec<Usage>,
     demands: Vec<f64>,
+    availability: Vec<f64>,
 }
 
 impl Reviewer {
@@ -30,13 +31,28 @@ impl Reviewer {
     pub fn new(scheduler: &Scheduler) -> Self {
         let services = scheduler.shares.len();
         let usage = vec![Usage::default(); services];
-        Self { reviewed_at: Time::ZERO, usage, demands: vec![0.0; services] }
+        let (demands, availability) = (vec![0.0; services], vec![1.0; scheduler.pools.len()]);
+        Self { reviewed_at: Time::ZERO, usage, demands, availability }
     }
 
-    /// `availability` says what share of the time each core has for requests' turns, from 0 to 1: what
-    /// the kernel really gives, less what reading the network takes.
-    pub fn review(&mut self, now: Time, scheduler: &Scheduler, availability: &[f64]) {
+    /// Takes the presence of each core, in order.
+    pub fn review<'a>(
+        &mut self,
+        now: Time,
+        scheduler: &Scheduler,
+        presences: impl Iterator<Item = &'a Presence> + Clone,
+    ) {
+        for (available, presence) in self.availability.iter_mut().zip(presences.clone()) {
+            *available = presence.availability(now);
+        }
+        for service in 0..scheduler.shares.len() {
+            let cores = presences.clone().zip(&self.availability);
+            let gone = cores.filter(|&(_, &available)| available == 0.0);
+            let stuck_ns = gone.map(|(core, _)| i64::from(core.stuck_ns(now, service))).sum();
+            scheduler.ledger.set_stuck(service, stuck_ns);
+        }
         self.measure(now, scheduler);
+        let availability = &self.availability;
         scheduler.capacity.set(availability.iter().sum());
         for service in 0..scheduler.shares.len() {
             let cores = match scheduler.lending {

@@ -35,6 +35,8 @@ struct LaneBook {
 /// For each service: the work announced, the work committed, and the core time used.
 pub(crate) struct Ledger {
     published_ns: [Row<AtomicI64>; 2],
+    /// The part of the committed work that is in the hands of missing cores. No other waits for it.
+    stuck_ns: Row<AtomicI64>,
     lanes: Box<[LaneBook]>,
 }
 
@@ -42,7 +44,8 @@ impl Ledger {
     pub(crate) fn new(services: usize, lanes: usize) -> Self {
         let rows = || [Row::new(services), Row::new(services)];
         let book = |_| LaneBook { held_ns: rows(), shown_ns: rows(), used_ns: Row::new(services) };
-        Self { published_ns: rows(), lanes: (0..lanes).map(book).collect() }
+        let lanes = (0..lanes).map(book).collect();
+        Self { published_ns: rows(), stuck_ns: Row::new(services), lanes }
     }
 
     pub(crate) fn add(&self, lane: usize, service: usize, commitment: Commitment, change_ns: i64) {
@@ -63,7 +66,18 @@ impl Ledger {
     }
 
     pub(crate) fn backlog_ns(&self, service: usize, commitment: Commitment) -> f32 {
-        self.published_ns[commitment as usize].at(service).load(Relaxed).max(0) as f32
+        let stuck_ns = match commitment {
+            Commitment::Announced => 0,
+            Commitment::Committed => self.stuck_ns.at(service).load(Relaxed),
+        };
+        (self.published_ns[commitment as usize].at(service).load(Relaxed) - stuck_ns).max(0) as f32
+    }
+
+    /// Writes only a change, so that every core keeps these in its cache.
+    pub(crate) fn set_stuck(&self, service: usize, stuck_ns: i64) {
+        if self.stuck_ns.at(service).load(Relaxed) != stuck_ns {
+            self.stuck_ns.at(service).store(stuck_ns, Relaxed);
+        }
     }
 
     /// Returns what the lane had used before.

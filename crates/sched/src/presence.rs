@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use oncue_proto::Time;
+use oncue_proto::{Claim, Time};
 
 /// How far back the kernel's view of a core is remembered: a few of its time slices.
 const AVAILABILITY_MEMORY: Duration = Duration::from_millis(10);
@@ -17,11 +17,14 @@ pub struct Presence {
     missed_at_ns: AtomicU64,
     /// The bits of an `f64` from 0 to 1.
     availability: AtomicU64,
+    /// The service and the cost of the claim that it is running, as two halves.
+    running: AtomicU64,
 }
 
 impl Default for Presence {
     fn default() -> Self {
-        Self { missed_at_ns: u64::MAX.into(), availability: 1.0_f64.to_bits().into() }
+        let availability = 1.0_f64.to_bits().into();
+        Self { missed_at_ns: u64::MAX.into(), availability, running: 0.into() }
     }
 }
 
@@ -30,6 +33,23 @@ impl Presence {
     #[inline]
     pub fn expect_back_at(&self, at: Time) {
         self.missed_at_ns.store((at + MISSED_AFTER).as_nanos(), Relaxed);
+    }
+
+    /// Says which claim the core is running, if any.
+    #[inline]
+    pub fn note_running(&self, claim: Option<&Claim>) {
+        let pack = |it: &Claim| (it.target.service as u64) << 32 | it.cost_ns.min(u32::MAX.into());
+        self.running.store(claim.map_or(0, pack), Relaxed);
+    }
+
+    /// The work of `service` that has gone missing with this core.
+    pub(crate) fn stuck_ns(&self, now: Time, service: usize) -> u32 {
+        let running = self.running.load(Relaxed);
+        if self.is_missed(now) && (running >> 32) as usize == service { running as u32 } else { 0 }
+    }
+
+    fn is_missed(&self, now: Time) -> bool {
+        now.as_nanos() > self.missed_at_ns.load(Relaxed)
     }
 
     /// Says that the core's thread `ran` for only part of the time that it was `awake`.
@@ -43,7 +63,6 @@ impl Presence {
 
     /// From 0 to 1. A core that has stalled cannot say so, but it can be missed.
     pub fn availability(&self, now: Time) -> f64 {
-        let is_missed = now.as_nanos() > self.missed_at_ns.load(Relaxed);
-        if is_missed { 0.0 } else { f64::from_bits(self.availability.load(Relaxed)) }
+        if self.is_missed(now) { 0.0 } else { f64::from_bits(self.availability.load(Relaxed)) }
     }
 }

@@ -20,6 +20,12 @@ pub const IDLE_WATCH: Watch =
 pub const BUSY_WATCH: Watch =
     Watch { every: Duration::from_micros(100), left_for: Duration::from_micros(200) };
 
+/// The order in which a core looks at the lanes besides its `home`. It stands in at one a turn, and
+/// goes on after the `last`, or with many cores gone those late in the order would never be reached.
+pub fn other_lanes(home: usize, last: usize, lanes: usize) -> impl Iterator<Item = usize> {
+    (last + 1..lanes).chain(0..=last).filter(move |&lane| lane != home)
+}
+
 /// Moving a request to another core costs a few microseconds of cache misses, so idle cores help
 /// with a queue only once it has not been empty for this long.
 pub const SHARE_QUEUE_AFTER: Duration = Duration::from_micros(50);

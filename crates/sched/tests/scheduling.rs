@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use oncue_proto::{Commitment, MethodId, Target, Time, Workers};
-use oncue_sched::{Lending, MethodSpec, Picker, Queue, Reviewer, Scheduler, ServiceSpec};
+use oncue_sched::{Lending, MethodSpec, Picker, Presence, Queue, Reviewer, Scheduler, ServiceSpec};
 
 const COST: Duration = Duration::from_micros(100);
 
@@ -24,8 +24,13 @@ fn scheduler(lending: Lending) -> (Scheduler, [Target; 2]) {
 
 fn cores_after_review(scheduler: &Scheduler, availability: [f64; 8]) -> Vec<f64> {
     let mut reviewer = Reviewer::new(scheduler);
+    let presences = availability.map(|share| {
+        let (presence, second) = (Presence::default(), Duration::from_secs(1));
+        (0..100).for_each(|_| presence.note_sample(second.mul_f64(share), second));
+        presence
+    });
     for second in [1, 2] {
-        reviewer.review(Time::ZERO + Duration::from_secs(second), scheduler, &availability);
+        reviewer.review(Time::ZERO + Duration::from_secs(second), scheduler, presences.iter());
     }
     scheduler.loads().map(|load| load.cores).collect()
 }
@@ -64,6 +69,22 @@ fn cores_that_the_kernel_takes_away_put_the_start_back() {
         (scheduler.start_in(big, Commitment::Committed).as_secs_f64() * 1e6).round()
     };
     assert_eq!([start_us([1.0; 8]), start_us([0.5; 8])], [200.0, 500.0]);
+}
+
+#[test]
+fn nobody_waits_for_work_that_went_missing_with_its_core() {
+    let (scheduler, [big, _]) = scheduler(Lending::Lent);
+    let presences: [Presence; 8] = Default::default();
+    for presence in &presences[..4] {
+        presence.note_running(Some(&scheduler.claim(0, big, Commitment::Committed)));
+        presence.expect_back_at(Time::ZERO);
+    }
+    let backlog_at = |millis| {
+        let now = Time::ZERO + Duration::from_millis(millis);
+        Reviewer::new(&scheduler).review(now, &scheduler, presences.iter());
+        scheduler.loads().next().unwrap().backlog.div_duration_f64(COST).round()
+    };
+    assert_eq!([0, 1].map(backlog_at), [4.0, 0.0]);
 }
 
 #[test]

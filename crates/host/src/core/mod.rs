@@ -45,6 +45,8 @@ struct Core<'a> {
     helping: Option<usize>,
     /// Whether its last turn was long, and it has not looked round since.
     was_away: bool,
+    /// The lane that it last took over.
+    stood_in_at: usize,
     last_service: Option<usize>,
     /// The guests that this core was taken back from in the middle of a handler.
     owed_guests: Vec<(usize, Unfinished)>,
@@ -93,6 +95,7 @@ impl<'a> Core<'a> {
             picker: Picker::new(&shared.scheduler, index),
             helping: None,
             was_away: false,
+            stood_in_at: index % shared.lanes.len(),
             last_service: None,
             owed_guests: Vec::new(),
             urgent_lanes: 0,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use oncue_proto::{Direction, Ending, Job, Time};
 use oncue_sched::rhythm::{
     BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, VISIT_MAX, Watch,
+    other_lanes,
 };
 
 use super::{Core, lanes_in};
@@ -58,7 +59,7 @@ impl Core<'_> {
     /// Finds another lane that needs help, with its queue or with its socket and timers.
     fn look_round(&mut self, now: Time, watch: Watch) -> bool {
         let lanes = &self.shared.lanes;
-        for index in (self.home + 1..lanes.len()).chain(0..self.home) {
+        for index in other_lanes(self.home, self.stood_in_at, lanes.len()) {
             let is_left = lanes[index].take_over(now, watch.left_for);
             let may_help = (is_left || watch == IDLE_WATCH) && self.helping.is_none();
             if may_help && lanes[index].queue.shared_at() <= now {
@@ -66,6 +67,7 @@ impl Core<'_> {
             }
             if is_left && self.attend(index) {
                 self.figures.takeovers.add(1);
+                self.stood_in_at = index;
                 return true;
             }
         }

@@ -30,7 +30,6 @@ pub(super) struct Presence {
 
 struct Desk {
     reviewer: Reviewer,
-    availability: Vec<f64>,
     counted_at: Time,
     counted_calls: u64,
 }
@@ -43,10 +42,10 @@ pub(super) struct Review {
 }
 
 impl Review {
-    pub(super) fn new(scheduler: &Scheduler, cores: usize) -> Self {
+    pub(super) fn new(scheduler: &Scheduler) -> Self {
         let desk = |_| {
-            let (reviewer, availability) = (Reviewer::new(scheduler), vec![1.0; cores]);
-            Mutex::new(Desk { reviewer, availability, counted_at: Time::ZERO, counted_calls: 0 })
+            let reviewer = Reviewer::new(scheduler);
+            Mutex::new(Desk { reviewer, counted_at: Time::ZERO, counted_calls: 0 })
         };
         let (due_at_ns, loaded_until_ns) = Default::default();
         Self { due_at_ns, loaded_until_ns, desks: std::array::from_fn(desk) }
@@ -67,10 +66,8 @@ impl Core<'_> {
         }
         if let Some(mut desk) = shared.review.desks.iter().find_map(Mutex::try_lock) {
             let desk = &mut *desk;
-            for (available, presence) in desk.availability.iter_mut().zip(&shared.presences) {
-                *available = presence.time.availability(now);
-            }
-            desk.reviewer.review(now, &shared.scheduler, &desk.availability);
+            let presences = shared.presences.iter().map(|presence| &presence.time);
+            desk.reviewer.review(now, &shared.scheduler, presences);
             self.count_load(now, desk);
         }
         if self.should_poll() {

@@ -53,7 +53,7 @@ impl Shared {
             guests: services.iter().map(|hosted| hosted.guest.clone()).collect(),
             handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
             pollers: pollers.into(),
-            review: Review::new(&scheduler, cores),
+            review: Review::new(&scheduler),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
             config,

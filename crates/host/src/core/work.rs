@@ -65,6 +65,8 @@ impl Core<'_> {
         let started_at = self.meter.lap(Spent::Transport);
         self.keep_home(started_at);
         self.meter.expect_back_in(2 * cost);
+        let presence = &shared.presences[self.index].time;
+        presence.note_running(Some(work.claim()));
         let (claim, ran) = match work {
             Work::Start { lane, job } => self.start(lane, job),
             Work::Resume { task, claim } => {
@@ -74,6 +76,7 @@ impl Core<'_> {
         };
         // Sending the answer keeps the next request waiting too, so it is part of the cost.
         let took = self.meter.lap(Spent::Transport) - started_at;
+        presence.note_running(None);
         self.picker.charge(target.service, took);
         self.was_away = took > MERGE_WINDOW;
         if ran {

@@ -64,6 +64,8 @@ pub(super) struct Core {
     pub(super) was_away: bool,
     pub(super) last_service: Option<usize>,
     pub(super) unflushed_lanes: u64,
+    /// The lane that it last stood in at.
+    pub(super) stood_in_at: usize,
     /// When it turned to the lanes, and until when it may then start handlers.
     attending_from_ns: u64,
     serving_until_ns: u64,
@@ -86,6 +88,7 @@ impl Core {
             was_away: false,
             last_service: None,
             unflushed_lanes: 0,
+            stood_in_at: core,
             attending_from_ns: 0,
             serving_until_ns: 0,
             batch: Vec::new(),
@@ -223,9 +226,8 @@ impl Host {
             process.review_at_ns = now_ns + REVIEW_EVERY.as_nanos() as u64;
             let now = self.clock.read(now_ns);
             state.presence.expect_back_at(now);
-            let availability: Vec<_> =
-                process.cores.iter().map(|core| core.presence.availability(now)).collect();
-            process.reviewer.review(now, &process.scheduler, &availability);
+            let presences = process.cores.iter().map(|core| &core.presence);
+            process.reviewer.review(now, &process.scheduler, presences);
         }
     }
 }

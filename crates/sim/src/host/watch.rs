@@ -3,7 +3,7 @@
 //! A real core polls. One here sleeps instead, and wakes at the instant at which polling would
 //! have found something.
 
-use oncue_sched::rhythm::{BUSY_WATCH, IDLE_WATCH};
+use oncue_sched::rhythm::{BUSY_WATCH, IDLE_WATCH, other_lanes};
 use std::time::Duration;
 
 use super::turns::{Core, Step};
@@ -100,7 +100,7 @@ impl Host {
             return;
         }
         posts[core].scanned_at_ns = now_ns;
-        for lane in (core + 1..posts.len()).chain(0..core) {
+        for lane in other_lanes(core, state.stood_in_at, posts.len()) {
             let post = &mut posts[lane];
             let wanted_ns = post.ready_at_ns.min(post.shared_at_ns);
             if wanted_ns > now_ns {
@@ -116,6 +116,7 @@ impl Host {
             }
             if is_left && post.ready_at_ns <= now_ns {
                 self.figures.takeovers += 1;
+                state.stood_in_at = lane;
                 return state.agenda.push(Step::Attend(lane));
             }
         }

@@ -41,6 +41,7 @@ impl Work {
 impl Process {
     pub(super) fn settle(&mut self, core: usize, claim: Claim, took: Duration, has_run: bool) {
         self.cores[core].is_serving = false;
+        self.cores[core].presence.note_running(None);
         self.cores[core].was_away = took > MERGE_WINDOW;
         self.cores[core].picker.charge(claim.target.service, took);
         if has_run {
@@ -121,6 +122,7 @@ impl Host {
         let last_service = state.last_service.replace(target.service);
         self.figures.core_moves += u64::from(last_service.is_some_and(|it| it != target.service));
         state.presence.expect_back_at(now + 2 * self.process.scheduler.cost(target));
+        state.presence.note_running(Some(work.claim()));
         let (ticket, claim, has_run, (work_ns, answer)) = match work {
             Work::Resume { ticket, answer, claim } => (ticket, claim, true, (0, Some(answer))),
             Work::Start { lane, job } => {
