@@ -6,8 +6,12 @@ use oncue_proto::{Grants, Prefix};
 use oncue_sim::{Options, measure};
 
 fn workload(name: &str, scale: f64, seconds: f64) -> Workload {
+    workload_with(name, "", scale, seconds)
+}
+
+fn workload_with(name: &str, events: &str, scale: f64, seconds: f64) -> Workload {
     let path = format!("{}/../../workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    let mut workload: Workload = std::fs::read_to_string(path).unwrap().parse().unwrap();
+    let mut workload: Workload = (std::fs::read_to_string(path).unwrap() + events).parse().unwrap();
     workload.pages_per_server_per_second *= scale;
     workload.set_seconds(seconds);
     workload
@@ -88,6 +92,15 @@ fn a_full_page_rate_overflows_no_builders_port() {
     // Half as many builders as there should be, so that their pages overlap often.
     workload.fleet.builders /= 2;
     assert_eq!(run(&workload, &on(16)).servers.port_drops, 0);
+}
+
+#[test]
+fn a_hot_key_hurts_no_other_service() {
+    let event = "[[event]]\nkind = 'hot_key'\nat = 0\nservice = 'graph'\nshare = 0.5";
+    let report = run(&workload_with("peak", event, 0.7, 0.02), &on(24));
+    assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
+    let mut others = report.calls.services.iter().filter(|(name, _)| *name != "graph");
+    assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");
 }
 
 #[test]

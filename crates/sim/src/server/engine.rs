@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use oncue_bench::plan::{Key, REPLICAS};
-use oncue_proto::{Answer, Buffer, Replicas, Status, Time};
+use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
 use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace, pieces};
 use oncue_store::{Output, Replica, Settings, TableBuilder, View, decode, encode};
 use rand::Rng;
@@ -220,7 +220,7 @@ impl Engine {
 
     /// Sends whatever may go now, and says when more may.
     fn send_frames(&mut self, context: &mut Context) -> oncue_store::Time {
-        let method = context.world.method(context.world.store_service(), false);
+        let method = context.world.method(context.world.store_service(), true);
         let mut wake_at = oncue_store::Time::MAX;
         // From a random start, so that snapshots to several servers share their pace.
         let first = context.random.random_range(0..self.peers.len().max(1));
@@ -230,7 +230,10 @@ impl Engine {
                 Err(at) => wake_at = wake_at.min(at),
                 Ok(frame) => {
                     let (route, deadline) = (Arc::clone(&peer.route), context.now() + CALL_TIMEOUT);
-                    let call = plain_call(route, method, frame.bytes.into(), deadline);
+                    let call = Call {
+                        is_write: true,
+                        ..plain_call(route, method, frame.bytes.into(), deadline)
+                    };
                     context.calls.push((
                         call,
                         if frame.needs_receipt { Token::Link(number) } else { Token::Unheeded },
