@@ -6,12 +6,14 @@ use super::origin::FirstGrant;
 use super::{Call, Caller, Route};
 use crate::credit::prefix_budget;
 use crate::message::{Inbound, Outbound};
-use crate::settings::{ANNOUNCEMENT_WIRE_BYTES, HELD_WAIT_SHARE};
+use crate::settings::HELD_WAIT_SHARE;
 use crate::wire::Kind;
 use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
 
 /// Probes slow down by halves, to this many times the first wait.
 const BACKOFF_MAX: u32 = 8;
+
+const DEFLECTIONS_MAX: u32 = 2;
 
 /// Time for the refusal of an announcement that was held for too long to come back.
 const HELD_SLACK: Duration = Duration::from_micros(200);
@@ -74,16 +76,14 @@ impl<T> Caller<T> {
             first_grant.bytes =
                 first_grant.bytes.min(prefix_budget(&self.settings, Duration::ZERO));
         }
-        let first_bytes = prefix_bytes as usize + ANNOUNCEMENT_WIRE_BYTES;
-        if let Some(bytes) = self.unbooked_prefixes.add(first_bytes) {
-            origin.link.uplink.overtake(now, self.settings.wire_time(bytes));
-        }
         let patience = origin.patience(call.method, call.deadline - now);
         // A server may hold an announcement without a word, and then it is least in need of a hedge.
         let is_held = (prefix_bytes as usize) < call.payload.len();
         let held = (self.settings.core_wait_max.mul_f32(HELD_WAIT_SHARE) + HELD_SLACK)
             .min((call.deadline - now) / 8);
-        let kind = kind(call, replica, open.attempts_made);
+        let kind = kind(call, open.tried | 1 << replica, open.attempts_made);
+        // One that can move is deflected instead, well within any patience.
+        let is_held = is_held && kind != Kind::MovableRead;
         let key = self.attempts.insert(Attempt {
             call: call_key,
             replica,
@@ -132,7 +132,7 @@ impl<T> Caller<T> {
             self.line.keys.retain(|&other| other != key);
         }
         if attempt.is_paced {
-            self.paced.turns.retain(|&(_, other)| other != key);
+            self.paced.leave(key);
         }
         attempt
     }
@@ -215,19 +215,21 @@ impl<T> Caller<T> {
 }
 
 /// In a large fleet a caller knows nothing recent of any one server, so it is the server that tells
-/// a read to look further. It may do that once, and only if the read has somewhere else to go.
-fn kind(call: &Call, replica: usize, attempts_made: u32) -> Kind {
+/// a read to look further. It may do that only if the read has somewhere new to go.
+fn kind(call: &Call, tried: u8, attempts_made: u32) -> Kind {
     let routes = &call.replicas.routes;
+    let is_fresh = |other: usize| tried & 1 << other == 0 && !routes[other].is_silent();
     let is_movable = || {
         call.may_retry
-            && attempts_made == 0
-            && (0..routes.len()).any(|other| other != replica && !routes[other].is_silent())
+            && attempts_made < DEFLECTIONS_MAX
+            && (0..routes.len()).any(is_fresh)
             && call.replicas.origin.moves(call.method).may_invite()
     };
     match call.is_write {
         true => Kind::Write,
-        false if is_movable() => Kind::MovableRead,
-        false => Kind::Read,
+        false if !is_movable() => Kind::Read,
+        false if attempts_made == 0 => Kind::MovableRead,
+        false => Kind::MovedRead,
     }
 }
 

@@ -45,7 +45,7 @@ impl<T> Caller<T> {
             self.counters.turned_away += 1;
             return self.endings.push_back((token, Ending::Busy));
         }
-        if call.replicas.origin.shedding(call.method).sheds(now, call.priority) {
+        if call.replicas.origin.sheds(now, call.method, call.priority) {
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy));
         }
@@ -122,7 +122,7 @@ impl<T> Caller<T> {
         let OpenCall { call, attempts, .. } = &self.calls[key];
         let Some(&attempt) = attempts.last() else { return self.end(key, Ending::Busy) };
         if self.sessions[self.attempts[attempt].session].backoff.is_congested(now) {
-            call.replicas.origin.shedding(call.method).note(now, None);
+            call.replicas.origin.note_report(now, call.method, None);
         }
         self.end(key, Ending::Timeout);
     }
@@ -131,6 +131,10 @@ impl<T> Caller<T> {
     /// to which more datagrams are fuel, so one that has heard nothing leaves the probing to a
     /// newer one if it can, and at first it spends budget.
     fn on_overdue(&mut self, now: Time, key: usize, attempt: usize) {
+        if self.attempts[attempt].is_paced {
+            // The wait is ours, so it is no reason to probe or hedge.
+            return self.attempts[attempt].note_progress(now);
+        }
         let rounds = self.note_overdue(now, attempt);
         let is_long_overdue = rounds > BUDGETED_ROUNDS;
         self.hedge(now, key, attempt, is_long_overdue);
@@ -185,12 +189,14 @@ impl<T> Caller<T> {
         if open.call.is_write && why == Reason::Forgotten {
             return self.end(key, Ending::Timeout);
         }
-        if !open.attempts.is_empty() {
-            return;
-        }
         let replica = self.next_replica(now, key);
         let open = &self.calls[key];
         let is_untried = open.tried & (1 << replica) == 0;
+        // A hedge that is deflected goes on, since the attempt beside it is still stuck.
+        let is_sent_on = why == Reason::Deflected && is_untried && open.call.may_retry;
+        if !(open.attempts.is_empty() || is_sent_on && open.attempts_made < ATTEMPTS_MAX) {
+            return;
+        }
         let retry_at = if is_untried {
             now
         } else {

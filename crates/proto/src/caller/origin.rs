@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use super::extras::{Extras, Moves};
-use super::shedding::Shedding;
+use super::shedding::{Overload, Shedding};
 use super::table::Table;
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::{Downlink, MethodId, Settings, Time};
@@ -57,6 +57,7 @@ pub struct Origin {
     /// What the first grants of open calls are expected to bring.
     unscheduled_bytes: AtomicU32,
     trickled_until_ns: AtomicU64,
+    overload: Overload,
     estimates: Table<Estimate, 32>,
 }
 
@@ -70,6 +71,7 @@ impl Origin {
             settings: *settings,
             unscheduled_bytes: AtomicU32::new(0),
             trickled_until_ns: AtomicU64::new(0),
+            overload: Overload::default(),
             estimates: Table::default(),
         }
     }
@@ -188,8 +190,12 @@ impl Origin {
         &self.estimate(method).moves
     }
 
-    pub(super) fn shedding(&self, method: MethodId) -> &Shedding {
-        &self.estimate(method).shedding
+    pub(super) fn note_report(&self, now: Time, method: MethodId, wait_share: Option<f32>) {
+        self.estimate(method).shedding.note(now, wait_share, &self.overload);
+    }
+
+    pub(super) fn sheds(&self, now: Time, method: MethodId, priority: u8) -> bool {
+        self.estimate(method).shedding.sheds(now, priority, &self.overload)
     }
 
     fn estimate(&self, method: MethodId) -> &Estimate {

@@ -1,62 +1,84 @@
-//! Granted bytes wait here for their turn on the outgoing link, and not in its queue.
+//! Granted bytes wait here for room on the outgoing link, and not in its queue.
 //!
-//! Thirty servers can grant a page's large requests at once. In the link's queue those would hold
-//! up every small request and grant behind them, and then let them all go in one burst.
+//! A hundred servers can grant a page's large requests at once. In the link's queue those would hold
+//! up every small request and grant behind them. Here the small go first, so that when pages overlap
+//! it is a few large calls that are late. Lanes share no line: the further a request is past its
+//! turn, the longer a queue it may join.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use super::Caller;
 use crate::Time;
-use crate::credit::Turn;
+use crate::credit::{RECONSIDER_AFTER, UPLINK_LEAD};
 
-/// Bytes are sent this long before their turn, so that the link does not idle meanwhile.
-const LEAD: Duration = Duration::from_micros(40);
+/// A request's turn comes this many times its own time on the link after its grant.
+const TURN_AFTER_LENGTHS: u32 = 40;
 
-/// The attempts that have granted bytes to send, in the order of their turns.
+/// Writes, which carry replication, and later attempts go ahead of the rest and of responses.
+const HEAD_START: Duration = Duration::from_millis(1);
+
+/// The queue that it may join at its turn, beyond the lead. That grows by a fraction of its wait.
+const TURN_ALLOWANCE: Duration = Duration::from_micros(70);
+const ALLOWANCE_SLOWDOWN: u32 = 12;
+
+/// The attempts that have granted bytes to send, by their turns, and how long those take.
 pub(super) struct Paced {
-    pub(super) turns: VecDeque<(Turn, usize)>,
+    turns: BinaryHeap<Reverse<(Time, usize, Duration)>>,
     pub(super) due_at: Time,
 }
 
 impl Default for Paced {
     fn default() -> Self {
-        Self { turns: VecDeque::new(), due_at: Time::NEVER }
+        Self { turns: BinaryHeap::new(), due_at: Time::NEVER }
+    }
+}
+
+impl Paced {
+    pub(super) fn leave(&mut self, key: usize) {
+        self.turns.retain(|&Reverse((_, other, _))| other != key);
     }
 }
 
 impl<T> Caller<T> {
-    /// Sends the `bytes` that have just been granted, in their turn. Turns are taken host-wide.
+    /// Sends the `bytes` that have just been granted, in their turn.
     pub(super) fn send_granted(&mut self, now: Time, key: usize, bytes: u32) {
         let attempt = &mut self.attempts[key];
-        let uplink = &self.calls[attempt.call].call.replicas.origin.link.uplink;
-        let turn = uplink.take_turn(now, self.settings.wire_time(bytes));
-        let send_at = uplink.time_of(turn) - LEAD;
-        attempt.note_progress(now.max(send_at));
-        if send_at <= now {
-            self.send(key);
-        } else if !std::mem::replace(&mut attempt.is_paced, true) {
-            self.paced.turns.push_back((turn, key));
-            self.paced.due_at = self.paced.due_at.min(send_at);
+        attempt.note_progress(now);
+        if !std::mem::replace(&mut attempt.is_paced, true) {
+            let (open, length) = (&self.calls[attempt.call], self.settings.transfer_time(bytes));
+            let is_urgent = open.call.is_write || open.attempts_made > 1;
+            let turn = if is_urgent { now - HEAD_START } else { now + TURN_AFTER_LENGTHS * length };
+            self.paced.turns.push(Reverse((turn, key, length)));
+            self.paced.due_at = now;
         }
         // The long wait for an announcement that may be held is over.
         self.set_timer(self.attempts[key].call);
     }
 
+    /// Lets one send's worth go, if there is room. The next must first see that one booked.
     pub(super) fn send_paced(&mut self, now: Time) {
-        while self.paced.due_at <= now {
-            let Some(&(turn, key)) = self.paced.turns.front() else {
-                return self.paced.due_at = Time::NEVER;
-            };
-            let attempt = &mut self.attempts[key];
-            let uplink = &self.calls[attempt.call].call.replicas.origin.link.uplink;
-            self.paced.due_at = uplink.time_of(turn) - LEAD;
-            attempt.note_progress(now.max(self.paced.due_at));
-            if self.paced.due_at <= now {
-                attempt.is_paced = false;
-                self.paced.turns.pop_front();
-                self.send(key);
-            }
+        if now < self.paced.due_at {
+            return;
         }
+        let (mut session, mut unbooked) = (None, Duration::ZERO);
+        while let Some(&Reverse((turn, key, length))) = self.paced.turns.peek() {
+            let attempt = &mut self.attempts[key];
+            if *session.get_or_insert(attempt.session) != attempt.session {
+                return;
+            }
+            let past_opening = (now + ALLOWANCE_SLOWDOWN * TURN_ALLOWANCE) - turn;
+            let uplink = &self.calls[attempt.call].call.replicas.origin.link.uplink;
+            if uplink.wait(now) + unbooked > UPLINK_LEAD + past_opening / ALLOWANCE_SLOWDOWN {
+                return self.paced.due_at = now + RECONSIDER_AFTER;
+            }
+            unbooked += length;
+            attempt.is_paced = false;
+            attempt.note_progress(now);
+            self.paced.turns.pop();
+            self.send(key);
+        }
+        self.paced.due_at = Time::NEVER;
     }
 }

@@ -113,7 +113,7 @@ impl<T> Caller<T> {
         let start = Duration::from_micros(report.start_us.into());
         let wait_share = start.div_duration_f32(self.settings.core_wait_max);
         let unless_busy = (refusal != Some(Reason::Busy)).then_some(wait_share);
-        call.replicas.origin.shedding(call.method).note(now, unless_busy);
+        call.replicas.origin.note_report(now, call.method, unless_busy);
         if refusal.is_some_and(|reason| reason != Reason::Deflected) {
             report.start_us = report.start_us.max(REFUSAL_START_US);
         }

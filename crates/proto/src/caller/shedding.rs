@@ -29,18 +29,55 @@ const TOLERATED: f32 = 0.15;
 /// Some pages always go, to bring back news.
 const SHED_MAX: f32 = 0.9;
 
+/// A method whose own pressure has been over this is part of the overload, for this long.
+const JOINS_AT: f32 = 0.2;
+const JOINS_FOR: Duration = Duration::from_millis(500);
+
+/// The highest pressure among an origin's methods.
+///
+/// A page that has lost its calls to one overloaded method is not worth another's time. So all
+/// that are overloaded shed alike. The rest do not, or a flood would cost its neighbours their calls.
+#[derive(Default)]
+pub(super) struct Overload(Stamped);
+
+impl Overload {
+    /// It falls as fast as any method's can, so the highest keeps renewing it.
+    fn pressure(&self, now: Time) -> f32 {
+        let (pressure, age) = self.0.get(now);
+        pressure - PRESSURE_A_SECOND * age.as_secs_f32()
+    }
+}
+
+/// A pressure, and the time at which it was set.
+#[derive(Default)]
+struct Stamped(AtomicU64);
+
+impl Stamped {
+    fn set(&self, now: Time, pressure: f32) {
+        self.0
+            .store(u64::from(now.wrapping_micros()) << 32 | u64::from(pressure.to_bits()), Relaxed);
+    }
+
+    fn get(&self, now: Time) -> (f32, Duration) {
+        let packed = self.0.load(Relaxed);
+        let age = Duration::from_micros(now.micros_from((packed >> 32) as u32).into());
+        (f32::from_bits(packed as u32), age)
+    }
+}
+
 /// Racing updates lose a report.
 #[derive(Default)]
 pub(super) struct Shedding {
-    /// The time of the last change, and the bits of the pressure.
-    pressure: AtomicU64,
+    pressure: Stamped,
+    /// The last that was over [`JOINS_AT`].
+    joined: Stamped,
     /// The bits of an `f32`.
     mean_push: AtomicU32,
 }
 
 impl Shedding {
     /// Takes a report whose start is `wait_share` of the longest wait, or `None` for a refusal.
-    pub(super) fn note(&self, now: Time, wait_share: Option<f32>) {
+    pub(super) fn note(&self, now: Time, wait_share: Option<f32>, overload: &Overload) {
         let push = wait_share.map_or(2.0, |share| (share / TARGET_WAIT_SHARE - 1.0).min(1.0));
         let (pressure, age) = self.read(now);
         let mean = f32::from_bits(self.mean_push.load(Relaxed));
@@ -54,21 +91,23 @@ impl Shedding {
             self.mean_push.store(push.to_bits(), Relaxed);
             let change = push * PRESSURE_A_SECOND * age.min(REPORT_SPAN_MAX).as_secs_f32();
             let pressure = (pressure + change).clamp(0.0, TOLERATED + SHED_MAX);
-            self.pressure.store(
-                u64::from(now.wrapping_micros()) << 32 | u64::from(pressure.to_bits()),
-                Relaxed,
-            );
+            self.pressure.set(now, pressure);
+            if pressure > JOINS_AT {
+                self.joined.set(now, pressure);
+                overload.0.set(now, pressure.max(overload.pressure(now)));
+            }
         }
     }
 
-    pub(super) fn sheds(&self, now: Time, priority: u8) -> bool {
-        f32::from(priority) < (self.read(now).0 - TOLERATED) * f32::from(u8::MAX)
+    pub(super) fn sheds(&self, now: Time, priority: u8, overload: &Overload) -> bool {
+        let (joined_at, age) = self.joined.get(now);
+        let shared = if joined_at > 0.0 && age < JOINS_FOR { overload.pressure(now) } else { 0.0 };
+        f32::from(priority) < (self.read(now).0.max(shared) - TOLERATED) * f32::from(u8::MAX)
     }
 
     fn read(&self, now: Time) -> (f32, Duration) {
-        let packed = self.pressure.load(Relaxed);
-        let age = Duration::from_micros(now.micros_from((packed >> 32) as u32).into());
+        let (pressure, age) = self.pressure.get(now);
         let faded = PRESSURE_A_SECOND * age.saturating_sub(REPORT_SPAN_MAX).as_secs_f32();
-        ((f32::from_bits(packed as u32) - faded).max(0.0), age)
+        ((pressure - faded).max(0.0), age)
     }
 }

@@ -21,49 +21,16 @@ const BACKLOG_WAIT: Duration = Duration::from_micros(400);
 /// A host's outgoing link. No receiver can pace it, since each sees only its own part.
 #[derive(Default)]
 pub(crate) struct Uplink {
-    booked: CachePadded<Booked>,
+    /// When the link will have carried all that the kernel has been given.
+    drained_at_ns: CachePadded<AtomicU64>,
     /// `drained_at_ns`, as of the last time that it was far off.
     noticed_ns: AtomicU64,
 }
 
-#[derive(Default)]
-struct Booked {
-    /// When the link will have carried all that was booked.
-    carried_at_ns: AtomicU64,
-    /// The same, for only what has been handed to the kernel.
-    drained_at_ns: AtomicU64,
-    /// The sum of what has put turns off.
-    overtaken_ns: AtomicU64,
-}
-
-/// A place in the link's queue, for bytes that have not been sent.
-#[derive(Clone, Copy)]
-pub(crate) struct Turn {
-    at: Time,
-    overtaken_ns: u64,
-}
-
 impl Uplink {
-    /// Books `time` on the link, behind all that has been booked.
-    pub(crate) fn take_turn(&self, now: Time, time: Duration) -> Turn {
-        let at = book(&self.booked.carried_at_ns, now, time);
-        Turn { at, overtaken_ns: self.booked.overtaken_ns.load(Relaxed) }
-    }
-
-    /// When a turn comes, as things stand. What is sent meanwhile puts it off.
-    pub(crate) fn time_of(&self, turn: Turn) -> Time {
-        turn.at + Duration::from_nanos(self.booked.overtaken_ns.load(Relaxed) - turn.overtaken_ns)
-    }
-
-    /// Books `time` ahead of the turns that have been taken.
-    pub(crate) fn overtake(&self, now: Time, time: Duration) {
-        self.booked.overtaken_ns.fetch_add(time.as_nanos() as u64, Relaxed);
-        self.take_turn(now, time);
-    }
-
     /// Says that the kernel has been given `time` more to send.
     pub(crate) fn note_sent(&self, now: Time, time: Duration) {
-        let end = book(&self.booked.drained_at_ns, now, time) + time;
+        let end = book(&self.drained_at_ns, now, time) + time;
         if end - now > UPLINK_LEAD {
             self.noticed_ns.fetch_max(end.as_nanos(), Relaxed);
         }

@@ -8,7 +8,7 @@ use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::message::Inbound;
 use crate::settings::HELD_WAIT_SHARE;
 use crate::wire::{Announce, Kind, Reason};
-use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
+use crate::{MESSAGE_BYTES_MAX, MethodId, Settings, Status, TIMEOUT_MAX, Time};
 
 const REQUESTS_MAX: usize = 1 << 16;
 const REQUESTS_A_SESSION_MAX: usize = 1 << 14;
@@ -33,6 +33,9 @@ const PRIORITY_WAIT_SHARE: f32 = 0.15;
 /// A read that has another replica goes there if it would wait for more than this share of the
 /// longest wait. Even a queue that then loses half its cores is run in time.
 const MOVE_WAIT_SHARE: f32 = 0.3;
+
+/// Its last replica may well be worse than its second, so there it puts up with more.
+const SECOND_MOVE_WAIT_SHARE: f32 = 0.55;
 
 impl Server {
     /// Takes an attempt's first announcement.
@@ -61,7 +64,8 @@ impl Server {
         if let Some(bytes) = self.unbooked_in.add(prefix as usize + SMALL_CALL_BYTES) {
             self.link.book_unscheduled(now, bytes);
         }
-        if self.requests[key].is_movable && self.deflects(now, key, target) {
+        if self.requests[key].moves_after.is_some_and(|wait| self.deflects(now, key, target, wait))
+        {
             return;
         }
         if needs_grant && self.is_hopeless(now, target, announce.priority) {
@@ -143,20 +147,34 @@ impl Server {
         has_room
     }
 
-    /// Sends a read on to another replica, if it would wait long here.
-    fn deflects(&mut self, now: Time, key: usize, target: Target) -> bool {
+    /// How long a call would rather wait here than go to another replica, if it has one.
+    fn moves_after(&self, kind: Kind) -> Option<Duration> {
+        let share = match kind {
+            Kind::MovableRead => MOVE_WAIT_SHARE,
+            Kind::MovedRead => SECOND_MOVE_WAIT_SHARE,
+            Kind::Read | Kind::Write => return None,
+        };
+        let Settings { grants, core_wait_max, .. } = self.settings;
+        grants.policy().refuses_early().then(|| core_wait_max.mul_f32(share))
+    }
+
+    /// Sends a read on to another replica, if it would `wait` longer here.
+    fn deflects(&mut self, now: Time, key: usize, target: Target, wait: Duration) -> bool {
         let link_wait =
             self.link.uplink.wait(now).max(self.outflow.wait(now, Some(target.service)));
         let start_in = self.workers.start_in(target, Commitment::Announced) + link_wait;
-        let is_long = start_in > self.settings.core_wait_max.mul_f32(MOVE_WAIT_SHARE);
-        if !(is_long && self.settings.grants.policy().refuses_early()) {
-            return false;
+        let is_long = start_in > wait;
+        if is_long {
+            self.deflect(key, start_in);
         }
+        is_long
+    }
+
+    pub(super) fn deflect(&mut self, key: usize, start_in: Duration) {
         self.counters.deflected += 1;
         self.requests[key].start_in = start_in;
         self.discard(key, Reason::Deflected);
         self.send(key);
-        true
     }
 
     fn is_hopeless(&self, now: Time, target: Target, priority: u8) -> bool {
@@ -195,7 +213,7 @@ impl Server {
             attempt,
             serial: self.next_serial,
             target: self.workers.find(announce.method, announce.kind == Kind::Write),
-            is_movable: announce.kind == Kind::MovableRead,
+            moves_after: self.moves_after(announce.kind),
             start_in: Duration::ZERO,
             response_grant: announce.response_grant,
             timed_from: Some(at),
@@ -205,7 +223,7 @@ impl Server {
             told_at: Time::ZERO,
             stage: Stage::Refused(Reason::Busy),
         });
-        session.requests.insert(attempt, key);
+        self.sessions[session_key].requests.insert(attempt, key);
         self.sessions.peer(session_key).requests += 1;
         self.timers.set(key, forget_at);
         Some(key)

@@ -15,6 +15,13 @@ const LINE_MAX: usize = 1024;
 /// costs only memory.
 const EARLY_BY: Duration = Duration::from_micros(50);
 
+/// Requests that need no grant pass those that are held. A read that can move was let in only
+/// because its wait is short, so it comes earlier and takes its place in the queue.
+const MOVABLE_EARLY_BY: Duration = Duration::from_micros(250);
+
+/// A read that can move is deflected once it has been held this much longer than it was to wait.
+const MOVE_SLACK: Duration = Duration::from_micros(200);
+
 const LEASE_MIN: Duration = Duration::from_micros(500);
 
 /// New bytes renew a grant's lease this often at most, so that a trickle cannot keep its credit.
@@ -55,7 +62,7 @@ impl Line {
 
 impl Server {
     pub(super) fn join_line(&mut self, now: Time, key: usize) {
-        let Request { session, forget_at, .. } = self.requests[key];
+        let Request { session, forget_at, moves_after, .. } = self.requests[key];
         if self.requests[key].arriving().is_in_line {
             return;
         }
@@ -75,10 +82,9 @@ impl Server {
         }
         if !arriving.was_granted {
             // An announcement is held only briefly, or the line would be a hidden backlog.
-            self.timers.set(
-                key,
-                forget_at.min(now + self.settings.core_wait_max.mul_f32(HELD_WAIT_SHARE)),
-            );
+            let longest = self.settings.core_wait_max.mul_f32(HELD_WAIT_SHARE);
+            let held = moves_after.map_or(longest, |wait| wait + MOVE_SLACK);
+            self.timers.set(key, forget_at.min(now + held));
         }
         self.line.keys.push(key);
         self.line.reconsider_at = now;
@@ -128,14 +134,22 @@ impl Server {
             let Stage::Arriving(arriving) = &self.requests[key].stage else { return None };
             let outlook =
                 if is_committed(arriving) { Outlook::default() } else { outlook(arriving.target) };
-            Some((self.rank(now, arriving, outlook)?, key))
+            let is_movable = self.requests[key].moves_after.is_some();
+            Some((self.rank(now, arriving, is_movable, outlook)?, key))
         };
         self.line.keys.iter().filter_map(rank).min()
     }
 
-    fn rank(&self, now: Time, arriving: &Arriving, outlook: Outlook) -> Option<Rank> {
+    fn rank(
+        &self,
+        now: Time,
+        arriving: &Arriving,
+        is_movable: bool,
+        outlook: Outlook,
+    ) -> Option<Rank> {
         let missing_bytes = arriving.inbound.missing_bytes();
-        let whole_in = self.line.round_trip + self.settings.transfer_time(missing_bytes) + EARLY_BY;
+        let early_by = if is_movable { MOVABLE_EARLY_BY } else { EARLY_BY };
+        let whole_in = self.line.round_trip + self.settings.transfer_time(missing_bytes) + early_by;
         let announced_at = arriving.announced_at;
         let candidate = Candidate { announced_at, missing_bytes, outlook, whole_in };
         self.settings.grants.policy().rank(now, &candidate)
@@ -190,9 +204,13 @@ impl Server {
 
     /// An announcement has been held too long, or a lease has run out.
     pub(super) fn stop_waiting(&mut self, now: Time, key: usize) {
-        let Request { session, forget_at, .. } = self.requests[key];
+        let Request { session, forget_at, moves_after, .. } = self.requests[key];
         self.timers.set(key, forget_at);
         let arriving = self.requests[key].arriving();
+        if !arriving.was_granted && moves_after.is_some() {
+            let held = now - arriving.announced_at;
+            return self.deflect(key, held);
+        }
         if !arriving.was_granted {
             let service = arriving.target.service;
             self.counters.refused_early += 1;

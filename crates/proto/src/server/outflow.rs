@@ -9,7 +9,6 @@ use std::time::Duration;
 use super::Server;
 use super::request::{Request, Stage};
 use crate::credit::{RECONSIDER_AFTER, UPLINK_LEAD};
-use crate::wire::Reason;
 use crate::{Settings, Time};
 
 /// Each release looks at the whole line, so it is kept short.
@@ -153,17 +152,15 @@ impl Server {
     /// A read changed nothing, so until its first byte has left it can still be turned down.
     fn review_wait(&mut self, now: Time, place: usize) {
         let Waiter { key, since, .. } = self.outflow.line[place];
-        let Request { target, is_movable, stage, .. } = &mut self.requests[key];
+        let Request { target, moves_after, stage, .. } = &mut self.requests[key];
         let Stage::Answered(answered) = stage else { unreachable!("it has left the line") };
         let turn = self.settings.transfer_time(answered.body.len() as u32);
         let refuse_at =
             since + REFUSAL_WAIT_FACTOR * self.settings.core_wait_max + TURNS_WAITED_MAX * turn;
         if answered.outbound.has_begun() || target.is_none_or(|it| it.is_write) {
             self.clear(key);
-        } else if *is_movable && self.settings.grants.policy().refuses_early() {
-            self.counters.deflected += 1;
-            self.discard(key, Reason::Deflected);
-            self.send(key);
+        } else if moves_after.is_some() {
+            self.deflect(key, now - since);
         } else if now >= refuse_at || place >= LINE_MAX {
             self.counters.refused_responses += 1;
             self.refuse(key);

@@ -20,8 +20,8 @@ pub(super) struct Request {
     pub(super) serial: u64,
     /// `None` if the host has no such method.
     pub(super) target: Option<Target>,
-    /// Whether it is a read that its caller could take to another replica.
-    pub(super) is_movable: bool,
+    /// How long it would rather wait here than go to another replica, if it has one.
+    pub(super) moves_after: Option<Duration>,
     /// Its wait for a grant or, if longer, the wait for a core that was predicted for it. Its
     /// response reports that, which saves a second look at what all cores share.
     pub(super) start_in: Duration,

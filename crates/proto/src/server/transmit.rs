@@ -55,10 +55,7 @@ impl Server {
         while let Some(session) = self.sessions.ready.next() {
             if self.pack_session(now, session, transmit) {
                 if let Some(bytes) = self.unbooked_out.add(transmit.wire_bytes()) {
-                    // Callers' turns are not put off, or a full link would starve replication.
-                    let time = self.settings.transfer_time(bytes);
-                    self.link.uplink.take_turn(now, time);
-                    self.link.uplink.note_sent(now, time);
+                    self.link.uplink.note_sent(now, self.settings.transfer_time(bytes));
                 }
                 return true;
             }

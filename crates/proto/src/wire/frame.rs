@@ -46,6 +46,8 @@ code! {
         Write = 1,
         /// A read that would rather go to another replica than wait long.
         MovableRead = 2,
+        /// The same on its second try, when it has less to gain by going on.
+        MovedRead = 3,
     }
 }
 

@@ -150,6 +150,24 @@ fn lasting_overload_makes_callers_shed_their_lowest_pages_and_a_burst_does_not()
 }
 
 #[test]
+fn overloaded_methods_shed_the_same_pages_and_a_healthy_one_sheds_none() {
+    let is_shed = |overloaded_ms| {
+        let mut world = world(Grants::Cpu, 1);
+        world.host.workers.set_start_us(READ, 2000);
+        for tick in 0..2000 {
+            let start_us = if tick < 10 * overloaded_ms { 2000 } else { 0 };
+            world.host.workers.set_start_us(OTHER_READ, start_us);
+            _ = [READ, OTHER_READ].map(|method| world.call_with(0, method, (8, 8), once));
+            world.run_for(micros(100));
+        }
+        let before = world.counters().shed;
+        world.call_with(0, OTHER_READ, (8, 8), |call| Call { priority: 128, ..once(call) });
+        world.counters().shed > before
+    };
+    assert_eq!([0, 40].map(is_shed), [false, true]);
+}
+
+#[test]
 fn retries_stay_within_their_budget() {
     let mut world = world(Grants::Cpu, 1);
     world.host.workers.set_start_us(READ, 2000);

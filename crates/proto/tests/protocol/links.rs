@@ -110,3 +110,13 @@ fn callers_stop_probing_and_hedging_into_a_congested_path() {
     assert!(extras < 200, "{extras} for 2,000 calls");
     assert!(after.shed > before.shed);
 }
+
+#[test]
+fn a_small_granted_request_passes_large_ones() {
+    let slow = Settings { link_gbit: 1.0, ..Settings::default() };
+    let mut world = World::new(1, slow, 1);
+    let calls = [30_000, 30_000, 30_000, 3000].map(|bytes| world.call(0, READ, (bytes, 8)));
+    world.run_for(micros(400));
+    assert!(world.is_answered(calls[3]) && !world.is_answered(calls[2]));
+    world.assert_drains();
+}

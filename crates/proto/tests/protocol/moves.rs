@@ -18,7 +18,7 @@ fn deflected(calls: usize, method: MethodId, replicas: u8, start_us: u64, may_re
     for _ in 0..calls {
         let change = |call| Call { replicas: replicas.clone(), may_retry, ..call };
         let call = world.call_with(0, method, (100, 100), change);
-        world.run_for(micros(130));
+        world.run_for(micros(if start_us > 550 { 200 } else { 130 }));
         assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
     }
     world.assert_drains();
@@ -26,7 +26,9 @@ fn deflected(calls: usize, method: MethodId, replicas: u8, start_us: u64, may_re
 }
 
 #[test]
-fn a_read_is_deflected_from_a_long_queue_once() {
+fn a_read_is_deflected_once_from_a_long_queue_and_twice_from_longer_ones() {
+    assert_eq!(deflected(1, READ, 4, 600, true), 2);
+    assert_eq!(deflected(1, READ, 2, 600, true), 1);
     assert_eq!(deflected(1, READ, 3, 400, true), 1);
     assert_eq!(deflected(1, READ, 3, 200, true), 0);
 }
