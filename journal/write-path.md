@@ -47,5 +47,34 @@ virtual disk there, and it varies with the host's load. To find its floor we ran
 | the first process and one other have flushed, as in the store | 1.3, 1.6 ms | 4.8, 5.5 ms | 8.0, 8.2 ms |
 | any two have flushed | 1.3, 1.5 ms | 4.6, 4.8 ms | 6.3, 8.2 ms |
 
-The Raft library applies only what the leader itself has flushed. The second row is what working round that would gain here: little.
-It may be worth more with a disk for each replica, which we could not measure.
+The Raft library applies only what the leader itself has flushed. The second row is what working round that gains here: little.
+We did it all the same, because it also hides a leader's disk that hangs. It may be worth more with a disk for each replica, which we could not measure.
+
+## Within 2 ms
+
+Writes are about 0.3% of `peak`'s calls, and one that takes over 2 ms is a miss among all calls. So a third of them may be late, if nothing else is.
+Four changes took waits off their path:
+
+| change | why it is safe |
+|---|---|
+| The engine runs on the thread that brings it news, instead of waking its own. | It is behind one lock that visitors only try. Whoever holds it looks for news after letting go. |
+| A follower does not answer an append that only tells of a commit. | It drops only a repeat of its last answer. If that was lost, the leader asks again. |
+| The next write does not wait for that notice's receipt. | The next append or heartbeat says the same, so it may be lost or overtaken. |
+| A trusted replica applies what is committed before its own flush ends. | Committed means flushed on two disks. A snapshot may now be ahead of the log on disk, which recovery already allowed for. |
+
+A candidate also asks again for votes at each beat, so that one lost message does not cost an election. A voter does not put off its own election for such a repeat.
+
+**A bug that came with the first.** A handler's panic is caught, and the engine now ran inside handlers. A panic in the middle of a turn could have dropped a save,
+and the next flush would have been taken to cover it. We found it by reading, not in a run. Such a panic now ends the process.
+
+With all four, on a slice with the log on the disk, three runs of two seconds each:
+
+| calls a second | writes' p50, ms | within 2 ms | within 10 ms |
+|---|---|---|---|
+| 180,000 | 0.67, 0.76, 0.62 | 98.9%, 97.8%, 99.4% | all |
+| 420,000 | 0.71, 0.62, 0.58 | 99.1%, 98.9%, 96.5% | all |
+| 600,000 | 1.26, 0.97, 1.49 | 94.6%, 98.6%, 83.7% | all |
+
+The host was quiet, unlike in the runs further up, so the difference is not all the changes'. We measured only the third by itself, at 420,000: a p50 of 0.69 to 0.78 ms with it,
+and 0.70 to 0.72 without, which is no gain that we can show. With the log on `tmpfs` it was 0.52 ms, so most of a write's time is not the disk's. But its tail is: in a few of the runs with other datapaths,
+writes alone missed the SLO, with one delay of 11 to 21 ms.

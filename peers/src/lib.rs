@@ -2,7 +2,7 @@
 //!
 //! Each is a real server, tuned as its own users would, and the lightest client that speaks its
 //! protocol. The load, the checks and the report are those of [`oncue_bench::peer`].
-//! `README.md`, beside this crate, says what was tuned, and what the comparison leaves out.
+//! This crate's README says what was tuned, and what the comparison leaves out.
 
 mod grpc;
 mod memcached;
