@@ -107,16 +107,30 @@ fn values_expire_and_delayed_flushes_happen_without_further_writes() {
     wait_until("it is flushed", || get(&session, "lasting").is_none());
 }
 
+struct Forward(mpsc::Sender<(u64, Outcome<Option<Item>>)>);
+
+impl ReadSink for Forward {
+    fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
+        self.0.send((token, outcome.and_then(|item| Ok(item.map(Item::from))))).unwrap();
+    }
+}
+
+#[test]
+fn a_read_of_two_calls_has_one_deadline() {
+    let cluster = Cluster::configured(1, 1, |config| {
+        config.read_hook = Some(Arc::new(|work| std::thread::sleep(Duration::from_millis(work))));
+    });
+    let (session, (sender, receiver)) = (cluster.session(), mpsc::channel());
+    write(&session, Write::set("k", vec![0; VALUE_BYTES_MAX]));
+    // There is time for either part of the value, but not for both.
+    let client = cluster.client().with_timeout(Duration::from_millis(1000)).with_hedging(false);
+    session.reader(Arc::new(Forward(sender))).start(&mut client.batch(), 0, b"k", 600, 0);
+    assert!(!matches!(receiver.recv().unwrap().1, Outcome::Response(_)));
+}
+
 #[test]
 fn a_reader_gets_preloaded_keys_and_runs_the_hook() {
     static WORK: AtomicU64 = AtomicU64::new(0);
-    struct Forward(mpsc::Sender<(u64, Outcome<Option<Item>>)>);
-    impl ReadSink for Forward {
-        fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
-            self.0.send((token, outcome.and_then(|item| Ok(item.map(Item::from))))).unwrap();
-        }
-    }
-
     let cluster = Cluster::configured(3, 2, |config| {
         config.preload =
             Some(Arc::new(|cache, shard, put| put(b"k", format!("{cache}{shard}").as_bytes())));
