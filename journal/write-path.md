@@ -52,7 +52,7 @@ We did it all the same, because it also hides a leader's disk that hangs. It may
 
 ## Within 2 ms
 
-Writes are about 0.3% of `peak`'s calls, and one that takes over 2 ms is a miss among all calls. So a third of them may be late, if nothing else is.
+Writes are 0.24% of `peak`'s calls, and one that takes over 2 ms is a miss among all calls. So two in five may be late, if nothing else is.
 Four changes took waits off their path:
 
 | change | why it is safe |
@@ -77,4 +77,4 @@ With all four, on a slice with the log on the disk, three runs of two seconds ea
 
 The host was quiet, unlike in the runs further up, so the difference is not all the changes'. We measured only the third by itself, at 420,000: a p50 of 0.69 to 0.78 ms with it,
 and 0.70 to 0.72 without, which is no gain that we can show. With the log on `tmpfs` it was 0.52 ms, so most of a write's time is not the disk's. But its tail is: in a few of the runs with other datapaths,
-writes alone missed the SLO, with one delay of 11 to 21 ms.
+writes alone missed the SLO, with delays of 11 to 21 ms.

@@ -210,3 +210,34 @@ impl RaftMessage {
         Message { commit, commit_term, reject, reject_hint, context, entries, ..header }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::{Link, SnapshotPace};
+    use crate::{Time, decode};
+
+    fn append(entries: usize) -> Envelope {
+        let entries = vec![Entry { index: 1, ..Entry::default() }; entries].into();
+        let message = Message { msg_type: MessageType::MsgAppend, entries, ..Message::default() };
+        let body = Body::Raft(RaftMessage::from_library(message).unwrap());
+        let sender = (0..256).find_map(|bytes| decode(&vec![0; bytes]).ok()).unwrap();
+        Envelope { sender, addressee: None, body }
+    }
+
+    #[test]
+    fn only_a_frame_of_nothing_but_notices_goes_without_a_receipt() {
+        let needs_receipt = |link: &mut Link, entries: &[usize]| {
+            entries.iter().for_each(|&count| link.push((1, 0), &append(count)));
+            let frame = link.poll_frame(&mut SnapshotPace::default(), Time::from_secs(1));
+            frame.ok().map(|frame| frame.needs_receipt)
+        };
+        let link = &mut Link::new(0);
+        for with_entries in [&[1][..], &[0, 1], &[1, 0]] {
+            assert_eq!(needs_receipt(link, &[0, 0]), Some(false));
+            assert_eq!(needs_receipt(link, with_entries), Some(true));
+            assert_eq!(needs_receipt(link, &[0]), None, "a notice must not overtake entries");
+            link.handle_receipt(true);
+        }
+    }
+}
