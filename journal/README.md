@@ -1,0 +1,43 @@
+# The journal
+
+One page for each decision: the problem, the options with their numbers, and what failed. A page's figures are of the
+day on which it was written. [`docs/`](../docs) says how things are now.
+
+## Calls
+
+- [ranking](ranking.md): who is granted first. This is the project's idea, so start here.
+- [prefix](prefix.md): how much may be sent unasked.
+- [overload](overload.md): why the first version collapsed, and stayed so.
+- [shedding](shedding.md): losing whole pages instead of a part of each.
+- [herding](herding.md): choosing a replica on stale news.
+- [loss-and-patience](loss-and-patience.md): when to probe and hedge.
+- [at-most-once](at-most-once.md): running a write once, with bounded memory.
+- [encryption](encryption.md): one key, no handshake, and no repeated nonce.
+- [page-latency](page-latency.md): sending a page's calls while the rest are being made.
+
+## A host
+
+- [cores-and-lanes](cores-and-lanes.md): carrying on when a core stalls.
+- [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
+- [isolation](isolation.md): what it costs for a service to be its own process.
+
+## The store and the fleet
+
+- [write-path](write-path.md): pipelined writes, once and in order.
+- [key-table](key-table.md): reads without a lock, and snapshots without a pause.
+- [restart-rule](restart-rule.md): Raft on disks that may be old.
+- [damaged-disks](damaged-disks.md): telling damage from a torn write.
+- [gateway](gateway.md): memcached's pipelines over independent calls.
+- [moves](moves.md): moving a replica under load.
+- [stewards](stewards.md): who moves shards, and how they know that a server is gone.
+
+## Measuring and checking
+
+- [baseline](baseline.md): the version that later ones are measured against.
+- [load-generator](load-generator.md): offering load on time from cores that stall.
+- [benchmark-rig](benchmark-rig.md), [rig-network](rig-network.md): a fleet's worth of load on one machine.
+- [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
+- [simulator](simulator.md): 1,000 servers in one process.
+- [separate-machines](separate-machines.md): what one machine had hidden.
+- [fuzzing](fuzzing.md): getting past tags and checksums, and what was found there.
+- [audit](audit.md): the promises, held against what clients saw under faults.
