@@ -189,11 +189,14 @@ fn nothing_that_a_service_says_harms_its_host_or_its_successor() {
 fn a_service_that_calls_and_never_listens_is_cut_off() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("socket");
-    let (_host, (socket, ..)) = (start_host(&path), attach(&path, 0).unwrap());
+    let (host, (socket, ..)) = (start_host(&path), attach(&path, 0).unwrap());
     let content =
         Content { is_write: false, is_traced: false, deadline_ns: 0, priority: 0, payload: &[] };
     let (replicas, may_hedge, may_retry) = (Default::default(), false, false);
     let call = Outgoing { call: 0, replicas, service: 0, method: 0, may_hedge, may_retry, content };
     let call = ToHost::Call(call);
     assert!((0..200_000).any(|_| tell(&socket, &call).is_none()));
+    let services = host.stats().services;
+    let counted = services.iter().filter(|it| it.calls_turned_away > 0).map(|it| &*it.name);
+    assert_eq!(Vec::from_iter(counted), ["impostor"]);
 }

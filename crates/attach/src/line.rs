@@ -97,7 +97,8 @@ pub(crate) fn read<'a, Message: Deserialize<'a>>(
 /// The sending end.
 pub(crate) struct Line {
     socket: UnixStream,
-    /// `None` closes the line. The letters' charges bound it: see `Tenancy::call`.
+    /// `None` closes the line. The letters' charges bound it: see `Tenancy::call` and
+    /// `Session::start_call`.
     letters: mpsc::Sender<Option<Letter>>,
 }
 

@@ -22,6 +22,9 @@ pub trait Guest: Send + Sync {
 
     /// Its methods and its state, for the host's catalogue.
     fn describe(&self) -> String;
+
+    /// How many of its own calls have failed because too much was held for it already.
+    fn calls_turned_away(&self) -> u64;
 }
 
 /// A request for a [`Guest`].

@@ -33,6 +33,9 @@ pub struct ServiceStats {
     pub redirected: u64,
     /// Grants given for its requests' bytes.
     pub grants: u64,
+    /// An attached service's own calls that failed because the host held too much for it already.
+    #[serde(default)]
+    pub calls_turned_away: u64,
     /// From a request's first datagram reaching the kernel to its response being sent.
     pub latency: Times,
     /// From a request's last byte reaching the kernel to its handler starting.

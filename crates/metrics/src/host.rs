@@ -52,6 +52,8 @@ impl Page {
         }
         let help = "Grants given for its requests' bytes.";
         self.counter("service_grants", help, &[label], service.grants as f64);
+        let help = "Its own calls that failed because the host held too much for it already.";
+        self.counter("service_calls_turned_away", help, &[label], service.calls_turned_away as f64);
         let help = "Core time used. Its rate is the cores that the service holds.";
         self.counter("service_cpu_seconds", help, &[label], seconds(service.used_ns));
         let help =

@@ -49,6 +49,24 @@ impl Attachment {
         self.uplink.is_attached()
     }
 
+    /// How many of this process's calls were `Busy` without reaching the host: there was none, or
+    /// 32,768 calls were open, or 128 MiB were waiting for it. The host counts those that it refuses.
+    ///
+    /// ```
+    /// use oncue::{Attachment, Method, Outcome};
+    ///
+    /// let attachment = Attachment::to("no-host.sock");
+    /// let client = attachment.client();
+    /// let shard = client.shard(&["127.0.0.1:7400".parse()?])?;
+    /// let call = client.call(&shard, Method::<(), ()>::read("clock", "tick"), ());
+    /// assert_eq!(futures_lite::future::block_on(call), Outcome::Busy);
+    /// assert_eq!(attachment.calls_turned_away(), 1);
+    /// # anyhow::Ok(())
+    /// ```
+    pub fn calls_turned_away(&self) -> u64 {
+        self.uplink.calls_turned_away()
+    }
+
     /// Makes [`serve`](Self::serve) finish its requests and return. Safe in a signal handler.
     pub fn stop(&self) {
         self.uplink.stop();

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use oncue_host::{Error, Outcome, Sink, Wakeups, now};
 use oncue_proto::{Buffer, Call, MethodId, Replicas, Status, TIMEOUT_MAX, Time};
@@ -12,12 +14,17 @@ use super::visit::Visit;
 use crate::line::{BUDGET_BYTES, Budget, Charge, Letter};
 use crate::messages::{Addresses, Outgoing, ToService, Verdict};
 
+/// Beyond [`BUDGET_BYTES`] new calls are refused. Beyond this, open ones lose their responses.
+const RESPONSES_BYTES_MAX: usize = 2 * BUDGET_BYTES;
+/// Even refusals wait on the line, so beyond this the service is detached.
+const HELD_BYTES_MAX: usize = 3 * BUDGET_BYTES;
 const SHARDS_MAX: usize = 1 << 14;
 
 type Shards = HashMap<Addresses, Arc<Replicas>>;
 
 pub(super) struct Calls {
     budget: Budget,
+    turned_away: Arc<AtomicU64>,
     /// One table for each core, and one for the line. They keep what is known of servers alive.
     shards: Box<[Mutex<Shards>]>,
     /// So that a service cannot name, and cancel, anybody else's call.
@@ -25,9 +32,9 @@ pub(super) struct Calls {
 }
 
 impl Calls {
-    pub(super) fn new(cores: usize) -> Self {
+    pub(super) fn new(cores: usize, turned_away: Arc<AtomicU64>) -> Self {
         let shards = (0..=cores).map(|_| Mutex::default()).collect();
-        Self { budget: Budget::default(), shards, secret: rand::random() }
+        Self { budget: Budget::default(), turned_away, shards, secret: rand::random() }
     }
 }
 
@@ -41,9 +48,10 @@ struct Errand {
 
 impl Errand {
     fn end(&self, call: u64, verdict: Verdict<'_>) {
-        let budget = &self.tenancy.calls.budget;
+        let Calls { budget, turned_away, .. } = &self.tenancy.calls;
         let (bytes, verdict) = match verdict {
-            Verdict::Response(..) if budget.used_bytes() > 2 * BUDGET_BYTES => {
+            Verdict::Response(..) if budget.used_bytes() > RESPONSES_BYTES_MAX => {
+                turned_away.fetch_add(1, Relaxed);
                 (0, Verdict::Nothing)
             }
             Verdict::Response(_, body) => (body.len(), verdict),
@@ -68,13 +76,17 @@ impl Tenancy {
         let Outgoing { call: id, replicas, service, method, may_hedge, may_retry, content } =
             outgoing;
         let used_bytes = self.calls.budget.used_bytes();
-        if used_bytes > 3 * BUDGET_BYTES {
+        let is_over_budget = used_bytes > BUDGET_BYTES;
+        if is_over_budget {
+            self.calls.turned_away.fetch_add(1, Relaxed);
+        }
+        if used_bytes > HELD_BYTES_MAX {
             return self.evict("it makes calls and does not take their outcomes");
         }
         let charge = self.calls.budget.charge(content.payload.len());
         let errand = Errand { tenancy: Arc::clone(self), visit: visit.cloned(), _charge: charge };
         let replicas = match self.shard(&replicas) {
-            Ok(_) if used_bytes > BUDGET_BYTES => return errand.end(id, Verdict::Busy),
+            Ok(_) if is_over_budget => return errand.end(id, Verdict::Busy),
             Ok(replicas) => replicas,
             Err(error) => {
                 return errand

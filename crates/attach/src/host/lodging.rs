@@ -1,6 +1,8 @@
 //! A name that processes attach under, as the host's cores see it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwapOption;
 use crossbeam_utils::CachePadded;
@@ -19,6 +21,8 @@ pub(super) struct Lodging {
     pub(super) guaranteed_cores: f64,
     pub(super) users: Vec<u32>,
     pub(super) house: Arc<House>,
+    /// Of all the processes that have had the name.
+    pub(super) calls_turned_away: Arc<AtomicU64>,
     /// The process that gets new requests.
     current: ArcSwapOption<Lease>,
     /// When that process started. It is locked to change which that is.
@@ -34,6 +38,7 @@ impl Lodging {
             guaranteed_cores: service.guaranteed_cores,
             users: service.user_ids()?,
             house: Arc::clone(house),
+            calls_turned_away: Arc::default(),
             current: ArcSwapOption::empty(),
             current_started_at: Mutex::default(),
             loans: (0..house.cpus.len()).map(|core| Mutex::new(Loans::new(core)).into()).collect(),
@@ -106,5 +111,9 @@ impl Guest for Lodging {
     fn describe(&self) -> String {
         let current = self.current.load();
         current.as_ref().map_or_else(|| "[not attached]".into(), |lease| lease.0.about.clone())
+    }
+
+    fn calls_turned_away(&self) -> u64 {
+        self.calls_turned_away.load(Relaxed)
     }
 }

@@ -88,7 +88,7 @@ impl Tenancy {
             seats,
             desks: desks.into(),
             line: Line::new(socket)?,
-            calls: Calls::new(cores),
+            calls: Calls::new(cores, Arc::clone(&lodging.calls_turned_away)),
             leave_by_ns: Time::NEVER.as_nanos().into(),
             is_over: false.into(),
         };

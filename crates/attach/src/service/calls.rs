@@ -1,6 +1,8 @@
 //! The calls that a service has made through its host, and not heard the end of.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_host::{Outcome, Sink};
@@ -26,7 +28,13 @@ pub(super) struct OpenCall {
 }
 
 impl Session {
-    pub(super) fn start_call(&self, id: u64, call: &Call, sink: Arc<dyn Sink>, token: u64) {
+    pub(super) fn start_call(
+        &self,
+        id: u64,
+        call: &Call,
+        (sink, token): (Arc<dyn Sink>, u64),
+        turned_away: &AtomicU64,
+    ) {
         if call.payload.len() > MESSAGE_BYTES_MAX {
             return sink.finish(token, Ending::too_large(call.payload.len()).into());
         }
@@ -34,6 +42,7 @@ impl Session {
         let mut calls = self.calls.lock();
         if self.is_over() || calls.len() >= CALLS_MAX || self.budget.used_bytes() > BUDGET_BYTES {
             drop(calls);
+            turned_away.fetch_add(1, Relaxed);
             return sink.finish(token, Outcome::Busy);
         }
         let Call { method, is_write, is_traced, deadline, priority, may_hedge, may_retry, .. } =

@@ -31,6 +31,7 @@ pub struct Uplink {
     socket: PathBuf,
     session: ArcSwapOption<Session>,
     calls_started: AtomicU64,
+    calls_turned_away: AtomicU64,
     is_stopping: AtomicBool,
 }
 
@@ -50,8 +51,8 @@ impl<Source: Into<io::Error>> From<Source> for Failure {
 impl Uplink {
     /// For the host that listens at `socket`. Nothing happens until [`serve`](Self::serve).
     pub fn new(socket: PathBuf) -> Self {
-        let (session, calls_started, is_stopping) = Default::default();
-        Self { socket, session, calls_started, is_stopping }
+        let (session, calls_started, calls_turned_away, is_stopping) = Default::default();
+        Self { socket, session, calls_started, calls_turned_away, is_stopping }
     }
 
     /// Runs `service` until it is replaced or stopped, and has answered all that it was given.
@@ -110,10 +111,18 @@ impl Uplink {
     pub fn start(&self, call: Call, sink: Arc<dyn Sink>, token: u64) -> u64 {
         let id = self.calls_started.fetch_add(1, SeqCst);
         match self.session.load().as_ref() {
-            Some(session) => session.start_call(id, &call, sink, token),
-            None => sink.finish(token, Outcome::Busy),
+            Some(session) => session.start_call(id, &call, (sink, token), &self.calls_turned_away),
+            None => {
+                self.calls_turned_away.fetch_add(1, SeqCst);
+                sink.finish(token, Outcome::Busy)
+            }
         }
         id
+    }
+
+    /// How many calls were refused here, for want of a host or of room on the way to it.
+    pub fn calls_turned_away(&self) -> u64 {
+        self.calls_turned_away.load(SeqCst)
     }
 
     /// Gives a call up.

@@ -110,6 +110,9 @@ impl Shared {
         for waits in &self.waits {
             zip(&mut services, waits).for_each(|(it, waits)| it.add_core(waits));
         }
+        for (service, guest) in zip(&mut services, &self.guests) {
+            service.calls_turned_away = guest.as_ref().map_or(0, |it| it.calls_turned_away());
+        }
         services
     }
 
