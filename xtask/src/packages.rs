@@ -10,7 +10,10 @@ pub(crate) fn install_missing() -> Vec<&'static str> {
     if !wanted.is_empty() && nix::unistd::geteuid().is_root() {
         eprintln!("installing {}", wanted.join(" "));
         apt_get(&["update"]);
-        apt_get(&[&["install", "--yes", "--no-install-recommends"], &wanted[..]].concat());
+        // One at a time, so that a package which this release lacks costs only its own tests.
+        for package in wanted {
+            apt_get(&["install", "--yes", "--no-install-recommends", package]);
+        }
     }
     let missing = missing();
     if !missing.is_empty() {

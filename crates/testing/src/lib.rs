@@ -42,14 +42,22 @@ const MEMCACHED_TOOLS: Package =
     Package { name: "libmemcached-tools", probe: &["sh", "-c", "command -v memccapable"] };
 const PYMEMCACHE: Package =
     Package { name: "python3-pymemcache", probe: &[PYTHON, "-c", "import pymemcache"] };
-
 const PROMETHEUS: Package = Package { name: "prometheus", probe: &["promtool", "--version"] };
-
 const COMPILERS: Package = Package { name: "g++", probe: &["g++", "--version"] };
+const EXT4_TOOLS: Package = Package { name: "e2fsprogs", probe: &["mkfs.ext4", "-V"] };
 
 /// Every package that the tests use.
-pub const PACKAGES: &[Package] =
-    &[IPROUTE, NFTABLES, MEMCACHED, MEMCACHED_TOOLS, PYMEMCACHE, COMPILERS, ETCD, PROMETHEUS];
+pub const PACKAGES: &[Package] = &[
+    IPROUTE,
+    NFTABLES,
+    MEMCACHED,
+    MEMCACHED_TOOLS,
+    PYMEMCACHE,
+    COMPILERS,
+    ETCD,
+    PROMETHEUS,
+    EXT4_TOOLS,
+];
 
 impl Package {
     /// Whether the tests can use it now.
@@ -104,8 +112,11 @@ impl Need {
                 return Need::Shaping.missing().or((!is_recent).then_some("Linux 6.6"));
             }
             Need::LoopDevice => {
-                let probe = "unshare --mount true && mkfs.ext4 -V && test -b \"$(losetup -f)\"";
-                return (!succeeds(&["sh", "-c", probe])).then_some("root and a loop device");
+                let probe = "unshare --mount true && test -b \"$(losetup -f)\"";
+                if !succeeds(&["sh", "-c", probe]) {
+                    return Some("root and a loop device");
+                }
+                &[EXT4_TOOLS]
             }
             Need::Etcd => &[ETCD],
             Need::ManyFiles => {
