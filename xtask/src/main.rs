@@ -14,7 +14,7 @@ use oncue_testing::SKIP_LOG_VARIABLE;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Checks the format, runs clippy with warnings denied, and runs every test.
+    /// Checks the format, runs clippy and rustdoc with warnings denied, and runs every test.
     Test,
     /// Runs small simulated clusters from many seeds, and checks every promise in each.
     #[command(disable_help_flag = true)]
@@ -37,6 +37,7 @@ enum Task {
 const STEPS: &[(&str, &str)] = &[
     ("fmt --all --check", "run `cargo fmt --all`"),
     ("clippy --workspace --all-targets -- --deny warnings", "mend the warnings above"),
+    ("doc --workspace --no-deps --document-private-items", "mend the warnings above"),
     ("test --workspace --no-fail-fast", "the failed tests are named above"),
     ("xtask interleavings", "the failed tests are named above"),
 ];
@@ -72,6 +73,7 @@ fn test() -> Result<()> {
         eprintln!("[{number}/{}] cargo {arguments}", STEPS.len());
         let status = cargo()
             .args(arguments.split(' '))
+            .env("RUSTDOCFLAGS", "--deny warnings")
             .env(SKIP_LOG_VARIABLE, skip_log.path())
             .status()
             .context("cannot run cargo")?;

@@ -3,16 +3,28 @@
 //! A [`ShardMap`] places shards on servers. A [`Server`] holds the replicas that the map gives it, and adds its
 //! services to an [`oncue::Host`]. A [`Cache`] makes [`Session`]s, which read and write.
 //!
-//! ```no_run
-//! use oncue_cache::{Cache, ShardMap, Write};
+//! ```
+//! use oncue::{Binding, Config, Host};
+//! use oncue_cache::{Cache, Server, ServerConfig, ServerEntry, ShardMap, Write};
 //!
-//! # async fn example(client: oncue::Client) -> Result<(), Box<dyn std::error::Error>> {
-//! let map = ShardMap::load("map.toml".as_ref())?;
-//! let session = Cache::new(&map, "profiles")?.session(client);
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> { futures_lite::future::block_on(async {
+//! # let (folder, patience) = (tempfile::tempdir()?, std::time::Duration::from_secs(30));
+//! let config = Config::new("127.0.0.1:0".parse()?);
+//! # let config = Config { core_wait_max: patience, ..config };
+//! let binding = Host::bind(config)?;
+//! let map = ShardMap::spread(vec![ServerEntry::new("s0", binding.address())], &["profiles"], 1);
+//! let config = ServerConfig::new(map.clone(), "s0", folder.path());
+//! let server = Server::start(config, binding.client())?;
+//! let host = server.services().into_iter().fold(binding, Binding::service).start()?;
+//! # oncue_testing::wait_until("it is ready", || server.is_ready());
+//!
+//! let cache = Cache::new(&map, "profiles")?;
+//! # let cache = cache.with_timeouts(patience, patience);
+//! let session = cache.session(host.client());
 //! session.write(Write::set("ada", "Ada Lovelace")).await.into_result()?;
 //! let item = session.get(b"ada").await.into_result()?;
 //! assert_eq!(item.unwrap().value, b"Ada Lovelace");
-//! # Ok(()) }
+//! # Ok(()) }) }
 //! ```
 //!
 //! `docs/store.md` states what is promised.

@@ -56,16 +56,7 @@ const HANDOVER_POLL: Duration = Duration::from_millis(100);
 
 /// The replicas that a map gives to one server. Its threads stop when it is dropped.
 ///
-/// ```no_run
-/// # fn main() -> Result<(), Box<dyn std::error::Error>> {
-/// use oncue_cache::{Server, ServerConfig, ShardMap};
-///
-/// let map = ShardMap::load("map.toml".as_ref())?;
-/// let binding = oncue::Host::bind(oncue::Config::new(map.servers[0].address))?;
-/// let server = Server::start(ServerConfig::new(map, "s0", "data"), binding.client())?;
-/// let host = server.services().into_iter().fold(binding, oncue::Binding::service).start()?;
-/// # Ok(()) }
-/// ```
+/// [The crate's example](crate) starts one.
 pub struct Server {
     shared: Arc<Shared>,
     config: ServerConfig,
