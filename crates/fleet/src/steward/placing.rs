@@ -122,7 +122,10 @@ impl<'a> Placer<'a> {
         });
         let fewest = takers.clone().map(|server| self.clashes(seat, server)).min()?;
         let best = takers.filter(|&server| self.clashes(seat, server) == fewest);
-        let is_heir = |&server: &usize| matches!(&leaver.state, ServerState::ReplacedBy(name) if *name == servers[server].name);
+        let is_heir = |&server: &usize| match &leaver.state {
+            ServerState::ReplacedBy(name) => *name == servers[server].name,
+            _ => false,
+        };
         // An heir that has not started yet is waited for, but not beyond the time for a repair.
         let is_late = ages.silence(&leaver.name).zip(self.map.repair_after_seconds);
         let is_late = is_late.is_some_and(|(silence, seconds)| silence.as_secs() >= seconds.into());

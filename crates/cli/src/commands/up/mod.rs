@@ -25,7 +25,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// How many servers. Each shard has three replicas, if there are that many.
-    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=250))]
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=250))]
     servers: u8,
     /// Holds each server's data, the secret, map.toml and cluster.json. Use it again to get the data back.
     #[arg(long)]

@@ -25,10 +25,12 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     cache: CacheFlags,
     /// How long to keep calling. The cluster must be well again soon after.
-    #[arg(long, value_name = "S", default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=1800))]
+    #[arg(long, value_name = "S", default_value_t = 30)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=1800))]
     seconds: u64,
     /// How many sessions call at once. Each makes up to about 1,000 calls a second.
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=64))]
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=64))]
     clients: u32,
     /// How long a call may take [default: 20 for reads, 22 for writes].
     #[arg(long, value_name = "MS", value_parser = node::milliseconds())]
