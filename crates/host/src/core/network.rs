@@ -1,5 +1,6 @@
 //! A core's turn at the lanes: read, run the protocol, send.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use oncue_proto::{Direction, Ending, Job, Time};
@@ -201,14 +202,16 @@ impl Core<'_> {
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
         self.cipher.seal(&mut self.transmit);
-        let result = self.port.send(lane, &self.transmit);
-        self.port.watch_backlog(now, lane, self.transmit.bytes().len());
-        let Err(error) = result else { return };
+        let Err(error) = self.port.send(now, lane, &self.transmit) else { return };
         self.figures.send_errors.add(1);
         if now >= self.network.warn_at {
             self.network.warn_at = now + WARN_EVERY;
             let to = self.transmit.remote;
-            tracing::warn!(%to, %error, "cannot send; check the route, the listen address and the MTU");
+            let advice = match error.kind() {
+                ErrorKind::WouldBlock => "the link is overloaded, or slower than link_gbit says",
+                _ => "check the route, the listen address and the MTU",
+            };
+            tracing::warn!(%to, %error, "cannot send; {advice}");
         }
     }
 }

@@ -7,12 +7,23 @@ use oncue_proto::{Time, Transmit};
 
 use super::Shared;
 use super::backlog::Backlog;
+use crate::Config;
 use crate::direct::FrameSender;
 use crate::os::{self, Batch, Inbox};
 use crate::stats::CoreFigures;
 
 /// Beside the direct path a socket gets little, and asking it is a system call.
 const ASK_QUIET_SOCKET_EVERY: Duration = Duration::from_micros(50);
+
+/// What would wait longer than this for the link is better dropped: its caller will have moved on.
+const SEND_QUEUE_MAX: Duration = Duration::from_micros(1500);
+const SEND_BUFFER_BYTES_MIN: usize = 128 << 10;
+
+/// One core's share of that queue.
+fn send_buffer_bytes(config: &Config) -> usize {
+    let bytes = SEND_QUEUE_MAX.as_nanos() as f64 * config.settings().link_gbit / 8.0;
+    SEND_BUFFER_BYTES_MIN.max(bytes as usize / config.cores.count())
+}
 
 pub(super) struct Port<'a> {
     shared: &'a Shared,
@@ -29,7 +40,7 @@ impl<'a> Port<'a> {
         let direct = shared.direct.as_ref();
         let sender = direct.and_then(|direct| {
             let warn = |error: &_| tracing::warn!(%error, "a core sends through sockets instead");
-            direct.sender().inspect_err(warn).ok()
+            direct.sender(send_buffer_bytes(&shared.config)).inspect_err(warn).ok()
         });
         Self {
             shared,
@@ -64,20 +75,17 @@ impl<'a> Port<'a> {
         })
     }
 
-    /// Call it after each send.
-    pub(super) fn watch_backlog(&mut self, now: Time, lane: usize, sent_bytes: usize) {
-        let lane_socket = &self.shared.lanes[lane].socket;
-        let socket = self.sender.as_ref().map_or(lane_socket, FrameSender::socket);
-        if self.backlog.is_found(now, sent_bytes, || os::unsent_bytes(socket)) {
-            self.figures.send_backlogs.add(1);
-            self.shared.dialer.link.note_send_backlog(now);
-        }
-    }
-
-    pub(super) fn send(&mut self, lane: usize, transmit: &Transmit) -> io::Result<()> {
-        if self.sender.as_mut().is_some_and(|sender| sender.send(transmit)) {
+    pub(super) fn send(&mut self, now: Time, lane: usize, transmit: &Transmit) -> io::Result<()> {
+        if let Some(sender) = &mut self.sender
+            && let Some(result) = sender.send(transmit)
+        {
             self.figures.direct_sends.add(1);
-            return Ok(());
+            let unsent_bytes = || os::unsent_bytes(sender.socket());
+            if self.backlog.is_found(now, transmit.bytes().len(), unsent_bytes) || result.is_err() {
+                self.figures.send_backlogs.add(1);
+                self.shared.dialer.link.note_send_backlog(now);
+            }
+            return result;
         }
         os::send(&self.shared.lanes[lane].socket, transmit)
     }

@@ -60,9 +60,10 @@ impl FrameSender {
         interface: &Interface,
         port: u16,
         next_hops: Arc<ArcSwap<NextHops>>,
+        buffer_bytes: usize,
     ) -> io::Result<Self> {
         Ok(Self {
-            socket: os::frame_socket(interface.index)?,
+            socket: os::frame_socket(interface.index, buffer_bytes)?,
             next_hops: Cache::new(next_hops),
             sender: interface.hardware_address,
             source: SocketAddrV4::new(interface.ip, port),
@@ -73,10 +74,10 @@ impl FrameSender {
         &self.socket
     }
 
-    /// Returns whether it went. If not, an ordinary socket may still find a way.
-    pub(crate) fn send(&mut self, transmit: &Transmit) -> bool {
-        let SocketAddr::V4(remote) = transmit.remote else { return false };
-        let Some(next_hop) = self.next_hops.load().toward(*remote.ip()) else { return false };
+    /// `None` if it cannot go this way, though an ordinary socket may still find one.
+    pub(crate) fn send(&mut self, transmit: &Transmit) -> Option<io::Result<()>> {
+        let SocketAddr::V4(remote) = transmit.remote else { return None };
+        let next_hop = self.next_hops.load().toward(*remote.ip())?;
         let source = match transmit.local {
             Some(IpAddr::V4(local)) => SocketAddrV4::new(local, self.source.port()),
             _ => self.source,
@@ -87,7 +88,12 @@ impl FrameSender {
             sender: self.sender,
             ..Headers::new(source, remote, bytes.len(), transmit.datagram_bytes)
         };
-        self.socket.send_vectored(&[IoSlice::new(headers.as_bytes()), IoSlice::new(bytes)]).is_ok()
+        match self.socket.send_vectored(&[IoSlice::new(headers.as_bytes()), IoSlice::new(bytes)]) {
+            Ok(_) => Some(Ok(())),
+            // The queue is full, and another socket would only add to it.
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Some(Err(error)),
+            Err(_) => None,
+        }
     }
 }
 

@@ -58,7 +58,7 @@ impl Direct {
         let interface = Interface::find(*listen.ip(), name)?;
         let netlink = Netlink::new(interface.index)?;
         let next_hops = Arc::new(ArcSwap::from_pointee(netlink.next_hops()?));
-        FrameSender::new(&interface, listen.port(), Arc::clone(&next_hops))?;
+        FrameSender::new(&interface, listen.port(), Arc::clone(&next_hops), 0)?;
 
         let rings: Box<[_]> =
             (0..lanes).map(|_| Ring::new(RING_BYTES)).collect::<Result<_, _>>()?;
@@ -84,8 +84,13 @@ impl Direct {
         records::take(&self.rings[lane], batch, self.listen.ip().is_unspecified())
     }
 
-    pub(crate) fn sender(&self) -> io::Result<FrameSender> {
-        FrameSender::new(&self.interface, self.listen.port(), Arc::clone(&self.next_hops))
+    pub(crate) fn sender(&self, buffer_bytes: usize) -> io::Result<FrameSender> {
+        FrameSender::new(
+            &self.interface,
+            self.listen.port(),
+            Arc::clone(&self.next_hops),
+            buffer_bytes,
+        )
     }
 
     /// Whether a datagram wakes whoever waits for its ring. That costs its sender an interrupt.

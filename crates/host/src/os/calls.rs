@@ -25,11 +25,11 @@ pub(super) fn set_option<T>(
 
 /// A socket that sends Ethernet frames on `interface`, each after a `virtio_net_hdr`, and
 /// receives nothing.
-pub(crate) fn frame_socket(interface: u32) -> io::Result<Socket> {
+pub(crate) fn frame_socket(interface: u32, buffer_bytes: usize) -> io::Result<Socket> {
     const PACKET_VNET_HDR: c_int = 15;
     let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
     set_option(&socket, libc::SOL_PACKET, PACKET_VNET_HDR, 1 as c_int)?;
-    super::socket::widen_buffers(&socket)?;
+    super::socket::set_buffers(&socket, buffer_bytes.try_into().unwrap_or(c_int::MAX))?;
     // SAFETY: a C structure of integers, for which zero is a value.
     let mut address: libc::sockaddr_ll = unsafe { std::mem::zeroed() };
     (address.sll_family, address.sll_ifindex) = (libc::AF_PACKET as _, interface as _);

@@ -51,7 +51,7 @@ fn open(listen: SocketAddr) -> io::Result<Socket> {
             }
         }
     }
-    widen_buffers(&socket)?;
+    set_buffers(&socket, BUFFER_BYTES)?;
     set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, ON)?;
     // Whole datagrams need no IP identifier, whose counter all cores would otherwise fight over.
     let _ = set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO);
@@ -61,13 +61,13 @@ fn open(listen: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
-pub(super) fn widen_buffers(socket: &Socket) -> io::Result<()> {
+pub(super) fn set_buffers(socket: &Socket, bytes: c_int) -> io::Result<()> {
     // The forced sizes need a privilege. The plain ones are capped by net.core.rmem_max.
     for (forced, plain) in
         [(libc::SO_RCVBUFFORCE, libc::SO_RCVBUF), (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF)]
     {
-        set_option(socket, libc::SOL_SOCKET, forced, BUFFER_BYTES)
-            .or_else(|_| set_option(socket, libc::SOL_SOCKET, plain, BUFFER_BYTES))?;
+        set_option(socket, libc::SOL_SOCKET, forced, bytes)
+            .or_else(|_| set_option(socket, libc::SOL_SOCKET, plain, bytes))?;
     }
     Ok(())
 }

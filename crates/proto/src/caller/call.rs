@@ -8,6 +8,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use rand::Rng;
 
+use super::attempt::Attempt;
 use super::{Call, Caller, Ending};
 use crate::wire::Reason;
 use crate::{MESSAGE_BYTES_MAX, Time};
@@ -147,14 +148,18 @@ impl<T> Caller<T> {
         let may_probe = match is_long_overdue {
             _ if !is_wanted => false,
             true => self.sessions[session].backoff.take(now),
-            false => {
-                this.has_progressed
-                    || !self.sessions[session].backoff.is_congested(now) && self.take_extra(key)
-            }
+            false => this.has_progressed || !self.is_overloaded(now, this) && self.take_extra(key),
         };
         if may_probe {
             self.probe(now, attempt);
         }
+    }
+
+    /// Whether there are signs that an attempt is late because of a queue.
+    fn is_overloaded(&self, now: Time, attempt: &Attempt) -> bool {
+        let call = &self.calls[attempt.call].call;
+        self.sessions[attempt.session].backoff.is_congested(now)
+            || call.replicas.origin.is_strained(now, call.method)
     }
 
     /// Starts a read again beside its `slow` attempt. A probe repairs losses, but it cannot help
@@ -175,8 +180,7 @@ impl<T> Caller<T> {
         let is_failover = is_long_overdue
             && replica != slow.replica
             && open.call.replicas.routes[slow.replica].is_silent();
-        let is_fuel =
-            replica == slow.replica && self.sessions[slow.session].backoff.is_congested(now);
+        let is_fuel = replica == slow.replica && self.is_overloaded(now, slow);
         if is_failover || (!is_fuel && open.attempts_made < ATTEMPTS_MAX && self.take_extra(key)) {
             self.counters.hedges += 1;
             self.open_attempt(now, key, replica);

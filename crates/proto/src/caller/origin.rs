@@ -198,6 +198,10 @@ impl Origin {
         self.estimate(method).shedding.sheds(now, priority, &self.overload)
     }
 
+    pub(super) fn is_strained(&self, now: Time, method: MethodId) -> bool {
+        self.estimate(method).shedding.is_strained(now)
+    }
+
     fn estimate(&self, method: MethodId) -> &Estimate {
         self.estimates.get(method.service ^ method.method.rotate_left(16))
     }

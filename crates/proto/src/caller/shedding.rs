@@ -26,6 +26,9 @@ const MEAN_SPAN: Duration = Duration::from_millis(50);
 /// Pressure up to this sheds nothing: it is a burst or a stall, not an overload.
 const TOLERATED: f32 = 0.15;
 
+/// Above this mean, a late answer is more likely queued than lost.
+const STRAINED_PUSH: f32 = 0.4;
+
 /// Some pages always go, to bring back news.
 const SHED_MAX: f32 = 0.9;
 
@@ -97,6 +100,11 @@ impl Shedding {
                 overload.0.set(now, pressure.max(overload.pressure(now)));
             }
         }
+    }
+
+    /// Whether most of the method's servers have been saying that they are overloaded.
+    pub(super) fn is_strained(&self, now: Time) -> bool {
+        f32::from_bits(self.mean_push.load(Relaxed)) > STRAINED_PUSH && self.read(now).1 < MEAN_SPAN
     }
 
     pub(super) fn sheds(&self, now: Time, priority: u8, overload: &Overload) -> bool {

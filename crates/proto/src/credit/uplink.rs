@@ -15,8 +15,8 @@ const UNBOOKED_BYTES_MAX: usize = 8 << 10;
 /// so that while all is well every core has the answer cached.
 pub(crate) const UPLINK_LEAD: Duration = Duration::from_micros(40);
 
-/// What a backlog counts for: enough to hold responses back until the kernel is next asked.
-const BACKLOG_WAIT: Duration = Duration::from_micros(400);
+/// How long a backlog in the kernel is believed for, and the wait that it counts as.
+const BACKLOG_WAIT: Duration = Duration::from_micros(600);
 
 /// A host's outgoing link. No receiver can pace it, since each sees only its own part.
 #[derive(Default)]
@@ -25,6 +25,7 @@ pub(crate) struct Uplink {
     drained_at_ns: CachePadded<AtomicU64>,
     /// `drained_at_ns`, as of the last time that it was far off.
     noticed_ns: AtomicU64,
+    backlog_until_ns: AtomicU64,
 }
 
 impl Uplink {
@@ -38,10 +39,17 @@ impl Uplink {
 
     /// Says that the kernel's queue is long, whatever we had reckoned.
     pub(crate) fn note_backlog(&self, now: Time) {
-        self.noticed_ns.fetch_max((now + BACKLOG_WAIT).as_nanos(), Relaxed);
+        self.backlog_until_ns.store((now + BACKLOG_WAIT).as_nanos(), Relaxed);
     }
 
-    /// How long the kernel's queue is.
+    /// The wait to tell callers of. A backlog holds no response back, since that would turn one
+    /// packet into two, and packets may be what the link is short of.
+    pub(crate) fn wait_to_report(&self, now: Time) -> Duration {
+        let has_backlog = now.as_nanos() < self.backlog_until_ns.load(Relaxed);
+        self.wait(now).max(if has_backlog { BACKLOG_WAIT } else { Duration::ZERO })
+    }
+
+    /// How long the kernel's queue is, by our own reckoning.
     pub(crate) fn wait(&self, now: Time) -> Duration {
         Time::from_nanos(self.noticed_ns.load(Relaxed)) - now
     }

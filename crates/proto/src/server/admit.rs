@@ -161,7 +161,7 @@ impl Server {
     /// Sends a read on to another replica, if it would `wait` longer here.
     fn deflects(&mut self, now: Time, key: usize, target: Target, wait: Duration) -> bool {
         let link_wait =
-            self.link.uplink.wait(now).max(self.outflow.wait(now, Some(target.service)));
+            self.link.uplink.wait_to_report(now).max(self.outflow.wait(now, Some(target.service)));
         let start_in = self.workers.start_in(target, Commitment::Announced) + link_wait;
         let is_long = start_in > wait;
         if is_long {

@@ -74,7 +74,7 @@ impl Server {
             floods: &self.floods,
             now,
             is_dropping: self.link.is_dropping(now),
-            uplink_wait: self.link.uplink.wait(now),
+            uplink_wait: self.link.uplink.wait_to_report(now),
         };
         let session = &mut self.sessions[key];
         let datagram_bytes = self.settings.datagram_bytes(session.path.0);
@@ -94,7 +94,7 @@ impl Server {
             let Some(key) = session.requests.get(attempt) else { continue };
             let request = &mut self.requests[key];
             request.is_sending = false;
-            if self.outflow.holds(now, (key, request), reporter.uplink_wait, &self.settings) {
+            if self.outflow.holds(now, (key, request), self.link.uplink.wait(now), &self.settings) {
                 if let Some(by) = request.take_notice_of_delay() {
                     packer.frame(Frame::Delayed { attempt, by });
                 }
