@@ -17,11 +17,12 @@ use crate::credit::{RECONSIDER_AFTER, UPLINK_LEAD};
 const TURN_AFTER_LENGTHS: u32 = 40;
 
 /// Writes, which carry replication, and later attempts go ahead of the rest and of responses.
-const HEAD_START: Duration = Duration::from_millis(1);
+const HEAD_START: Duration = Duration::from_millis(5);
 
 /// The queue that it may join at its turn, beyond the lead. That grows by a fraction of its wait.
-const TURN_ALLOWANCE: Duration = Duration::from_micros(70);
-const ALLOWANCE_SLOWDOWN: u32 = 12;
+/// Both are small, because the next page's small requests stand behind that queue.
+const TURN_ALLOWANCE: Duration = Duration::from_micros(20);
+const ALLOWANCE_SLOWDOWN: u32 = 40;
 
 /// The attempts that have granted bytes to send, by their turns, and how long those take.
 pub(super) struct Paced {
