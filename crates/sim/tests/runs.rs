@@ -9,9 +9,9 @@ fn workload(name: &str, scale: f64, seconds: f64) -> Workload {
     workload_with(name, "", scale, seconds)
 }
 
-fn workload_with(name: &str, events: &str, scale: f64, seconds: f64) -> Workload {
+fn workload_with(name: &str, more: &str, scale: f64, seconds: f64) -> Workload {
     let path = format!("{}/../../workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    let mut workload: Workload = (std::fs::read_to_string(path).unwrap() + events).parse().unwrap();
+    let mut workload: Workload = (std::fs::read_to_string(path).unwrap() + more).parse().unwrap();
     workload.pages_per_server_per_second *= scale;
     workload.set_seconds(seconds);
     workload
@@ -96,10 +96,14 @@ fn a_full_page_rate_overflows_no_builders_port() {
 
 #[test]
 fn a_hot_key_hurts_no_other_service() {
-    let event = "[[event]]\nkind = 'hot_key'\nat = 0\nservice = 'graph'\nshare = 0.5";
-    let report = run(&workload_with("peak", event, 0.7, 0.02), &on(24));
+    // Its three replicas are asked for 7 Gbit/s each, on links that are nearly half full.
+    let hot = "[[service]]\nname = 'hot'\nkind = 'cache'\ncalls_per_page = 20\n\
+               guaranteed_cores = 1\nkeys_per_server = 10\nzipf = 0\nwrite_fraction = 0\n\
+               value_bytes = 4000\nwork_us = 1\n\
+               [[event]]\nkind = 'hot_key'\nat = 0\nservice = 'hot'\nshare = 1";
+    let report = run(&workload_with("peak", hot, 0.7, 0.02), &on(24));
     assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
-    let mut others = report.calls.services.iter().filter(|(name, _)| *name != "graph");
+    let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
     assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");
 }
 
