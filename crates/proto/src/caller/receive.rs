@@ -76,6 +76,9 @@ impl<T> Caller<T> {
             Frame::Running { .. } => attempt.may_be_repaired = false,
             // Its response is waiting for the server's link, which a hedge would only fill.
             Frame::Delayed { by, .. } => {
+                // Its response is not on its way, and must not hold back calls to other servers.
+                let origin = &self.calls[attempt.call].call.replicas.origin;
+                origin.release_first_grant(&mut attempt.first_grant);
                 let time_left = self.calls[attempt.call].call.deadline - now;
                 attempt.note_progress(now + by.min(time_left / 2));
             }
