@@ -31,29 +31,55 @@ On 100 servers, for 50 ms:
 | 0.5 ms | twice | 99.94% | 99.8% | 136 | 11,440 |
 | **0.3 ms** | **once** | 99.96% | 99.9% | 61 | 17,910 |
 
-A second deflection gained nothing. Moves have their own budget, so that they do not starve hedges.
+There a second deflection gained nothing; at full size it does, below. Moves have their own budget, so that they do not starve hedges.
 
-## At full size, against the control
+## At full size
+
+The full fleet held only 99.84%. We traced every late call, and they were nearly all to the two services whose requests
+need grants. The largest group had been deflected onto a second server that was as bad, and held there for over 1 ms.
+
+On 200 servers for 30 ms, each row on top of the last. The last two columns are good to about 0.02.
+
+| | within 2 ms | `ads-rank` | `feed-rank` |
+|---|---|---|---|
+| one deflection | 99.895% | 99.68% | 99.75% |
+| two, also of hedges and of reads that have been held; work that is stuck in a missing core leaves the prediction; lanes are taken over in rotation | 99.918% | 99.77% | 99.81% |
+| the second deflection only from 0.55 ms | 99.927% | 99.79% | 99.84% |
+| grants 200 µs earlier, and later attempts skip their caller's line | 99.945% | 99.86% | 99.90% |
+| small granted requests leave their caller first | 99.952% | 99.89% | 99.88% |
+
+What failed:
+
+- *Earlier grants for everyone.* A real slice then missed `hot-cpu`: 99.81 and 99.83%, against 99.99% twice, in turn.
+  Granting just in time is worth several percent of capacity. Only reads that can move come early now.
+- *A head start in the server's queue for later attempts.* No gain on 200 servers. On 1,000 it pushed fresh requests
+  past their millisecond: 1,682 were admitted and then refused, instead of 98.
+- *Hedging after 650 µs.* Four times the hedges, and 99.906%.
+- Deflecting at 0.2 or 0.45 ms, missing a core after 200 µs, and a larger budget for hedges changed nothing that we could measure.
+
+## Against the control
 
 ![Queues over time, under both ways to choose a replica](../docs/herding.svg)
 
     cargo run --release -p oncue-sim --example herding -- docs/herding.svg
 
-| 1,000 servers, 50 ms | shipped | `least-loaded` | the SLO |
-|---|---|---|---|
-| calls within 2 ms | 99.84% | 99.81% | 99.9% |
-| the worst service | 99.59% | 99.48% | 99.9% |
-| pages whole | 98.8% | 99.9% | 99% |
-| longest wait for a core | 1.0 ms | 5.1 ms | 1 ms |
-| admitted, then refused | 1,743 | 0 | 603 |
+The plot and the control's column are from before the changes above.
+
+| 1,000 servers, 50 ms | one deflection | shipped | `least-loaded` | the SLO |
+|---|---|---|---|---|
+| calls within 2 ms | 99.84% | 99.92% | 99.82% | 99.9% |
+| the worst service | 99.54% | **99.82%** | 99.47% | 99.9% |
+| pages whole | 96.7% | 99.8% | 99.99% | 99% |
+| longest wait for a core | 1.0 ms | 1.0 ms | 5.1 ms | 1 ms |
+| admitted, then refused | 21 | 116 | 0 | 603 |
 
 The control's queues are twice as long, and they swing: about a millisecond after the cores come back, the
-servers that have just turned idle have a second peak. Ours fall without one.
+servers that have just turned idle have a second peak. Ours fall without one. With three replicas a shard,
+one server gets six calls in 50 µs, which is too few for a worse stampede.
 
-**But the SLO does not hold, and the control's callers do about as well as ours.** With three replicas a shard,
-one server gets six calls in 50 µs, which is too few for a stampede. The control keeps hedging, which hides
-much of its swing. We guess that most of what both miss is requests that were in a handler when its core was
-taken, which only a hedge can rescue; we did not count them. The full fleet also does worse than 100 servers.
+**The SLO still does not hold: two services miss their 99.9%.** In a trace of nearly this code, 45% of the late calls
+had been deflected twice, as when all three replicas have lost their cores. A fifth were rescued by a hedge, too late,
+and a fifth waited for their own builder's link, which one page fills for 0.5 ms.
 
 ## What it costs
 

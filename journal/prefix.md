@@ -34,16 +34,32 @@ Grants were first capped at 128 KiB, then paced to the link's speed; [overload](
 The simulator then showed that pacing alone drops packets in an incast: grants ran at the link's full speed
 on top of 393 KB of prefixes that were still in the port. Now prefixes are booked against the link as well.
 
+## When pages pile up
+
+Three or four pages at once overflowed a *builder's* port: 9,446 drops in 50 ms of a simulated `incast`. Shrinking first
+grants only moved the trouble. Calls are now held at their own host while 320 KiB of responses are expected, and the same
+run drops nothing at any port.
+
+That budget turns over once a round trip, so whatever delays requests slows the pile. Simulated `peak` on 200 servers:
+
+| | within 2 ms | the worst service |
+|---|---|---|
+| granted requests may queue 110 µs deep on the builder's link | 99.932% | 99.917% |
+| and responses that need a grant go before held calls | 99.919% | 99.898% |
+| first grants twice as large | 99.929% | 99.915% |
+| 352 KiB expected, which leaves less room for error | 99.950% | 99.949% |
+| **60 µs deep, and growing more slowly with age** | 99.957% | 99.945% |
+
 ## On a real slice
 
-Real cores take 1.5 to 2.2 ms to make 500 sends, so the burst never arises, and the comparison shows only
-the cost. `incast` × 0.7, three runs of 3 s in turn, on a host that was taking 1 to 4% of the cores away:
+Real cores take milliseconds to make 500 sends, so the burst of prefixes never arises, but that of 16 KB requests does.
+`incast` × 0.7, one run of 3 s each, on a calm host:
 
-| | the worst neighbour within 2 ms | packets dropped |
-|---|---|---|
-| adaptive | 77.4, 91.3, 90.5% | 2,128, 0, 140 |
-| `--prefix fixed` | 94.7, 99.0, 98.3% | 35, 0, 0 |
-| `--grants none` | 37.7, 88.7, 88.8% | 16,482, 0, 224 |
+| | the worst neighbour within 2 ms | the target's own calls | packets dropped | timeouts |
+|---|---|---|---|---|
+| as shipped | 99.995% | 97.4% | 0 | 0 |
+| `--grants none` | 99.44% | 99.1% | 16,636 | 473 |
 
-**There the full packet wins**, because half of the incasts are of 1,300 bytes and it spares them a grant.
-On a calm host, with an in-memory cache, adaptive gave 99.69, 99.85 and 99.82% and dropped nothing.
+On older code and a noisy host, `--prefix fixed` did better for the neighbours than the adaptive prefix (94.7 to 99.0%
+against 77.4 to 91.3%), since half of the incasts are of 1,300 bytes and it spares them a grant. Only the simulator shows
+what it risks.

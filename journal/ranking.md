@@ -41,9 +41,21 @@ of the cores away, so read across a run, not down from an ideal.
 ranking adds its own here too, which we did not. We think that fixed pools fail because a cache's own two or
 three cores must also read the flood.
 
-## What is missed
+## Where it stands
 
-The targets are 99.9% for the neighbours and 60% for the flooder, and the best run has 99.65 and 59%. In a
-surge the server refuses about 200,000 announcements a second, each a receive and a send: nearly three cores. A busy
-page builder would hear of the overload within a millisecond, but a slice's builders each call that service
-once in 10 ms, so none can stop in time. The builders' own cores are nearly full in a surge too.
+That missed the targets of 99.9% for the neighbours and 60% for the flooder. Since then a call costs less, and a lane
+tells a flood from a queue that will pass: in a flood it refuses at 0.6 ms and says to stay away, and otherwise it holds
+for 1.3 ms and lets services take turns. We did not measure those apart. Runs of 3 s on a calm host:
+
+| | the worst neighbour within 2 ms | the flooder's own calls |
+|---|---|---|
+| `cpu`, three runs at different commits | 99.997, 100, 99.998% | 65, 69, 67% |
+| `size`, one run | 82.4% | 61% |
+| `cpu`, simulated | 100% | 68% |
+
+Under `size` the caches are unhurt. It is the two neighbours with large requests that lose, as the idea predicts.
+
+The timing matters without a flood too. Granting 200 µs earlier cost `hot-cpu` its SLO; see [herding](herding.md).
+
+What is left: a slice's builders each call the flooded service once in 10 ms, so none can stop in time, and the server
+pays a receive and a send for each of about 27,000 refusals a second.

@@ -38,13 +38,39 @@ The middle column is the last two tenths of a second at twice the load.
 A wrong guess: we thought that granting just in time left cores idle. Granting 500 µs early, or at once, changed
 calls within 2 ms by less than 0.1 point. The likelier cause is that 32 servers feel every burst of pages.
 
-## Where it stands
+## One threshold for all that are overloaded
+
+That served 77% of the normal rate of whole pages, short of 80%. The cores were busy, but with pages that had holes.
+Each method found its own threshold, and over the whole run `feed-rank` lost 41% of its calls while `people-rank`
+lost 25% and `spam-filter` 7%. Fair shares *protect* the work of pages that are already lost.
+
+- *One pressure for the whole caller.* Not built: a flood of one service would cost its neighbours their calls.
+- *Shed everything once two methods are overloaded.* Not built, for the same reason with two floods.
+- *Methods that are overloaded themselves follow the highest.* Chosen. A service within its guarantee never has
+  pressure, so it never joins. One that follows soon has none either, so it stays joined for half a second.
 
 `oncue bench workloads/overload.toml --on sim --servers 32`, whole pages as a share of the normal rate:
 
-| before | the first 100 ms | the rest of the overload | from 200 ms after it |
-|---|---|---|---|
-| 99% | 16% | **78%**, and the aim is 80% | 98% |
+| | before | the first 100 ms | the rest of the overload | from 200 ms after it |
+|---|---|---|---|---|
+| each method alone | 100% | 8% | 77% | 97% |
+| **together** (another seed) | 101% | 15% | **88%** | 99% |
 
-What is lost: the cheap services still answer pages that have been shed elsewhere, and each method finds its own
-threshold, so a page is whole only above the highest. Pressure also takes about 100 ms to build.
+Pressure that builds twice as fast raised the first tenth of a shorter run from 23 to 55%, and lowered the rest from
+97 to 93%. We kept the slower, which is further from shedding in a healthy fleet.
+
+What is lost: the caches still answer pages that have been shed, and pressure takes about 100 ms to build. And when
+the half second ends, the followers find their overload again: one tenth fell to 64%.
+
+## One very hot key
+
+On 32 servers at 70% of `peak`, a tenth of `graph`'s calls went to one key, and the other services fell to 95.9%.
+Its replicas' outgoing links were full of *granted* bytes, which nobody counted, since each caller grants as if it had
+the link to itself. Responses now wait for the link in the server, and the others hold 99.99% even with half of
+`graph` on one key.
+
+A key of a steady 4 KB, at 7 Gbit/s for each replica, still cost the other caches 3 to 4% of their calls. We blamed the
+servers' order, and put the service with most of the bytes last: no change. But only services with large responses were
+hurt, and on every server. The hot calls waited for milliseconds while they held their *callers'* budgets for
+responses, and the other calls were held behind them. A call that is told `Delayed` now gives its share back, and the
+worst neighbour has 99.93%. That case is the test.

@@ -23,8 +23,8 @@ repeat exactly, and fit in 10 minutes and 20 GiB.
 We guessed 5 µs of real time for a call. It is 15 to 30 on a few servers and about 60 at full size, where every host's
 memory is cold in every window. The profile is flat. The full `peak` took 173 s and 14.4 GiB on 32 shared cores.
 
-We also guessed 0.4 µs for a step of the protocol. A real slice says 3.5. The default stays, since it shows what the
-design can do, but it flatters the code, and `--costs fitted` is there for that reason.
+We also guessed 0.4 µs for a step of the protocol. A real slice then said 3.5, and for a while both could be chosen.
+The real code has since become about as cheap as the guess, so only the guess is left.
 
 ## The swarm
 
@@ -46,6 +46,8 @@ arrives no faster than the port drains, and needs room only for what is queued a
 
 ## What it found
 
+At first:
+
 | workload, 1,000 servers, 50 ms | within 2 ms | |
 |---|---|---|
 | `peak` | **97.4%** | a collapse that spreads; see below |
@@ -59,15 +61,14 @@ No answer was wrong in any run, and every call ended within 50 ms.
 **Grants piled on an incast.** 500 prefixes fit the port, but grants then ran at the link's full speed on top of them,
 and 282 packets were dropped with no other load to speak of. Prefixes are now charged to the link, and none is.
 
-**A server's uplink can fill, and nothing notices. Not fixed.** In `peak`, the three replicas of one popular shard sent at
+**A server's uplink can fill, and nothing noticed.** In `peak`, the three replicas of one popular shard sent at
 100% of their links. Admission and reports look only at cores and the downlink, so callers kept coming, then hedged and
 probed, and the three were soon offering 230%. Elsewhere three neighbours began to refuse together, and the refusals
 spread along the ring by about a server each way every 2 ms. We think that a write had made their hottest key large; we
 did not confirm it. Budgets for retries do not stop this, because they are a share of a builder's calls to the whole
-fleet. It needs the uplink's queue in the reports, and a budget for each destination. On 500 servers for 25 ms there was no
-collapse.
+fleet. Responses now wait for that link in the server; see [shedding](shedding.md).
 
-**Builders' ports drop packets when pages overlap. Not fixed.** `peak` on 500 servers, 25 ms:
+**Builders' ports drop packets when pages overlap.** `peak` on 500 servers, 25 ms:
 
 | | drops | within 2 ms |
 |---|---|---|
@@ -78,5 +79,5 @@ collapse.
 | the first grant and the wait for a hedge start when a request leaves | 11,734 | 99.846% |
 | small responses are charged to the link too | 32,795 | 99.634% |
 
-None reaches 99.9%, so none was kept. What is left to try is holding a page's requests back until there is room for
-their responses, instead of shrinking their first grants.
+None reaches 99.9%, so none was kept. What worked was holding a page's requests back until there is room for
+their responses; see [the prefix](prefix.md).

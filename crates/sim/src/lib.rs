@@ -28,7 +28,7 @@ mod server;
 pub mod swarm;
 mod world;
 
-pub use hardware::{Costs, Hardware};
+pub use hardware::Hardware;
 pub use options::{Balance, Options};
 pub use run::{Simulation, measure};
 

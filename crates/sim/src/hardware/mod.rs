@@ -41,27 +41,6 @@ pub struct Hardware {
     pub drift_max_ppm: i64,
 }
 
-/// Where the costs of oncue's own code come from. The kernel's are the same in both.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Costs {
-    /// Little more than a bare UDP server pays: what the design can do.
-    #[default]
-    Bare,
-    /// Fitted to the CPU time of a real slice at half of `peak`: what this code does today.
-    Fitted,
-}
-
-oncue_proto::spelled!(Costs { Bare => "bare", Fitted => "fitted" });
-
-impl From<Costs> for Hardware {
-    fn from(costs: Costs) -> Self {
-        match costs {
-            Costs::Bare => Self::default(),
-            Costs::Fitted => Self { step_ns: 3_500, look_up_ns: 2_300, ..Self::default() },
-        }
-    }
-}
-
 impl Default for Hardware {
     fn default() -> Self {
         Self {

@@ -16,7 +16,7 @@ use oncue_bench::measure::{Report, Slo};
 use oncue_bench::run::{self, Observer, Options, Rig};
 use oncue_bench::workload::{Portion, Workload};
 use oncue_rig::{ClusterFile, Launch};
-use oncue_sim::{Balance, Costs};
+use oncue_sim::Balance;
 use peers::System;
 use screen::Screen;
 
@@ -90,9 +90,6 @@ pub(crate) struct Arguments {
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
-    /// In the simulator, what oncue's own code costs: bare, or fitted to a real slice.
-    #[arg(long, default_value_t)]
-    costs: Costs,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -168,7 +165,6 @@ impl Arguments {
             prefix: self.prefix,
             lending: self.cores,
             balance: self.balance,
-            hardware: self.costs.into(),
             ..oncue_sim::Options::default()
         })
     }
