@@ -14,7 +14,7 @@ the 10 allowed. Yet it told its three services that they had 0.05 to 0.1 cores e
 A core's share for requests was its time awake, less the network's. A polling core is always awake, so its idle time counted. A core
 that sleeps is awake almost only to read datagrams, so at *light* load it seemed to have nothing left.
 
-- *Wrong guess: the tunnel really takes the cores.* It takes a third of them, not nine tenths.
+- *Wrong guess: the tunnel really takes the cores.* It takes about a third of them, not nine tenths.
 - *A floor under the share.* Not built. It would hide a core that really is taken.
 - *Take the network's share of all the time, sleep included.* Chosen. A sleeping and a polling core now give the same figure, and
   under real overload there is no sleep, so nothing changes.
@@ -49,7 +49,7 @@ Writes with one dead failed at 13.9% before, and at 7.4 and 4.4% after.
 After a power cut the slowest outcome took 90 ms, with a timeout of 45. A read that a replica sends elsewhere makes a second call, and
 through `Session::reader` that got a new timeout, since such a read remembers nothing. With the default of 20 ms it stayed
 under the promised 50, so no test had seen it. The deadline now travels in the request and comes back with the redirection. That costs
-8 bytes. Having the server say how much time was left would cost none, but a late reply would make it wrong.
+8 bytes, and the same fault now gives 46 ms. Having the server say how much time was left would cost none, but a late reply would make it wrong.
 
 ## Callers judged servers by their own limit
 
@@ -60,15 +60,21 @@ design; it changes the wire, and is not done.
 
 ## What is still wrong
 
+Goodput at 64 servers is 89.6% of that at 4 under the heavier load. The servers refuse almost nothing, and the answers come late. I suspect the builder's
+tunnel, and did not prove it.
+
 Patience is capped at an eighth of the time left, or at four times the quickest response. Here a page's own burst delays its last
 answers by more. So callers spend all of their 5% of hedges, and ask again for about as many responses that were only late. The budget
 bounds the waste, and a network like this is not what oncue is for.
 
-## A mistake of mine that looked like lost data
+## Two mistakes of mine
 
 One round of the comparison ended with `oncue verify` naming lost writes. My script emptied each server as soon as *it* had stopped, while others were still draining.
 A survivor saw two empty disks and stopped its shard, as it should. That held `verify` up until the script emptied the whole cluster under it for the next run,
 and it said so. The runbook now says to stop every server before emptying any.
+
+Another script started each server before the last process had quite released its port, and did not wait for `/ready`. Two starts failed, so
+shards stopped for 16 s, and lost nothing. systemd waits for the whole process; a script must too.
 
 ## The operator's tools
 
