@@ -58,9 +58,11 @@ fn a_client_finds_a_new_leader_that_no_map_shows_yet() {
 
 #[test]
 fn a_client_follows_the_map_when_all_its_servers_are_gone() {
-    let (mut cluster, _) = cluster();
+    let (mut cluster, writer) = cluster();
     let cache = Cache::new(&cluster.map, "test").unwrap();
     let session = cluster.session_of(cache.clone());
+    // Without this it is not owed another client's write.
+    session.observe(&writer.position()).unwrap();
     read_and_write(&session);
     (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
     (0..3).for_each(|server| cluster.stop(server));
