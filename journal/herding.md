@@ -63,21 +63,24 @@ What failed:
 
     cargo run --release -p oncue-sim --example herding -- docs/herding.svg
 
-The plot and the control's column are from before the changes above.
+The plot is from before the changes above. The last two runs below share a seed, and the first has another.
 
 | 1,000 servers, 50 ms | one deflection | shipped | `least-loaded` | the SLO |
 |---|---|---|---|---|
-| calls within 2 ms | 99.84% | 99.92% | 99.82% | 99.9% |
-| the worst service | 99.54% | **99.82%** | 99.47% | 99.9% |
-| pages whole | 96.7% | 99.8% | 99.99% | 99% |
-| longest wait for a core | 1.0 ms | 1.0 ms | 5.1 ms | 1 ms |
-| admitted, then refused | 21 | 116 | 0 | 603 |
+| calls within 2 ms | 99.84% | 99.901% | 99.875% | 99.9% |
+| the worst service | 99.54% | **99.73%** | 99.66% | 99.9% |
+| pages whole | 96.7% | 99.8% | 99.98% | 99% |
+| longest wait for a core | 1.0 ms | 1.0 ms | 5.2 ms | 1 ms |
+| admitted, then refused | 21 | 72 | 0 | 602 |
+
+With the first seed, and early grants still for everyone, we had 99.92% and 99.82%.
 
 The control's queues are twice as long, and they swing: about a millisecond after the cores come back, the
 servers that have just turned idle have a second peak. Ours fall without one. With three replicas a shard,
-one server gets six calls in 50 µs, which is too few for a worse stampede.
+one server gets six calls in 50 µs, which is too few for a worse stampede. So its callers do nearly as well as ours,
+at the price of over twice the hedges.
 
-**The SLO still does not hold: two services miss their 99.9%.** In a trace of nearly this code, 45% of the late calls
+**The SLO still does not hold: two services miss their 99.9%.** In a trace of nearly this code, 44% of the late calls
 had been deflected twice, as when all three replicas have lost their cores. A fifth were rescued by a hedge, too late,
 and a fifth waited for their own builder's link, which one page fills for 0.5 ms.
 

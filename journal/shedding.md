@@ -54,13 +54,13 @@ lost 25% and `spam-filter` 7%. Fair shares *protect* the work of pages that are 
 | | before | the first 100 ms | the rest of the overload | from 200 ms after it |
 |---|---|---|---|---|
 | each method alone | 100% | 8% | 77% | 97% |
-| **together** (another seed) | 101% | 15% | **88%** | 99% |
+| **together** (another seed) | 99% | 25% | **88%** | 100% |
 
 Pressure that builds twice as fast raised the first tenth of a shorter run from 23 to 55%, and lowered the rest from
 97 to 93%. We kept the slower, which is further from shedding in a healthy fleet.
 
 What is lost: the caches still answer pages that have been shed, and pressure takes about 100 ms to build. And when
-the half second ends, the followers find their overload again: one tenth fell to 64%.
+the half second ends, the followers find their overload again: one tenth fell to 62%.
 
 ## One very hot key
 

@@ -28,9 +28,9 @@ The real code has since become about as cheap as the guess, so only the guess is
 
 ## The swarm
 
-`cargo xtask swarm --seeds 100000`, run as ten slices of 10,000: **0 failed**. They made 166 million calls,
-51 million of them refused or timed out, through 1.6 million faults, 144,335 of them lost disks. It took under
-8 minutes on 32 shared cores.
+`cargo xtask swarm --seeds 100000` at `63817bc`, run as ten slices of 10,000: **0 failed**. They made 166 million calls,
+53 million of them refused or timed out, through 1.6 million faults, 134,949 of them lost disks. It took under
+15 minutes on 8 shared cores.
 
 To see that it can fail, we planted three bugs, one at a time, and ran the suite's 200 seeds:
 
@@ -81,3 +81,12 @@ fleet. Responses now wait for that link in the server; see [shedding](shedding.m
 
 None reaches 99.9%, so none was kept. What worked was holding a page's requests back until there is room for
 their responses; see [the prefix](prefix.md).
+
+## Where it stands
+
+| workload, 1,000 servers, 50 ms | within 2 ms | the worst service | packets dropped |
+|---|---|---|---|
+| `peak`, 29.9 million calls | 99.945% | 99.926% | 0 |
+| `herd` | 99.901% | **99.73%** | 0 |
+| `incast` | 99.990% | 99.982% | 0, and no timeout |
+| `incast`, `--prefix fixed` | 99.989% | 99.983% | 478, all at servers' ports |
