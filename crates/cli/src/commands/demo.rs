@@ -37,6 +37,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     if !report.setting.pinned {
         println!("The SLO is meant for servers with cores of their own. These had to share.");
     }
-    println!("\nNext, as root: oncue bench workloads/peak.toml --on slice --find-capacity");
+    let program = super::program();
+    println!("\nNext, as root: {program} bench workloads/peak.toml --on slice --find-capacity");
     Ok(())
 }

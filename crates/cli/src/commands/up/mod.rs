@@ -144,8 +144,9 @@ fn announce(file: &ClusterFile, folder: &Folder) -> std::io::Result<()> {
     let map = folder.map_file();
     writeln!(
         output,
-        "try: {}oncue set greeting hello --map {}",
+        "try: {}{} set greeting hello --map {}",
         enter.unwrap_or_default(),
+        super::program(),
         map.display()
     )?;
     writeln!(output, "ready")
