@@ -1,174 +1,25 @@
 //! `oncue bench`: measures a workload against the SLO.
 
+mod arguments;
 pub(crate) mod peers;
 mod screen;
 
 use std::fs;
 use std::os::unix::{fs::MetadataExt, process::CommandExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use clap::{Args, ValueEnum};
-use oncue::{Datapath, Grants, Lending, Prefix};
+use anyhow::{Context, Result, ensure};
 use oncue_bench::measure::{Report, Slo};
-use oncue_bench::run::{self, Observer, Options, Rig};
-use oncue_bench::workload::{Portion, Workload};
+use oncue_bench::run::{self, Observer, Options};
+use oncue_bench::workload::Workload;
 use oncue_rig::{ClusterFile, Launch};
-use oncue_sim::Balance;
-use peers::System;
-use screen::Screen;
 
+pub(crate) use self::arguments::Arguments;
+use self::arguments::On;
+use self::peers::System;
+use self::screen::Screen;
 use super::compare::write;
-
-/// The flags of `oncue bench`.
-#[derive(Args)]
-pub(crate) struct Arguments {
-    /// A workload file, such as workloads/peak.toml.
-    workload: PathBuf,
-    /// What to run it on.
-    #[arg(long)]
-    on: On,
-    /// Writes the whole report to this file.
-    #[arg(long, value_name = "FILE")]
-    json: Option<PathBuf>,
-    /// Writes the report to this file as a page with pictures, which needs no network.
-    #[arg(long, value_name = "FILE")]
-    html: Option<PathBuf>,
-    /// How many servers run. [default: on a cluster as many as fit, up to 8; simulated, all]
-    #[arg(long, value_name = "N")]
-    servers: Option<usize>,
-    /// Measures the running cluster of this cluster.json or map.toml, and leaves the workload's keys in it.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["servers", "grants", "prefix", "cores"])]
-    cluster: Option<PathBuf>,
-    /// This is machine I, from 0, of N that offer the load together. Each waits for the others, and
-    /// then makes and reports its part.
-    #[arg(long, value_name = "I/N", requires = "cluster", conflicts_with = "find_capacity")]
-    builder: Option<Portion>,
-    /// For a slow network: how long a call may take [default: 20 for reads, 22 for writes].
-    #[arg(long, value_name = "MS", requires = "cluster")]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..=45))]
-    timeout_ms: Option<u64>,
-    /// Multiplies the number of keys.
-    #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
-    scale_keys: f64,
-    /// Multiplies the page rate.
-    #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
-    scale: f64,
-    /// Replaces the measured time; the warm-up shrinks in proportion.
-    #[arg(long, value_name = "S", value_parser = positive)]
-    seconds: Option<f64>,
-    /// Replaces the workload's seed.
-    #[arg(long, value_name = "N")]
-    seed: Option<u64>,
-    /// The limit for a call. Those for pages and writes move by as much.
-    #[arg(long, value_name = "N", default_value_t = Slo::default().call_us)]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..=60_000_000))]
-    slo_us: u64,
-    /// Searches over the page rate to within 3%, and reports the last run that held.
-    #[arg(long)]
-    find_capacity: bool,
-    /// What to measure. The peers run on a slice only.
-    #[arg(long, default_value = "oncue")]
-    system: System,
-    /// How receivers rank their grants: cpu, size, size-early or none.
-    #[arg(long, default_value_t)]
-    grants: Grants,
-    /// How much is sent without a grant: adaptive, or fixed at one full packet.
-    #[arg(long, default_value_t)]
-    prefix: Prefix,
-    /// Whether a service's idle cores are lent, or fixed.
-    #[arg(long, default_value_t)]
-    cores: Lending,
-    /// Runs each compute service as a process of its own.
-    #[arg(long, conflicts_with_all = ["cluster", "system"])]
-    attached: bool,
-    /// How datagrams reach the cores: auto, direct, or plain sockets.
-    #[arg(long, default_value_t)]
-    datapath: Datapath,
-    /// How callers choose a replica: credit, or in the simulator least-loaded.
-    #[arg(long, default_value_t)]
-    balance: Balance,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum On {
-    /// One server at full size, called by thousands of builders.
-    Slice,
-    /// Small servers that answer whole pages.
-    Cluster,
-    /// The whole fleet, simulated.
-    Sim,
-}
-
-fn positive(text: &str) -> Result<f64, &'static str> {
-    let number = text.parse().ok().filter(|number| (0.001..=86_400.0).contains(number));
-    number.ok_or("give a number from 0.001 to 86400")
-}
-
-impl Arguments {
-    fn workload(&self) -> Result<Workload> {
-        let path = self.workload.display();
-        let text = fs::read_to_string(&self.workload).with_context(|| {
-            format!("cannot read {path}; the folder workloads/ has some to try")
-        })?;
-        let mut workload: Workload = text.parse().with_context(|| path.to_string())?;
-        workload.pages_per_server_per_second *= self.scale;
-        workload.seed = self.seed.unwrap_or(workload.seed);
-        workload.set_seconds(self.seconds.unwrap_or(workload.seconds));
-        workload.scale_keys(self.scale_keys);
-        workload.take_portion(self.builder.unwrap_or(Portion::WHOLE));
-        Ok(workload)
-    }
-
-    fn options(&self) -> Result<Options> {
-        ensure!(
-            self.balance == Balance::Credit,
-            "least-loaded exists only in the simulator; use --on sim, or --balance credit"
-        );
-        let rig = match (self.on, self.servers) {
-            (On::Sim, _) => unreachable!("the simulator has options of its own"),
-            (On::Slice, _) if self.cluster.is_some() => bail!("--cluster needs --on cluster"),
-            (On::Slice, None | Some(1)) => Rig::Slice,
-            (On::Slice, Some(_)) => {
-                bail!("a slice is one server; drop --servers, or use --on cluster")
-            }
-            (On::Cluster, servers) => {
-                let timeout = self.timeout_ms.map(Duration::from_millis);
-                self.cluster
-                    .clone()
-                    .map_or(Rig::Cluster(servers), |path| Rig::Running(path, timeout))
-            }
-        };
-        Ok(Options {
-            slo: Slo { call_us: self.slo_us },
-            grants: self.grants,
-            prefix: self.prefix,
-            lending: self.cores,
-            attached: self.attached,
-            datapath: self.datapath,
-            ..self.system.options(rig)?
-        })
-    }
-
-    fn simulator_options(&self) -> Result<oncue_sim::Options> {
-        ensure!(self.cluster.is_none(), "a running cluster cannot be simulated; use --on cluster");
-        ensure!(
-            !self.attached,
-            "the simulator has no processes; use --on slice, or drop --attached"
-        );
-        Ok(oncue_sim::Options {
-            servers: self.servers,
-            slo: Slo { call_us: self.slo_us },
-            grants: self.grants,
-            prefix: self.prefix,
-            lending: self.cores,
-            balance: self.balance,
-            ..oncue_sim::Options::default()
-        })
-    }
-}
 
 /// Runs `oncue bench`. It succeeds if it made a measurement, whether or not the SLO held.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
