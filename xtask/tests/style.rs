@@ -1,8 +1,11 @@
 //! The core crates take the time and an input and give back outputs, so that one seed replays
 //! any run of them. One test keeps out whatever would break that. Another keeps `unsafe` in its place.
 
+mod tree;
+
 use std::fs;
-use std::path::{Path, PathBuf};
+
+use tree::{files, root};
 
 const CORE_CRATES: &[&str] = &["proto", "sched", "store"];
 
@@ -87,19 +90,11 @@ fn complaints(source: &str) -> Vec<String> {
     found
 }
 
-fn rust_files(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
-    paths
-        .flat_map(|path| if path.is_dir() { rust_files(&path) } else { vec![path] })
-        .filter(|path| path.extension().is_some_and(|extension| extension == "rs"))
-        .collect()
-}
-
 #[test]
 fn core_crates_have_no_clocks_sockets_threads_or_unseeded_randomness() {
-    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("crates");
+    let crates = root().join("crates");
     let files: Vec<_> =
-        CORE_CRATES.iter().flat_map(|name| rust_files(&crates.join(name).join("src"))).collect();
+        CORE_CRATES.iter().flat_map(|name| files(&crates.join(name).join("src"), "rs")).collect();
     assert!(!files.is_empty(), "the core crates have moved; update CORE_CRATES");
 
     let mut report = String::new();
@@ -123,9 +118,9 @@ fn bans_catch_code_but_not_comments_or_longer_names() {
 
 #[test]
 fn unsafe_code_stays_in_a_few_small_modules() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    let root = root();
     let mut found = Vec::new();
-    for file in ["crates", "examples", "fuzz"].iter().flat_map(|name| rust_files(&root.join(name)))
+    for file in ["crates", "examples", "fuzz"].iter().flat_map(|name| files(&root.join(name), "rs"))
     {
         let source = fs::read_to_string(&file).unwrap();
         let mut code = source.lines().map(|line| line.split("//").next().unwrap_or_default());
