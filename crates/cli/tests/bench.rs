@@ -115,7 +115,9 @@ fn an_attached_service_is_granted_and_refused_by_its_queue() {
     for counter in ["grants", "refused_early"] {
         assert!(report["server_counters"][counter].as_u64() > Some(0), "{counter}");
     }
-    assert!(report["core_wait_max_us"].as_u64().unwrap() <= 1000);
+    // With under four cores the rig's processes share them, and it sets the limit to 10 ms.
+    let limit_us = if report["pinned"] == false { 10_000 } else { 1000 };
+    assert!(report["core_wait_max_us"].as_u64().unwrap() <= limit_us);
 }
 
 #[test]
