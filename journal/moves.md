@@ -38,6 +38,23 @@ between its start and its engine's first turn.
 **That the tests can fail.** With the saved results left out of snapshots, `a_retry_gets_its_first_result_*` fails. With the
 third bug put back, the test with etcd down fails.
 
+**What the audit found: ghosts.** We had written that nothing that happens to the map can lose a write. That was wrong. The rule
+makes the *present* members safe, and we had counted bad disks only among them. Move a shard off all three founders, stop etcd, and
+start the founders with empty or old disks from their first map. They reform, and a gateway with that map saves writes in their
+shard, which is deleted when etcd returns. The model has one move, so it could not show this.
+
+| | |
+|---|---|
+| wait for etcd only if the folder is empty | An old disk brings an old copy of the map with it, so half of the hole stays. |
+| ask the other servers for a later roster | The new holders may not be in the old map, and silence proves nothing. |
+| take up no replica without etcd | Safe, but then no server can restart while etcd is down. |
+| **join no reform without etcd** | An admission needs two trusted members, which a ghost never has. So single restarts go on, and a power cut needs etcd. |
+
+All three must have asked, and not just the candidate, which may be a leaver that has been frozen since before the move. A stayer
+forgets a move only by restarting, and then reads a map that records it; until it is recorded, the stayer is a present member and its disk counts.
+The first fix had a hole of its own. By their old map the founders are the stewards, so they would fill an empty etcd with that map and then
+believe it. Now a steward too waits until etcd has shown it a map. An etcd that is as old as the disks [cannot be told](../docs/fleet.md#old-maps).
+
 **Still open.** A planned move should not need an operator after one failure. Two steps would get there. Copy the snapshot
 before the swap, so that the window is a few round trips whatever the shard's size. And let a stayer go on with a newcomer
 that it knows was never trusted, since it then holds every saved write. Both change the rule, so the model comes first.

@@ -77,6 +77,7 @@ impl Engine {
             match order {
                 Order::Join(Holding { slot, rank, roster, wish, .. }, mut replica) => {
                     replica.handle_map(roster, wish);
+                    replica.set_map_in_doubt(self.shared.is_map_in_doubt.load(Ordering::Relaxed));
                     let mut resident = Resident::new(*replica, rank);
                     resident.publish(&self.shared.slots[slot], now);
                     self.shared.slots[slot].rank.store(rank as u8, Ordering::Relaxed);
@@ -95,6 +96,12 @@ impl Engine {
                         self.with_replica(slot, |replica| replica.handle_map(roster, wish));
                     }
                     self.links.prune(|server| holdings.iter().any(|it| it.involves(server)));
+                }
+                Order::EndDoubt => {
+                    for resident in self.residents.values_mut() {
+                        resident.run(|replica| replica.set_map_in_doubt(false));
+                    }
+                    self.shared.is_map_in_doubt.store(false, Ordering::Release);
                 }
             }
         }

@@ -40,6 +40,8 @@ pub(super) enum Order {
     },
     /// What the map says of each replica that stays.
     Heed(Vec<Holding>),
+    /// The orders so far are all those of a map that came from where it lives.
+    EndDoubt,
 }
 
 /// A cache that was added since the server started has no slots, and is left out.
@@ -117,11 +119,13 @@ impl Keeper {
         drop(done);
         // Nothing is ever sent: this waits until every sender is dropped.
         let _ = all_done.recv();
-        self.disk.carry_out(change, map)?;
+        self.disk.keep_map(map)?;
+        self.disk.carry_out(change)?;
         for holding in coming {
             self.order(load(config, &self.disk, &shared.slots[holding.slot], holding)?);
             self.held.push(holding);
         }
+        self.order(Order::EndDoubt);
         Ok(())
     }
 

@@ -60,6 +60,7 @@ const HANDOVER_POLL: Duration = Duration::from_millis(100);
 pub struct Server {
     shared: Arc<Shared>,
     config: ServerConfig,
+    had_kept_map: bool,
     keeper: Mutex<Keeper>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -78,7 +79,13 @@ impl Server {
             }
         }
         let disk = Arc::new(Disk::open(&config)?);
-        disk.carry_out(disk.plan(&config.name, &config.map, &shared.slots, &held)?, &config.map)?;
+        let change = disk.plan(&config.name, &config.map, &shared.slots, &held)?;
+        // A folder gets its first copy only from etcd, so that having one means something.
+        let had_kept_map = Self::kept_map(&config.data_dir).exists();
+        if had_kept_map {
+            disk.keep_map(&config.map)?;
+        }
+        disk.carry_out(change)?;
         let (order, orders) = mpsc::channel();
         thread::scope(|scope| {
             let load =
@@ -105,6 +112,7 @@ impl Server {
         let mut server = Self {
             shared: Arc::clone(&shared),
             config,
+            had_kept_map,
             keeper: keeper.into(),
             threads: Vec::new(),
         };
@@ -135,6 +143,10 @@ impl Server {
     /// Takes a later map: takes up the replicas that are moving here, and deletes those that have
     /// moved away. It blocks while it uses the disk. A new cache, or a new address of its own, needs
     /// a restart. After an error it goes on as it was, and may be called again.
+    ///
+    /// If the map lives in etcd, `map` must be one that etcd has confirmed in this life of the
+    /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server helps
+    /// to found or reform no shard.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
         map.check()?;
         self.keeper.lock().follow(&self.config, map)
@@ -157,9 +169,16 @@ impl Server {
         caches.map(cache).chain([store]).map(guarantee).collect()
     }
 
-    /// Whether every replica on it has caught up, and answers reads.
+    /// Whether it has its replicas, and every one has caught up and answers reads.
     pub fn is_ready(&self) -> bool {
-        self.shared.held_slots().filter(|slot| status::is_member(slot)).all(Slot::is_readable)
+        let mut members = self.shared.held_slots().filter(|slot| status::is_member(slot));
+        !self.may_lack_replicas() && members.all(Slot::is_readable)
+    }
+
+    /// Whether it waits for etcd, and has reason to think that its copy of the map is old.
+    pub fn may_lack_replicas(&self) -> bool {
+        self.shared.is_map_in_doubt.load(Ordering::Acquire)
+            && (!self.had_kept_map || self.shared.held_slots().any(status::is_ruled_out))
     }
 
     /// Gives the lead of its shards to other servers for good, as a server should before it stops.

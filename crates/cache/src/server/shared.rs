@@ -49,6 +49,8 @@ pub(super) struct Shared {
     pub(super) directory: ArcSwap<Directory>,
     pub(super) stopping: AtomicBool,
     pub(super) is_handing_over: AtomicBool,
+    /// The map lives in etcd, and the engine has had only a copy of it since the start.
+    pub(super) is_map_in_doubt: AtomicBool,
     pub(super) disk_has_room: AtomicBool,
     pub(super) driver: Driver<Engine>,
     pub(super) turned_away: TurnedAway,
@@ -71,6 +73,7 @@ impl Shared {
             directory: ArcSwap::from_pointee(directory(map)),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),
+            is_map_in_doubt: AtomicBool::new(map.etcd.is_some()),
             disk_has_room: AtomicBool::new(true),
             driver: Driver::new(),
             turned_away: TurnedAway::default(),

@@ -21,6 +21,10 @@ pub(super) fn is_member(slot: &Slot) -> bool {
     !matches!(problem, Some(Problem::Joining | Problem::RuledOut))
 }
 
+pub(super) fn is_ruled_out(slot: &Slot) -> bool {
+    slot.status.load().as_ref().is_some_and(|status| status.problem == Some(Problem::RuledOut))
+}
+
 fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     let (directory, roster) = (shared.directory.load(), slot.roster());
     let name = |rank: &usize| match directory.get(&roster.members[*rank].server) {
@@ -69,6 +73,9 @@ fn explain(slot: &Slot, problem: &Problem, name: impl Fn(&usize) -> String) -> S
              bring that back, or accept the loss with {trust}",
             names(ranks)
         ),
+        Problem::WaitingForMap => "the shard may have moved away, and only etcd can tell; \
+            bring etcd back, and if it has lost the map, run `oncue cluster use-etcd` on the latest copy"
+            .into(),
         Problem::DisksLost(ranks) => format!(
             "the disks of {} were empty or damaged, so saved writes may be gone; \
              put a disk back, or accept the loss with {trust}",

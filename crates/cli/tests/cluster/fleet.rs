@@ -110,6 +110,59 @@ fn nodes_restart_and_serve_while_etcd_is_down_and_refill_it_when_it_returns_empt
 }
 
 #[test]
+fn a_server_that_lost_its_disk_is_not_ready_until_etcd_says_what_it_holds() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--etcd"]);
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    let early_map = std::fs::read(&cluster.map).unwrap();
+    let mut added = serve(&cluster, 3);
+    await_line(&cluster, "s3 _ - active 2 2");
+
+    let etcd = cluster.nodes.etcd.clone().unwrap();
+    kill(etcd.pid);
+    added.kill();
+    std::fs::remove_dir_all(folder.path().join("s3")).unwrap();
+    std::fs::write(&cluster.map, early_map).unwrap();
+    let address = (cluster.nodes.servers[0].udp.ip(), 7603).into();
+    // The second time, its folder is no longer empty.
+    for _ in 0..2 {
+        added.restart().unwrap();
+        wait_until("it says what it waits for", || {
+            let answer = http(address, "/ready");
+            assert!(!answer.starts_with("HTTP/1.0 200"), "it is ready without its replicas");
+            answer.contains("etcd")
+        });
+    }
+    let _etcd = respawn(&etcd.command);
+    wait_until("it is ready", || http(address, "/ready").starts_with("HTTP/1.0 200"));
+    await_line(&cluster, "s3 _ - active 2 2");
+}
+
+#[test]
+fn a_power_cut_that_empties_etcd_stops_the_shards_until_it_is_given_the_map() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--etcd"]);
+    let (request, reply) = cluster.connect(0).fill(200);
+    let (etcd, servers) = (cluster.nodes.etcd.clone().unwrap(), &cluster.nodes.servers);
+    servers.iter().map(|server| server.pid).chain([etcd.pid]).for_each(kill);
+    std::fs::remove_dir_all(folder.path().join("etcd")).unwrap();
+    let _etcd = respawn(&etcd.command);
+    let _servers: Vec<_> = servers.iter().map(|server| respawn(&server.command)).collect();
+    wait_until("they say what to do", || cluster.http(0, "/ready").contains("cluster use-etcd"));
+
+    let words = format!("use-etcd {}", etcd.url);
+    wait_until("etcd takes the map", || run(&cluster, &words).status.success());
+    await_line(&cluster, "s0 _ - active 3 3");
+    cluster.connect(0).expect(&request, &reply);
+}
+
+#[test]
 fn a_dead_servers_shards_are_copied_again_unasked_and_the_map_outlives_a_restart() {
     if !require(Need::Etcd) {
         return;

@@ -27,7 +27,7 @@ pub(crate) enum Home {
 pub(crate) struct Fleet {
     source: MapSource,
     path: PathBuf,
-    first: Arc<ShardMap>,
+    pub(crate) first: Arc<ShardMap>,
     etcd: Option<Process>,
 }
 

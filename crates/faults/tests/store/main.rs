@@ -13,6 +13,7 @@ mod trial;
 mod faults {
     mod disks;
     mod etcd;
+    mod ghosts;
     mod limits;
     mod moves;
     mod networks;

@@ -24,7 +24,8 @@ struct Follower<Take> {
 
 impl MapSource {
     /// Gives `take` the latest map, and then later ones, on a thread that lasts as long as the
-    /// process. It may skip versions. After an error it is called again.
+    /// process. It may skip versions. After an error it is called again. If the map lives in etcd,
+    /// `take` gets nothing until etcd has shown one that is no older than this process's copy.
     pub fn follow(
         &self,
         take: impl FnMut(&ShardMap) -> Result<(), oncue_cache::Error> + Send + 'static,
@@ -49,8 +50,8 @@ impl MapSource {
 
 impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
     fn hand_over(&mut self) -> Result<(), Error> {
-        let map = self.source.latest();
-        if self.taken_version != Some(map.version) {
+        let (is_confirmed, map) = (self.source.is_confirmed(), self.source.latest());
+        if is_confirmed && self.taken_version != Some(map.version) {
             (self.take)(&map)?;
             tracing::info!("using version {} of the shard map", map.version);
             self.taken_version = Some(map.version);

@@ -6,6 +6,7 @@ mod follow;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use oncue_cache::{EtcdEntry, ShardMap};
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ struct Inner {
     path: PathBuf,
     etcd: Option<Etcd>,
     latest: Mutex<Arc<ShardMap>>,
+    is_confirmed: AtomicBool,
 }
 
 impl MapSource {
@@ -46,7 +48,8 @@ impl MapSource {
 
     fn of(path: &Path, map: ShardMap) -> Self {
         let etcd = map.etcd.clone().map(Etcd::new);
-        Self(Arc::new(Inner { path: path.into(), etcd, latest: Mutex::new(Arc::new(map)) }))
+        let (latest, is_confirmed) = (Mutex::new(Arc::new(map)), etcd.is_none().into());
+        Self(Arc::new(Inner { path: path.into(), etcd, latest, is_confirmed }))
     }
 
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it must
@@ -68,6 +71,12 @@ impl MapSource {
     /// The latest version that this process has seen.
     pub fn latest(&self) -> Arc<ShardMap> {
         Arc::clone(&self.0.latest.lock())
+    }
+
+    /// Whether this process has read the map where it lives. A copy may be of any age, and an etcd
+    /// that is empty, or behind that copy, says nothing for it.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.0.is_confirmed.load(Ordering::Acquire)
     }
 
     fn version(&self) -> u64 {
@@ -98,6 +107,7 @@ impl MapSource {
         let map = ShardMap::parse(text, "etcd's key")?;
         let version = map.version;
         self.learn(map);
+        self.0.is_confirmed.fetch_or(version == self.version(), Ordering::Release);
         Ok(Some(version))
     }
 

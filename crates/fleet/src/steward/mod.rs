@@ -52,8 +52,9 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
     let mut steward = Steward { source, client, name, ages, checked_at, is_troubled: false };
     crate::spawn("steward", move || {
         loop {
-            let map = steward.source.latest();
-            if steward.is_on_duty(&map) {
+            let (is_confirmed, map) = (steward.source.is_confirmed(), steward.source.latest());
+            // Or it might fill an empty etcd with an old copy, and so vouch for that.
+            if is_confirmed && steward.is_on_duty(&map) {
                 steward.act(&map);
             } else {
                 steward.ages = Ages::default();

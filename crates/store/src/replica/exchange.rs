@@ -43,7 +43,8 @@ impl Replica {
         match body {
             Body::Hello => {}
             Body::Raft(message) => self.handle_raft(from, message, &sender),
-            Body::Reform { term, log_end } => self.handle_reform(from, term, log_end),
+            Body::Reform { is_chosen: false, .. } if self.doubts_roster() => {}
+            Body::Reform { term, log_end, .. } => self.handle_reform(from, term, log_end),
             Body::ReformVote { term } => self.handle_reform_vote(from, term),
             Body::Chunk(chunk) => self.handle_chunk(from, chunk),
             Body::ChunkTaken { transfer, next } => self.handle_chunk_taken(from, transfer, next),

@@ -82,6 +82,8 @@ pub(super) enum Body {
     Reform {
         term: u64,
         log_end: LogEnd,
+        /// An operator has chosen the sender, and so vouches for its roster too.
+        is_chosen: bool,
     },
     ReformVote {
         term: u64,

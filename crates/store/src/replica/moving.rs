@@ -7,6 +7,8 @@
 //! 2. Every envelope carries its sender's roster, and a later one is saved before anything is acknowledged under it.
 //!    Nothing else is believed from a sender whose roster is older.
 //! 3. To the others, the newcomer is that rank restarted with an empty disk, and the restart rule lets it in.
+//! 4. Nobody joins a reform on the word of a map that may be old. Three former members that have forgotten their moves
+//!    would otherwise make a second shard beside the real one.
 
 use raft::{GetEntriesContext, StateRole};
 
@@ -19,6 +21,7 @@ use crate::{Move, REPLICAS_MAX, Roster, Time, decode};
 #[derive(Default)]
 pub(super) struct Moving {
     wish: Option<Move>,
+    is_map_in_doubt: bool,
     newcomer_heard_at: Option<Time>,
     /// A roster that was in the log, and not known to be committed, when it last looked or proposed one.
     proposed: Option<Roster>,
@@ -31,6 +34,16 @@ impl Replica {
         if wish != self.moving.wish {
             (self.moving.wish, self.moving.newcomer_heard_at) = (wish, None);
         }
+    }
+
+    /// Tells the replica whether its map is only a copy from before its start, which may be as old as its disk.
+    pub fn set_map_in_doubt(&mut self, is_in_doubt: bool) {
+        self.moving.is_map_in_doubt = is_in_doubt;
+    }
+
+    /// Whether the shard may have moved on without a trace here. One with fewer replicas never moves.
+    pub(super) fn doubts_roster(&self) -> bool {
+        self.moving.is_map_in_doubt && self.settings.replicas == REPLICAS_MAX
     }
 
     /// The latest roster that it knows.

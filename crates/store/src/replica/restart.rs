@@ -157,7 +157,7 @@ impl Replica {
             || !self.is_flushed()
             || attendance.len() < self.reform_votes_needed()
             || best.is_some_and(|(rank, _)| *rank != self.settings.rank) && !self.restart.chosen
-            || self.has_lost_majority(&attendance) && !self.restart.chosen
+            || (self.has_lost_majority(&attendance) || self.doubts_roster()) && !self.restart.chosen
         {
             return;
         }
@@ -170,7 +170,8 @@ impl Replica {
         // Only the incarnations that are here now are asked, and only once. One that starts later
         // may have led a higher term since the first vote was cast, and forgotten it.
         for (rank, _) in attendance {
-            let request = Body::Reform { term, log_end: self.log_end() };
+            let request =
+                Body::Reform { term, log_end: self.log_end(), is_chosen: self.restart.chosen };
             let own = rank == self.settings.rank;
             self.save_then(if own {
                 AfterFlush::OwnVote(term)

@@ -43,6 +43,8 @@ pub enum Problem {
     CatchingUp,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
     WaitingFor(Vec<usize>),
+    /// Too few are trusted, and it cannot tell that the shard is still here until its map is confirmed.
+    WaitingForMap,
     /// The disks of the replicas of these ranks are empty or damaged, so saved writes may be gone.
     DisksLost(Vec<usize>),
     /// Writes are refused, because too many disks are full or hang.
@@ -100,6 +102,8 @@ impl Replica {
             let absent =
                 self.peer_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));
             Some(Problem::WaitingFor(absent.collect()))
+        } else if !healthy && self.doubts_roster() {
+            Some(Problem::WaitingForMap)
         } else if !ready {
             Some(Problem::CatchingUp)
         } else if self.leads() && !self.has_disk_room() {

@@ -108,12 +108,17 @@ impl Disk {
         Ok(Change { identity, departures })
     }
 
-    /// No departing replica may be running. A crash between two steps leaves the rest for the next start.
-    pub(super) fn carry_out(&self, change: Change, map: &ShardMap) -> Result<(), Error> {
+    /// Comes before [`Disk::carry_out`], or the next start might have only an older map.
+    pub(super) fn keep_map(&self, map: &ShardMap) -> Result<(), Error> {
         let copy = self.folder.join(MAP_FILE);
         if map.etcd.is_some() && !ShardMap::load(&copy).is_ok_and(|kept| kept == *map) {
             map.save(&copy)?;
         }
+        Ok(())
+    }
+
+    /// No departing replica may be running. A crash between two steps leaves the rest for the next start.
+    pub(super) fn carry_out(&self, change: Change) -> Result<(), Error> {
         for shard_id in change.departures {
             let path = self.snapshot_path(shard_id);
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;

@@ -57,6 +57,9 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
     if server.is_ready() {
         return Ok("ready\n");
     }
+    if server.may_lack_replicas() {
+        return Err(unavailable("waiting for etcd to say which replicas belong here\n".into()));
+    }
     let behind = server.status().into_iter().filter(|replica| !replica.ready);
     Err(unavailable(behind.map(|replica| format!("{replica}\n")).collect()))
 }

@@ -1,0 +1,103 @@
+//! A shard's former servers, which have forgotten that it left them.
+
+use futures_lite::future::block_on;
+use oncue_cache::{Cache, Write};
+use oncue_rig::DiskState::{self, Empty, Old};
+
+use crate::cluster::{CACHE, PATIENT_TIMEOUT, SERVERS, SHARDS};
+use crate::fleet::Home;
+use crate::trial::Trial;
+
+const FOUNDERS: [usize; SERVERS] = [0, 1, 2];
+
+/// Moves every shard off its founders, and keeps their disks from before.
+fn leave_founders(home: Home) -> Option<Trial> {
+    let mut trial = Trial::start_fleet(home, false)?;
+    for server in FOUNDERS {
+        trial.cluster.nodes.process(server).pause();
+        trial.cluster.disks[server].keep_copy().unwrap();
+        trial.cluster.nodes.process(server).resume();
+        trial.await_recovery();
+    }
+    FOUNDERS.into_iter().for_each(|server| trial.cluster.swap(server));
+    trial.await_rest();
+    trial.cluster.await_status("the founders let go", &FOUNDERS, <[_]>::is_empty);
+    Some(trial)
+}
+
+fn restart_founders(trial: &mut Trial, disk: DiskState) {
+    trial.cluster.kill_all();
+    for server in FOUNDERS {
+        trial.cluster.fleet().first_file_for(server);
+        trial.cluster.restart(server, disk);
+    }
+}
+
+/// A client with the first map reaches only the founders, so whatever it is told comes from a ghost.
+fn assert_no_ghost(trial: &mut Trial, writes: usize) {
+    trial.cluster.await_status("the founders are up", &FOUNDERS, |replicas| {
+        replicas.len() == SHARDS * SERVERS
+    });
+    let cache = Cache::new(&trial.cluster.fleet().first, CACHE).unwrap();
+    let cache = cache.with_timeouts(PATIENT_TIMEOUT, PATIENT_TIMEOUT);
+    let session = cache.session(trial.cluster.host.client());
+    for number in 0..writes {
+        let outcome = block_on(session.write(Write::set(format!("ghost{number}"), "boo")));
+        assert!(outcome.into_result().is_err(), "a ghost saved a write");
+    }
+    trial.cluster.await_status("the founders say what they wait for", &FOUNDERS, |replicas| {
+        assert!(replicas.iter().all(|it| !it.ready && !it.leads), "a ghost has formed");
+        replicas.iter().all(|it| it.problem.as_ref().is_some_and(|it| it.contains("etcd")))
+    });
+}
+
+fn finish(mut trial: Trial) {
+    trial.cluster.await_status("the founders let go again", &FOUNDERS, <[_]>::is_empty);
+    trial.finish();
+}
+
+#[test]
+fn former_servers_make_no_second_shard_while_etcd_is_down() {
+    let Some(mut trial) = leave_founders(Home::Etcd) else { return };
+    trial.cluster.etcd().kill();
+    for disk in [Empty, Old] {
+        restart_founders(&mut trial, disk);
+        assert_no_ghost(&mut trial, 3);
+        trial.await_progress();
+    }
+    trial.cluster.etcd().restart().unwrap();
+    finish(trial);
+}
+
+/// By their own map the founders are the stewards. The real ones are frozen meanwhile.
+#[test]
+fn former_servers_do_not_fill_an_empty_etcd_with_their_old_map() {
+    let Some(mut trial) = leave_founders(Home::Etcd) else { return };
+    let holders = trial.cluster.holders();
+    holders.iter().for_each(|&server| trial.cluster.nodes.process(server).pause());
+    trial.cluster.kill_all();
+    trial.cluster.etcd().kill();
+    std::fs::remove_dir_all(trial.cluster.nodes.path("etcd")).unwrap();
+    trial.cluster.etcd().restart().unwrap();
+    restart_founders(&mut trial, Old);
+    // A steward looks at etcd every ten seconds.
+    let started = std::time::Instant::now();
+    while started.elapsed().as_secs() < 15 {
+        assert_no_ghost(&mut trial, 1);
+    }
+    holders.iter().for_each(|&server| trial.cluster.nodes.process(server).resume());
+    finish(trial);
+}
+
+#[test]
+fn former_servers_learn_from_a_shared_file_that_their_shards_have_left() {
+    let Some(mut trial) = leave_founders(Home::File) else { return };
+    for disk in [Empty, Old] {
+        restart_founders(&mut trial, disk);
+        trial.cluster.await_status("the founders are up", &FOUNDERS, |replicas| {
+            assert!(replicas.is_empty(), "a founder took up a replica");
+            true
+        });
+    }
+    finish(trial);
+}
