@@ -6,22 +6,25 @@ mod guests;
 mod idle;
 mod meter;
 mod network;
+mod outbox;
 mod port;
 mod review;
 mod shared;
 mod task;
+mod turnstile;
 mod work;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use oncue_proto::{Time, Transmit};
+use oncue_proto::Time;
 use oncue_sched::Picker;
 use oncue_sched::rhythm::handlers_span;
 
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
 use self::network::Network;
+use self::outbox::Outbox;
 use self::port::Port;
 pub(crate) use self::shared::Shared;
 pub use self::task::TASKS_A_SERVICE_MAX;
@@ -39,7 +42,7 @@ struct Core<'a> {
     network: Network,
     cipher: Cipher,
     port: Port<'a>,
-    transmit: Transmit,
+    outbox: Outbox,
     picker: Picker,
     /// A lane whose core needs help with its queue.
     helping: Option<usize>,
@@ -91,7 +94,7 @@ impl<'a> Core<'a> {
             network: Network::new(),
             cipher: Cipher::new(shared),
             port: Port::new(shared, figures),
-            transmit: Transmit::default(),
+            outbox: Outbox::new(),
             picker: Picker::new(&shared.scheduler, index),
             helping: None,
             was_away: false,
