@@ -57,7 +57,6 @@ impl Core<'_> {
     pub(super) fn carry_on(&mut self, service: usize) -> bool {
         let shared = self.shared;
         self.flush();
-        self.empty_outbox();
         let started_at = self.meter.lap(Spent::Transport);
         shared.guests[service].iter().for_each(|guest| guest.carry_on(self.index));
         self.end_turn(service, None);

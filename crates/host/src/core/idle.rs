@@ -22,7 +22,7 @@ impl Core<'_> {
     }
 
     pub(super) fn idle(&mut self) {
-        if self.should_poll() || self.urgent_lanes != 0 || !self.outbox.is_empty() {
+        if self.should_poll() || self.urgent_lanes != 0 {
             return;
         }
         let (shared, now) = (self.shared, self.meter.now());

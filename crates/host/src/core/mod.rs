@@ -6,25 +6,22 @@ mod guests;
 mod idle;
 mod meter;
 mod network;
-mod outbox;
 mod port;
 mod review;
 mod shared;
 mod task;
-mod turnstile;
 mod work;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use oncue_proto::Time;
+use oncue_proto::{Time, Transmit};
 use oncue_sched::Picker;
 use oncue_sched::rhythm::handlers_span;
 
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
 use self::network::Network;
-use self::outbox::Outbox;
 use self::port::Port;
 pub(crate) use self::shared::Shared;
 pub use self::task::TASKS_A_SERVICE_MAX;
@@ -42,7 +39,7 @@ struct Core<'a> {
     network: Network,
     cipher: Cipher,
     port: Port<'a>,
-    outbox: Outbox,
+    transmit: Transmit,
     picker: Picker,
     /// A lane whose core needs help with its queue.
     helping: Option<usize>,
@@ -94,7 +91,7 @@ impl<'a> Core<'a> {
             network: Network::new(),
             cipher: Cipher::new(shared),
             port: Port::new(shared, figures),
-            outbox: Outbox::new(),
+            transmit: Transmit::default(),
             picker: Picker::new(&shared.scheduler, index),
             helping: None,
             was_away: false,

@@ -1,5 +1,8 @@
 //! A core's turn at the lanes: read, run the protocol, send.
 
+use std::io::ErrorKind;
+use std::time::Duration;
+
 use oncue_proto::{Direction, Ending, Job, Time};
 use oncue_sched::rhythm::{
     BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, VISIT_MAX, Watch,
@@ -10,16 +13,19 @@ use super::{Core, lanes_in};
 use crate::lane::{Completion, Half, Station};
 use crate::os;
 
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
 pub(super) struct Network {
     jobs: Vec<Job>,
     endings: Vec<(Completion, Ending)>,
     scanned_at: Time,
+    warn_at: Time,
 }
 
 impl Network {
     pub(super) fn new() -> Self {
         let (jobs, endings) = (Vec::new(), Vec::new());
-        Self { jobs, endings, scanned_at: Time::ZERO }
+        Self { jobs, endings, scanned_at: Time::ZERO, warn_at: Time::ZERO }
     }
 }
 
@@ -27,7 +33,7 @@ impl Core<'_> {
     /// Visits this core's lane and any that need a stand-in. Returns whether there was work.
     pub(super) fn attend_lanes(&mut self) -> bool {
         let now = self.meter.now();
-        let mut had_work = self.try_outbox(now) | self.attend(self.home);
+        let mut had_work = self.attend(self.home);
         for lane in lanes_in(std::mem::take(&mut self.urgent_lanes)) {
             had_work |= self.attend(lane);
         }
@@ -179,7 +185,7 @@ impl Core<'_> {
         for _ in 0..SENDS_A_VISIT {
             let now = os::now();
             self.keep_home(now);
-            let Some(is_sending) = station.step(now, outputs, self.outbox.blank()) else { break };
+            let Some(is_sending) = station.step(now, outputs, &mut self.transmit) else { break };
             had_work |= is_sending || !outputs.is_empty();
             outputs.drain(..).for_each(|output| take(self, output));
             if is_sending {
@@ -190,5 +196,22 @@ impl Core<'_> {
             }
         }
         had_work
+    }
+
+    /// A send that fails is a loss, which the protocol recovers from.
+    fn send(&mut self, now: Time, lane: usize) {
+        self.figures.sends.add(1);
+        self.cipher.seal(&mut self.transmit);
+        let Err(error) = self.port.send(now, lane, &self.transmit) else { return };
+        self.figures.send_errors.add(1);
+        if now >= self.network.warn_at {
+            self.network.warn_at = now + WARN_EVERY;
+            let to = self.transmit.remote;
+            let advice = match error.kind() {
+                ErrorKind::WouldBlock => "the link is overloaded, or slower than link_gbit says",
+                _ => "check the route, the listen address and the MTU",
+            };
+            tracing::warn!(%to, %error, "cannot send; {advice}");
+        }
     }
 }

@@ -9,7 +9,6 @@ use oncue_proto::{Drain, Time};
 use oncue_sched::Scheduler;
 
 use super::review::{Presence, Review};
-use super::turnstile::Turnstile;
 use crate::direct::Direct;
 use crate::lane::{Lane, Work};
 use crate::service_stats::CoreWaits;
@@ -30,7 +29,6 @@ pub(crate) struct Shared {
     /// One for each service.
     pub(super) guests: Box<[Option<Arc<dyn Guest>>]>,
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
-    pub(super) turnstile: Turnstile,
     pub(super) review: Review,
     pub(super) presences: Box<[CachePadded<Presence>]>,
     pub(super) figures: Box<[CachePadded<CoreFigures>]>,
@@ -55,7 +53,6 @@ impl Shared {
             guests: services.iter().map(|hosted| hosted.guest.clone()).collect(),
             handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
             pollers: pollers.into(),
-            turnstile: Turnstile::new(cores),
             review: Review::new(&scheduler),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),

@@ -54,7 +54,6 @@ impl Core<'_> {
         let cost = shared.scheduler.cost(target);
         if cost > MERGE_WINDOW {
             self.flush();
-            self.empty_outbox();
         }
         let has_more = !shared.lanes[self.home].queue.is_empty() || self.helping.is_some();
         if has_more || self.urgent_lanes != 0 {
