@@ -66,7 +66,9 @@ impl Generator {
         let callers = |clients: &[Client], only_server| {
             let reach = Reach::new(&plan, node, only_server)?;
             let boxed = |caller| Box::new(caller) as Box<dyn Calls>;
-            let caller = |client: &Client| Caller::new(client.clone(), &reach, &ledger).map(boxed);
+            let caller = |client: &Client| {
+                Caller::new(client.with_hedging(node.policies.hedging), &reach, &ledger).map(boxed)
+            };
             clients.iter().map(caller).collect::<Result<Vec<_>>>()
         };
         let mut clients: Vec<_> = spec.builders.iter().map(|&ip| binding.client_from(ip)).collect();

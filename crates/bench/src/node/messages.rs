@@ -61,6 +61,7 @@ pub(crate) struct Policies {
     /// Whether each compute service is a process of its own.
     pub(crate) attached: bool,
     pub(crate) datapath: String,
+    pub(crate) hedging: bool,
     /// Where the node has a link of its own.
     pub(crate) interface: Option<String>,
 }

@@ -50,6 +50,7 @@ impl Fleet {
             lending: options.lending.to_string(),
             attached: options.attached,
             datapath: options.datapath.to_string(),
+            hedging: options.hedging,
             interface: network.is_shaped().then(|| "eth0".into()),
         };
         let secret_file = scratch.path().join("secret");

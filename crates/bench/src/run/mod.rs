@@ -68,6 +68,8 @@ pub struct Options {
     pub attached: bool,
     /// How datagrams reach the cores.
     pub datapath: Datapath,
+    /// Whether a slow read is started again.
+    pub hedging: bool,
     /// A command that runs [`crate::node::main`].
     pub node_command: Launch,
     /// The name of a system to measure in oncue's place, on a slice. The command must then run
@@ -125,6 +127,7 @@ impl Options {
             lending,
             attached: false,
             datapath,
+            hedging: true,
             node_command,
             peer: None,
         }

@@ -113,6 +113,9 @@ impl Fleet {
         if !faults.never_made.is_empty() {
             layout.notes.push("some faults were still waiting for a safe server at the end".into());
         }
+        if !spec.policies.hedging {
+            layout.notes.push("no read was hedged".into());
+        }
         let builders =
             layout.seats.iter().filter(|seat| seat.page_weight > 0 && !seat.holds_replicas);
         Setting {

@@ -79,6 +79,9 @@ pub(crate) struct Arguments {
     /// How datagrams reach the cores: auto, direct, or plain sockets.
     #[arg(long, default_value_t)]
     datapath: Datapath,
+    /// Never start a slow read again beside its first attempt.
+    #[arg(long)]
+    no_hedging: bool,
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
@@ -140,6 +143,7 @@ impl Arguments {
             lending: self.cores,
             attached: self.attached,
             datapath: self.datapath,
+            hedging: !self.no_hedging,
             ..self.system.options(rig)?
         })
     }
@@ -150,6 +154,7 @@ impl Arguments {
             !self.attached,
             "the simulator has no processes; use --on slice, or drop --attached"
         );
+        ensure!(!self.no_hedging, "the simulator always hedges; use --on slice or --on cluster");
         Ok(oncue_sim::Options {
             servers: self.servers,
             slo: Slo { call_us: self.slo_us },
