@@ -66,13 +66,19 @@ pub(crate) fn heal(world: &mut World) {
 }
 
 /// A damaged disk in a shard that never formed looks just like the loss of all three, so the shard rightly stops.
+/// The replicas may take a moment to agree on that, so the operator looks more than once.
 pub(crate) fn operate_if_never_formed(world: &mut World) {
-    let statuses: Vec<_> = (0..world.servers.len()).filter_map(|rank| world.status(rank)).collect();
-    let stopped = |status: &Status| {
-        status.last_index == 0 && matches!(status.problem, Some(Problem::DisksLost(_)))
-    };
-    if statuses.iter().all(stopped) && world.clients.reads == 0 {
-        let clock = world.clock(0);
-        world.replica(0).trust(clock).unwrap();
+    let is_stopped = |status: &Status| matches!(status.problem, Some(Problem::DisksLost(_)));
+    for _ in 0..10 {
+        let statuses: Vec<_> =
+            (0..world.servers.len()).filter_map(|rank| world.status(rank)).collect();
+        if world.clients.reads > 0 || statuses.iter().any(|status| status.last_index > 0) {
+            return;
+        }
+        if statuses.iter().all(is_stopped) {
+            let clock = world.clock(0);
+            return world.replica(0).trust(clock).unwrap();
+        }
+        world.run_ms(100);
     }
 }
