@@ -24,6 +24,8 @@ SERVERS = 6
 OVERRUN_SECONDS = 100
 OUTCOME_SECONDS = 0.05
 RESUME_MS = 200
+# A leader that is heard but cannot hear has not died. It steps down after 400 ms, and then the rest elect.
+DEAF_RESUME_MS = 400 + RESUME_MS
 COUNTERS = ["deflected", "refused_responses", "unauthentic"]
 
 
@@ -84,8 +86,8 @@ def report_times(calls, marks, is_overloaded):
             continue
         if failed and re.search("SIGTERM|drained|rotated", text):
             findings.append(("a planned change failed a call", text))
-        if last_ms > RESUME_MS:
-            findings.append((f"calls still failed after {RESUME_MS} ms", text))
+        if last_ms > (limit_ms := DEAF_RESUME_MS if "(daddr)" in text else RESUME_MS):
+            findings.append((f"calls still failed after {limit_ms} ms", text))
     return findings
 
 
@@ -98,6 +100,7 @@ def report_counters(servers):
     print(", ".join(f"{totals[name + '_total', None]:.0f} {name}" for name in COUNTERS))
     waits = "service_core_wait_seconds_"
     late = totals[waits + "count", None] - totals[waits + "bucket", 'le="0.001"']
+    assert totals[waits + "count", None] > 0, "the servers' metrics have changed their names"
     return [("a request waited over 1 ms for a core", late)] if late > 0 else []
 
 
