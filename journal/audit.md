@@ -160,3 +160,74 @@ simulations if at all. Stores of more than a few megabytes. A full disk on a cop
 The 1 ms wait for a core and the SLO are left to their own tests and to the benchmark.
 The test node links the shipped crates; it is not
 `oncue serve` itself.
+
+## The second audit
+
+Made without a hand in the code, for what came after `84b8fe1`: encryption, the direct path, the engine on polling cores,
+writes answered after any two flushes, drains, moves, etcd, repair, attached services and the outgoing link.
+
+**Commit `aed34ae`: not clean.** Finding 8 loses saved writes.
+
+### A second checker
+
+`crates/faults/blackbox` shares no code with oncue or with the first checker. It runs `oncue up --shaped --etcd` with six
+servers, restarts them as `oncue serve`, and talks to them only through the two gateways. Each node always starts from
+the cluster's *first* map, as it would with a read-only `/etc`. The secret is rotated all the while. As root:
+
+    cargo build --release
+    crates/faults/blackbox/run.py restarts    # kills, pauses, one-way cuts, loss, SIGTERM, old and empty disks
+    crates/faults/blackbox/run.py moves       # those in the middle of drains, adds and repairs; etcd loses its disk too
+    crates/faults/blackbox/run.py times       # the promised times; it needs a quiet machine
+
+`--direct-from CPU` puts the servers on the direct path, and `--link-gbit 1` makes responses wait for their links. Each
+clean run ends by spoiling its own record in seven ways, and requires the right complaint for each.
+
+On `aed34ae`, with seed 32548056 and those after it, four runs of 60 s were clean: `restarts` and `moves`, each on
+both datapaths. So were the 43 tests of `crates/faults`. In `times`, the longest outcome took 40.6 ms. The last write
+to fail was sent at most 63 ms after a server was killed or paused. No call failed in a drain, in a rotation, or
+after a partition had healed.
+
+### Do the tests catch bugs?
+
+| bug | caught by | missed by |
+|---|---|---|
+| a restarted replica is trusted at once | the black box; three tests on real processes | |
+| a retry is not recognised | the black box; `each_leader_dies`; `a_retry_gets_its_first_result_*` | |
+| a move drops the saved results | `a_retry_gets_its_first_result_*` | |
+| a received snapshot's keys are dropped | the black box; two tests of moves | |
+| the leaver helps to commit its move | `random_moves_under_faults_*` | `each_part_in_a_move_*` |
+| a follower acknowledges before it flushes | `a_write_waits_for_any_two_disks_*`; `random_faults_*` | `the_power_fails_for_all_three` |
+| a crashed service's writes are declined | two tests of attached services | |
+| SIGTERM ends a server at once | the black box's `times` | `a_rolling_restart_under_load_fails_no_call` |
+
+Each was run once. The two narrow races show only in the simulation, so it is not optional.
+
+### Findings
+
+8. **A shard's former servers can found a ghost of it.** Move a shard off all three of its first servers. With etcd down,
+   start those with empty or old disks and their first map, and a gateway with that map too. They reform as the first
+   roster. The gateway shows misses or old values, and what it saves is erased when etcd returns: 1,089 writes in one
+   run. The shard's own three disks were sound throughout. No test had more than one former server forget.
+9. **`/ready` passes on a server that has none of its replicas.** It starts with an empty disk and an old map while etcd
+   is down. Its peers rule out the members that the map names, and nothing is left to wait for. A restart that is gated
+   on it then stops shards.
+10. **The test of a rolling restart passes without the drain.** Its cluster waits 5 s for each call, which hides an election.
+11. **A leader that can send but not hear stops its shard's writes for longer than a dead one**: the last to fail was
+    sent 343 ms after the cut. It steps down after 400 ms. No document said so. The black box first held this to the
+    200 ms that is promised for a death, and now allows it 600.
+12. **The simulation's operator looked only once** at a shard that had never formed, and with seed 32549394 too soon.
+    The shard was right to stop. The operator now looks for up to a second. 10,000 new seeds then passed, for faults
+    and for moves.
+
+### Changed tests
+
+The fault tests that were changed after `84b8fe1` are as strict as before. Three of the protocol's tests ask less,
+because the design changed. A first contact is one datagram each way only up to a prefix. A page of 300 responses has
+330 µs and not 70, since they now wait for the link. And `retries_stay_within_their_budget` sends writes, since a flood
+of reads now gets 3 retries and not 500; another test holds that. The hot-key test's earlier workload still leaves the
+other services whole, but no longer makes the key hot enough for the test's own guard.
+
+### Not covered
+
+The black box cuts no power and runs no attached service. The 1 ms wait for a core is checked only by the servers' own
+histograms. Forgery and replay are left to their own tests. The wide bounds of the model were not run.
