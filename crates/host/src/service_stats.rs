@@ -31,6 +31,9 @@ pub struct ServiceStats {
     pub refused: u64,
     /// Requests that were sent on to another replica.
     pub redirected: u64,
+    /// Requests that were queued or running when their caller gave them up.
+    #[serde(default)]
+    pub abandoned: u64,
     /// Grants given for its requests' bytes.
     pub grants: u64,
     /// An attached service's own calls that failed because the host held too much for it already.
@@ -96,6 +99,7 @@ impl ServiceStats {
         self.failed += tally.failed;
         self.refused += tally.refused;
         self.redirected += tally.redirected;
+        self.abandoned += tally.abandoned;
         self.grants += tally.grants;
         self.latency.add(tally.latency.counts, tally.latency.sum_ns);
     }

@@ -45,6 +45,7 @@ impl Page {
             ("failed", service.failed),
             ("refused", service.refused),
             ("redirected", service.redirected),
+            ("abandoned", service.abandoned),
         ];
         for (outcome, count) in outcomes {
             let labels = [label, ("outcome", outcome)];

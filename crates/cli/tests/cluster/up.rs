@@ -92,9 +92,10 @@ fn metrics_count_the_keys_and_the_calls() {
     let answered = r#"oncue_service_requests_total{service="default",outcome="answered"}"#;
     assert!(total(answered) > 0.0);
     assert_eq!(total(r#"oncue_service_latency_seconds_count{service="default"}"#), total(answered));
+    // A slow write's attempt is given up for the next one, and its handler runs all the same.
     assert_eq!(
         total(r#"oncue_service_core_wait_seconds_count{service="default"}"#),
-        total(answered)
+        total(answered) + total(&answered.replace("answered", "abandoned"))
     );
     assert!(cluster.http(0, "/healthz").starts_with("HTTP/1.0 200"));
 

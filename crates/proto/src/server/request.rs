@@ -122,10 +122,11 @@ impl Server {
 
     /// Frees all but the record that the attempt has been here.
     pub(super) fn discard(&mut self, key: usize, reason: Reason) {
+        let was_running = matches!(self.requests[key].stage, Stage::Running);
         self.tallies.count(self.requests[key].target, |tally| match reason {
             Reason::Busy => tally.refused += 1,
             Reason::Declined | Reason::Deflected => tally.redirected += 1,
-            Reason::Forgotten => {}
+            Reason::Forgotten => tally.abandoned += u64::from(was_running),
         });
         self.hold_bytes(key, 0);
         self.enter(key, Stage::Refused(reason));

@@ -49,6 +49,8 @@ pub struct Tally {
     pub refused: u64,
     /// Sent on to another replica.
     pub redirected: u64,
+    /// Whole and admitted, but given up by their caller before they were answered.
+    pub abandoned: u64,
     /// Grants given for their bytes.
     pub grants: u64,
     /// From a request's first datagram reaching the kernel to its response being sent.
