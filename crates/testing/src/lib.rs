@@ -10,6 +10,7 @@
 //! }
 //! ```
 
+use std::fmt::Debug;
 use std::fs::OpenOptions;
 use std::io::Write;
 use std::path::Path;
@@ -21,6 +22,7 @@ pub const SKIP_LOG_VARIABLE: &str = "ONCUE_SKIP_LOG";
 
 /// Long enough that only a condition that will never hold runs out of it, even on a loaded machine.
 const PATIENCE: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A Debian package that some tests use.
 #[derive(Clone, Copy, Debug)]
@@ -170,7 +172,21 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
     let started = Instant::now();
     while !condition() {
         assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(5));
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Tries to `bind` a port that the test has just closed, until that works. A child process of
+/// another test holds every socket between its fork and its exec.
+#[track_caller]
+pub fn rebind<Bound, Error: Debug>(mut bind: impl FnMut() -> Result<Bound, Error>) -> Bound {
+    let started = Instant::now();
+    loop {
+        match bind() {
+            Ok(bound) => return bound,
+            Err(error) => assert!(started.elapsed() < PATIENCE, "cannot bind: {error:?}"),
+        }
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 

@@ -8,7 +8,7 @@ use oncue::{Binding, Client, Config, Cores, Host, Outcome};
 use oncue_cache::{
     Cache, Error, Item, Reply, Server, ServerConfig, ServerEntry, Session, ShardMap, Write,
 };
-use oncue_testing::wait_until;
+use oncue_testing::{rebind, wait_until};
 use tempfile::TempDir;
 
 /// Long enough for any call on a loaded machine.
@@ -26,13 +26,7 @@ pub(crate) struct Cluster {
 fn bind(listen: std::net::SocketAddr) -> Binding {
     let config =
         Config { cores: Cores::Floating(1), core_wait_max: PATIENCE, ..Config::new(listen) };
-    // A child process of another test holds every socket between its fork and its exec.
-    let mut binding = None;
-    wait_until("the port is free", || {
-        binding = Host::bind(config.clone()).ok();
-        binding.is_some()
-    });
-    binding.unwrap()
+    rebind(|| Host::bind(config.clone()))
 }
 
 impl Cluster {

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use oncue::{ErrorKind, Failure, Grants, MESSAGE_BYTES_MAX, Outcome};
-use oncue_testing::{Need, require, wait_until};
+use oncue_testing::{Need, rebind, require, wait_until};
 
 use super::*;
 
@@ -129,9 +129,7 @@ async fn a_write_is_not_run_again_by_a_restarted_server() {
 
     let listen = server.address();
     drop(server);
-    // A child of another test holds a copy of each socket until it has started its program.
-    wait_until("the port is free", || std::net::UdpSocket::bind(listen).is_ok());
-    let _server = Host::bind(Config { listen, ..config() }).unwrap().service(service()).start();
+    let _server = rebind(|| Host::bind(Config { listen, ..config() })).service(service()).start();
     assert_eq!(write.await, Outcome::Timeout);
     assert_eq!(client.call(&shard, HANG, false).await, Outcome::Response(Ok(())));
     assert_eq!(runs.load(SeqCst), 2);

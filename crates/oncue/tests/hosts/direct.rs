@@ -5,7 +5,7 @@ use std::sync::{Arc, Barrier};
 
 use oncue::{Config, Cores, Datapath, Error, Host, Outcome, Service};
 use oncue_rig::{Link, Loss, Network, Node, Role};
-use oncue_testing::{Need, require, wait_until};
+use oncue_testing::{Need, rebind, require, wait_until};
 
 use crate::{ECHO, PATIENCE, config, echo, pattern};
 
@@ -21,7 +21,7 @@ fn on(node: &Node, datapath: Datapath) -> Config {
 }
 
 fn start(node: &Node, config: Config, service: Service) -> Host {
-    node.enter(|| Host::bind(config)?.service(service).start()).unwrap().unwrap()
+    node.enter(|| rebind(|| Host::bind(config.clone())).service(service).start()).unwrap().unwrap()
 }
 
 async fn assert_echoes(caller: &Host, server: &Node) {
@@ -110,7 +110,7 @@ fn other_ports_are_left_alone_and_so_is_its_own_once_the_host_has_stopped() {
     let Some(network) = network() else { return };
     let [here, there] = network.nodes() else { unreachable!() };
     let bind =
-        |node: &Node, port| node.enter(|| UdpSocket::bind((node.ip(), port))).unwrap().unwrap();
+        |node: &Node, port| node.enter(|| rebind(|| UdpSocket::bind((node.ip(), port)))).unwrap();
     let assert_reaches = |port| {
         let socket = bind(there, port);
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
