@@ -42,6 +42,34 @@ fn a_rolling_restart_under_load_fails_no_call() {
     assert!(restarted[0].wait().success());
 }
 
+/// A gauge of the first shard, in a server's metrics.
+fn gauge(metrics: &str, name: &str) -> u64 {
+    let start = format!("oncue_replica_{name}{{cache=\"default\",shard=\"0\"}} ");
+    let value = metrics.lines().find_map(|line| line.strip_prefix(&start));
+    value.expect("it has the shard").parse::<f64>().unwrap() as u64
+}
+
+/// Patient clients would hide a server that just died. But with the third server dead, the heir can
+/// win a term only with the vote of the one that is stopping.
+#[test]
+fn a_server_hands_over_the_lead_before_it_stops() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let [leaver, _, third] = &cluster.nodes.servers[..] else { panic!("there are three") };
+    signal(third.pid, Signal::SIGKILL);
+    wait_until("the third is dead", || is_gone(third.pid));
+    cluster.connect(0).fill(50);
+    let mut term = 0;
+    wait_until("the first leads", || {
+        let metrics = cluster.http(0, "/metrics");
+        term = gauge(&metrics, "term");
+        gauge(&metrics, "leads") == 1
+    });
+    signal(leaver.pid, Signal::SIGTERM);
+    wait_until("it has drained", || is_gone(leaver.pid));
+    wait_until("the heir has led", || gauge(&cluster.http(1, "/metrics"), "term") > term);
+}
+
 /// So that a failure ends the load too.
 struct SetOnDrop<'a>(&'a AtomicBool);
 
