@@ -1,4 +1,4 @@
-//! What calls have to do with etcd, which is nothing.
+//! What goes on without etcd.
 
 use std::io::Write;
 use std::net::TcpStream;
@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use oncue_rig::DiskState::{Empty, Kept};
 
+use super::moves::trust_stopped;
 use crate::fleet::Home;
 use crate::trial::Trial;
 
@@ -39,6 +40,20 @@ fn calls_elections_and_restarts_go_on_while_etcd_is_frozen_or_dead() {
     trial.await_recovery();
     trial.cluster.swap(1);
     trial.await_rest();
+    trial.finish();
+}
+
+#[test]
+fn an_operators_choice_needs_no_etcd() {
+    let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
+    trial.cluster.etcd().kill();
+    trial.cluster.nodes.kill(2);
+    trial.await_progress_without(2);
+    (0..2).for_each(|server| trial.cluster.nodes.kill(server));
+    (0..2).for_each(|server| trial.cluster.restart(server, Kept));
+    oncue_testing::wait_until("the shards go on", || trust_stopped(&trial.cluster, 2).is_none());
+    trial.await_progress();
+    trial.cluster.restart(2, Kept);
     trial.finish();
 }
 

@@ -184,7 +184,7 @@ fn a_move_whose_newcomer_never_comes_is_rolled_back() {
 
 /// Does as `docs/fleet.md` says for each shard that has stopped: trusts its longest log. Returns how
 /// many it trusted, or `None` if none has stopped.
-fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
+pub(super) fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
     let (client, mut members) = (cluster.host.client(), Vec::new());
     for address in (0..fleet::SERVERS).filter(|&it| it != dead).map(|it| cluster.address(it)) {
         let Ok(all) = block_on(admin::status(&client, address)).into_result() else {
