@@ -172,3 +172,44 @@ class Faults:
         self.cluster.order("cluster repair")
         node.send(signal.SIGCONT) if is_paused else self.kill(node)
         self.disturb_move(node)
+
+    def rewind_founders(self):
+        self.forget_founders("old")
+
+    def forget_founders(self, disk="empty"):
+        """Shard 0 leaves its first three servers, which lose their disks and start while etcd is down."""
+        founders = self.cluster.servers[:3]
+        for node in founders:
+            self.mark(f"drain {node.name}")
+            self.cluster.order(f"cluster drain {node.name}")
+        self.cluster.settle()
+        self.mark(f"etcd is killed, and the drained servers start with {disk} disks")
+        self.cluster.etcd.kill()
+        for node in founders:
+            node.restart(disk)
+        self.kill_gateway(self.cluster.gateways[1])
+        time.sleep(3)
+        connection, keys = Connection(self.cluster.gateways[1]), [f"{time.time()}-{number}" for number in range(40)]
+        connection.send([("set", key, b"saved") for key in keys])
+        saved = [key for key in keys if connection.receive()[0] == "ok"]
+        self.mark("etcd starts")
+        self.cluster.etcd.start()
+        time.sleep(3)
+        connection = Connection(self.cluster.gateways[0])
+        self.findings += [("a saved key was lost", key) for key in saved if not connection.insist("get", key)]
+        for node in founders:
+            self.cluster.order(f"cluster add {node.name}={node.udp}")
+
+    def forget_replicas(self):
+        """With etcd down, a server on an empty disk lacks the replicas that it was given since the first map."""
+        node = self.victim()
+        for verb in [f"drain {node.name}", f"add {node.name}={node.udp}"]:
+            self.cluster.order(f"cluster {verb}")
+        self.cluster.settle()
+        self.cluster.etcd.kill()
+        self.kill(node, "empty")
+        time.sleep(3)
+        is_whole, status = self.cluster.oncue("cluster status")
+        if node.is_ready() and not is_whole:
+            self.findings.append(("a server that lacks its replicas said that it was ready", f"{node.name}\n{status}"))
+        self.cluster.etcd.start()

@@ -17,6 +17,7 @@ SCENARIOS = {
     "restarts": "kill kill pause cut lose_packets terminate terminate_all kill_all kill_gateway cut_gateway"
     " start_alone bounce_interface",
     "moves": "move repair",
+    "stale-maps": "forget_founders forget_replicas",
     # For a quiet machine: it also holds the record against the promised times.
     "times": "kill pause cut cut_gateway terminate terminate rotate",
 }
