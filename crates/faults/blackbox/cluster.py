@@ -1,9 +1,10 @@
 """`oncue up --shaped --etcd`, and what an operator or an accident can do to it from outside."""
 
-import ctypes, json, os, re, shutil, signal, socket, subprocess, time
+import contextlib, ctypes, glob, json, os, re, shutil, signal, socket, subprocess, time, tomllib
 
 CLONE_NEWNET = 0x40000000
 SETTLE_SECONDS = 40
+MEND_SECONDS = 15
 
 
 def connect(netns, address):
@@ -98,6 +99,7 @@ class Node:
 class Cluster:
     def __init__(self, program, folder):
         self.program, self.folder, self.nodes, self.up = program, folder, [], None
+        self.has_etcd_lost_its_disk = False
 
     def start(self, server_count, flags_of):
         folder = self.folder
@@ -148,7 +150,19 @@ class Cluster:
             is_moving = re.search("moves from|filling|draining|gone", text)
             return is_whole and not is_moving and all(it.is_ready() for it in self.servers if it.pid)
 
+        if self.has_etcd_lost_its_disk:
+            with contextlib.suppress(TimeoutError):
+                return wait_for("a steward mends etcd", is_settled, MEND_SECONDS)
+            self.give_etcd_the_map()
         wait_for("every shard has three ready replicas", is_settled)
+
+    def give_etcd_the_map(self):
+        """What docs/fleet.md asks for if etcd has lost the map, and the stewards have restarted too."""
+        print("the operator gives etcd the latest map", flush=True)
+        copies = [open(path).read() for path in glob.glob(f"{self.folder}/s?/last.toml")]
+        with open(f"{self.folder}/map.toml", "w") as file:
+            file.write(max(copies, key=lambda text: tomllib.loads(text)["version"]))
+        self.order(f"cluster use-etcd {self.etcd.url}")
 
     def accidents(self):
         ended = [it for it in self.nodes if it.child and it.child.poll() is not None]

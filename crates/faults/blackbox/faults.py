@@ -128,7 +128,9 @@ class Faults:
         subprocess.run([self.cluster.program, "secret", "rotate", f"{self.cluster.folder}/secret"], check=True, capture_output=True)
 
     def kill_etcd(self):
-        self.kill(self.cluster.etcd)
+        disk = self.random.choice(["own", "old", "empty"])
+        self.cluster.has_etcd_lost_its_disk |= disk != "own"
+        self.kill(self.cluster.etcd, disk)
 
     def disturb_move(self, mover):
         """Only the server that leaves or joins may lose its disk."""
