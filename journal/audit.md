@@ -177,13 +177,14 @@ the cluster's *first* map, as it would with a read-only `/etc`. The secret is ro
     cargo build --release
     crates/faults/blackbox/run.py restarts    # kills, pauses, one-way cuts, loss, SIGTERM, old and empty disks
     crates/faults/blackbox/run.py moves       # those in the middle of drains, adds and repairs; etcd loses its disk too
+    crates/faults/blackbox/run.py stale-maps  # former servers, and servers that lack replicas, while etcd is down
     crates/faults/blackbox/run.py times       # the promised times; it needs a quiet machine
 
 `--direct-from CPU` puts the servers on the direct path, and `--link-gbit 1` makes responses wait for their links. Each
 clean run ends by spoiling its own record in seven ways, and requires the right complaint for each.
 
 On `aed34ae`, with seed 32548056 and those after it, four runs of 60 s were clean: `restarts` and `moves`, each on
-both datapaths. So were the 43 tests of `crates/faults`. In `times`, the longest outcome took 40.6 ms. The last write
+both datapaths. So were the 43 tests of `crates/faults`. In `times` on the direct path, the longest outcome took 40.6 ms. The last write
 to fail was sent at most 63 ms after a server was killed or paused. No call failed in a drain, in a rotation, or
 after a partition had healed.
 
@@ -218,6 +219,17 @@ Each was run once. The two narrow races show only in the simulation, so it is no
 12. **The simulation's operator looked only once** at a shard that had never formed, and with seed 32549394 too soon.
     The shard was right to stop. The operator now looks for up to a second. 10,000 new seeds then passed, for faults
     and for moves.
+
+### After the fix of findings 8 and 9
+
+**Commit `4ab3006`: no wrong answer and no lost write.** The three runs that had shown those findings are clean, as are
+three of the four runs of 60 s (seed 16836104 and those after it). In the fourth, etcd came back from a backup, and then
+every server was killed. All shards stopped, which is [the fix's documented price](../docs/fleet.md#the-map). The black
+box now does what that page asks, after 15 s. The same seed then stopped in the same place, went on, and was clean.
+
+13. **In that state some advice is wrong.** `cluster status` says "version 41, in etcd" of a copy that etcd does not
+    have. And where one server has believed the old etcd, `shard status` offers `shard trust`, which may lose writes,
+    although `use-etcd` mends it.
 
 ### Changed tests
 
