@@ -229,7 +229,7 @@ box now does what that page asks, after 15 s. The same seed then stopped in the 
 
 13. **In that state some advice is wrong.** `cluster status` says "version 41, in etcd" of a copy that etcd does not
     have. And where one server has believed the old etcd, `shard status` offers `shard trust`, which may lose writes,
-    although `use-etcd` mends it.
+    although `use-etcd` mends it. Both now say first that etcd is behind, and what to run.
 
 ### Changed tests
 

@@ -47,10 +47,6 @@ impl MapFlag {
             .context("point --map at a shard map, such as DIR/map.toml of `oncue up`")
     }
 
-    pub(crate) fn load(&self) -> Result<ShardMap> {
-        Ok(ShardMap::clone(&self.open(None)?.latest()))
-    }
-
     /// It keeps up with its file, so a rotation needs no restart.
     pub(crate) fn secret(&self) -> Result<Secret> {
         let beside_map = || self.map.with_file_name(SECRET_FILE);

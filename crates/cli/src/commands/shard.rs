@@ -49,7 +49,11 @@ fn parse_shard(text: &str) -> Result<(String, usize), &'static str> {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     let (Command::Status(cluster) | Command::Trust { cluster, .. }) = &command;
-    let (map, timeout) = (cluster.map.load()?, Duration::from_millis(cluster.timeout_ms));
+    let source = cluster.map.open(None)?;
+    if let Some(advice) = source.etcd_lag() {
+        writeln!(std::io::stdout(), "{advice}")?;
+    }
+    let (map, timeout) = (source.latest(), Duration::from_millis(cluster.timeout_ms));
     let host = node::calling_host(&map, cluster.map.secret()?, Config::new)?;
     let caller = Caller {
         client: host.client().with_timeout(timeout),

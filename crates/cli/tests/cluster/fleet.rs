@@ -156,6 +156,13 @@ fn a_power_cut_that_empties_etcd_stops_the_shards_until_it_is_given_the_map() {
     let _servers: Vec<_> = servers.iter().map(|server| respawn(&server.command)).collect();
     wait_until("they say what to do", || cluster.http(0, "/ready").contains("cluster use-etcd"));
 
+    for command in ["cluster", "shard"] {
+        wait_until("the status says so too", || {
+            let output = oncue(&[command, "status", "--map", &cluster.map]);
+            String::from_utf8_lossy(&output.stdout).contains("etcd has no map")
+        });
+    }
+
     let words = format!("use-etcd {}", etcd.url);
     wait_until("etcd takes the map", || run(&cluster, &words).status.success());
     await_line(&cluster, "s0 _ - active 3 3");

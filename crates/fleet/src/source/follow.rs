@@ -52,11 +52,7 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
     fn hand_over(&mut self) -> Result<(), Error> {
         let (is_confirmed, map) = (self.source.is_confirmed(), self.source.latest());
         if !is_confirmed {
-            tracing::warn!(
-                "etcd has no map, or one older than version {}; unless a steward mends that, \
-                 run `oncue cluster use-etcd` on the latest copy",
-                map.version
-            );
+            self.source.etcd_lag().inspect(|advice| tracing::warn!("{advice}"));
         } else if self.taken_version != Some(map.version) {
             (self.take)(&map)?;
             tracing::info!("using version {} of the shard map", map.version);

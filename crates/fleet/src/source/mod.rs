@@ -28,6 +28,8 @@ struct Inner {
     etcd: Option<Etcd>,
     latest: Mutex<Arc<ShardMap>>,
     is_confirmed: AtomicBool,
+    /// What etcd lacked when it last answered.
+    lag: Mutex<Option<String>>,
 }
 
 impl MapSource {
@@ -49,7 +51,13 @@ impl MapSource {
     fn of(path: &Path, map: ShardMap) -> Self {
         let etcd = map.etcd.clone().map(Etcd::new);
         let (latest, is_confirmed) = (Mutex::new(Arc::new(map)), etcd.is_none().into());
-        Self(Arc::new(Inner { path: path.into(), etcd, latest, is_confirmed }))
+        Self(Arc::new(Inner {
+            path: path.into(),
+            etcd,
+            latest,
+            is_confirmed,
+            lag: Mutex::default(),
+        }))
     }
 
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it must
@@ -79,6 +87,11 @@ impl MapSource {
         self.0.is_confirmed.load(Ordering::Acquire)
     }
 
+    /// Advice for an operator, if etcd was empty or behind this copy when it last answered.
+    pub fn etcd_lag(&self) -> Option<String> {
+        self.0.lag.lock().clone()
+    }
+
     fn version(&self) -> u64 {
         self.0.latest.lock().version
     }
@@ -103,12 +116,14 @@ impl MapSource {
 
     /// Returns the version in etcd.
     fn learn_stored(&self, stored: &Stored) -> Result<Option<u64>, Error> {
-        let Some(text) = &stored.text else { return Ok(None) };
-        let map = ShardMap::parse(text, "etcd's key")?;
-        let version = map.version;
-        self.learn(map);
-        self.0.is_confirmed.fetch_or(version == self.version(), Ordering::Release);
-        Ok(Some(version))
+        let map =
+            stored.text.as_ref().map(|text| ShardMap::parse(text, "etcd's key")).transpose()?;
+        let version = map.as_ref().map(|map| map.version);
+        map.into_iter().for_each(|map| self.learn(map));
+        let own = self.version();
+        self.0.is_confirmed.fetch_or(version == Some(own), Ordering::Release);
+        *self.0.lag.lock() = (version != Some(own)).then(|| describe_lag(version, own));
+        Ok(version)
     }
 
     /// Changes the map in one step, and raises its version unless `change` leaves it as it was.
@@ -171,6 +186,14 @@ impl MapSource {
         let locked = File::create(&path).and_then(|file| file.lock().map(|()| file));
         Ok(locked.map_err(|cause| oncue_cache::Error::File { path, cause })?)
     }
+}
+
+fn describe_lag(stored: Option<u64>, own: u64) -> String {
+    let stored = stored.map_or("no map".into(), |version| format!("only version {version}"));
+    format!(
+        "etcd has {stored}, and this copy is version {own}; if that lasts, run \
+         `oncue cluster use-etcd` on the latest copy, and trust no replica before then"
+    )
 }
 
 fn changed(

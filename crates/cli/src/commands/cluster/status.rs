@@ -26,8 +26,14 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let time = Duration::from_millis(arguments.timeout_ms);
     let survey = Survey::take_within(&host.client(), &map, time);
 
-    let home = map.etcd.as_ref().map_or("its file", |_| "etcd");
+    let lag = source.etcd_lag();
+    let home = match &map.etcd {
+        None => "its file",
+        Some(_) if freshness.is_ok() && lag.is_none() => "etcd",
+        Some(_) => "a copy",
+    };
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
+    lines.extend(lag);
     lines.extend(freshness.err().map(|error| format!("shards cannot move: {error}")));
     if map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
         let advice = "if some are gone for good, drain them";
