@@ -8,6 +8,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [ranking](ranking.md): who is granted first. This is the project's idea, so start here.
 - [prefix](prefix.md): how much may be sent unasked.
 - [overload](overload.md): why the first version collapsed, and stayed so.
+- [outgoing-link](outgoing-link.md): a hot key fills the link, and what bounds `peak`.
 - [shedding](shedding.md): losing whole pages instead of a part of each.
 - [herding](herding.md): choosing a replica on stale news.
 - [loss-and-patience](loss-and-patience.md): when to probe and hedge.

@@ -67,8 +67,16 @@ they sleep on one edge-triggered epoll of all sockets, and take turns to look ro
 cores use 3.0% of one. A polling host takes its sockets out of the epoll, whose lock every datagram would
 otherwise take.
 
-## Not explained yet
+## Falling behind
 
-When the machine itself is contended, a slice near capacity can spend 30 to 88% of its time in pauses of
-over 1 ms, although the hypervisor kept its cores waiting for only 2% of the time. We suspect a convoy on
-the shaper's lock: waiters that have halted must each be woken. We have not shown it.
+Under steal, a slice near capacity used to spend up to 99% of its time in pauses of over 1 ms, and answer nothing. We suspected a convoy on the
+shaper's lock. Stopping the server for some milliseconds showed that it was our own loop, in three ways.
+
+- **A core kept every lane that it found behind**, and read them all before it ran a handler. By then everything was too old, and was refused. Now a visit
+  is at most 40 µs, handlers get as long as the network has had, and an unfinished lane goes to whichever core looks next.
+- **Busy cores were taken for stalled ones.** Lanes changed hands 32,000 times a second, and a call costs twice as much away from its lane's cache. Now
+  a core that is working says so.
+- **Callers probed for answers that lay unread in their own rings.** The server's link carried 77% out for 29% in. Now a caller adds its own lag to its
+  patience, and a server ignores a probe that crossed with its answer.
+
+The shaper's lock does matter, at higher rates: see [the outgoing link](outgoing-link.md).
