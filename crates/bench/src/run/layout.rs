@@ -6,8 +6,10 @@ use crate::workload::Workload;
 
 const CLUSTER_SERVER_CORES: usize = 2;
 const CLUSTER_SERVERS_DEFAULT: usize = 8;
-/// Enough to spread a page's sends, and to cover for a stalled core.
-const BUILDER_CORES: usize = 3;
+/// A page costs its builder a millisecond of CPU, which a full-size one spreads over 16 cores.
+const BUILDER_CORES: usize = 5;
+/// These are shared with the servers.
+const VISITOR_CORES: usize = 3;
 /// A slice cannot play more builders than fit its one block of addresses, beside an incast.
 const SLICE_BUILDERS_MAX: usize = 15_000;
 
@@ -135,7 +137,7 @@ impl Layout {
     /// One builder, beside servers that are running already on any of the cores.
     pub(super) fn visit(servers: usize, cores: usize, usable: &[usize]) -> Self {
         let builder =
-            Seat { page_weight: 1, ..Allotter(None).seat(usable.len().min(BUILDER_CORES)) };
+            Seat { page_weight: 1, ..Allotter(None).seat(usable.len().min(VISITOR_CORES)) };
         let notes = [
             "the running cluster's one cache, and one service, stand for all of the workload's",
             "its links are not measured, and its longest wait for a core is since it started",
