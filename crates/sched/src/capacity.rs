@@ -1,5 +1,6 @@
 //! How many cores each service can count on, given what the others want and the kernel gives.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_proto::{Commitment, Time};
@@ -11,6 +12,11 @@ const USAGE_MEMORY: Duration = Duration::from_millis(2);
 
 /// A service is taken to want its backlog gone within this.
 const BACKLOG_HORIZON_NS: f64 = 500_000.0;
+
+/// A host is short of cores while one in this many is overdue, and at least two are: one alone is
+/// more likely in a long handler.
+const SHORT_AT_ONE_IN: usize = 4;
+const SHORT_CORES_MIN: usize = 2;
 
 #[derive(Clone, Default)]
 struct Usage {
@@ -51,6 +57,9 @@ impl Reviewer {
             let stuck_ns = gone.map(|(core, _)| i64::from(core.stuck_ns(now, service))).sum();
             scheduler.ledger.set_stuck(service, stuck_ns);
         }
+        let overdue = presences.filter(|core| core.is_overdue(now)).count();
+        let least = self.availability.len().div_ceil(SHORT_AT_ONE_IN).max(SHORT_CORES_MIN);
+        scheduler.is_short.store(overdue >= least, Relaxed);
         self.measure(now, scheduler);
         let availability = &self.availability;
         scheduler.capacity.set(availability.iter().sum());

@@ -12,6 +12,9 @@ const AVAILABILITY_MEMORY: Duration = Duration::from_millis(10);
 /// A core that is this much later than it said counts as gone.
 const MISSED_AFTER: Duration = Duration::from_micros(500);
 
+/// One that is this much later is suspect. That says little of one core, and much of several.
+const OVERDUE_AFTER: Duration = Duration::from_micros(200);
+
 /// What one core tells the [`Reviewer`](crate::Reviewer). Only that core writes it.
 pub struct Presence {
     missed_at_ns: AtomicU64,
@@ -46,6 +49,10 @@ impl Presence {
     pub(crate) fn stuck_ns(&self, now: Time, service: usize) -> u32 {
         let running = self.running.load(Relaxed);
         if self.is_missed(now) && (running >> 32) as usize == service { running as u32 } else { 0 }
+    }
+
+    pub(crate) fn is_overdue(&self, now: Time) -> bool {
+        self.is_missed(now + (MISSED_AFTER - OVERDUE_AFTER))
     }
 
     fn is_missed(&self, now: Time) -> bool {

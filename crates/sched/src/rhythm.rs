@@ -16,7 +16,8 @@ pub struct Watch {
 pub const IDLE_WATCH: Watch =
     Watch { every: Duration::from_micros(20), left_for: Duration::from_micros(100) };
 
-/// A core with work of its own leaves that to idle ones for longer.
+/// A core with work of its own leaves that to idle ones for longer, unless the host is short of
+/// cores: then none is idle, and many lanes have been left.
 pub const BUSY_WATCH: Watch =
     Watch { every: Duration::from_micros(100), left_for: Duration::from_micros(200) };
 

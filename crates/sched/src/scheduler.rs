@@ -1,7 +1,7 @@
 //! The ledger: work promised to each service, and what its methods cost.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
@@ -79,6 +79,7 @@ pub struct Scheduler {
     /// What each service can count on, and what they have between them.
     pub(crate) cores: Vec<Cores>,
     pub(crate) capacity: Cores,
+    pub(crate) is_short: AtomicBool,
     names: Vec<&'static str>,
     directory: Directory,
     costs: Vec<CachePadded<Cost>>,
@@ -98,7 +99,8 @@ impl Scheduler {
         let cores = shares.iter().copied().map(Cores::new).collect();
         let costs = (0..directory.methods()).map(|_| Cost::new().into()).collect();
         let names = services.iter().map(|spec| spec.name).collect();
-        Self { lending, shares, pools, ledger, cores, capacity, names, directory, costs }
+        let is_short = AtomicBool::new(false);
+        Self { lending, shares, pools, ledger, cores, capacity, is_short, names, directory, costs }
     }
 
     /// Lets calls to any method of `service` in, since its code comes and goes while the host runs.
@@ -193,6 +195,11 @@ impl Workers for Scheduler {
         let backlog_ns = |service| self.ledger.backlog_ns(service, Commitment::Committed);
         let work_ns = (0..self.shares.len()).map(backlog_ns).sum();
         Duration::from_nanos(start_ns(work_ns, self.capacity.get(), cost.as_nanos() as f32) as u64)
+    }
+
+    #[inline]
+    fn is_short_of_cores(&self) -> bool {
+        self.is_short.load(Relaxed)
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

@@ -61,6 +61,21 @@ fn idle_cores_are_counted_on_until_their_owner_has_work() {
 }
 
 #[test]
+fn a_host_is_short_of_cores_while_several_are_overdue() {
+    let (scheduler, _) = scheduler(Lending::Lent);
+    let is_short = |late_cores: usize, late_us| {
+        let presences: [Presence; 8] = Default::default();
+        presences[..late_cores].iter().for_each(|core| core.expect_back_at(Time::ZERO));
+        let now = Time::ZERO + Duration::from_micros(late_us);
+        Reviewer::new(&scheduler).review(now, &scheduler, presences.iter());
+        scheduler.is_short_of_cores()
+    };
+    assert!(is_short(2, 250));
+    assert!(!is_short(1, 5000));
+    assert!(!is_short(4, 150));
+}
+
+#[test]
 fn cores_that_the_kernel_takes_away_put_the_start_back() {
     let (scheduler, [big, _]) = scheduler(Lending::Lent);
     queue(&scheduler, big, Commitment::Committed, 23);

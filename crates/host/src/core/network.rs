@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use oncue_proto::{Direction, Ending, Job, Time};
+use oncue_proto::{Direction, Ending, Job, Time, Workers};
 use oncue_sched::rhythm::{
     BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, VISIT_MAX, Watch,
     other_lanes,
@@ -42,7 +42,8 @@ impl Core<'_> {
         if was_away {
             self.helping = self.eldest_queue(now);
         }
-        let watch = if is_busy && !was_away { BUSY_WATCH } else { IDLE_WATCH };
+        let may_leave_it = is_busy && !was_away && !self.shared.scheduler.is_short_of_cores();
+        let watch = if may_leave_it { BUSY_WATCH } else { IDLE_WATCH };
         if now - self.network.scanned_at >= watch.every {
             self.network.scanned_at = now;
             had_work |= self.look_round(now, watch);

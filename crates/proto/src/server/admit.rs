@@ -37,6 +37,11 @@ const MOVE_WAIT_SHARE: f32 = 0.3;
 /// Its last replica may well be worse than its second, so there it puts up with more.
 const SECOND_MOVE_WAIT_SHARE: f32 = 0.55;
 
+/// The same two on a host that is short of cores. It keeps those nearly all for the reads whose
+/// other replicas are as badly off.
+const SHORT_MOVE_WAIT_SHARE: f32 = 0.05;
+const SHORT_SECOND_MOVE_WAIT_SHARE: f32 = 0.25;
+
 impl Server {
     /// Takes an attempt's first announcement.
     pub(super) fn open(
@@ -150,6 +155,8 @@ impl Server {
     /// How long a call would rather wait here than go to another replica, if it has one.
     fn moves_after(&self, kind: Kind) -> Option<Duration> {
         let share = match kind {
+            Kind::MovableRead if self.workers.is_short_of_cores() => SHORT_MOVE_WAIT_SHARE,
+            Kind::MovedRead if self.workers.is_short_of_cores() => SHORT_SECOND_MOVE_WAIT_SHARE,
             Kind::MovableRead => MOVE_WAIT_SHARE,
             Kind::MovedRead => SECOND_MOVE_WAIT_SHARE,
             Kind::Read | Kind::Write => return None,

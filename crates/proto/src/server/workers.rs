@@ -56,6 +56,11 @@ pub trait Workers: Send + Sync {
         Duration::ZERO
     }
 
+    /// Whether something else holds many of the host's cores, so that its queues are about to grow.
+    fn is_short_of_cores(&self) -> bool {
+        false
+    }
+
     /// Sets aside the time that a request is expected to take.
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim;
 

@@ -1,7 +1,7 @@
 //! Workers whose queues a test sets by hand.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
@@ -14,6 +14,7 @@ pub(crate) const OTHER_READ: MethodId = MethodId::new("second", "read");
 pub(crate) struct FakeWorkers {
     start_in_us: [AtomicU64; 2],
     claims: AtomicI64,
+    pub(crate) is_short: AtomicBool,
 }
 
 impl FakeWorkers {
@@ -38,6 +39,10 @@ impl Workers for FakeWorkers {
 
     fn start_in(&self, target: Target, _: Commitment) -> Duration {
         Duration::from_micros(self.start_in_us[target.service].load(Relaxed))
+    }
+
+    fn is_short_of_cores(&self) -> bool {
+        self.is_short.load(Relaxed)
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

@@ -3,6 +3,7 @@
 //! A real core polls. One here sleeps instead, and wakes at the instant at which polling would
 //! have found something.
 
+use oncue_proto::Workers;
 use oncue_sched::rhythm::{BUSY_WATCH, IDLE_WATCH, other_lanes};
 use std::time::Duration;
 
@@ -91,7 +92,8 @@ impl Host {
         let (now_ns, is_busy) =
             (self.now_ns, state.had_work || posts[core].queued & posts[core].services != 0);
         let was_away = std::mem::take(&mut state.was_away);
-        let watch = if is_busy && !was_away { BUSY_WATCH } else { IDLE_WATCH };
+        let may_leave_it = is_busy && !was_away && !self.process.scheduler.is_short_of_cores();
+        let watch = if may_leave_it { BUSY_WATCH } else { IDLE_WATCH };
         if was_away {
             let eldest = (0..posts.len()).min_by_key(|&lane| posts[lane].shared_at_ns);
             state.helping = eldest.filter(|&lane| posts[lane].shared_at_ns <= now_ns);
