@@ -57,32 +57,59 @@ What failed:
 - *Hedging after 650 µs.* Four times the hedges, and 99.906%.
 - Deflecting at 0.2 or 0.45 ms, missing a core after 200 µs, and a larger budget for hedges changed nothing that we could measure.
 
+## A host that is short of cores
+
+The ranking services still had only 99.73%. On 200 servers nearly any change passed, so these runs are all of
+1,000 servers for 50 ms, with the workload's seed.
+
+| | `ads-rank` | `feed-rank` | pages whole | admitted, then refused |
+|---|---|---|---|---|
+| before | 99.73% | 99.75% | 99.8% | 72 |
+| **a host that is short of cores deflects from 0.05 and 0.25 ms, and stands in at lanes sooner** | 99.85% | 99.84% | 99.9% | 25 |
+| and a refused read goes straight back to a replica that had only deflected it | 99.85% | 99.85% | 99.8% | 22 |
+| and later attempts are granted earlier, and a third can be deflected back | 99.87% | 99.85% | 99.8% | 38 |
+| much the same, but hedging after 650 µs | 99.62% | 99.60% | 91.9% | 263 |
+| later attempts granted earlier, with a head start of 0.4 ms in the queue | 99.86% | 99.84% | 99.3% | 1,113 |
+
+We ship the second row. One core that is 200 µs overdue is probably in a long handler, but a quarter of them at
+once have been taken. So the host knows before any one core counts as missing, and keeps what it has left for the reads
+that have nowhere else to go. A host with all its cores behaves as before.
+
+We had guessed that the cure was to favour reads on their last chance. It only moves the misses, since where those
+reads gather there are too few cores for them. It is also less stable: with the fourth row, `overload` admitted and then
+refused 562 calls instead of 5, and the control, which never deflects, fell to 99.41%.
+
+**The SLO still does not hold: two services miss their 99.9%.** What is left has three causes. In a trace of a
+variant with the same result, of about 2,400 late or failed ranking calls:
+
+- A fifth waited for their own builder's link, which one page fills for 0.5 ms.
+- A quarter were rescued by a hedge, too late.
+- Over half were refused or deflected twice. These come from the **placement**. The benchmark puts shard `n` of every
+  service on servers `n` to `n + 2`, so a server can shed load to only four others. Where several in a row lose cores,
+  that stretch of the ring is overloaded, whatever the transport does.
+
+To check the last, we gave each compute service a stride of its own round the ring. That cause all but vanished, and the
+second row held the SLO, with 99.97% and 99.94%. We did not keep it: it makes the test easier and the product no
+better, and it lifts the control to 99.96% of all calls too. But it is good advice: **do not put all services' replicas on the
+same three servers.**
+
 ## Against the control
 
 ![Queues over time, under both ways to choose a replica](../docs/herding.svg)
 
     cargo run --release -p oncue-sim --example herding -- docs/herding.svg
 
-The plot is from before the changes above. The last two runs below share a seed, and the first has another.
+| 1,000 servers, 50 ms | shipped | `least-loaded` | the SLO |
+|---|---|---|---|
+| calls within 2 ms | 99.939% | 99.899% | 99.9% |
+| the worst service | **99.84%** | 99.73% | 99.9% |
+| pages whole | 99.9% | 99.99% | 99% |
+| longest wait for a core | 1.0 ms | 5.2 ms | 1 ms |
+| admitted, then refused | 25 | 0 | 603 |
 
-| 1,000 servers, 50 ms | one deflection | shipped | `least-loaded` | the SLO |
-|---|---|---|---|---|
-| calls within 2 ms | 99.84% | 99.901% | 99.875% | 99.9% |
-| the worst service | 99.54% | **99.73%** | 99.66% | 99.9% |
-| pages whole | 96.7% | 99.8% | 99.98% | 99% |
-| longest wait for a core | 1.0 ms | 1.0 ms | 5.2 ms | 1 ms |
-| admitted, then refused | 21 | 72 | 0 | 602 |
-
-With the first seed, and early grants still for everyone, we had 99.92% and 99.82%.
-
-The control's queues are twice as long, and they swing: about a millisecond after the cores come back, the
-servers that have just turned idle have a second peak. Ours fall without one. With three replicas a shard,
-one server gets six calls in 50 µs, which is too few for a worse stampede. So its callers do nearly as well as ours,
-at the price of over twice the hedges.
-
-**The SLO still does not hold: two services miss their 99.9%.** In a trace of nearly this code, 44% of the late calls
-had been deflected twice, as when all three replicas have lost their cores. A fifth were rescued by a hedge, too late,
-and a fifth waited for their own builder's link, which one page fills for 0.5 ms.
+The control's queues are longer. With three replicas a shard, one server gets six calls in 50 µs, which is too few for
+a real stampede. So its callers do nearly as well as ours, at the price of over twice the hedges. It gains from the quicker
+stand-ins too, and its share of all calls is now too close to 99.9% to call a miss.
 
 ## What it costs
 
