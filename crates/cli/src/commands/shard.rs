@@ -55,10 +55,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
     }
     let (map, timeout) = (source.latest(), Duration::from_millis(cluster.timeout_ms));
     let host = node::calling_host(&map, cluster.map.secret()?, Config::new)?;
-    let caller = Caller {
-        client: host.client().with_timeout(timeout),
-        give_up_at: Instant::now() + timeout,
-    };
+    let caller = Caller::new(host.client(), timeout);
     node::runtime(1)?.block_on(async {
         match &command {
             Command::Status(_) => status(&map, &caller).await,
@@ -70,10 +67,19 @@ pub(crate) fn run(command: Command) -> Result<()> {
 #[derive(Clone)]
 struct Caller {
     client: Client,
+    timeout: Duration,
     give_up_at: Instant,
 }
 
 impl Caller {
+    fn new(client: Client, timeout: Duration) -> Self {
+        Self { client: client.with_timeout(timeout), timeout, give_up_at: Instant::now() + timeout }
+    }
+
+    fn afresh(&self) -> Self {
+        Self::new(self.client.clone(), self.timeout)
+    }
+
     async fn insist<T, Call: Future<Output = Outcome<T>>>(
         &self,
         call: impl Fn() -> Call,
@@ -89,7 +95,8 @@ impl Caller {
     }
 }
 
-async fn status(map: &ShardMap, caller: &Caller) -> Result<()> {
+/// Every replica's status, and a line for each server that did not answer.
+async fn survey(map: &ShardMap, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<String>) {
     let mut calls = JoinSet::new();
     for ServerEntry { name, address, .. } in map.servers.clone() {
         let caller = caller.clone();
@@ -107,6 +114,11 @@ async fn status(map: &ShardMap, caller: &Caller) -> Result<()> {
     }
     replicas.sort_by_key(|replica| (replica.cache.clone(), replica.shard, replica.server.clone()));
     silent.sort();
+    (replicas, silent)
+}
+
+async fn status(map: &ShardMap, caller: &Caller) -> Result<()> {
+    let (replicas, silent) = survey(map, caller).await;
     let mut output = std::io::stdout().lock();
     for line in replicas.iter().map(ToString::to_string).chain(silent.iter().cloned()) {
         writeln!(output, "{line}")?;
@@ -138,7 +150,18 @@ async fn trust(
         "{cache}/{shard} is on {}; change --server",
         names.join(", ")
     );
-    let address = map.servers[index].address;
+    // To trust a former holder would make a second shard, whose writes are later deleted.
+    let is_elsewhere = |it: &&ReplicaStatus| {
+        (&it.cache, it.shard) == (cache, *shard) && it.ready && !names.contains(&&*it.server)
+    };
+    if let Some(ReplicaStatus { server, .. }) =
+        survey(map, caller).await.0.iter().find(is_elsewhere)
+    {
+        bail!(
+            "{cache}/{shard} has moved, and is running on {server}; this map is old, so get the latest"
+        );
+    }
+    let (address, caller) = (map.servers[index].address, caller.afresh());
     match caller.insist(|| admin::trust(&caller.client, address, cache, *shard)).await {
         Outcome::Response(Ok(())) => {}
         Outcome::Response(Err(error)) => bail!("{error}"),

@@ -110,6 +110,26 @@ fn nodes_restart_and_serve_while_etcd_is_down_and_refill_it_when_it_returns_empt
 }
 
 #[test]
+fn a_shard_that_runs_elsewhere_is_not_trusted_by_an_old_map() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    let early_map = folder.path().join("early.toml");
+    std::fs::copy(&cluster.map, &early_map).unwrap();
+    let _added = serve(&cluster, 3);
+    await_line(&cluster, "s3 _ - active 2 2");
+
+    let trust = |shard| {
+        let map = early_map.to_str().unwrap();
+        oncue(&["shard", "trust", shard, "--server", "s0", "--map", map]).stderr
+    };
+    wait_until("the old map is found out", || {
+        let errors = ["default/0", "default/1", "default/2"].map(trust).concat();
+        String::from_utf8_lossy(&errors).contains("has moved, and is running on s3")
+    });
+}
+
+#[test]
 fn a_server_that_lost_its_disk_is_not_ready_until_etcd_says_what_it_holds() {
     if !require(Need::Etcd) {
         return;
