@@ -243,3 +243,28 @@ other services whole, but no longer makes the key hot enough for the test's own 
 
 The black box cuts no power and runs no attached service. The 1 ms wait for a core is checked only by the servers' own
 histograms. Forgery and replay are left to their own tests. The wide bounds of the model were not run.
+
+## The last run
+
+Made by an auditor with no hand in the code or in its tests.
+
+**Commit `0f8a141`: clean**, in one run with the new seed 26094631 and those after it. So was `6c4e94e`, just before the fix of
+finding 14, with 16203478. Each had the 47 tests of `crates/faults`, the simulations with 2,000 new seeds, and nine runs of
+the black box; the three of `stale-maps` keep the seed 3. In `times` on `0f8a141`, the longest outcome took 40.5 ms, the last
+write to fail was sent 60 ms after a kill, and no drain or rotation failed a call. The fix of finding 13 was confirmed with
+an etcd from a backup.
+
+14. **`oncue shard trust` could found a ghost, and the status advised it.** With etcd down, two former servers start on old
+    disks, and an operator with their old map trusts one. 10 of 60 writes that were saved afterwards were erased. The command
+    now refuses if it finds the shard running elsewhere, and the same steps lose nothing. **If the shard's new servers are
+    silent it still makes a ghost**, and 10 of 10 writes were lost. That is [a stated limit](../docs/fleet.md#old-maps).
+
+The tests that were changed or added after `aed34ae` were read. No check of an answer or of a saved write became weaker.
+Four checks ask less in other ways, each for a sound reason:
+
+- The simulation's operator waits up to a second longer, and only while no replica has a log entry.
+- The black box's 600 ms for a deaf leader is wider than its reason, since it covers reads and deaf followers too. In the
+  one such cut, on `6c4e94e`, no read failed, and the last write to fail was sent after 341 ms.
+- The black box runs `use-etcd` after 15 s even if a steward should have mended etcd, so it does not hold the stewards to
+  their ten seconds. Neither run needed it. In one trial by hand, a steward mended an etcd from a backup in 9.6 s.
+- An attached service may wait 10 ms for a core where the rig sets that limit. With pinned cores it is still 1 ms.
