@@ -59,3 +59,26 @@ The timing matters without a flood too. Granting 200 µs earlier cost `hot-cpu` 
 
 What is left: a slice's builders each call the flooded service once in 10 ms, so none can stop in time, and the server
 pays a receive and a send for each of about 27,000 refusals a second.
+
+## Does the idea pay?
+
+Slices of an AMD EPYC guest, 2 s each, with the variants in turn and a new seed for each of three rounds, at `705f7f7` and `c7b37f1`. Three more rounds are left out,
+because the hypervisor took up to a third of the cores in them. It took about 1% in the second round of `peak`, and under 0.8% in the rest.
+
+| % within 2 ms | `peak` × 0.7, all calls | `hot-cpu` × 0.95, all calls | `contended`, worst neighbour | `incast` × 0.6, worst neighbour |
+|---|---|---|---|---|
+| **`cpu`, shipped** | 99.98, 86.7, 99.49 | **99.99, 99.95, 99.99** | **99.995, 99.92, 99.995** | 99.93, 99.92, 99.95 |
+| `size-early` | 99.99, 99.94, 99.88 | 99.36, 99.28, 99.67 | 99.62, 99.53, 99.43 | 99.69, 99.56, 99.77 |
+| `size` | 97.4, 99.95, 99.82 | 99.42, 99.29, 99.49 | 82.4, 82.1, 82.7 | 99.35, 99.43, 99.41 |
+| `none` | 99.99, 96.8, 99.88 | 99.96, 99.83, 99.81 | 67.4, 66.8, 66.3 | 92.0, 93.7, 94.2, with drops |
+| `cpu`, `--cores fixed` | 99.97, 95.1, 99.26 | 91.6, 92.2, 91.3 | 95.9, 97.6, 98.6 | 99.99, 99.99, 99.99 |
+| `cpu`, `--no-hedging` | 99.99, 99.86, 99.77 | 99.99, 99.98, 99.99 | 99.95, 99.96, 99.99 | 99.82, 99.91, 99.93 |
+
+It pays where cores are short. On `hot-cpu` only `cpu` held the SLO, in all three rounds, and on `contended` only it protected the neighbours. Where it does not win:
+
+- **On `peak` it gains nothing, and these runs cannot show that it loses nothing.** It was behind `size-early` in all three. That column is mostly
+  [hot keys and pauses](outgoing-link.md): the last row has the same grants, and is as far from the first as any. `none` has the lowest median, 59 to 77 µs against 80 to 109, since it spares a round trip.
+- **In an incast the target pays.** 96.9% of its own calls were in time under `cpu`, and 98.8% under `size`. And fixed pools shield its neighbours a little better than lent cores.
+
+**Hedging** changes little on a slice, whose hedges reach the same server. Through `faults` × 0.5 on a cluster of 8 it cost a little: 98.4, 98.6 and 99.1% with it, and 98.5, 99.0 and 99.2%
+without. One page loads all of so small a cluster, and a hedge adds to that. It stays on, because nothing else gets a read past a lane that is stuck, or off a dead server before its deadline.
