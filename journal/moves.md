@@ -55,6 +55,12 @@ forgets a move only by restarting, and then reads a map that records it; until i
 The first fix had a hole of its own. By their old map the founders are the stewards, so they would fill an empty etcd with that map and then
 believe it. Now a steward too waits until etcd has shown it a map. An etcd that is as old as the disks [cannot be told](../docs/fleet.md#old-maps).
 
+**The operator's ghost.** `oncue shard trust` skipped that rule, on the ground that an operator vouches for the map. The audit showed
+that the operator has the same old map, and that our own status sent them there. A warning would be read after the loss. Refusing always
+would leave no way out when etcd is gone for good. So it refuses by default, and a flag that names the loss overrides that. The check is in the
+replica as well as the command, since the library can ask too. Each replica tells its peers of its doubt, because the chosen one may be a leaver
+that was frozen and has none. For the same reason the status names the doubt before anything that `trust` would get past.
+
 **Still open.** A planned move should not need an operator after one failure. Two steps would get there. Copy the snapshot
 before the swap, so that the window is a few round trips whatever the shard's size. And let a stayer go on with a newcomer
 that it knows was never trusted, since it then holds every saved write. Both change the rule, so the model comes first.

@@ -79,9 +79,20 @@ pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaS
 /// Makes a server's replica the truth for a shard that cannot go on. The shard's other replicas
 /// discard their data, now or when they return, so **writes that only they had are lost**.
 ///
-/// It is declined if the shard can go on without it.
+/// It is declined if the shard can go on without it, or if its servers have not confirmed their map.
 pub async fn trust(client: &Client, server: SocketAddr, cache: &str, shard: usize) -> Outcome<()> {
-    call(client, server, TRUST, &encode(&(cache, shard))).await.and_then(|_| Ok(()))
+    call(client, server, TRUST, &encode(&(cache, shard, false))).await.and_then(|_| Ok(()))
+}
+
+/// Like [`trust`], even if the shard may have moved away. If it has, this makes a second one, and
+/// **every write that is saved there is lost**.
+pub async fn trust_despite_map(
+    client: &Client,
+    server: SocketAddr,
+    cache: &str,
+    shard: usize,
+) -> Outcome<()> {
+    call(client, server, TRUST, &encode(&(cache, shard, true))).await.and_then(|_| Ok(()))
 }
 
 async fn call(

@@ -161,8 +161,9 @@ impl Engine {
             Input::Barrier { slot, answer } => {
                 self.ask(slot, answer, |replica, ticket| replica.handle_barrier(ticket, now));
             }
-            Input::Trust { slot, answer } => {
-                self.with_replica(slot, |replica| answer.send(replica.trust(now)));
+            Input::Trust { slot, despite_map, answer } => {
+                let trust = if despite_map { Replica::trust_despite_map } else { Replica::trust };
+                self.with_replica(slot, |replica| answer.send(trust(replica, now)));
             }
         }
     }

@@ -130,11 +130,11 @@ fn ask_engine(
 }
 
 async fn trust(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {
-    let (cache, shard): (&str, usize) = decode(&request).map_err(malformed)?;
+    let (cache, shard, despite_map): (&str, usize, bool) = decode(&request).map_err(malformed)?;
     let is_it = |slot: &Slot| slot.cache == cache && slot.shard == shard && slot.is_held();
     let slot = shared.slots.iter().position(is_it);
     let (answer, receiver) = oneshot::channel();
-    shared.submit(Input::Trust { slot: slot.ok_or_else(not_here)?, answer })?;
+    shared.submit(Input::Trust { slot: slot.ok_or_else(not_here)?, despite_map, answer })?;
     let result = receiver.await.map_err(|_| Failure::Error(status::STOPPED.into()))?;
     result.map(|()| Buffer::new()).map_err(|error| Failure::Error(error.to_string()))
 }

@@ -27,7 +27,7 @@ pub(super) enum Input {
     Stage(Buffer),
     Write { slot: usize, payload: Buffer, answer: oneshot::Sender<Answer> },
     Barrier { slot: usize, answer: oneshot::Sender<Answer> },
-    Trust { slot: usize, answer: oneshot::Sender<Result<(), TrustError>> },
+    Trust { slot: usize, despite_map: bool, answer: oneshot::Sender<Result<(), TrustError>> },
 }
 
 impl Input {

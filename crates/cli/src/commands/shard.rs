@@ -13,6 +13,10 @@ use crate::node::{self, MapFlag};
 /// A busy server refuses at once, so a call is repeated this often until its time is up.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
+const RISK: &str = "Nothing was changed. If the shard has moved, trusting a former server makes a \
+    second one, and every write that is saved there is lost. If you know that it has not moved, \
+    add --risk-losing-all-new-writes";
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Prints a line for each replica, and fails if any has a problem.
@@ -26,6 +30,10 @@ pub(crate) enum Command {
         /// The server to trust: usually the one whose log ends at the highest term, then index.
         #[arg(long, value_name = "NAME")]
         server: String,
+        /// Goes on although the map cannot be shown to be current. If the shard has moved, this
+        /// makes a second one, and every write that is saved there is lost.
+        #[arg(long)]
+        risk_losing_all_new_writes: bool,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -59,7 +67,13 @@ pub(crate) fn run(command: Command) -> Result<()> {
     node::runtime(1)?.block_on(async {
         match &command {
             Command::Status(_) => status(&map, &caller).await,
-            Command::Trust { shard, server, .. } => trust(&map, &caller, shard, server).await,
+            Command::Trust { shard, server, risk_losing_all_new_writes: despite_map, .. } => {
+                ensure!(
+                    source.is_confirmed() || *despite_map,
+                    "etcd has not confirmed this map; bring it back, with the latest map. {RISK}"
+                );
+                trust(&map, &caller, shard, server, *despite_map).await
+            }
         }
     })
 }
@@ -95,21 +109,23 @@ impl Caller {
     }
 }
 
-/// Every replica's status, and a line for each server that did not answer.
-async fn survey(map: &ShardMap, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<String>) {
+/// Every replica's status, and the name of each server that did not answer, with a line about it.
+async fn survey(map: &ShardMap, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<(String, String)>) {
     let mut calls = JoinSet::new();
     for ServerEntry { name, address, .. } in map.servers.clone() {
         let caller = caller.clone();
         calls.spawn(async move {
             let outcome = caller.insist(|| admin::status(&caller.client, address)).await;
-            outcome.into_result().map_err(|error| format!("{name} at {address}: {error}"))
+            outcome
+                .into_result()
+                .map_err(|error| (name.clone(), format!("{name} at {address}: {error}")))
         });
     }
     let (mut replicas, mut silent) = (Vec::<ReplicaStatus>::new(), Vec::new());
     for result in calls.join_all().await {
         match result {
             Ok(statuses) => replicas.extend(statuses),
-            Err(line) => silent.push(line),
+            Err(server) => silent.push(server),
         }
     }
     replicas.sort_by_key(|replica| (replica.cache.clone(), replica.shard, replica.server.clone()));
@@ -120,7 +136,8 @@ async fn survey(map: &ShardMap, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<Str
 async fn status(map: &ShardMap, caller: &Caller) -> Result<()> {
     let (replicas, silent) = survey(map, caller).await;
     let mut output = std::io::stdout().lock();
-    for line in replicas.iter().map(ToString::to_string).chain(silent.iter().cloned()) {
+    for line in replicas.iter().map(ToString::to_string).chain(silent.iter().map(|it| it.1.clone()))
+    {
         writeln!(output, "{line}")?;
     }
     let troubled =
@@ -138,6 +155,7 @@ async fn trust(
     caller: &Caller,
     (cache, shard): &(String, usize),
     server: &str,
+    despite_map: bool,
 ) -> Result<()> {
     let index = map.server_index(server).context("change --server")?;
     let shards = &map.cache(cache)?.shards;
@@ -151,18 +169,35 @@ async fn trust(
         names.join(", ")
     );
     // To trust a former holder would make a second shard, whose writes are later deleted.
+    let (replicas, silent) = survey(map, caller).await;
     let is_elsewhere = |it: &&ReplicaStatus| {
         (&it.cache, it.shard) == (cache, *shard) && it.ready && !names.contains(&&*it.server)
     };
-    if let Some(ReplicaStatus { server, .. }) =
-        survey(map, caller).await.0.iter().find(is_elsewhere)
-    {
+    if let Some(ReplicaStatus { server, .. }) = replicas.iter().find(is_elsewhere) {
         bail!(
             "{cache}/{shard} has moved, and is running on {server}; this map is old, so get the latest"
         );
     }
-    let (address, caller) = (map.servers[index].address, caller.afresh());
-    match caller.insist(|| admin::trust(&caller.client, address, cache, *shard)).await {
+    let version = map.roster(map.cache(cache)?, *shard).version;
+    let has_left = |it: &&ReplicaStatus| {
+        (&it.cache, it.shard) == (cache, *shard)
+            && it.roster.version > version
+            && it.roster.members.iter().all(|member| member.server != map.servers[index].id())
+    };
+    if let Some(ReplicaStatus { server: witness, .. }) = replicas.iter().find(has_left) {
+        bail!("{witness} knows that {cache}/{shard} has left {server}; get the latest map");
+    }
+    // A file cannot say that it is the latest, so every server that the shard may be on must.
+    let stranger = silent.iter().find(|(name, _)| !names.contains(&&**name));
+    if let Some((name, _)) = stranger.filter(|_| map.etcd.is_none() && !despite_map) {
+        bail!("{name} is silent, and {cache}/{shard} may have moved there; bring it back. {RISK}");
+    }
+    let (address, Caller { client, .. }) = (map.servers[index].address, caller);
+    let call = async || match despite_map {
+        true => admin::trust_despite_map(client, address, cache, *shard).await,
+        false => admin::trust(client, address, cache, *shard).await,
+    };
+    match caller.afresh().insist(call).await {
         Outcome::Response(Ok(())) => {}
         Outcome::Response(Err(error)) => bail!("{error}"),
         Outcome::Busy => bail!("{server} is busy or down, so nothing was done; try again"),

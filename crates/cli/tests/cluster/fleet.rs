@@ -130,6 +130,28 @@ fn a_shard_that_runs_elsewhere_is_not_trusted_by_an_old_map() {
 }
 
 #[test]
+fn trust_takes_a_flag_unless_the_map_is_shown_to_be_current() {
+    for (flags, reason) in [(&[][..], "s3 is silent"), (&["--etcd"], "etcd has not confirmed")] {
+        if !flags.is_empty() && !require(Need::Etcd) {
+            return;
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let cluster = Cluster::start(folder.path(), flags);
+        printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+        cluster.nodes.etcd.iter().for_each(|etcd| kill(etcd.pid));
+        cluster.nodes.servers[..2].iter().for_each(|server| kill(server.pid));
+        let _restarted = respawn(&cluster.nodes.servers[1].command);
+        let trust = |flags: &[&str]| {
+            let words = ["shard", "trust", "default/0", "--server=s2", "--map", &cluster.map];
+            oncue(&[&words[..], &["--timeout-ms=500"], flags].concat())
+        };
+        let error = String::from_utf8(trust(&[]).stderr).unwrap();
+        assert!(error.contains(reason), "{error}");
+        wait_until("it is trusted", || trust(&["--risk-losing-all-new-writes"]).status.success());
+    }
+}
+
+#[test]
 fn a_server_that_lost_its_disk_is_not_ready_until_etcd_says_what_it_holds() {
     if !require(Need::Etcd) {
         return;

@@ -83,7 +83,7 @@ impl MapSource {
 
     /// Whether this process has read the map where it lives. A copy may be of any age, and an etcd
     /// that is empty, or behind that copy, says nothing for it.
-    pub(crate) fn is_confirmed(&self) -> bool {
+    pub fn is_confirmed(&self) -> bool {
         self.0.is_confirmed.load(Ordering::Acquire)
     }
 

@@ -205,6 +205,7 @@ impl Replica {
             trusted: self.restart.trusted,
             led: self.is_led_within(PRESENCE),
             spurns: self.peer_ranks().find(|&rank| self.is_leaving(rank)),
+            doubts_roster: self.doubts_roster(),
             disk: self.promises.disk,
             room: self.own_room(),
             stopping: self.stopping,

@@ -58,6 +58,8 @@ pub(super) struct Standing {
     pub(super) led: bool,
     /// The rank whose votes it does not take, because its log would replace that member.
     pub(super) spurns: Option<usize>,
+    /// It cannot tell yet that the shard has not moved away.
+    pub(super) doubts_roster: bool,
     pub(super) disk: Disk,
     pub(super) room: Room,
     /// Its server is about to stop.
@@ -82,7 +84,7 @@ pub(super) enum Body {
     Reform {
         term: u64,
         log_end: LogEnd,
-        /// An operator has chosen the sender, and so vouches for its roster too.
+        /// An operator has chosen the sender, and its roster was confirmed or vouched for then.
         is_chosen: bool,
     },
     ReformVote {

@@ -62,6 +62,17 @@ pub enum TrustError {
         "this replica hears no other; start one more of the shard's servers, with an empty disk if need be"
     )]
     Alone,
+    /// It, or a replica that it hears, may be a former member that has forgotten a move.
+    #[error(
+        "the shard may have moved away, since its servers have not confirmed their map, and nothing was changed; \
+         its status says what they wait for"
+    )]
+    MapInDoubt,
+}
+
+/// Whether any of these replicas cannot tell that the shard is still theirs.
+pub(super) fn is_in_doubt(attendance: &[(usize, Standing)]) -> bool {
+    attendance.iter().any(|(_, standing)| standing.doubts_roster)
 }
 
 /// How many times an operator has chosen. The low half of a history is random, to tell two choices apart.
@@ -157,7 +168,8 @@ impl Replica {
             || !self.is_flushed()
             || attendance.len() < self.reform_votes_needed()
             || best.is_some_and(|(rank, _)| *rank != self.settings.rank) && !self.restart.chosen
-            || (self.has_lost_majority(&attendance) || self.doubts_roster()) && !self.restart.chosen
+            || (self.has_lost_majority(&attendance) || is_in_doubt(&attendance))
+                && !self.restart.chosen
         {
             return;
         }
@@ -230,8 +242,19 @@ impl Replica {
     pub fn trust(&mut self, now: Time) -> Result<(), TrustError> {
         self.now = now;
         let attendance = self.attendance();
-        let complete =
-            attendance.len() == self.settings.replicas && !self.has_lost_majority(&attendance);
+        if is_in_doubt(&attendance) && !self.has_healthy_majority(&attendance) {
+            return Err(TrustError::MapInDoubt);
+        }
+        self.trust_despite_map(now)
+    }
+
+    /// The same, even if the shard may have moved away. If it has, this makes a second one, whose writes are all lost.
+    pub fn trust_despite_map(&mut self, now: Time) -> Result<(), TrustError> {
+        self.now = now;
+        let attendance = self.attendance();
+        let complete = attendance.len() == self.settings.replicas
+            && !self.has_lost_majority(&attendance)
+            && !is_in_doubt(&attendance);
         if complete
             || !self.is_member()
             || self.has_healthy_majority(&attendance)

@@ -1,5 +1,6 @@
 //! How a replica is doing, and what stands in its way.
 
+use super::restart::is_in_doubt;
 use super::{Disk, Replica};
 use crate::{Roster, Time};
 
@@ -43,7 +44,7 @@ pub enum Problem {
     CatchingUp,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
     WaitingFor(Vec<usize>),
-    /// Too few are trusted, and it cannot tell that the shard is still here until its map is confirmed.
+    /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map is confirmed.
     WaitingForMap,
     /// The disks of the replicas of these ranks are empty or damaged, so saved writes may be gone.
     DisksLost(Vec<usize>),
@@ -95,6 +96,9 @@ impl Replica {
             Some(Problem::Joining)
         } else if !self.own_room().disk {
             Some(Problem::DiskFull)
+        } else if !healthy && is_in_doubt(&attendance) {
+            // Before the two that an operator's choice gets past, since none is safe yet.
+            Some(Problem::WaitingForMap)
         } else if !healthy && self.has_lost_majority(&attendance) {
             let lost = attendance.iter().filter(|(_, standing)| standing.disk != Disk::Whole);
             Some(Problem::DisksLost(lost.map(|(rank, _)| *rank).collect()))
@@ -102,8 +106,6 @@ impl Replica {
             let absent =
                 self.peer_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));
             Some(Problem::WaitingFor(absent.collect()))
-        } else if !healthy && self.doubts_roster() {
-            Some(Problem::WaitingForMap)
         } else if !ready {
             Some(Problem::CatchingUp)
         } else if self.leads() && !self.has_disk_room() {

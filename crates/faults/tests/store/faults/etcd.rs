@@ -4,9 +4,10 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Instant;
 
+use oncue_cache::admin;
 use oncue_rig::DiskState::{Empty, Kept};
 
-use super::moves::trust_stopped;
+use super::moves::trust_stopped_with;
 use crate::fleet::Home;
 use crate::trial::Trial;
 
@@ -51,7 +52,9 @@ fn an_operators_choice_needs_no_etcd() {
     trial.await_progress_without(2);
     (0..2).for_each(|server| trial.cluster.nodes.kill(server));
     (0..2).for_each(|server| trial.cluster.restart(server, Kept));
-    oncue_testing::wait_until("the shards go on", || trust_stopped(&trial.cluster, 2).is_none());
+    oncue_testing::wait_until("the shards go on", || {
+        trust_stopped_with(&trial.cluster, 2, admin::trust_despite_map).is_none()
+    });
     trial.await_progress();
     trial.cluster.restart(2, Kept);
     trial.finish();

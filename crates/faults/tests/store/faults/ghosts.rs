@@ -1,7 +1,7 @@
 //! A shard's former servers, which have forgotten that it left them.
 
 use futures_lite::future::block_on;
-use oncue_cache::{Cache, Write};
+use oncue_cache::{Cache, Write, admin};
 use oncue_rig::DiskState::{self, Empty, Old};
 
 use crate::cluster::{CACHE, PATIENT_TIMEOUT, SERVERS, SHARDS};
@@ -65,6 +65,30 @@ fn former_servers_make_no_second_shard_while_etcd_is_down() {
         assert_no_ghost(&mut trial, 3);
         trial.await_progress();
     }
+    trial.cluster.etcd().restart().unwrap();
+    finish(trial);
+}
+
+#[test]
+fn former_servers_decline_to_be_trusted_while_etcd_is_down() {
+    let Some(mut trial) = leave_founders(Home::Etcd) else { return };
+    let holders = trial.cluster.holders();
+    holders.iter().for_each(|&server| trial.cluster.nodes.process(server).pause());
+    trial.cluster.etcd().kill();
+    restart_founders(&mut trial, Old);
+    assert_no_ghost(&mut trial, 1);
+    trial.cluster.nodes.kill(2);
+    let (client, address) = (trial.cluster.host.client(), trial.cluster.address(0));
+    // For long enough that s2 is missed.
+    let started = std::time::Instant::now();
+    while started.elapsed().as_secs() < 2 {
+        let outcome = block_on(admin::trust(&client, address, CACHE, 0)).into_result();
+        let error = outcome.expect_err("a former server was trusted").to_string();
+        assert!(!error.contains("by itself"), "{error}");
+    }
+    trial.cluster.restart(2, Old);
+    assert_no_ghost(&mut trial, 1);
+    holders.iter().for_each(|&server| trial.cluster.nodes.process(server).resume());
     trial.cluster.etcd().restart().unwrap();
     finish(trial);
 }

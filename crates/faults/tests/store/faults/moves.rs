@@ -184,7 +184,15 @@ fn a_move_whose_newcomer_never_comes_is_rolled_back() {
 
 /// Does as `docs/fleet.md` says for each shard that has stopped: trusts its longest log. Returns how
 /// many it trusted, or `None` if none has stopped.
-pub(super) fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
+fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
+    trust_stopped_with(cluster, dead, admin::trust)
+}
+
+pub(super) fn trust_stopped_with(
+    cluster: &Cluster,
+    dead: usize,
+    trust: impl AsyncFn(&oncue::Client, std::net::SocketAddr, &str, usize) -> oncue::Outcome<()>,
+) -> Option<usize> {
     let (client, mut members) = (cluster.host.client(), Vec::new());
     for address in (0..fleet::SERVERS).filter(|&it| it != dead).map(|it| cluster.address(it)) {
         let Ok(all) = block_on(admin::status(&client, address)).into_result() else {
@@ -195,7 +203,7 @@ pub(super) fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
     let of = |shard| members.iter().filter(move |(it, _)| it.shard == shard);
     let trust = |shard| {
         let (_, address) = of(shard).max_by_key(|(it, _)| it.log_end).unwrap();
-        let outcome = block_on(admin::trust(&client, *address, CACHE, shard)).into_result();
+        let outcome = block_on(trust(&client, *address, CACHE, shard)).into_result();
         usize::from(outcome.is_ok())
     };
     let stopped = (0..SHARDS).filter(|&shard| of(shard).filter(|(it, _)| it.ready).count() < 2);
