@@ -5,7 +5,8 @@
 //! - [`check`] takes millions of reads and writes that carry the store's versions.
 //! - [`check_runs`] compares writes with independent evidence of what ran, such as a service's own
 //!   log or a value that the writes appended to. It does not rely on versions.
-//! - [`linearizability::check`] searches for a legal order of any operations on one key.
+//! - `linearizability::check` searches for a legal order of any operations on one key. It needs the
+//!   feature of that name.
 //!
 //! ```
 //! use oncue_history::{Ending, Event, Promise, Record, check};
@@ -19,6 +20,7 @@
 //! ```
 
 mod findings;
+#[cfg(feature = "linearizability")]
 pub mod linearizability;
 mod record;
 mod runs;

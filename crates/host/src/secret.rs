@@ -1,8 +1,8 @@
 //! The cluster's secret: its file, and how a change to that reaches the cores.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::fs::File;
+use std::io::{Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
@@ -69,7 +69,7 @@ impl Secret {
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), Error> {
         let (path, keys) = (path.as_ref(), self.0.load());
         let lines: String = keys.expose().iter().map(|key| hex::encode(key) + "\n").collect();
-        replace(path, &format!("{PREAMBLE}{lines}"))
+        oncue_files::replace_private(path, |file| write!(file, "{PREAMBLE}{lines}"))
             .map_err(|error| unusable(path, &format!("{error}; check its folder")))
     }
 
@@ -139,20 +139,6 @@ fn parse(text: &str) -> Option<Keys> {
     let lines = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
     let keys: Option<Vec<Key>> = lines.map(|line| hex::FromHex::from_hex(line).ok()).collect();
     Keys::new(&keys?)
-}
-
-fn replace(path: &Path, text: &str) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    let _ = fs::remove_file(&draft);
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-    // When root rotates a service's secret, the service must still be able to read it.
-    if let Ok(old) = fs::metadata(path) {
-        std::os::unix::fs::fchown(&file, Some(old.uid()), None)?;
-    }
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(&draft, path)?;
-    File::open(path.with_file_name("."))?.sync_all()
 }
 
 fn unusable(path: &Path, problem: &str) -> Error {

@@ -1,6 +1,7 @@
 //! `cluster.json`: where the nodes of a running cluster are, and how to start each again.
 
 use std::fs;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -80,8 +81,7 @@ impl ClusterFile {
     /// Replaces the file at `path` in one step, so that no reader sees half of it.
     pub fn write(&self, path: impl AsRef<Path>) -> Result<()> {
         let action = format!("write the cluster file {}", path.as_ref().display());
-        let draft = path.as_ref().with_extension("draft");
-        fs::write(&draft, serde_json::to_string_pretty(self).to(&action)? + "\n").to(&action)?;
-        fs::rename(draft, path).to(action)
+        let text = serde_json::to_string_pretty(self).to(&action)?;
+        oncue_files::replace(path.as_ref(), |file| writeln!(file, "{text}")).to(action)
     }
 }

@@ -5,6 +5,7 @@ mod server;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use oncue_store::{REPLICAS_MAX, encode};
@@ -100,15 +101,7 @@ impl ShardMap {
     /// Writes a TOML file, so that a reader sees either all of it or the one before.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let text = self.to_toml()?;
-        let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
-        let draft = path.with_added_extension("new");
-        let write = || {
-            fs::write(&draft, text)?;
-            fs::File::open(&draft)?.sync_all()?;
-            fs::rename(&draft, path)?;
-            fs::File::open(folder)?.sync_all()
-        };
-        write().map_err(Error::at(path))
+        oncue_files::replace(path, |file| file.write_all(text.as_bytes())).map_err(Error::at(path))
     }
 
     /// The cache of this name.

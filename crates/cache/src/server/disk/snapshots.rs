@@ -3,7 +3,7 @@
 //! Each checksum goes on from the one before, and the first from the shard's id. So a chunk is
 //! sound only in its own place, in its own snapshot, of its own shard.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::iter::once;
 use std::path::Path;
@@ -24,9 +24,8 @@ pub fn write(
     snapshot: Snapshot,
     is_called_off: impl Fn() -> bool,
 ) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    let write_draft = || {
-        let (mut file, mut unflushed_bytes) = (File::create(&draft)?, 0);
+    oncue_files::replace(path, |file| {
+        let mut unflushed_bytes = 0;
         let mut checksum = crc32fast::hash(&shard_id.to_le_bytes());
         for chunk in once(FORMAT.to_le_bytes().into()).chain(snapshot.into_chunks()) {
             if is_called_off() {
@@ -41,12 +40,8 @@ pub fn write(
                 unflushed_bytes = 0;
             }
         }
-        file.sync_all()
-    };
-    // Should the draft outlast a failure, the next snapshot overwrites it.
-    write_draft().inspect_err(|_| drop(fs::remove_file(&draft)))?;
-    fs::rename(&draft, path)?;
-    File::open(path.parent().expect("it is inside the data folder"))?.sync_all()
+        Ok(())
+    })
 }
 
 /// Returns `None` if there is no file. One of another format is `Unsupported`, and not corrupt.

@@ -1,0 +1,93 @@
+//! Replaces a file so that a reader, or a crash, finds either all of the old one or all of the new.
+//!
+//! The content goes to a draft, `PATH.new`, which is flushed and then renamed. The folder is
+//! flushed last, so the change is on the disk when the call returns.
+//!
+//! Libraries for this give each draft a random name, and so every crash would leave one behind: for
+//! a snapshot, gigabytes. Here the next writer takes the last one's place. In return, the writers
+//! of one path must take turns.
+//!
+//! ```
+//! use std::io::Write;
+//!
+//! let folder = tempfile::tempdir()?;
+//! let path = folder.path().join("map.toml");
+//! oncue_files::replace(&path, |file| file.write_all(b"version = 2"))?;
+//! assert_eq!(std::fs::read(&path)?, b"version = 2");
+//! # std::io::Result::Ok(())
+//! ```
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::path::Path;
+
+/// Replaces the file at `path`, or makes it, with what `write` writes. If that fails, the old file
+/// stays as it was.
+pub fn replace(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
+    replace_with_mode(path, 0o666, write)
+}
+
+/// As [`replace`], but only the file's owner can read it, or its draft. It keeps the owner that it
+/// had, so that a service can still read a file that root has replaced.
+pub fn replace_private(
+    path: &Path,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    replace_with_mode(path, 0o600, |file| {
+        if let Ok(old) = fs::metadata(path) {
+            fchown(&file, Some(old.uid()), None)?;
+        }
+        write(file)
+    })
+}
+
+fn replace_with_mode(
+    path: &Path,
+    mode: u32,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    // An old draft may have another mode, or be a link. If it stays, the next line says so.
+    let _ = fs::remove_file(&draft);
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+    if let Err(error) = write(&mut file).and_then(|()| file.sync_all()) {
+        // The disk may be full, so its room is given back now.
+        let _ = fs::remove_file(&draft);
+        return Err(error);
+    }
+    fs::rename(&draft, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_write_that_fails_leaves_the_old_file_and_no_draft() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        replace(&path, |file| file.write_all(b"old")).unwrap();
+        let fail_halfway = |file: &mut File| {
+            file.write_all(b"ne")?;
+            Err(io::ErrorKind::StorageFull.into())
+        };
+        assert_eq!(replace(&path, fail_halfway).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        assert_eq!(fs::read(&path).unwrap(), b"old");
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_private_file_takes_nothing_from_the_draft_that_a_crash_left() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("secret");
+        fs::write(folder.path().join("secret.new"), "longer, and open to others").unwrap();
+        replace_private(&path, |file| file.write_all(b"key")).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"key");
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o777, 0o600);
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+    }
+}
