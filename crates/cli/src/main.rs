@@ -1,9 +1,11 @@
 //! The `oncue` command.
 
 mod commands;
-mod logging;
+mod flags;
 mod node;
+mod output;
 mod probe;
+mod program;
 
 use std::process::ExitCode;
 

@@ -1,18 +1,16 @@
 //! `oncue call` and `oncue services`.
 
 use std::ffi::OsString;
-use std::io::{IsTerminal, Read, Write};
+use std::io::{Read, Write};
 use std::net::SocketAddr;
 use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use oncue::{
-    Client, Config, Host, MESSAGE_BYTES_MAX, Method, Outcome, RawMethod, Secret, Shard, Trace,
-};
+use anyhow::{Result, bail};
+use oncue::{Client, Config, Host, MESSAGE_BYTES_MAX, Method, Outcome, RawMethod, Shard, Trace};
 
-use crate::node;
+use crate::flags::{self, SecretFlag};
+use crate::{node, output};
 
 /// Every host answers this itself.
 const SERVICES: RawMethod = Method::raw_read("oncue", "services");
@@ -21,19 +19,20 @@ const SERVICES: RawMethod = Method::raw_read("oncue", "services");
 #[derive(clap::Args)]
 pub(crate) struct Target {
     /// The host's UDP address.
-    #[arg(long, value_name = "IP:PORT", default_value = node::DEFAULT_HOST)]
+    #[arg(long, value_name = "IP:PORT", default_value = flags::DEFAULT_HOST)]
     host: SocketAddr,
-    /// The cluster's secret. `oncue up` writes one to DIR/secret.
-    #[arg(long, value_name = "FILE", default_value = node::SECRET_FILE)]
-    secret_file: PathBuf,
+    #[command(flatten)]
+    secret: SecretFlag,
     /// How long to wait for the answer.
-    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = node::milliseconds())]
+    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = flags::milliseconds())]
     timeout_ms: u64,
 }
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    /// The service. `oncue services` lists them.
     service: String,
+    /// One of its methods.
     method: String,
     /// The request's bytes, or `-` for standard input [default: none].
     request: Option<OsString>,
@@ -53,7 +52,7 @@ pub(crate) struct Arguments {
 impl Target {
     /// The client works for as long as the host is kept.
     fn connect(&self) -> Result<(Host, Client, Shard)> {
-        let secret = Secret::load(&self.secret_file).context("change --secret-file")?;
+        let secret = self.secret.secret()?;
         let config = Config::new((node::address_facing(self.host)?, 0).into());
         let host = Host::bind(Config { secret, ..config })?.start()?;
         // One request was asked for, and a person is slower than any hedge.
@@ -87,13 +86,7 @@ pub(crate) fn call(arguments: Arguments) -> Result<()> {
         let method = if write { Method::raw_write } else { Method::raw_read };
         answer(client.call(&shard, method(service, name), request.into()))?.to_vec()
     };
-    // A pipe gets the response exactly.
-    let mut output = std::io::stdout();
-    output.write_all(&response)?;
-    if output.is_terminal() {
-        writeln!(output)?;
-    }
-    Ok(output.flush()?)
+    output::print_exactly(&response)
 }
 
 fn answer<T>(call: impl Future<Output = Outcome<T>>) -> Result<T> {
@@ -101,7 +94,8 @@ fn answer<T>(call: impl Future<Output = Outcome<T>>) -> Result<T> {
         Outcome::Response(result) => Ok(result?),
         Outcome::Busy => bail!("busy, so nothing was done; try again, or see `oncue services`"),
         Outcome::Timeout => bail!(
-            "no answer in time, and a write may have run; check --host, and that --secret-file is the host's"
+            "no answer in time, and a write may have run; check --host, and that --secret-file is \
+             the host's"
         ),
     }
 }

@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use clap::Args;
 use oncue_charts::Run;
 
+use crate::output;
+
 /// The flags of `oncue compare`.
 #[derive(Args)]
 pub(crate) struct Arguments {
@@ -27,10 +29,10 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let runs = arguments.reports.iter().map(|report| read(report)).collect::<Result<Vec<_>>>()?;
     println!("{}", oncue_charts::terminal_table(&runs));
     if let Some(path) = &arguments.html {
-        write(path, oncue_charts::comparison_page(&runs)?)?;
+        output::save(path, oncue_charts::comparison_page(&runs)?)?;
     }
     if let Some(path) = &arguments.svg {
-        write(path, oncue_charts::latency_against_load(&runs)?)?;
+        output::save(path, oncue_charts::latency_against_load(&runs)?)?;
     }
     Ok(())
 }
@@ -44,8 +46,4 @@ fn read(argument: &str) -> Result<Run> {
         .with_context(|| format!("{path} is no report; make one with `oncue bench --json`"))?;
     run.name = name.into();
     Ok(run)
-}
-
-pub(super) fn write(path: &Path, text: String) -> Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}; name another", path.display()))
 }

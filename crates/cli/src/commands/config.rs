@@ -9,7 +9,7 @@ use oncue_cache::{ServerEntry, ShardMap};
 
 use super::cluster::{SERVER_SYNTAX, parse_server};
 use super::serve;
-use crate::node::DEFAULT_CACHE;
+use crate::flags::DEFAULT_CACHE;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

@@ -1,5 +1,7 @@
 //! `oncue demo`: a cluster of real processes serves pages, with no root and no set-up.
 
+use std::thread::available_parallelism;
+
 use anyhow::Result;
 use clap::Args;
 use console::style;
@@ -7,8 +9,15 @@ use oncue_bench::run::{Options, Rig};
 use oncue_bench::workload::Workload;
 
 use super::bench;
+use crate::program;
 
 const WORKLOAD: &str = include_str!("../../../../workloads/demo.toml");
+
+/// With fewer, the three servers and the page builder cannot each have cores of their own.
+const FULL_SIZE_CORES_MIN: usize = 9;
+/// How much of a page is left then. On shared cores its calls run one after another, and a whole
+/// page's take about as long as the SLO gives each of them.
+const SMALL_PAGE_SHARE: f64 = 0.1;
 
 /// The flags of `oncue demo`.
 #[derive(Args)]
@@ -23,21 +32,35 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let mut workload: Workload = WORKLOAD.parse()?;
     workload.set_seconds(arguments.seconds.into());
+    let (cores, full_size_calls) = (available_parallelism()?.get(), workload.calls_per_page());
+    let is_shrunk = cores < FULL_SIZE_CORES_MIN;
+    if is_shrunk {
+        for service in &mut workload.services {
+            service.calls_per_page *= SMALL_PAGE_SHARE;
+        }
+    }
+    let calls = workload.calls_per_page();
     println!(
         "{} starts a cluster of real processes on loopback, and builds pages.\n\
-         Each page makes {} calls at once, to replicated caches and to ranking\n\
+         Each page makes {calls:.0} calls at once, to replicated caches and to ranking\n\
          shards, and waits for them all. Every byte of every answer is checked.\n",
         style("oncue demo").bold(),
-        workload.calls_per_page(),
     );
     let options =
         Options { shape: false, ..Options::new(Rig::Cluster(None), bench::node_command()?) };
-    let report = bench::measure(&workload, &options, false)?;
-    println!("{report}");
-    if !report.setting.pinned {
-        println!("The SLO is meant for servers with cores of their own. These had to share.");
+    println!("{}", bench::measure(&workload, &options, false)?);
+
+    let program = program::name();
+    if is_shrunk {
+        println!(
+            "That was a smaller demo, of {calls:.0} calls a page instead of {full_size_calls}.\n\
+             Full size needs {FULL_SIZE_CORES_MIN} cores, and here all processes shared {cores}.\n\
+             So one late turn from the kernel can still miss a limit.\n\n\
+             At full size:  {program} bench workloads/demo.toml --on cluster"
+        );
+    } else {
+        println!();
     }
-    let program = super::program();
-    println!("\nNext, as root: {program} bench workloads/peak.toml --on slice --find-capacity");
+    println!("Next, as root: {program} bench workloads/peak.toml --on slice --find-capacity");
     Ok(())
 }

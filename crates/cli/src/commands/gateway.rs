@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use oncue_gateway::Limits;
 
-use crate::logging::LogFlags;
-use crate::node::{self, CacheFlags, HostFlags};
+use crate::flags::{self, CacheFlags, DaemonFlags};
+use crate::node;
 
 /// More than the lanes' sockets and all else that is not a client's connection.
 const OTHER_FILES: u64 = 128;
@@ -37,21 +37,19 @@ pub(crate) struct Arguments {
     connection_threads: NonZero<usize>,
     /// How long a request may take. The default leaves some room under the promised 50.
     #[arg(long, value_name = "MS", default_value_t = Limits::default().read_timeout.as_millis() as u64)]
-    #[arg(value_parser = node::milliseconds())]
+    #[arg(value_parser = flags::milliseconds())]
     timeout_ms: u64,
     #[command(flatten)]
-    host: HostFlags,
-    #[command(flatten)]
-    log: LogFlags,
+    daemon: DaemonFlags,
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    arguments.log.start();
+    arguments.daemon.log.start();
     let runtime = node::runtime(arguments.connection_threads.get())?;
     let listener = runtime.block_on(node::listen(arguments.listen, "--listen"))?;
-    let timeouts_ms = (arguments.timeout_ms, arguments.timeout_ms);
-    let (_host, session) =
-        arguments.cache.connect(timeouts_ms, |listen| arguments.host.config(listen))?;
+    let (_host, session) = arguments
+        .cache
+        .connect(arguments.timeout_ms, |listen| arguments.daemon.host.config(listen))?;
     let limits = Limits {
         connections: room_for_connections(arguments.connections_max.into())? as usize,
         buffer_bytes: (arguments.buffers_mib as usize) << 20,

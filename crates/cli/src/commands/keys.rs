@@ -1,7 +1,7 @@
 //! `oncue get` and `oncue set`.
 
 use std::ffi::OsString;
-use std::io::{IsTerminal, Read, Write as _};
+use std::io::{Read, Write as _};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use oncue::{Config, Host, Outcome};
 use oncue_cache::{Change, Position, Reply, Session, VALUE_BYTES_MAX, Value, Write};
 
-use crate::node::{self, CacheFlags};
+use crate::flags::{self, CacheFlags};
+use crate::{node, output};
 
 #[derive(clap::Args)]
 struct Target {
@@ -18,13 +19,13 @@ struct Target {
     #[command(flatten)]
     cache: CacheFlags,
     /// How long to wait for the answer.
-    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = node::milliseconds())]
+    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = flags::milliseconds())]
     timeout_ms: u64,
 }
 
 impl Target {
     fn connect(&self) -> Result<(Host, Session)> {
-        self.cache.connect((self.timeout_ms, self.timeout_ms), Config::new)
+        self.cache.connect(self.timeout_ms, Config::new)
     }
 }
 
@@ -61,13 +62,7 @@ pub(crate) fn get(GetArguments { target, after }: GetArguments) -> Result<()> {
     };
     let item = answer(outcome, "no answer in time")?;
     let item = item.with_context(|| format!("{} has no value", target.key.display()))?;
-    // A pipe gets the value exactly.
-    let mut output = std::io::stdout();
-    output.write_all(&item.value)?;
-    if output.is_terminal() {
-        writeln!(output)?;
-    }
-    Ok(output.flush()?)
+    output::print_exactly(&item.value)
 }
 
 pub(crate) fn set(SetArguments { target, value, ttl_seconds }: SetArguments) -> Result<()> {

@@ -16,8 +16,3 @@ pub(crate) mod shard;
 pub(crate) mod top;
 pub(crate) mod up;
 pub(crate) mod verify;
-
-/// This program as the user started it, for a hint that works even if it is not on the `PATH`.
-fn program() -> String {
-    std::env::args_os().next().map_or("oncue".into(), |name| name.to_string_lossy().into())
-}

@@ -8,7 +8,8 @@ use oncue::{Client, Config, Outcome};
 use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
 use tokio::task::JoinSet;
 
-use crate::node::{self, MapFlag};
+use crate::flags::{self, MapFlag};
+use crate::node;
 
 /// A busy server refuses at once, so a call is repeated this often until its time is up.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -44,7 +45,7 @@ pub(crate) struct Cluster {
     #[command(flatten)]
     map: MapFlag,
     /// How long to wait for a server.
-    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = node::milliseconds())]
+    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = flags::milliseconds())]
     timeout_ms: u64,
 }
 

@@ -1,6 +1,6 @@
 //! `oncue bench --system`: what is measured, and the processes that stand for a peer.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
 use oncue_bench::run::{Options, Rig};
 use oncue_bench::workload::Workload;
@@ -54,6 +54,5 @@ impl Process {
 }
 
 fn command(process: &str) -> Result<Launch> {
-    let program = std::env::current_exe().context("cannot find this program")?;
-    Ok(Launch::new(program).args(["bench-peer", process]))
+    Ok(crate::program::launch("bench-peer")?.args([process]))
 }

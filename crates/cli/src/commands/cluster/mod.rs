@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use oncue_cache::{EtcdEntry, ServerEntry, ShardMap};
 use oncue_fleet::{MapSource, edits};
 
-use crate::node::MapFlag;
+use crate::flags::MapFlag;
 
 pub(crate) const DEFAULT_KEY: &str = "/oncue/map";
 /// Longer than a machine takes to reboot.

@@ -8,7 +8,8 @@ use oncue_cache::{ServerState, ShardMap};
 use oncue_fleet::MapSource;
 use oncue_fleet::steward::Survey;
 
-use crate::node::{self, MapFlag};
+use crate::flags::MapFlag;
+use crate::node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// After so long without a change, it says what may be in the way.
@@ -20,8 +21,8 @@ pub(super) fn wait(flag: &MapFlag, source: &MapSource, server: &str) -> Result<S
     let (mut shown, mut shown_at) = (String::new(), Instant::now());
     loop {
         let line = match source.refresh().map(|map| describe(&map, server)) {
-            Ok(Ok(done)) => return Ok(done),
-            Ok(Err(line)) => line,
+            Ok(Stage::Done(result)) => return Ok(result),
+            Ok(Stage::UnderWay(line)) => line,
             Err(error) => error.to_string(),
         };
         if line != shown {
@@ -36,19 +37,26 @@ pub(super) fn wait(flag: &MapFlag, source: &MapSource, server: &str) -> Result<S
     }
 }
 
-/// `Ok` once there is nothing more to wait for.
-fn describe(map: &ShardMap, server: &str) -> Result<String, String> {
+/// How far a server's change has come, in words for the operator.
+enum Stage {
+    UnderWay(String),
+    Done(String),
+}
+
+fn describe(map: &ShardMap, server: &str) -> Stage {
     let Ok(index) = map.server_index(server) else {
-        return Ok(format!("{server} is out of the map; stop it"));
+        return Stage::Done(format!("{server} is out of the map; stop it"));
     };
     let count = map.replica_counts()[index];
     let moves: usize = map.caches.iter().map(|cache| cache.moves.len()).sum();
     match (&map.servers[index].state, count) {
-        (ServerState::Active, _) => Ok(format!("{server} is active, with {count} replicas")),
-        (ServerState::Draining, 0) => {
-            Ok(format!("{server} is drained; stop it, and run `oncue cluster remove {server}`"))
+        (ServerState::Active, _) => {
+            Stage::Done(format!("{server} is active, with {count} replicas"))
         }
-        _ => Err(format!("replicas on {server}: {count}; moves under way: {moves}")),
+        (ServerState::Draining, 0) => Stage::Done(format!(
+            "{server} is drained; stop it, and run `oncue cluster remove {server}`"
+        )),
+        _ => Stage::UnderWay(format!("replicas on {server}: {count}; moves under way: {moves}")),
     }
 }
 

@@ -8,14 +8,15 @@ use oncue::Config;
 use oncue_cache::{CacheEntry, ServerState, ShardMap};
 use oncue_fleet::steward::{self, Survey};
 
-use crate::node::{self, MapFlag};
+use crate::flags::{self, MapFlag};
+use crate::node;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     map: MapFlag,
     /// How long to wait for a server.
-    #[arg(long, value_name = "MS", default_value_t = 500, value_parser = node::milliseconds())]
+    #[arg(long, value_name = "MS", default_value_t = 500, value_parser = flags::milliseconds())]
     timeout_ms: u64,
 }
 
@@ -75,9 +76,8 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
             ServerState::Gone => "gone".into(),
         };
         let replicas = survey.servers.get(&server.name);
-        let sum = |of: fn(&oncue_cache::ReplicaStatus) -> u64, shift: u32| {
-            replicas
-                .map_or("-".into(), |all| (all.iter().map(of).sum::<u64>() >> shift).to_string())
+        let sum = |of: fn(&oncue_cache::ReplicaStatus) -> u64, unit: u64| {
+            replicas.map_or("-".into(), |all| (all.iter().map(of).sum::<u64>() / unit).to_string())
         };
         let duty = if stewards.contains(&index) { "steward" } else { "" };
         rows.push([
@@ -86,9 +86,9 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
             server.domain.clone().unwrap_or("-".into()),
             state,
             counts[index].to_string(),
-            sum(|replica| replica.ready.into(), 0),
-            sum(|replica| replica.leads.into(), 0),
-            sum(|replica| replica.memory_bytes, 20),
+            sum(|replica| replica.ready.into(), 1),
+            sum(|replica| replica.leads.into(), 1),
+            sum(|replica| replica.memory_bytes, 1 << 20),
             if replicas.is_some() { duty } else { "silent" }.into(),
         ]);
     }

@@ -84,19 +84,15 @@ pub(super) fn judge_offloads(interface: &str, features: &str) -> Option<Finding>
     let names: Vec<_> = off.iter().map(|(name, _)| *name).collect();
     let settable = off.iter().filter(|(name, _)| state(name) == Some("off"));
     let settings: String = settable.map(|(_, setting)| format!(" {setting} on")).collect();
-    match (off.is_empty(), settings.is_empty()) {
-        (true, _) => Finding::new(true, format!("{interface} has all that help"), ""),
-        (false, is_fixed) => {
-            let fix = match is_fixed {
-                true => {
-                    "its driver cannot, so sends cost more CPU; use another card, or plan for that"
-                        .into()
-                }
-                false => format!("ethtool -K {interface}{settings}"),
-            };
-            Finding::new(false, format!("{interface} lacks {}", names.join(", ")), fix)
-        }
+    if off.is_empty() {
+        return Finding::new(true, format!("{interface} has all that help"), "");
     }
+    let fix = if settings.is_empty() {
+        "its driver cannot, so sends cost more CPU; use another card, or plan for that".into()
+    } else {
+        format!("ethtool -K {interface}{settings}")
+    };
+    Finding::new(false, format!("{interface} lacks {}", names.join(", ")), fix)
 }
 
 pub(super) fn receive_queues(machine: &Machine) -> Option<Finding> {

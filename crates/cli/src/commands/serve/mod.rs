@@ -14,15 +14,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result};
-use oncue::{Config, Host, Secret};
+use oncue::{Config, Cores, Host, Secret};
 use oncue_bench::node::{guest_read_hook, guest_service};
 use oncue_cache::{Server, ServerConfig, ShardMap};
 use oncue_fleet::{MapSource, steward};
 
 pub(crate) use self::snapshot::Snapshot;
-use super::host::AttachFlags;
-use crate::logging::LogFlags;
-use crate::node::{self, HostFlags, MapFlag};
+use crate::flags::{AttachFlags, DaemonFlags, MapFlag};
+use crate::node;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -52,9 +51,7 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     attach: AttachFlags,
     #[command(flatten)]
-    host: HostFlags,
-    #[command(flatten)]
-    log: LogFlags,
+    daemon: DaemonFlags,
 }
 
 impl Arguments {
@@ -67,7 +64,7 @@ impl Arguments {
             let names = names.join(", ");
             format!("the map has no server {name}; give --name one of {names}, or use `oncue cluster add`")
         })?;
-        let mut config = self.host.config(entry.address);
+        let mut config = self.daemon.host.config(entry.address);
         (config.secret, config.aliases) = (self.map.secret()?, self.alias.clone());
         config.check()?;
         Ok((source, config))
@@ -86,7 +83,7 @@ struct Running {
 
 /// Runs until it is told to stop. Whatever it has confirmed is on disk, so killing it is safe too.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    arguments.log.start();
+    arguments.daemon.log.start();
     let runtime = node::runtime(1)?;
     // First, so that `/ready` says "not yet" while a large disk loads.
     let listener = runtime.block_on(node::listen(arguments.http, "--http"))?;
@@ -108,7 +105,7 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let ((source, config), name) = (arguments.resolve()?, &arguments.name);
     let (secret, version) = (config.secret.clone(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, version, address = %config.listen, cores = ?config.cores, "starting");
-    let background_cpus = node::spare_cpus(&config.cores);
+    let background_cpus = spare_cpus(&config.cores);
     let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
@@ -126,4 +123,10 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
         server.services().into_iter().fold(binding, |binding, service| binding.service(service));
     let (host, is_draining) = (arguments.attach.add_to(binding).start()?, AtomicBool::new(false));
     Ok(Running { name: name.clone(), secret, source, host, server, is_draining })
+}
+
+/// The CPUs for the threads that do not poll. Empty if they may as well run anywhere.
+fn spare_cpus(cores: &Cores) -> Vec<usize> {
+    let Cores::Pinned(polling) = cores else { return Vec::new() };
+    oncue_rig::usable_cores().into_iter().filter(|cpu| !polling.contains(cpu)).collect()
 }

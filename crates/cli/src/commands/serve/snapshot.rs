@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Running;
 
+/// The body of `/stats`. `/metrics` is made from the same.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub(crate) name: String,

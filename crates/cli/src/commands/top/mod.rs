@@ -17,6 +17,7 @@ use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 
 use self::view::View;
 use self::watch::Watch;
+use crate::{flags, program};
 
 const KEY_POLL: Duration = Duration::from_millis(50);
 
@@ -29,7 +30,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "FILE", conflicts_with = "servers")]
     cluster: Option<PathBuf>,
     /// The time between two looks.
-    #[arg(long, value_name = "MS", default_value_t = 1000, value_parser = crate::node::milliseconds())]
+    #[arg(long, value_name = "MS", default_value_t = 1000, value_parser = flags::milliseconds())]
     interval_ms: u64,
     /// Prints one look and ends, as it does when its output is not a terminal.
     #[arg(long)]
@@ -39,7 +40,7 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let addresses = match &arguments.cluster {
         Some(path) => {
-            super::bench::enter_namespace_of(path)?;
+            program::restart_in_namespace_of(path)?;
             ClusterFile::read(path)?.servers.iter().map(|server| server.http).collect()
         }
         None => arguments.servers,

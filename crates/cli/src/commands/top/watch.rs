@@ -34,20 +34,24 @@ impl Watch {
     /// Takes at least the interval.
     pub(super) fn next_look(&mut self) -> Vec<Server> {
         std::thread::sleep(self.interval);
-        let answers = read_all(&self.addresses).into_iter().zip(&self.addresses);
-        let look =
-            |((answer, address), last): ((_, &SocketAddr), &mut Option<Snapshot>)| match answer {
+        let answers = read_all(&self.addresses);
+        let servers = self.addresses.iter().zip(&mut self.last);
+        answers
+            .into_iter()
+            .zip(servers)
+            .map(|(answer, (address, last))| match answer {
                 Ok(snapshot) => {
-                    let before = last.replace(snapshot);
-                    describe(before.as_ref(), last.as_ref().expect("it was just put there"))
+                    let server = describe(last.as_ref(), &snapshot);
+                    *last = Some(snapshot);
+                    server
                 }
                 Err(state) => {
                     let name =
                         last.as_ref().map_or_else(|| address.to_string(), |it| it.name.clone());
                     Server { name, state, is_well: false, rates: None }
                 }
-            };
-        answers.zip(&mut self.last).map(look).collect()
+            })
+            .collect()
     }
 }
 

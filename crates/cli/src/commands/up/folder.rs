@@ -11,8 +11,9 @@ use oncue_rig::Node;
 
 use super::member::{server_address, server_name};
 use crate::commands::cluster::REPAIR_AFTER_SECONDS;
-use crate::node::{DEFAULT_CACHE, SECRET_FILE};
+use crate::flags::{DEFAULT_CACHE, SECRET_FILE};
 
+/// Its `--dir`, locked for as long as this is kept.
 pub(super) struct Folder {
     /// Absolute, so that a node's command works from anywhere.
     path: PathBuf,

@@ -1,16 +1,15 @@
 //! One process of the cluster: how it is started, and how it says that it is ready.
 
-use std::ffi::OsString;
 use std::io;
 use std::net::SocketAddr;
 use std::process::ExitStatus;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use oncue_rig::{Disk, GatewayEntry, Launch, Node, Process, ServerEntry};
 
 use super::Arguments;
 use super::folder::Folder;
-use crate::probe;
+use crate::{probe, program};
 
 // Every node has an address to itself, so these never clash.
 const CALL_PORT: u16 = 7400;
@@ -25,6 +24,7 @@ struct Probe {
     answer: &'static str,
 }
 
+/// A server or a gateway that `oncue up` has started.
 pub(super) struct Member<'a> {
     pub(super) name: String,
     node: &'a Node,
@@ -41,9 +41,8 @@ pub(super) fn server_address(node: &Node) -> SocketAddr {
 }
 
 fn launch(subcommand: &str, folder: &Folder, node: &Node) -> Result<Launch> {
-    let program = std::env::current_exe().context("cannot find this program's own file")?;
-    let arguments: [OsString; 3] = [subcommand.into(), "--map".into(), folder.map_file().into()];
-    Ok(Launch::new(program).args(arguments).args(["--log-level=warn"]).on(node))
+    let launch = program::launch(subcommand)?.args(["--map"]).args([folder.map_file()]);
+    Ok(launch.args(["--log-level=warn"]).on(node))
 }
 
 impl<'a> Member<'a> {

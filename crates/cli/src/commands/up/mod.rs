@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail};
 use oncue_rig::{ClusterFile, Link, Network, Role};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use crate::{flags, program};
 use etcd::Etcd;
 use folder::Folder;
 use member::Member;
@@ -39,7 +40,7 @@ pub(crate) struct Arguments {
     shaped: bool,
     /// For a slow or loaded machine: requests may take, and wait for a core, this long
     /// [default: reads take 20, writes 40, and either waits 1].
-    #[arg(long, value_name = "MS", value_parser = crate::node::milliseconds())]
+    #[arg(long, value_name = "MS", value_parser = flags::milliseconds())]
     timeout_ms: Option<u64>,
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
     #[arg(long)]
@@ -146,7 +147,7 @@ fn announce(file: &ClusterFile, folder: &Folder) -> std::io::Result<()> {
         output,
         "try: {}{} set greeting hello --map {}",
         enter.unwrap_or_default(),
-        super::program(),
+        program::name(),
         map.display()
     )?;
     writeln!(output, "ready")

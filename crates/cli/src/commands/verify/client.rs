@@ -24,6 +24,7 @@ struct Token {
     key: u64,
 }
 
+/// What all the clients share.
 pub(super) struct Commons<'a> {
     pub(super) journal: Mutex<Journal>,
     lists: &'a Lists,

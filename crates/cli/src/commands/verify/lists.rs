@@ -14,6 +14,7 @@ const LISTS_MIN: usize = 64;
 const TIMEOUT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// One key, whose value is the IDs of the writes that have run on it.
 pub(super) struct List {
     pub(super) name: String,
     pub(super) shard: usize,
@@ -37,9 +38,9 @@ impl Lists {
         let all: Vec<_> = (0..shards).cycle().take(LISTS_MIN.max(shards)).map(list).collect();
         let session = cache.clone().with_timeouts(TIMEOUT, TIMEOUT).session(client.clone());
         for list in &all {
-            insist(list, || block_on(session.write(Write::set(&*list.name, ""))))?
-                .1
-                .into_result()?;
+            let (_, outcome) =
+                insist(list, || block_on(session.write(Write::set(&*list.name, ""))))?;
+            outcome.into_result()?;
         }
         Ok(Self { all, session })
     }
@@ -54,10 +55,13 @@ impl Lists {
         Ok(())
     }
 
-    /// One that stays costs only its memory.
+    /// Deletes them all at once. One that stays costs only its memory.
     pub(super) fn delete(&self) {
         let delete = |list: &List| self.session.write(Write::new(&*list.name, Change::Delete));
-        self.all.iter().map(delete).collect::<Vec<_>>().into_iter().for_each(|it| _ = block_on(it));
+        let deletes: Vec<_> = self.all.iter().map(delete).collect();
+        for delete in deletes {
+            let _ = block_on(delete);
+        }
     }
 }
 

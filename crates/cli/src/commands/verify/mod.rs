@@ -18,7 +18,7 @@ use oncue_history::Record;
 
 use self::client::{Client, Commons};
 use self::lists::Lists;
-use crate::node::{self, CacheFlags, HostFlags};
+use crate::flags::{self, CacheFlags, HostFlags};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -33,7 +33,7 @@ pub(crate) struct Arguments {
     #[arg(value_parser = clap::value_parser!(u32).range(1..=64))]
     clients: u32,
     /// How long a call may take [default: 20 for reads, 22 for writes].
-    #[arg(long, value_name = "MS", value_parser = node::milliseconds())]
+    #[arg(long, value_name = "MS", value_parser = flags::milliseconds())]
     timeout_ms: Option<u64>,
     /// Also saves the record, as a line of JSON for each call.
     #[arg(long, value_name = "FILE")]

@@ -1,0 +1,30 @@
+//! The groups of flags that several commands take, and what each group turns into.
+
+mod attach;
+mod host;
+mod log;
+mod map;
+mod secret;
+
+pub(crate) use self::attach::AttachFlags;
+pub(crate) use self::host::HostFlags;
+use self::log::LogFlags;
+pub(crate) use self::map::{CacheFlags, DEFAULT_CACHE, MapFlag};
+pub(crate) use self::secret::{SECRET_FILE, SecretFlag};
+
+/// Where `oncue host` listens, and `oncue call` looks, unless they are told otherwise.
+pub(crate) const DEFAULT_HOST: &str = "127.0.0.1:7400";
+
+/// What every command takes that runs until it is stopped: `serve`, `host` and `gateway`.
+#[derive(clap::Args)]
+pub(crate) struct DaemonFlags {
+    #[command(flatten)]
+    pub(crate) host: HostFlags,
+    #[command(flatten)]
+    pub(crate) log: LogFlags,
+}
+
+/// The range that a flag in milliseconds may have.
+pub(crate) fn milliseconds() -> clap::builder::RangedU64ValueParser {
+    clap::value_parser!(u64).range(1..=5000)
+}
