@@ -50,3 +50,18 @@ before it read a socket, and the builders counted 70% of their time as stalled. 
 With four processes on two cores and the shipped limit of 1 ms on waiting for a core, 21% of calls were refused and 13% of pages were whole in time.
 The wait was the kernel's, and no other replica was better off. So nodes on shared cores wait up to 10 ms, the screen says so, and the report still holds them to 1 ms.
 In the same 4 s run no call was then refused, 96% of pages were whole in time, and 65% of calls took under 2 ms. The demo calls that a miss.
+
+A first result that always misses tells a newcomer little, so we tried a smaller demo on the same two cores, without root. One run of each:
+
+| calls a page | page rate | seconds | calls within 2 ms | longest wait for a core | SLO |
+|---|---|---|---|---|---|
+| 300 | full | 2 | 97.97% | 2,173 µs | missed |
+| 300 | a fifth | 2 | 99.67% | 4,053 µs | missed |
+| 300 | 8% | 2 | 99.92% | 1,273 µs | missed |
+| 90 | 30% | 2 | 98.78% | 559 µs | missed |
+| 30 | 40% | 2 | 100% | 299 µs | held |
+| 30 | full | 2 | 100% | 1,448 µs | missed |
+| 30 | full | 10 | 99.97% | 817 µs | held |
+
+Fewer pages were not enough, since one whole page takes about 2 ms when its calls run one after another. So under 9 cores the demo's
+pages have 30 calls, at the full rate, and it says so. The limits are unchanged, and the kernel can still make a run miss one.
