@@ -1,4 +1,5 @@
-//! Generates tonic's usual server code. The service is described here, so that no `protoc` is needed.
+//! Generates tonic's usual server code. The service is described here, so that no `protoc` is
+//! needed.
 
 use tonic_build::manual::{Builder, Method, Service};
 

@@ -38,7 +38,8 @@ fn every_link_resolves() {
     assert!(broken.is_empty(), "mend these links: {broken:#?}");
 }
 
-/// A test's name is a sentence, which sets it apart from a setting's. A last `*` stands for any end.
+/// A test's name is a sentence, which sets it apart from a setting's. A last `*` stands for any
+/// end.
 #[test]
 fn every_test_that_a_promise_names_exists() {
     let code = String::from_iter(files(&root().join("crates"), "rs").into_iter().map(read));

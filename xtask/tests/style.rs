@@ -1,5 +1,5 @@
-//! The core crates take the time and an input and give back outputs, so that one seed replays
-//! any run of them. One test keeps out whatever would break that. Another keeps `unsafe` in its place.
+//! The core crates take the time and an input and give back outputs, so that one seed replays any
+//! run of them. One test keeps out whatever would break that. Another keeps `unsafe` in its place.
 
 mod tree;
 

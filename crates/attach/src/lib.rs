@@ -9,7 +9,7 @@
 //!     host/                                         service/
 //!     core n    ── seat n: one turn's messages ──   worker n       the path of every request
 //!     warden    ── recall: a signal ────────────►   worker n       ends a turn that is too long
-//!     attendant ── line: a Unix socket ──────────   other threads  attaching, and calls outside turns
+//!     attendant ── line: a Unix socket ──────────   other threads  attaching; calls between turns
 //! ```
 //!
 //! The host believes nothing that a service writes or does. Users want the `oncue` crate.

@@ -18,6 +18,7 @@ pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
 
 pub(crate) type Addresses = ArrayVec<SocketAddr, REPLICAS_MAX>;
 
+/// From a service.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToHost<'a> {
     Hello {
@@ -46,6 +47,7 @@ pub(crate) enum ToHost<'a> {
     },
 }
 
+/// From its host.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToService<'a> {
     Refused {
@@ -69,6 +71,7 @@ pub(crate) enum ToService<'a> {
     },
 }
 
+/// What a process needs to start its workers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Welcome {
     /// For each core, the CPU that it is pinned to.
@@ -77,6 +80,7 @@ pub(crate) struct Welcome {
     pub(crate) hang_limit: Duration,
 }
 
+/// A request for the service to answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Incoming<'a> {
     pub(crate) request: u64,
@@ -86,6 +90,7 @@ pub(crate) struct Incoming<'a> {
     pub(crate) content: Content<'a>,
 }
 
+/// A call for the host to make on the service's behalf.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Outgoing<'a> {
     pub(crate) call: u64,

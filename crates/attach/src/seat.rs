@@ -43,6 +43,7 @@ pub(crate) enum Side {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Garbled;
 
+/// The memory that a host shares with one process.
 pub(crate) struct Seats(Memory);
 
 impl Seats {
@@ -72,6 +73,7 @@ impl Seats {
     }
 }
 
+/// One core's part of it: a few words of state, and then the messages of one turn.
 #[derive(Clone, Copy)]
 pub(crate) struct Seat<'a> {
     memory: &'a Memory,

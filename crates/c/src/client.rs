@@ -9,6 +9,7 @@ use oncue::{Buffer, Config, Host, Outcome, RawMethod, Secret, Shard, Sink, Trace
 
 use crate::{Bytes, Data, Text, noted};
 
+/// An `oncue_client`.
 pub(crate) struct Client {
     pub(crate) inner: oncue::Client,
     /// Unless it belongs to an attached service.

@@ -11,12 +11,14 @@ use crate::{Bytes, Data, Text, c_string, noted};
 
 const ALREADY_RUN: &str = "this service has been run; make another with oncue_service_new";
 
+/// An `oncue_service`.
 struct Service {
     attachment: Attachment,
     /// Until it runs.
     handlers: Mutex<Option<oncue::Service>>,
 }
 
+/// An `oncue_request`.
 struct Request {
     body: Buffer,
     deadline: Time,

@@ -35,6 +35,7 @@ pub(crate) fn faded(RGBColor(red, green, blue): RGBColor, strength: f64) -> RGBC
     RGBColor(fade(red), fade(green), fade(blue))
 }
 
+/// One picture, ready to be drawn as SVG.
 pub(crate) struct Chart {
     pub(crate) title: String,
     pub(crate) size: (u32, u32),
@@ -44,6 +45,7 @@ pub(crate) struct Chart {
     pub(crate) series: Vec<Series>,
 }
 
+/// Points that are drawn alike.
 pub(crate) struct Series {
     /// One without a name is left out of the legend.
     name: String,
@@ -52,6 +54,7 @@ pub(crate) struct Series {
     points: Vec<(f64, f64)>,
 }
 
+/// How a series is drawn.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Look {
     Line,

@@ -28,7 +28,10 @@ pub fn report_page(run: &Run) -> Result<String> {
             (against_load(runs)?)
             (tries(run))
         } @else {
-            p.quiet { "This is one load. For latency against load, add --find-capacity, or give several runs to oncue compare." }
+            p.quiet {
+                "This is one load. For latency against load, add --find-capacity, "
+                "or give several runs to oncue compare."
+            }
         }
         h2 { "At " (number(run.result.rate.round())) " pages a second" }
         (pictures([over_load::tail(runs)?]))
@@ -37,7 +40,10 @@ pub fn report_page(run: &Run) -> Result<String> {
         .pair { @for picture in over_time { (PreEscaped(picture)) } (meters(run)) }
         @if !services.is_empty() {
             h2 { "Services" }
-            p.quiet { "Of one server. Cores are those used in each period. Queued work is what was granted, waiting or running as the period ended." }
+            p.quiet {
+                "Of one server. Cores are those used in each period. "
+                "Queued work is what was granted, waiting or running as the period ended."
+            }
             (pictures(services))
         }
     };
@@ -93,7 +99,8 @@ fn setting(run: &Run) -> String {
     let secrecy = if run.encrypted { "encrypted" } else { "not encrypted" };
     let builders = number(*builders as f64);
     format!(
-        "{rig} · {servers} × {cores} cores · {builders} builders · {links} · {secrecy} · {seconds} s · seed {seed}"
+        "{rig} · {servers} × {cores} cores · {builders} builders · {links} · {secrecy} · \
+         {seconds} s · seed {seed}"
     )
 }
 
@@ -121,11 +128,15 @@ fn headline(run: &Run) -> Markup {
     html! {
         .headline {
             @match run.capacity {
-                Some(capacity) => div { b { (number(capacity.round())) } "capacity, pages a second" },
+                Some(capacity) => div {
+                    b { (number(capacity.round())) } "capacity, pages a second"
+                },
                 None => div { b { (number(result.rate.round())) } "pages a second, offered" },
             }
             div { b { (verdict(result.slo_held)) } "the SLO" }
-            div { b { (fine_percent(result.within_slo)) } "of calls within " (duration(run.slo_us)) }
+            div {
+                b { (fine_percent(result.within_slo)) } "of calls within " (duration(run.slo_us))
+            }
             div { b { (latency(result.latency_us.p999)) } "99.9th percentile" }
             div { b { (number(run.wrong as f64)) } "wrong answers" }
         }
@@ -143,7 +154,10 @@ fn quantile_cells(latency_us: Quantiles) -> Markup {
 fn tries(run: &Run) -> Markup {
     html! {
         table {
-            tr { th { "pages a second" } th { "p50" } th { "p99" } th { "p99.9" } th { "CPU" } th { "builders' CPU" } th { "SLO" } th { "first miss" } }
+            tr {
+                th { "pages a second" } th { "p50" } th { "p99" } th { "p99.9" }
+                th { "CPU" } th { "builders' CPU" } th { "SLO" } th { "first miss" }
+            }
             @for point in &run.tries {
                 tr {
                     td { (number(point.rate.round())) }
@@ -163,7 +177,11 @@ fn checks(run: &Run) -> Markup {
         table {
             tr { th { "condition" } th { "measured" } th { "wanted" } }
             @for check in &run.slo_checks {
-                tr { td.indented { (check.what) } td.missed[!check.held] { (check.measured) } td.quiet { (check.wanted) } }
+                tr {
+                    td.indented { (check.what) }
+                    td.missed[!check.held] { (check.measured) }
+                    td.quiet { (check.wanted) }
+                }
             }
         }
     }
@@ -174,9 +192,17 @@ fn service_latencies(run: &Run) -> Markup {
         table {
             tr { th { "service" } th { "calls" } th { "p50" } th { "p99" } th { "p99.9" } }
             @for (name, service) in &run.services {
-                tr { td { (name) } td { (number(service.offered as f64)) } (quantile_cells(service.latency_us)) }
+                tr {
+                    td { (name) }
+                    td { (number(service.offered as f64)) }
+                    (quantile_cells(service.latency_us))
+                }
             }
-            tr { td { "all" } td { (number(run.offered as f64)) } (quantile_cells(run.result.latency_us)) }
+            tr {
+                td { "all" }
+                td { (number(run.offered as f64)) }
+                (quantile_cells(run.result.latency_us))
+            }
         }
     }
 }
@@ -192,7 +218,11 @@ fn meters(run: &Run) -> Markup {
         table {
             tr { th { "over the whole run" } th {} th {} }
             @for (name, share) in shares {
-                tr { td { (name) } td { .meter { div style={ "width:" (percent(share.min(1.0))) } {} } } td { (percent(share)) } }
+                tr {
+                    td { (name) }
+                    td { .meter { div style={ "width:" (percent(share.min(1.0))) } {} } }
+                    td { (percent(share)) }
+                }
             }
         }
     }

@@ -27,6 +27,7 @@ enum Started {
     Write { call: Call<Outcome<Reply>>, noreply: bool },
 }
 
+/// A memcached client, which is one session of the store.
 pub(crate) struct Connection<'a> {
     socket: Socket,
     session: Session,
@@ -159,12 +160,8 @@ impl Connection<'_> {
             self.shared.stats.add(Counter::MissedTurns, 1);
             return Ok(Err(Failure::Busy));
         };
-        Ok(Ok(Read::start(
-            self.session.clone(),
-            (keys, with_cas),
-            (pass, charge),
-            turn_at + timeout,
-        )))
+        let deadline = turn_at + timeout;
+        Ok(Ok(Read::start(self.session.clone(), keys, with_cas, pass, charge, deadline)))
     }
 
     async fn write(&mut self, write: Write, noreply: bool) -> io::Result<()> {

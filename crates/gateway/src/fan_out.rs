@@ -16,7 +16,8 @@ const LATER_PAUSES_MS: u64 = 64;
 /// A round with less time than this would turn a `busy` into a `timeout`.
 const ROUND_TIME_MIN: Duration = Duration::from_millis(2);
 
-/// Starts `ask` on all the keys at once, and further rounds for as long as they can end by `deadline`.
+/// Starts `ask` on all the keys at once, and further rounds for as long as they can end by
+/// `deadline`.
 pub(crate) fn read_until<T, Round>(
     deadline: Instant,
     keys: Vec<Bytes>,

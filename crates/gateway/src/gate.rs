@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// A `get` of so few keys is no burst, and should not wait behind those that are.
 const UNGATED_KEYS_MAX: usize = 16;
 
+/// A fair queue, with one place for each key that may be in flight.
 pub(crate) struct Gate {
     places: Arc<Semaphore>,
     keys_max: usize,
@@ -30,25 +31,34 @@ impl Gate {
 
     pub(crate) fn try_enter(&self, keys: usize) -> Option<Pass> {
         let places = Arc::clone(&self.places).try_acquire_many_owned(self.places_for(keys));
-        places.ok().map(|places| Pass(Mutex::new((places, keys))))
+        places.ok().map(|places| Pass::new(places, keys))
     }
 
     pub(crate) async fn enter_by(&self, keys: usize, deadline: Instant) -> Option<Pass> {
         let places = Arc::clone(&self.places).acquire_many_owned(self.places_for(keys));
         let places = tokio::time::timeout_at(deadline.into(), places).await.ok()?;
-        places.ok().map(|places| Pass(Mutex::new((places, keys))))
+        places.ok().map(|places| Pass::new(places, keys))
     }
 }
 
-/// A `get`'s places, and how many of its keys are still being read.
-pub(crate) struct Pass(Mutex<(OwnedSemaphorePermit, usize)>);
+/// A `get`'s places in the gate.
+pub(crate) struct Pass(Mutex<Held>);
+
+struct Held {
+    places: OwnedSemaphorePermit,
+    keys_unread: usize,
+}
 
 impl Pass {
+    fn new(places: OwnedSemaphorePermit, keys_unread: usize) -> Self {
+        Self(Mutex::new(Held { places, keys_unread }))
+    }
+
     /// Places come back key by key, so that a shard that is slow holds only its own.
     pub(crate) fn note_read(&self) {
-        let (places, keys) = &mut *self.0.lock();
-        *keys = keys.saturating_sub(1);
-        if places.num_permits() > *keys {
+        let Held { places, keys_unread } = &mut *self.0.lock();
+        *keys_unread = keys_unread.saturating_sub(1);
+        if places.num_permits() > *keys_unread {
             drop(places.split(1));
         }
     }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicIsize};
 
 const ALLOWANCE_BYTES: isize = 16 * 1024;
 
+/// The memory that connections borrow beyond their allowances.
 pub(crate) struct Pool {
     bytes_max: isize,
     /// Signed, since a repayment can be recorded just before its loan.

@@ -29,8 +29,10 @@ pub(crate) struct Read {
 impl Read {
     pub(crate) fn start(
         session: Session,
-        (keys, with_cas): (&[Bytes], bool),
-        (pass, charge): (Pass, Arc<Charge>),
+        keys: &[Bytes],
+        with_cas: bool,
+        pass: Pass,
+        charge: Arc<Charge>,
         deadline: Instant,
     ) -> Self {
         let distinct_keys: IndexSet<Bytes> = keys.iter().cloned().collect();

@@ -23,6 +23,7 @@ const SMALL_READ_BYTES: usize = 2 * 1024;
 /// How long a client may sit on borrowed memory while the pool is low.
 const HOARDING_MAX: Duration = Duration::from_secs(2);
 
+/// Both buffers are charged to the connection's account.
 pub(crate) struct Socket {
     stream: TcpStream,
     account: Arc<Account>,

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use crate::reply::VERSION;
 
+/// Each is an index into the counts. `NAMES` gives the name that a client sees.
 #[derive(Clone, Copy)]
 pub(crate) enum Counter {
     OpenConnections,

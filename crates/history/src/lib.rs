@@ -11,7 +11,9 @@
 //! ```
 //! use oncue_history::{Ending, Event, Promise, Record, check};
 //!
-//! let at = |start_ns, event| Record { client: 1, shard: 0, key: 7, start_ns, end_ns: start_ns + 5, event };
+//! let at = |start_ns, event| {
+//!     Record { client: 1, shard: 0, key: 7, start_ns, end_ns: start_ns + 5, event }
+//! };
 //! let findings = check(vec![
 //!     at(10, Event::Write { id: 1, ending: Ending::Saved { version: 2 } }),
 //!     at(20, Event::Read { saw: 0, version: 0 }),

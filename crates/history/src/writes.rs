@@ -12,6 +12,7 @@ struct Write {
     version: Option<u64>,
 }
 
+/// Every write that was sent, while the reads are still showing which of them ran.
 pub(crate) struct Writes {
     by_id: FxHashMap<u32, Write>,
     places: FxHashSet<Place>,

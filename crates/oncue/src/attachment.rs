@@ -50,7 +50,8 @@ impl Attachment {
     }
 
     /// How many of this process's calls were `Busy` without reaching the host: there was none, or
-    /// 32,768 calls were open, or 128 MiB were waiting for it. The host counts those that it refuses.
+    /// 32,768 calls were open, or 128 MiB were waiting for it. The host counts those that it
+    /// refuses.
     ///
     /// ```
     /// use oncue::{Attachment, Method, Outcome};

@@ -56,9 +56,9 @@ impl Host {
         Client::new(self.runtime.dialer(), Some(source), self.identities.fetch_add(1, Relaxed))
     }
 
-    /// Gets ready to stop. Callers are told to prefer other replicas, and a quarter of a second later
-    /// new requests are declined. It then blocks for up to `limit`, until the requests that it has
-    /// taken are answered, and says whether they were. The host's own calls go on working.
+    /// Gets ready to stop. Callers are told to prefer other replicas, and a quarter of a second
+    /// later new requests are declined. It then blocks for up to `limit`, until the requests that
+    /// it has taken are answered, and says whether they were. The host's own calls go on working.
     pub fn drain(&self, limit: Duration) -> bool {
         self.runtime.drain(limit)
     }

@@ -46,7 +46,8 @@ pub type RawMethod = Method<Buffer, Buffer>;
 
 impl<Request, Response> Method<Request, Response> {
     const fn new(
-        (service, name): (&'static str, &'static str),
+        service: &'static str,
+        name: &'static str,
         is_write: bool,
         request: Codec<Request>,
         response: Codec<Response>,
@@ -62,24 +63,24 @@ where
 {
     /// A read, between [`prost`] types. `String`, `Vec<u8>`, numbers and `()` are such types too.
     pub const fn read(service: &'static str, name: &'static str) -> Self {
-        Self::new((service, name), false, Codec::PROST, Codec::PROST)
+        Self::new(service, name, false, Codec::PROST, Codec::PROST)
     }
 
     /// A write, between [`prost`] types.
     pub const fn write(service: &'static str, name: &'static str) -> Self {
-        Self::new((service, name), true, Codec::PROST, Codec::PROST)
+        Self::new(service, name, true, Codec::PROST, Codec::PROST)
     }
 }
 
 impl RawMethod {
     /// A read, of plain bytes.
     pub const fn raw_read(service: &'static str, name: &'static str) -> Self {
-        Self::new((service, name), false, Codec::RAW, Codec::RAW)
+        Self::new(service, name, false, Codec::RAW, Codec::RAW)
     }
 
     /// A write, of plain bytes.
     pub const fn raw_write(service: &'static str, name: &'static str) -> Self {
-        Self::new((service, name), true, Codec::RAW, Codec::RAW)
+        Self::new(service, name, true, Codec::RAW, Codec::RAW)
     }
 }
 

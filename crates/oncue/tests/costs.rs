@@ -1,4 +1,5 @@
-//! What a host spends. These count for the whole process, so they are one test in a process of its own.
+//! What a host spends. These count for the whole process, so they are one test in a process of its
+//! own.
 
 use std::alloc::System;
 use std::time::Duration;

@@ -23,7 +23,8 @@ use connection::Connection;
 pub(crate) use connection::Protocol;
 pub(crate) use socket::Socket;
 
-/// Longer than a busy core's turn, or all cores would serve all lanes just when they have least time.
+/// Longer than a busy core's turn, or all cores would serve all lanes just when they have least
+/// time.
 const TAKEOVER_NS: u64 = 250_000;
 /// How often a core looks at the others' lanes. Each look pulls their cache lines over.
 const SCAN_PERIOD_NS: u64 = 50_000;

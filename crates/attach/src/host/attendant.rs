@@ -32,7 +32,8 @@ pub(super) fn admit_all(listener: &UnixListener, lodgings: &Arc<[Arc<Lodging>]>)
             socket => socket.and_then(|socket| admit(socket, lodgings, &mut attendants)),
         };
         if let Err(error) = admitted {
-            tracing::warn!(%error, "cannot let a service in; check the limits on files and threads");
+            let advice = "check the limits on files and threads";
+            tracing::warn!(%error, "cannot let a service in; {advice}");
             std::thread::sleep(ACCEPT_AGAIN_AFTER);
         }
     }

@@ -22,6 +22,7 @@ const SHARDS_MAX: usize = 1 << 14;
 
 type Shards = HashMap<Addresses, Arc<Replicas>>;
 
+/// What one process's own calls hold in the host.
 pub(super) struct Calls {
     budget: Budget,
     turned_away: Arc<AtomicU64>,

@@ -76,6 +76,7 @@ impl Loans {
         self.collect(visit, None);
     }
 
+    /// Gives one unfinished loan that is due another turn, or looks whether its worker is back.
     pub(super) fn carry_on(&mut self) {
         let now = now();
         let Some(position) = self.unfinished.iter().position(|it| it.due_at <= now) else { return };
@@ -166,6 +167,7 @@ impl Loans {
     }
 }
 
+/// What a core finds in its seat after a turn.
 enum Seen {
     Ended,
     Paused,

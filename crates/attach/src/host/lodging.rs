@@ -16,6 +16,7 @@ use super::visit::{Answering, Visit};
 use super::{Attachable, House};
 use crate::messages::{Content, Incoming, ToService, append};
 
+/// It outlives the processes that take the name, so its queue does too.
 pub(super) struct Lodging {
     pub(super) name: &'static str,
     pub(super) guaranteed_cores: f64,

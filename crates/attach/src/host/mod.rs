@@ -1,7 +1,18 @@
 //! The host's side.
 //!
-//! A [`Door`] lets processes in. Each name has a `Lodging`, which outlives them all and is what
-//! the host's cores see. One process's stay is a `Tenancy`, and one request's is a `Visit`.
+//! The names here are those of a boarding house.
+//!
+//! | name | is | lasts as long as |
+//! |---|---|---|
+//! | [`Door`] | the Unix socket at which processes attach | the host |
+//! | `House` | what all attached services share | the host |
+//! | `Warden` | the thread that ends turns which run too long | the host |
+//! | `Lodging` | one service's name, which is all that the cores see | the host |
+//! | `Tenancy` | one process's stay under that name | that process's socket |
+//! | attendant | the thread that lets that process in, and reads its socket | the same |
+//! | `Desk` | the host's private notes on one of that process's seats | the same |
+//! | `Visit` | one request's stay with that process | that request |
+//! | `Loan` | a core's turn that has not ended in time | that turn |
 
 mod attendant;
 mod calls;

@@ -22,6 +22,7 @@ use crate::line::Line;
 use crate::messages::{ToHost, ToService, Welcome};
 use crate::seat::{Garbled, Seats, Side};
 
+/// All that the host holds for one process: its shared memory, its line and its calls.
 pub(super) struct Tenancy {
     pub(super) name: &'static str,
     /// Its line in the host's catalogue.
@@ -47,6 +48,7 @@ pub(super) struct Desk {
     pub(super) visits: Mutex<Visits>,
 }
 
+/// One core's open requests, by their IDs.
 #[derive(Default)]
 pub(super) struct Visits {
     pub(super) started: u64,

@@ -19,6 +19,7 @@ use crate::seat::TURN_BYTES_FULL;
 /// leaves room for the version that mends it.
 const VISITS_A_PROCESS_MAX: usize = oncue_host::TASKS_A_SERVICE_MAX / 2;
 
+/// A request that has been handed to a process, and has not been answered.
 pub(super) struct Visit {
     /// Modulo the number of cores, it is the one on which the request started.
     pub(super) id: u64,
@@ -113,7 +114,8 @@ impl Visit {
         }
         let name = self.tenancy().name;
         let text = format!(
-            "{name}'s process failed while it had this write, which may have run; see the server's log"
+            "{name}'s process failed while it had this write, which may have run; \
+             see the server's log"
         );
         Answer::Response(Status::Panicked, text.into_bytes().into())
     }

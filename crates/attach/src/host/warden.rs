@@ -32,6 +32,7 @@ const RING_EVERY: Duration = Duration::from_micros(250);
 const DOZE_AFTER: Duration = Duration::from_millis(5);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
+/// Recalls the worker of any core whose turn is overdue.
 pub(super) struct Warden {
     alarms_ns: Box<[CachePadded<AtomicU64>]>,
     is_dozing: CachePadded<AtomicBool>,

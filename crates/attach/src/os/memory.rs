@@ -12,6 +12,7 @@ use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::mman::{MapFlags, MmapAdvise, ProtFlags, madvise, mmap, munmap};
 
+/// One shared mapping, which is unmapped when this is dropped.
 pub(crate) struct Memory {
     start: NonNull<u8>,
     bytes: usize,
@@ -54,7 +55,8 @@ impl Memory {
 
     pub(crate) fn word(&self, offset: usize) -> &AtomicU32 {
         assert!(offset.is_multiple_of(4));
-        // SAFETY: it is aligned and in the mapping, which outlives the reference. Any bits are valid.
+        // SAFETY: it is aligned and in the mapping, which outlives the reference. Any bits are
+        // valid.
         unsafe { AtomicU32::from_ptr(self.at(offset, 4).cast()) }
     }
 

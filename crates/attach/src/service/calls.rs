@@ -20,6 +20,7 @@ const CALLS_MAX: usize = 1 << 15;
 
 pub(super) type OpenCalls = FxHashMap<u64, OpenCall>;
 
+/// Where a call's outcome goes, and what is needed to cancel it or time it out.
 pub(super) struct OpenCall {
     sink: Arc<dyn Sink>,
     token: u64,
@@ -32,7 +33,8 @@ impl Session {
         &self,
         id: u64,
         call: &Call,
-        (sink, token): (Arc<dyn Sink>, u64),
+        sink: Arc<dyn Sink>,
+        token: u64,
         turned_away: &AtomicU64,
     ) {
         if call.payload.len() > MESSAGE_BYTES_MAX {

@@ -96,7 +96,8 @@ impl Uplink {
         Ok(session.is_released.load(SeqCst))
     }
 
-    /// Asks the host for no more requests. [`serve`](Self::serve) returns once the last is answered.
+    /// Asks the host for no more requests. [`serve`](Self::serve) returns once the last is
+    /// answered.
     pub fn stop(&self) {
         self.is_stopping.store(true, SeqCst);
     }
@@ -111,7 +112,7 @@ impl Uplink {
     pub fn start(&self, call: Call, sink: Arc<dyn Sink>, token: u64) -> u64 {
         let id = self.calls_started.fetch_add(1, SeqCst);
         match self.session.load().as_ref() {
-            Some(session) => session.start_call(id, &call, (sink, token), &self.calls_turned_away),
+            Some(session) => session.start_call(id, &call, sink, token, &self.calls_turned_away),
             None => {
                 self.calls_turned_away.fetch_add(1, SeqCst);
                 sink.finish(token, Outcome::Busy)

@@ -17,6 +17,7 @@ use super::session::Session;
 use crate::messages::{Content, Incoming, ToHost};
 use crate::seat::Seat;
 
+/// The service's handlers, and the requests that are waiting for another turn.
 pub(super) struct Requests {
     service: Arc<Hosted>,
     /// The hash of each handler's method, and whether that is a write.
@@ -24,6 +25,7 @@ pub(super) struct Requests {
     waiting: Mutex<FxHashMap<u64, Task>>,
 }
 
+/// The future of a handler that is waiting.
 pub(super) struct Task {
     future: Pin<Box<dyn Future<Output = Answer> + Send>>,
     bell: Arc<Bell>,

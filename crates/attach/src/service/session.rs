@@ -24,6 +24,7 @@ use crate::seat::{Seats, Side};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// What the process's workers and other threads share while it is attached.
 pub(super) struct Session {
     pub(super) welcome: Welcome,
     pub(super) seats: Seats,

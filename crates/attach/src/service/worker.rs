@@ -50,7 +50,8 @@ pub(super) fn run(
     if let Some(cpu) = session.welcome.cpus[core]
         && let Err(error) = oncue_host::pin_to([cpu])
     {
-        tracing::warn!(cpu, %error, "cannot pin a worker, so it is slow; give this process the host's cpuset");
+        let advice = "give this process the host's cpuset";
+        tracing::warn!(cpu, %error, "cannot pin a worker, so it is slow; {advice}");
     }
     let (turn, may_pause) = (session.welcome.last_turn.into(), false.into());
     let worker = Worker { session, core, recalls, turn, may_pause, outbox: RefCell::default() };

@@ -26,7 +26,8 @@ pub(crate) struct Arguments {
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     connections_max: u32,
     /// The memory for requests and replies, beyond 16 KiB for each connection.
-    #[arg(long, value_name = "MIB", default_value_t = (Limits::default().buffer_bytes >> 20) as u32)]
+    #[arg(long, value_name = "MIB")]
+    #[arg(default_value_t = (Limits::default().buffer_bytes >> 20) as u32)]
     buffers_mib: u32,
     /// Further keys of large gets wait their turn. Raise it for a large or distant cluster.
     #[arg(long, value_name = "N", default_value_t = Limits::default().keys_in_flight as u32)]
@@ -36,8 +37,8 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", default_value = "2")]
     connection_threads: NonZero<usize>,
     /// How long a request may take. The default leaves some room under the promised 50.
-    #[arg(long, value_name = "MS", default_value_t = Limits::default().read_timeout.as_millis() as u64)]
-    #[arg(value_parser = flags::milliseconds())]
+    #[arg(long, value_name = "MS", value_parser = flags::milliseconds())]
+    #[arg(default_value_t = Limits::default().read_timeout.as_millis() as u64)]
     timeout_ms: u64,
     #[command(flatten)]
     daemon: DaemonFlags,

@@ -14,6 +14,7 @@ const RELATIVE_SECONDS_MAX: u64 = 30 * 24 * 60 * 60;
 /// One more than the longest command but `get` has, so that a longer line matches none.
 const WORDS_MAX: usize = 8;
 
+/// What a command line is, which decides how the bytes after it are read.
 pub(super) enum Line {
     Whole(Request),
     BeforeValue(Storage),

@@ -127,7 +127,8 @@ impl<Response> Drop for Pending<Response> {
 }
 
 /// Many calls that have started. Await it for all their outcomes, in order; drop it to give them
-/// up. Collect it from [`Batch::call`](super::Batch::call)s, or use [`fan_out`](super::Client::fan_out).
+/// up. Collect it from [`Batch::call`](super::Batch::call)s, or use
+/// [`fan_out`](super::Client::fan_out).
 #[must_use = "dropping calls gives them up"]
 pub struct FanOut<Response> {
     calls: Vec<Pending<Response>>,

@@ -18,8 +18,8 @@ use crate::Error;
 pub struct Shard(pub(super) Arc<Replicas>);
 
 impl Shard {
-    /// Whether all its hosts have left this client unanswered for tens of milliseconds. It is only a
-    /// hint: the next call may find one back.
+    /// Whether all its hosts have left this client unanswered for tens of milliseconds. It is only
+    /// a hint: the next call may find one back.
     pub fn is_away(&self) -> bool {
         self.0.are_away(crate::now())
     }

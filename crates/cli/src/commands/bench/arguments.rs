@@ -31,7 +31,8 @@ pub(crate) struct Arguments {
     /// How many servers run. [default: on a cluster as many as fit, up to 8; simulated, all]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
-    /// Measures the running cluster of this cluster.json or map.toml, and leaves the workload's keys in it.
+    /// Measures the running cluster of this cluster.json or map.toml, and leaves the workload's
+    /// keys in it.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["servers", "grants", "prefix", "cores"])]
     pub(super) cluster: Option<PathBuf>,
     /// This is machine I, from 0, of N that offer the load together. Each waits for the others, and

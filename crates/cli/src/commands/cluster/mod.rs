@@ -74,6 +74,7 @@ pub(crate) enum Command {
     },
 }
 
+/// The flags of the commands that move shards.
 #[derive(clap::Args)]
 pub(crate) struct Change {
     #[command(flatten)]

@@ -31,7 +31,8 @@ pub(super) fn quota(machine: &Machine) -> Option<Finding> {
             "{cpus:.1} CPUs in /{}, throttled in {throttled} of {periods} periods",
             cgroup.display()
         ),
-        "give it whole CPUs instead: AllowedCPUs and no CPUQuota, or Kubernetes's static CPU policy",
+        "give it whole CPUs instead: AllowedCPUs and no CPUQuota, \
+         or Kubernetes's static CPU policy",
     )
 }
 
@@ -56,7 +57,8 @@ pub(super) fn stalls(_: &Machine) -> Option<Finding> {
     Finding::new(
         share <= LOST_SHARE_MAX,
         format!(
-            "{} of over 1 ms on {} CPUs in {WATCH_FOR:?}: {:.2}% of their time, the longest {longest_ms} ms",
+            "{} of over 1 ms on {} CPUs in {WATCH_FOR:?}: {:.2}% of their time, \
+             the longest {longest_ms} ms",
             stalls.len(),
             cpus.len(),
             100.0 * share,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result};
-use oncue::{Config, Cores, Host, Secret};
+use oncue::{Binding, Config, Cores, Host, Secret};
 use oncue_bench::node::{guest_read_hook, guest_service};
 use oncue_cache::{Server, ServerConfig, ShardMap};
 use oncue_fleet::{MapSource, steward};
@@ -62,7 +62,8 @@ impl Arguments {
         let entry = map.servers.iter().find(|server| server.name == *name).with_context(|| {
             let names: Vec<_> = map.servers.iter().map(|server| &*server.name).collect();
             let names = names.join(", ");
-            format!("the map has no server {name}; give --name one of {names}, or use `oncue cluster add`")
+            let advice = format!("give --name one of {names}, or use `oncue cluster add`");
+            format!("the map has no server {name}; {advice}")
         })?;
         let mut config = self.daemon.host.config(entry.address);
         (config.secret, config.aliases) = (self.map.secret()?, self.alias.clone());
@@ -119,8 +120,7 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
         binding = binding.service(guest_service(move || Some(running.get()?.host.stats())));
     }
     let server = Server::start(config, binding.client())?;
-    let binding =
-        server.services().into_iter().fold(binding, |binding, service| binding.service(service));
+    let binding = server.services().into_iter().fold(binding, Binding::service);
     let (host, is_draining) = (arguments.attach.add_to(binding).start()?, AtomicBool::new(false));
     Ok(Running { name: name.clone(), secret, source, host, server, is_draining })
 }

@@ -29,7 +29,8 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=250))]
     servers: u8,
-    /// Holds each server's data, the secret, map.toml and cluster.json. Use it again to get the data back.
+    /// Holds each server's data, the secret, map.toml and cluster.json. Use it again to get the
+    /// data back.
     #[arg(long)]
     dir: PathBuf,
     /// Keeps the shard map in an etcd that it starts too. Needs the `etcd` program.
@@ -39,7 +40,7 @@ pub(crate) struct Arguments {
     #[arg(long)]
     shaped: bool,
     /// For a slow or loaded machine: requests may take, and wait for a core, this long
-    /// [default: reads take 20, writes 40, and either waits 1].
+    /// [default: 40 in all, and 1 for a core].
     #[arg(long, value_name = "MS", value_parser = flags::milliseconds())]
     timeout_ms: Option<u64>,
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.

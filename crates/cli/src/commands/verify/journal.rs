@@ -49,6 +49,7 @@ impl fmt::Display for Tally {
     }
 }
 
+/// Every call so far, and the broken promises that were plain at once.
 #[derive(Default)]
 pub(super) struct Journal {
     records: Vec<Record>,

@@ -20,6 +20,7 @@ pub(super) struct List {
     pub(super) shard: usize,
 }
 
+/// At least one for each shard. The record knows a list by its index.
 pub(super) struct Lists {
     pub(super) all: Vec<List>,
     /// The one that made them. The record knows it as client 0.
