@@ -20,19 +20,23 @@ int main(int count, char **arguments) try {
     auto client = own(oncue_client_new("0.0.0.0:0", arguments[1]), oncue_client_free);
     client = own(oncue_client_with_timeout_us(client.get(), 30'000'000), oncue_client_free);
     if (count > 5) {
-        client = own(oncue_client_with_trace(client.get(), arguments[5], nullptr), oncue_client_free);
+        oncue_client *traced = oncue_client_with_trace(client.get(), arguments[5], nullptr);
+        client = own(traced, oncue_client_free);
     }
     auto shard = own(oncue_shard_new(client.get(), arguments[2]), oncue_shard_free);
 
     const oncue_method *method = oncue_method_read("shout", arguments[3]);
     std::string request = arguments[4];
     oncue_bytes bytes;
-    auto outcome = oncue_call(client.get(), shard.get(), method, {request.data(), request.size()}, &bytes);
+    auto outcome =
+        oncue_call(client.get(), shard.get(), method, {request.data(), request.size()}, &bytes);
     std::string answer(static_cast<const char *>(bytes.data), bytes.size);
     oncue_bytes_free(bytes);
 
     if (outcome == ONCUE_BUSY) throw std::runtime_error("busy; check that shout is attached");
-    if (outcome == ONCUE_TIMEOUT) throw std::runtime_error("no answer; check the hosts and the secret");
+    if (outcome == ONCUE_TIMEOUT) {
+        throw std::runtime_error("no answer; check the hosts and the secret");
+    }
     if (outcome == ONCUE_ERROR) throw std::runtime_error(answer);
     std::cout << answer << '\n';
 } catch (const std::exception &error) {

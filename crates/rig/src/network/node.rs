@@ -109,8 +109,8 @@ fn check(roles: &[Role]) -> Result<()> {
         |role: &Role| matches!(role, Role::Crowd { addresses } if *addresses > CROWD_ADDRESSES_MAX);
     if roles.len() > NODES_MAX || crowds > CROWDS_MAX || roles.iter().any(too_big) {
         return Err(Error::Invalid(format!(
-            "one machine's rig holds at most {NODES_MAX} nodes, of which {CROWDS_MAX} may stand for \
-             up to {CROWD_ADDRESSES_MAX} hosts each; ask for fewer"
+            "one machine's rig holds at most {NODES_MAX} nodes, of which {CROWDS_MAX} may stand \
+             for up to {CROWD_ADDRESSES_MAX} hosts each; ask for fewer"
         )));
     }
     Ok(())
