@@ -77,8 +77,8 @@ fn explain(slot: &Slot, problem: &Problem, name: impl Fn(&usize) -> String) -> S
             bring etcd back, and if it has lost the map, run `oncue cluster use-etcd` on the latest copy"
             .into(),
         Problem::DisksLost(ranks) => format!(
-            "the disks of {} were empty or damaged, so saved writes may be gone; \
-             put a disk back, or accept the loss with {trust}",
+            "the disks of {} were empty or damaged, or are old copies, so saved writes may be \
+             gone; put a disk back, or accept the loss with {trust}",
             names(ranks)
         ),
         Problem::DiskFull => {

@@ -36,6 +36,7 @@ impl Replica {
             self.discard_for(sender.history);
         }
         self.note_standing(from, sender);
+        self.merge_marks(&sender);
         if addressee != Some(self.restart.incarnation) || sender.history != self.promises.history {
             self.peers[from].needs_greeting = true;
             return;
@@ -212,6 +213,7 @@ impl Replica {
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,
+            marks: self.promises.marks,
         }
     }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::marks::Marks;
 use super::{Disk, Room};
 use crate::{Member, Roster};
 
@@ -67,6 +68,7 @@ pub(super) struct Standing {
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
     pub(super) commit: u64,
+    pub(super) marks: Marks,
 }
 
 /// The last entry of a log. The greater of two is the more advanced.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `exchange` | which messages are believed, and who is sent what |
 //! | `restart` | every start is suspect: admission, reform, and the operator's choice |
+//! | `marks` | telling an old disk by what the others remember of it |
 //! | `moving` | handing a rank to another server |
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `serving` | writes, read barriers, log time and applying |
@@ -13,6 +14,7 @@
 mod exchange;
 mod leading;
 mod log;
+mod marks;
 mod message;
 mod moving;
 mod peer;

@@ -5,11 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Settings;
 use super::log::{Log, entry_bytes};
+use super::marks::Marks;
 use super::message::LogEnd;
 use crate::state::State;
 use crate::{Roster, Snapshot};
 
-/// What a disk is known to be. An old copy cannot be told from a `Whole` one.
+/// What a disk is known to be. An old copy takes itself for `Whole`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disk {
     /// It was found empty, and has not caught up since.
@@ -34,6 +35,7 @@ pub struct Promises {
     pub(super) disk: Disk,
     /// The latest that it has heard of.
     pub(super) roster: Roster,
+    pub(super) marks: Marks,
 }
 
 impl Promises {
@@ -84,7 +86,8 @@ impl Recovery {
         let history = snapshot.as_ref().map_or(0, |snapshot| snapshot.history);
         let log_is_void = history > promises.history;
         if log_is_void {
-            promises = Promises { history, commit: 0, disk: Disk::Damaged, ..promises };
+            let marks = Marks::default();
+            promises = Promises { history, commit: 0, disk: Disk::Damaged, marks, ..promises };
         }
         let state = snapshot
             .map_or_else(|| State::new(settings.preloaded.clone()), |snapshot| snapshot.state);

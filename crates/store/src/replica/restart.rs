@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 
+use super::marks::Marks;
 use super::message::{Body, LogEnd, Standing};
 use super::saving::AfterFlush;
 use super::settings::PRESENCE;
@@ -147,11 +148,12 @@ impl Replica {
 
     /// Whether a saved write may have been only on disks that are known to be lost.
     pub(super) fn has_lost_majority(&self, attendance: &[(usize, Standing)]) -> bool {
-        let lost = attendance.iter().filter(|(_, standing)| standing.disk != Disk::Whole).count();
+        let lost = self.lost_disks(attendance).len();
         let used = attendance
             .iter()
             .any(|(_, standing)| standing.log_end.index > 0 || standing.disk == Disk::Damaged);
-        (used || self.roster().version > 0) && lost >= self.majority()
+        let is_marked = self.promises.marks.iter().any(|&mark| mark > 0);
+        (used || is_marked || self.roster().version > 0) && lost >= self.majority()
     }
 
     pub(super) fn reform_if_needed(&mut self) {
@@ -273,7 +275,7 @@ impl Replica {
         }
         self.promises.history =
             (history_number(history) + 1) << 32 | u64::from(self.restart.incarnation as u32);
-        self.promises.disk = Disk::Whole;
+        (self.promises.disk, self.promises.marks) = (Disk::Whole, Marks::default());
         self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         self.restart = Restart {
             chosen: true,
@@ -292,7 +294,8 @@ impl Replica {
         self.abandon_waiting();
         let (term, vote) = (self.term(), self.node.raft.vote);
         let (discarded_for, disk, roster) = (history, Disk::Empty, self.roster());
-        let promises = Promises { term, vote, commit: 0, history, discarded_for, disk, roster };
+        let promises =
+            Promises { term, vote, history, discarded_for, disk, roster, ..Promises::default() };
         let recovery = Recovery::new(self.settings.clone(), Some(promises), None);
         let old = std::mem::replace(self, Self::new(recovery, self.next_incarnation(), self.now));
         self.saving = old.saving.start_over();

@@ -109,6 +109,7 @@ impl Replica {
     /// Carries out everything that the library has decided.
     pub(super) fn drain_library(&mut self) {
         self.notice_role();
+        self.mark_progress();
         while self.node.has_ready() || self.saving.needed {
             let mut ready = self.node.ready();
             let mut then = vec![AfterFlush::Persisted(ready.number())];

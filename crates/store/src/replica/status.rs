@@ -46,7 +46,7 @@ pub enum Problem {
     WaitingFor(Vec<usize>),
     /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map is confirmed.
     WaitingForMap,
-    /// The disks of the replicas of these ranks are empty or damaged, so saved writes may be gone.
+    /// The disks of the replicas of these ranks are empty, damaged or old, so saved writes may be gone.
     DisksLost(Vec<usize>),
     /// Writes are refused, because too many disks are full or hang.
     DiskFull,
@@ -100,8 +100,7 @@ impl Replica {
             // Before the two that an operator's choice gets past, since none is safe yet.
             Some(Problem::WaitingForMap)
         } else if !healthy && self.has_lost_majority(&attendance) {
-            let lost = attendance.iter().filter(|(_, standing)| standing.disk != Disk::Whole);
-            Some(Problem::DisksLost(lost.map(|(rank, _)| *rank).collect()))
+            Some(Problem::DisksLost(self.lost_disks(&attendance)))
         } else if !healthy && attendance.len() < self.settings.replicas {
             let absent =
                 self.peer_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));

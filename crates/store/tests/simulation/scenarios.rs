@@ -122,6 +122,41 @@ fn two_empty_disks_wait_for_an_operator() {
     world.check();
 }
 
+/// The third was away for the last writes, and then lost its memory too. All that is left is on its disk.
+#[test]
+fn two_bad_disks_wait_for_an_operator_if_the_third_remembers_more_of_them() {
+    for (seed, is_one_empty) in (0..12).zip([false, true].into_iter().cycle()) {
+        let mut world = World::new(seed, 3);
+        let third = seed as usize % 3;
+        let [first, second] = [(third + 1) % 3, (third + 2) % 3];
+        let mut copies = [first, second].map(|rank| world.servers[rank].disk.clone());
+        if is_one_empty {
+            copies[0] = Disk::default();
+        }
+        world.run_ms(300);
+        world.crash(third);
+        world.await_write();
+        world.clients.writing = false;
+        world.run_ms(200);
+        (0..3).for_each(|rank| world.crash(rank));
+        let current = world.servers[first].disk.clone();
+        [world.servers[first].disk, world.servers[second].disk] = copies;
+        (0..3).for_each(|rank| world.start(rank));
+        world.run_ms(1_000);
+        for rank in 0..3 {
+            let Some(Problem::DisksLost(lost)) = problem(&world, rank) else {
+                panic!("seed {seed}: it goes on without saved writes")
+            };
+            assert!(lost.len() == 2 && !lost.contains(&third));
+        }
+        world.crash(first);
+        world.servers[first].disk = current;
+        world.start(first);
+        world.clients.writing = true;
+        world.check();
+    }
+}
+
 #[test]
 fn a_replica_that_was_away_during_the_choice_gives_up_its_own_history() {
     for (seed, stays_up) in (0..20).zip([false, true].into_iter().cycle()) {

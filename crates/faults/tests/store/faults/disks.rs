@@ -109,6 +109,44 @@ fn two_empty_disks_stop_the_shards_until_one_is_put_back() {
     trial.finish();
 }
 
+#[test]
+fn two_old_disks_stop_the_shards_until_one_is_put_back() {
+    let mut trial = Trial::start(Setup::default());
+    let behind = trial.random.random_range(0..SERVERS);
+    let rewound = all_but(behind);
+    for server in rewound {
+        trial.cluster.nodes.process(server).pause();
+        trial.cluster.disks[server].keep_copy().unwrap();
+        trial.cluster.nodes.process(server).resume();
+        trial.await_recovery();
+    }
+    // A restart of each leaves no doubt that the third has heard of all of them since.
+    for server in rewound.into_iter().chain([behind]) {
+        trial.cluster.nodes.kill(server);
+        trial.cluster.restart(server, Kept);
+        trial.await_recovery();
+    }
+    trial.cluster.nodes.kill(behind);
+    trial.await_progress_without(behind);
+    rewound.into_iter().for_each(|server| trial.cluster.nodes.kill(server));
+    let folder = trial.cluster.disks[rewound[0]].path().to_owned();
+    let aside = folder.with_extension("aside");
+    std::fs::rename(&folder, &aside).unwrap();
+    std::fs::create_dir(&folder).unwrap();
+    rewound.into_iter().for_each(|server| trial.cluster.restart(server, Old));
+    trial.cluster.restart(behind, Kept);
+    trial.cluster.await_status("they say that disks are old", &[0, 1, 2], |replicas| {
+        assert!(replicas.iter().all(|it| !it.ready), "a shard goes on without saved writes");
+        replicas.iter().all(|it| it.problem.as_ref().is_some_and(|why| why.contains("old copies")))
+    });
+    trial.await_failures();
+    trial.cluster.nodes.kill(rewound[0]);
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::rename(&aside, &folder).unwrap();
+    trial.cluster.restart(rewound[0], Kept);
+    trial.finish();
+}
+
 /// A killed process's writes live on in the kernel's cache. Here they do not.
 #[test]
 fn the_power_fails_for_all_three() {
