@@ -254,14 +254,13 @@ impl Replica {
     pub fn trust_despite_map(&mut self, now: Time) -> Result<(), TrustError> {
         self.now = now;
         let attendance = self.attendance();
-        let complete = attendance.len() == self.settings.replicas
-            && !self.has_lost_majority(&attendance)
-            && !is_in_doubt(&attendance);
-        if complete
-            || !self.is_member()
-            || self.has_healthy_majority(&attendance)
-            || attendance.iter().any(|(_, standing)| standing.led)
-        {
+        let (all_are_here, has_lost) =
+            (attendance.len() == self.settings.replicas, self.has_lost_majority(&attendance));
+        let can_reform = all_are_here && !has_lost && !is_in_doubt(&attendance);
+        // A late heartbeat is no sign of a leader if all are seen to be stuck.
+        let may_be_led =
+            attendance.iter().any(|(_, standing)| standing.led) && !(all_are_here && has_lost);
+        if can_reform || may_be_led || !self.is_member() || self.has_healthy_majority(&attendance) {
             return Err(TrustError::NotStuck);
         }
         let heard = self.peers.iter().filter_map(|peer| peer.present(now));
