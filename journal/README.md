@@ -28,6 +28,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
+- [old-disks](old-disks.md): noticing that two disks have gone back.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [moves](moves.md): moving a replica under load.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.

@@ -61,6 +61,21 @@ would leave no way out when etcd is gone for good. So it refuses by default, and
 replica as well as the command, since the library can ask too. Each replica tells its peers of its doubt, because the chosen one may be a leaver
 that was frozen and has none. For the same reason the status names the doubt before anything that `trust` would get past.
 
+**Ghosts with the map's home set back.** An old file, or an etcd from a backup, still made ghosts while the true holders ran beside them.
+We had turned down asking the other servers because silence proves nothing. But an answer proves everything, since a roster is a fact.
+
+| | |
+|---|---|
+| ask every server in the map, and wait for all | One dead server keeps the whole fleet down after a power cut. |
+| wait for a majority of the map | The founders may be that majority, and the one witness not in it. |
+| ask, and give up on the silent | Misses the usual case: a first map that lists only the founders. |
+| stewards fence a ghost when they see one | It has saved writes by then. |
+| clients fence it | One that knows better never calls it. |
+| **ask, let the stewards tell, and wait for one of their rounds** | Every reform after a start waits 2 s, or 5 s if a server is silent. A new cluster too, since it looks just like three emptied founders. |
+
+The waits are a best effort, and were chosen from the stewards' interval, not measured. Rosters now travel between servers that share no shard, so a
+server that is left over from a wiped cluster with the same secret can put the new cluster's replicas out. Give a new cluster a new secret.
+
 **Still open.** A planned move should not need an operator after one failure. Two steps would get there. Copy the snapshot
 before the swap, so that the window is a few round trips whatever the shard's size. And let a stayer go on with a newcomer
 that it knows was never trusted, since it then holds every saved write. Both change the rule, so the model comes first.

@@ -7,7 +7,7 @@ use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
 use oncue_store::{Disk, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{STATUS, TRUST, call_error, undecodable};
+use crate::wire::{COMPARE, STATUS, TRUST, call_error, undecodable};
 
 /// How one replica is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +73,17 @@ impl fmt::Display for ReplicaStatus {
 /// The status of every replica on a server.
 pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaStatus>> {
     let outcome = call(client, server, STATUS, &[]).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// Shows a server some rosters, each with its [shard's id](crate::CacheEntry::shard_id). Its replicas
+/// adopt those that are later than their own, and it answers with those of its own that are later.
+pub async fn compare_rosters(
+    client: &Client,
+    server: SocketAddr,
+    rosters: &[(u64, Roster)],
+) -> Outcome<Vec<(u64, Roster)>> {
+    let outcome = call(client, server, COMPARE, &encode(&rosters)).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 

@@ -33,6 +33,9 @@ pub struct ServerConfig {
     /// Where its own threads may run; best not on the host's polling cores. Empty: wherever the
     /// thread that starts it may.
     pub background_cpus: Vec<usize>,
+    /// Whether it asks the other servers if its shards have moved before it helps to found or reform
+    /// one, which takes two to five seconds. Set it wherever shards may move.
+    pub calls_roll: bool,
     /// The keys that each shard starts with.
     pub preload: Option<Preload>,
     /// Extra work for each read.
@@ -50,6 +53,7 @@ impl ServerConfig {
             disk_reserve_bytes: 64 << 20,
             guaranteed_cores: BTreeMap::new(),
             background_cpus: Vec::new(),
+            calls_roll: false,
             preload: None,
             read_hook: None,
         }

@@ -12,6 +12,7 @@ use oncue_store::{
 };
 use zerocopy::FromBytes;
 
+use super::ServerConfig;
 use super::driver::Driven;
 use super::holdings::{Holding, Order};
 use super::links::Links;
@@ -48,6 +49,7 @@ pub(super) struct Engine {
     links: Links,
     queues: Queues,
     memory_limit_bytes: u64,
+    awaits_roll_call: bool,
     /// The ends of requests whose writes are about to come.
     staged: VecDeque<Buffer>,
 }
@@ -64,10 +66,11 @@ impl Engine {
     pub(super) fn new(
         shared: Arc<Shared>,
         (links, queues): (Links, Queues),
-        memory_limit_bytes: u64,
+        &ServerConfig { memory_limit_bytes, calls_roll: awaits_roll_call, .. }: &ServerConfig,
     ) -> Self {
         let (residents, staged) = Default::default();
-        let mut engine = Self { shared, residents, links, queues, memory_limit_bytes, staged };
+        let mut engine =
+            Self { shared, residents, links, queues, memory_limit_bytes, awaits_roll_call, staged };
         engine.take_orders(crate::now());
         engine
     }
@@ -77,7 +80,7 @@ impl Engine {
             match order {
                 Order::Join(Holding { slot, rank, roster, wish, .. }, mut replica) => {
                     replica.handle_map(roster, wish);
-                    replica.set_map_in_doubt(self.shared.is_map_in_doubt.load(Ordering::Relaxed));
+                    replica.set_map_in_doubt(self.is_in_doubt());
                     let mut resident = Resident::new(*replica, rank);
                     resident.publish(&self.shared.slots[slot], now);
                     self.shared.slots[slot].rank.store(rank as u8, Ordering::Relaxed);
@@ -98,12 +101,29 @@ impl Engine {
                     self.links.prune(|server| holdings.iter().any(|it| it.involves(server)));
                 }
                 Order::EndDoubt => {
-                    for resident in self.residents.values_mut() {
-                        resident.run(|replica| replica.set_map_in_doubt(false));
-                    }
                     self.shared.is_map_in_doubt.store(false, Ordering::Release);
+                    self.spread_doubt();
+                }
+                Order::EndRollCall(rosters) => {
+                    for (shard_id, roster) in rosters {
+                        let Some(slot) = self.shared.find(shard_id) else { continue };
+                        self.with_replica(slot, |replica| replica.adopt(roster));
+                    }
+                    self.awaits_roll_call = false;
+                    self.spread_doubt();
                 }
             }
+        }
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.awaits_roll_call || self.shared.is_map_in_doubt.load(Ordering::Relaxed)
+    }
+
+    fn spread_doubt(&mut self) {
+        let is_in_doubt = self.is_in_doubt();
+        for resident in self.residents.values_mut() {
+            resident.run(|replica| replica.set_map_in_doubt(is_in_doubt));
         }
     }
 
@@ -160,6 +180,9 @@ impl Engine {
             },
             Input::Barrier { slot, answer } => {
                 self.ask(slot, answer, |replica, ticket| replica.handle_barrier(ticket, now));
+            }
+            Input::Roster { slot, roster } => {
+                self.with_replica(slot, |replica| replica.adopt(roster));
             }
             Input::Trust { slot, despite_map, answer } => {
                 let trust = if despite_map { Replica::trust_despite_map } else { Replica::trust };

@@ -22,6 +22,7 @@ mod holdings;
 mod interleavings;
 mod links;
 mod resident;
+mod roll_call;
 mod services;
 mod shared;
 mod slot;
@@ -103,7 +104,8 @@ impl Server {
         let (finisher, finished) = mpsc::channel();
         let ends =
             (Links::new(&client, &shared), Queues { saves, snapshots, retired, finished, orders });
-        let engine = Engine::new(Arc::clone(&shared), ends, config.memory_limit_bytes);
+        let engine = Engine::new(Arc::clone(&shared), ends, &config);
+        let (asker, orders) = (Arc::clone(&shared), order.clone());
         let keeper =
             Keeper { shared: Arc::clone(&shared), disk: Arc::clone(&disk), orders: order, held };
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
@@ -120,6 +122,9 @@ impl Server {
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
+        if server.config.calls_roll {
+            server.spawn("store-roll-call", move || roll_call::run(&asker, &client, &orders))?;
+        }
         Ok(server)
     }
 

@@ -5,15 +5,15 @@ use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure, Service};
-use oncue_store::{Answer, Malformed, Refusal, decode, encode};
+use oncue_store::{Answer, Malformed, Refusal, Roster, decode, encode};
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::{ReadHook, status};
 use crate::wire::{
-    Addressed, Again, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest, GetResponse, MISSING,
-    Methods, PART_BYTES_MAX, REPLICATE, STATUS, STORE_SERVICE, TRUST, join,
+    Addressed, Again, COMPARE, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest, GetResponse,
+    MISSING, Methods, PART_BYTES_MAX, REPLICATE, STATUS, STORE_SERVICE, TRUST, join,
 };
 
 /// More than the end of the largest request.
@@ -42,12 +42,13 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
 }
 
 pub(super) fn store_service(shared: &Arc<Shared>) -> Service {
-    let [for_frames, for_status, for_trust] = [(); 3].map(|()| Arc::clone(shared));
+    let [for_frames, for_status, for_compare, for_trust] = [(); 4].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |_, frame| {
             for_frames.submit(Input::Frame(frame)).map(|()| Buffer::new())
         })
         .handle(STATUS, move |_, _| Ok(encode(&status::describe_all(&for_status)).into()))
+        .handle(COMPARE, move |_, request| compare_rosters(&for_compare, &request))
         .handle_async(TRUST, move |_, request| trust(Arc::clone(&for_trust), request))
 }
 
@@ -127,6 +128,21 @@ fn ask_engine(
         }
         Ok(response.into())
     }
+}
+
+fn compare_rosters(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
+    let mut later = Vec::new();
+    for (shard_id, roster) in decode::<Vec<(u64, Roster)>>(request).map_err(malformed)? {
+        let Some(slot) = shared.find(shard_id) else { continue };
+        let own = shared.slots[slot].roster();
+        if own.version > roster.version {
+            later.push((shard_id, own));
+        } else if own.version < roster.version {
+            // If the engine has no room, a steward says it again.
+            drop(shared.submit(Input::Roster { slot, roster }));
+        }
+    }
+    Ok(encode(&later).into())
 }
 
 async fn trust(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {

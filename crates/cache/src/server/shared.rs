@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
-use oncue_store::{Answer, TrustError};
+use oncue_store::{Answer, Roster, TrustError};
 
 use super::driver::Driver;
 use super::engine::Engine;
@@ -27,6 +27,7 @@ pub(super) enum Input {
     Stage(Buffer),
     Write { slot: usize, payload: Buffer, answer: oneshot::Sender<Answer> },
     Barrier { slot: usize, answer: oneshot::Sender<Answer> },
+    Roster { slot: usize, roster: Roster },
     Trust { slot: usize, despite_map: bool, answer: oneshot::Sender<Result<(), TrustError>> },
 }
 
@@ -36,7 +37,7 @@ impl Input {
             Self::Frame(payload) | Self::Stage(payload) | Self::Write { payload, .. } => {
                 payload.len()
             }
-            Self::Barrier { .. } | Self::Trust { .. } => 0,
+            Self::Barrier { .. } | Self::Roster { .. } | Self::Trust { .. } => 0,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! A replica's status, in an operator's words.
 
+use std::sync::atomic::Ordering;
+
 use oncue_store::{Problem, Status};
 
 use super::shared::Shared;
@@ -33,7 +35,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     };
     let published = slot.status.load_full();
     let problem = match &published {
-        Some(status) => status.problem.as_ref().map(|problem| explain(slot, problem, name)),
+        Some(status) => status.problem.as_ref().map(|problem| explain(shared, slot, problem, name)),
         None => Some(STOPPED.into()),
     };
     let status = published.map_or_else(Status::default, |status| (*status).clone());
@@ -56,7 +58,12 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     }
 }
 
-fn explain(slot: &Slot, problem: &Problem, name: impl Fn(&usize) -> String) -> String {
+fn explain(
+    shared: &Shared,
+    slot: &Slot,
+    problem: &Problem,
+    name: impl Fn(&usize) -> String,
+) -> String {
     let names = |ranks: &[usize]| {
         let mut names: Vec<_> = ranks.iter().map(&name).collect();
         names.sort_unstable();
@@ -66,13 +73,18 @@ fn explain(slot: &Slot, problem: &Problem, name: impl Fn(&usize) -> String) -> S
         format!("`oncue shard trust {}/{} --server NAME --map FILE`", slot.cache, slot.shard);
     match problem {
         Problem::Joining => "it is moving here, and waits for the shard's consent".into(),
-        Problem::RuledOut => "it has moved away, and is deleted once the map says so".into(),
+        Problem::RuledOut => "it has moved away, and is deleted once this server gets a map that says so".into(),
         Problem::CatchingUp => "it is catching up".into(),
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \
              bring that back, or accept the loss with {trust}",
             names(ranks)
         ),
+        Problem::WaitingForMap if !shared.is_map_in_doubt.load(Ordering::Relaxed) => {
+            "its servers are making sure that the shard has not moved away; \
+             if that takes over five seconds, see what the others wait for"
+                .into()
+        }
         Problem::WaitingForMap => "the shard may have moved away, and only etcd can tell; \
             bring etcd back, and if it has lost the map, run `oncue cluster use-etcd` on the latest copy"
             .into(),

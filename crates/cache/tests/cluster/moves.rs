@@ -70,6 +70,35 @@ fn a_client_follows_the_map_when_all_its_servers_are_gone() {
     read_and_write(&session);
 }
 
+/// There is no steward here, so they have to ask.
+#[test]
+fn former_servers_with_the_first_map_learn_from_the_others_that_their_shard_has_left() {
+    let (mut cluster, session) = cluster();
+    let first_map = cluster.map.clone();
+    (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
+    (0..3).for_each(|server| cluster.empty(server));
+    cluster.map = first_map;
+    cluster.configure = |config| config.calls_roll = true;
+    cluster.start_stopped();
+    wait_until("they know that it has moved", || {
+        let all = (0..3).flat_map(|server| cluster.server(server).status());
+        let replicas: Vec<_> = all.filter(|it| it.cache == "test").collect();
+        assert!(replicas.iter().all(|it| !it.ready && !it.leads), "a ghost has formed");
+        replicas.iter().all(|it| !it.is_member)
+    });
+    read_and_write(&session);
+}
+
+#[test]
+fn a_power_cut_does_not_wait_for_ever_for_a_server_of_other_shards() {
+    let (mut cluster, session) = cluster();
+    cluster.stop_all();
+    cluster.configure = |config| config.calls_roll = true;
+    (0..5).for_each(|server| cluster.try_start(server).unwrap());
+    wait_until("the shard is back", || cluster.server(0).status().iter().all(|it| it.ready));
+    read_and_write(&session);
+}
+
 #[test]
 fn a_server_that_missed_its_removal_and_return_starts_afresh() {
     let (mut cluster, session) = cluster();

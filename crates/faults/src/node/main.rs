@@ -84,7 +84,8 @@ fn main() -> Result<()> {
             let source = MapSource::open(&map, Some(&Server::kept_map(&data)))?;
             let map = ShardMap::clone(&source.latest());
             let binding = Host::bind(config(map.servers[map.server_index(&name)?].address))?;
-            let config = ServerConfig { memory_limit_bytes, ..ServerConfig::new(map, &name, data) };
+            let defaults = ServerConfig::new(map, &name, data);
+            let config = ServerConfig { memory_limit_bytes, calls_roll: true, ..defaults };
             let server = Server::start(config, binding.client())?;
             let host = server.services().into_iter().fold(binding, Binding::service).start()?;
             source.follow(move |map| server.follow(map))?;

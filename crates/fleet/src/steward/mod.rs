@@ -53,11 +53,12 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
     crate::spawn("steward", move || {
         loop {
             let (is_confirmed, map) = (steward.source.is_confirmed(), steward.source.latest());
-            // Or it might fill an empty etcd with an old copy, and so vouch for that.
-            if is_confirmed && steward.is_on_duty(&map) {
-                steward.act(&map);
-            } else {
-                steward.ages = Ages::default();
+            let survey = steward.is_on_duty(&map).then(|| Survey::take(&steward.client, &map));
+            survey.iter().for_each(|survey| survey.tell_stragglers(&steward.client, &map));
+            // Unconfirmed, it might fill an empty etcd with an old copy, and so vouch for that.
+            match survey.filter(|_| is_confirmed) {
+                Some(survey) => steward.act(&map, &survey),
+                None => steward.ages = Ages::default(),
             }
             let is_moving = map.caches.iter().any(|cache| !cache.moves.is_empty());
             let interval = if is_moving { MOVING_INTERVAL } else { IDLE_INTERVAL };
@@ -80,22 +81,21 @@ impl Steward {
         let has_work = map.repair_after_seconds.is_some()
             || map.etcd.is_some()
             || map.servers.iter().any(|server| server.state != ServerState::Active)
-            || map.caches.iter().any(|cache| !cache.moves.is_empty());
+            || map.caches.iter().any(|cache| !cache.moves.is_empty() || !cache.rosters.is_empty());
         has_work && stewards(map).iter().any(|&server| map.servers[server].name == self.name)
     }
 
-    fn act(&mut self, map: &ShardMap) {
-        let survey = Survey::take(&self.client, map);
-        self.ages.update(map, &survey, Instant::now());
+    fn act(&mut self, map: &ShardMap, survey: &Survey) {
+        self.ages.update(map, survey, Instant::now());
         let mut planned = map.clone();
-        plan::step(&mut planned, &survey, &self.ages);
+        plan::step(&mut planned, survey, &self.ages);
         if planned == *map && self.checked_at.elapsed() < CHECK_INTERVAL {
             return;
         }
         self.checked_at = Instant::now();
         let mut deeds = Vec::new();
         let result = self.source.edit(|map| {
-            deeds = plan::step(map, &survey, &self.ages);
+            deeds = plan::step(map, survey, &self.ages);
             Ok(())
         });
         match &result {

@@ -40,6 +40,26 @@ impl Survey {
         survey
     }
 
+    /// Shows the map's rosters to replicas that have earlier ones. Those may be former members that
+    /// have forgotten a move, with a map so old that it names nobody who knows.
+    pub(super) fn tell_stragglers(&self, client: &Client, map: &ShardMap) {
+        let later = |replica: &ReplicaStatus| {
+            let cache = map.cache(&replica.cache).ok()?;
+            cache.rosters.get(&replica.shard).filter(|it| it.version > replica.roster.version)?;
+            Some((cache.shard_id(replica.shard), map.roster(cache, replica.shard)))
+        };
+        let client = client.with_timeout(CALL_TIME);
+        let tell = async |server: &ServerEntry| {
+            let replicas = self.servers.get(&server.name).into_iter().flatten();
+            let rosters: Vec<_> = replicas.filter_map(later).collect();
+            if !rosters.is_empty() {
+                // If it is lost, the next survey shows that.
+                drop(admin::compare_rosters(&client, server.address, &rosters).await);
+            }
+        };
+        block_on(join_all(map.servers.iter().map(tell)));
+    }
+
     /// Whether the server answered.
     pub fn hears(&self, server: &str) -> bool {
         self.servers.contains_key(server)

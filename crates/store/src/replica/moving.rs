@@ -36,7 +36,7 @@ impl Replica {
         }
     }
 
-    /// Tells the replica whether its map is only a copy from before its start, which may be as old as its disk.
+    /// Tells the replica whether its map has yet to be checked since its start, and so may be as old as its disk.
     pub fn set_map_in_doubt(&mut self, is_in_doubt: bool) {
         self.moving.is_map_in_doubt = is_in_doubt;
     }
@@ -56,8 +56,8 @@ impl Replica {
         self.roster().members[self.settings.rank] == self.settings.member
     }
 
-    /// Takes a roster that is known to be committed.
-    pub(super) fn adopt(&mut self, roster: Roster) {
+    /// Takes a roster that is known to be committed, as is any that a map or another replica has.
+    pub fn adopt(&mut self, roster: Roster) {
         let before = self.roster();
         if roster.version <= before.version {
             return;

@@ -6,6 +6,7 @@
 mod clients;
 mod disk;
 mod faults;
+mod ghosts;
 mod moves;
 mod network;
 mod scenarios;

@@ -189,6 +189,12 @@ pub(crate) fn run(seed: u64) -> [u64; 3] {
     counts
 }
 
+/// In this run, a heartbeat of a leader that has lost its disk arrives just before the operator.
+#[test]
+fn a_late_heartbeat_does_not_turn_the_operator_away() {
+    run(1040);
+}
+
 fn started(seed: u64, rank: usize) -> (World, Mover, usize) {
     let mut world = World::new(seed, 3);
     let mut mover = Mover::new(&world);

@@ -111,7 +111,7 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
     let mut config = ServerConfig::new(ShardMap::clone(&source.latest()), name, arguments.data_dir);
-    config.background_cpus = background_cpus;
+    (config.background_cpus, config.calls_roll) = (background_cpus, true);
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
     }

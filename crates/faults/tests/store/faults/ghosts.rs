@@ -1,7 +1,8 @@
 //! A shard's former servers, which have forgotten that it left them.
 
 use futures_lite::future::block_on;
-use oncue_cache::{Cache, Write, admin};
+use oncue_cache::{Cache, ShardMap, Write, admin};
+use oncue_fleet::MapSource;
 use oncue_rig::DiskState::{self, Empty, Old};
 
 use crate::cluster::{CACHE, PATIENT_TIMEOUT, SERVERS, SHARDS};
@@ -33,7 +34,7 @@ fn restart_founders(trial: &mut Trial, disk: DiskState) {
     }
 }
 
-/// A client with the first map reaches only the founders, so whatever it is told comes from a ghost.
+/// While the true holders are frozen, a client with the first map reaches only the founders, so whatever it is told comes from a ghost.
 fn assert_no_ghost(trial: &mut Trial, writes: usize) {
     trial.cluster.await_status("the founders are up", &FOUNDERS, |replicas| {
         replicas.len() == SHARDS * SERVERS
@@ -51,6 +52,21 @@ fn assert_no_ghost(trial: &mut Trial, writes: usize) {
     });
 }
 
+/// Once the stewards have told the founders, those send a client with the first map onward.
+fn assert_sent_to_the_true_shard(trial: &mut Trial, key: &str) {
+    let first = Cache::new(&trial.cluster.fleet().first, CACHE).unwrap();
+    let [stranger, reader] = [first, trial.cluster.cache(None, true)].map(|cache| {
+        cache.with_timeouts(PATIENT_TIMEOUT, PATIENT_TIMEOUT).session(trial.cluster.host.client())
+    });
+    trial.cluster.nodes.wait_until("the stranger saves a write", || {
+        block_on(stranger.write(Write::set(key, "here"))).into_result().is_ok()
+    });
+    trial.cluster.nodes.wait_until("the true shard answers", || {
+        let read = block_on(reader.get_linearizable(key.as_bytes())).into_result();
+        read.inspect(|item| assert!(item.is_some(), "a ghost saved a write")).is_ok()
+    });
+}
+
 fn finish(mut trial: Trial) {
     trial.cluster.await_status("the founders let go again", &FOUNDERS, <[_]>::is_empty);
     trial.finish();
@@ -60,10 +76,18 @@ fn finish(mut trial: Trial) {
 fn former_servers_make_no_second_shard_while_etcd_is_down() {
     let Some(mut trial) = leave_founders(Home::Etcd) else { return };
     trial.cluster.etcd().kill();
+    let holders = trial.cluster.holders();
     for disk in [Empty, Old] {
+        // With no witness, and for longer than a roll call, so that only the wait for etcd holds them.
+        holders.iter().for_each(|&server| trial.cluster.nodes.process(server).pause());
         restart_founders(&mut trial, disk);
-        assert_no_ghost(&mut trial, 3);
+        let started = std::time::Instant::now();
+        while started.elapsed().as_secs() < 7 {
+            assert_no_ghost(&mut trial, 3);
+        }
+        holders.iter().for_each(|&server| trial.cluster.nodes.process(server).resume());
         trial.await_progress();
+        assert_sent_to_the_true_shard(&mut trial, &format!("{disk:?}"));
     }
     trial.cluster.etcd().restart().unwrap();
     finish(trial);
@@ -110,6 +134,49 @@ fn former_servers_do_not_fill_an_empty_etcd_with_their_old_map() {
         assert_no_ghost(&mut trial, 1);
     }
     holders.iter().for_each(|&server| trial.cluster.nodes.process(server).resume());
+    finish(trial);
+}
+
+/// Their file is from before etcd, and from before the other servers were added. So they can ask nobody.
+#[test]
+fn former_servers_that_believe_an_old_file_are_told_by_the_stewards() {
+    let Some(mut trial) = leave_founders(Home::Etcd) else { return };
+    let mut first = ShardMap { etcd: None, ..ShardMap::clone(&trial.cluster.fleet().first) };
+    first.servers.truncate(SERVERS);
+    for disk in [Empty, Old] {
+        trial.cluster.kill_all();
+        for server in FOUNDERS {
+            first.save(&trial.cluster.fleet().first_file_for(server)).unwrap();
+            trial.cluster.restart(server, disk);
+        }
+        trial.cluster.await_status("the founders know that they are out", &FOUNDERS, |replicas| {
+            assert!(replicas.iter().all(|it| !it.ready && !it.leads), "a ghost has formed");
+            replicas.len() == SHARDS * SERVERS && replicas.iter().all(|it| !it.is_member)
+        });
+        trial.await_progress();
+    }
+    restart_founders(&mut trial, DiskState::Kept);
+    finish(trial);
+}
+
+#[test]
+fn former_servers_that_believe_an_old_etcd_learn_from_the_others() {
+    let Some(mut trial) = leave_founders(Home::Etcd) else { return };
+    trial.cluster.kill_all();
+    trial.cluster.etcd().kill();
+    std::fs::remove_dir_all(trial.cluster.nodes.path("etcd")).unwrap();
+    trial.cluster.etcd().restart().unwrap();
+    let (fleet, home) = (trial.cluster.fleet(), trial.cluster.home());
+    let (backup, entry) =
+        (trial.cluster.nodes.path("backup.toml"), fleet.first.etcd.clone().unwrap());
+    fleet.first.save(&backup).unwrap();
+    let restore = || MapSource::move_to_etcd(&backup, entry.clone()).is_ok();
+    oncue_testing::wait_until("etcd is restored", || home.enter(restore).unwrap());
+    restart_founders(&mut trial, Old);
+    trial.cluster.await_status("a steward mends etcd", &FOUNDERS, |replicas| {
+        assert!(replicas.iter().all(|it| !it.ready && !it.leads), "a ghost has formed");
+        replicas.is_empty()
+    });
     finish(trial);
 }
 
