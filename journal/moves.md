@@ -73,6 +73,9 @@ We had turned down asking the other servers because silence proves nothing. But 
 | clients fence it | One that knows better never calls it. |
 | **ask, let the stewards tell, and wait for one of their rounds** | Every reform after a start waits 2 s, or 5 s if a server is silent. A new cluster too, since it looks just like three emptied founders. |
 
+The test with an old etcd made no ghost, but never ended. The founders, as stewards by the old map, had asked for the shards to be moved back to them,
+and then refused the true map, which does not settle those moves. Now a steward that sees a move of which its map knows nothing leaves the map alone for 30 s.
+
 The waits are a best effort, and were chosen from the stewards' interval, not measured. Rosters now travel between servers that share no shard, so a
 server that is left over from a wiped cluster with the same secret can put the new cluster's replicas out. Give a new cluster a new secret.
 

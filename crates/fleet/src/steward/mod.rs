@@ -27,6 +27,9 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MOVING_INTERVAL: Duration = Duration::from_millis(250);
 /// This often a steward asks etcd even with nothing to change, to notice that it has lost the map.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A steward whose map was set back leaves it alone for this long, so that one with the latest can
+/// mend it. Otherwise it would ask for moves that the latest map knows nothing of.
+const SET_BACK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// The servers that act as stewards: the first that hold shards, in different domains if there are
 /// enough. One that is drained or gone passes the duty on, so draining gets past three dead stewards.
@@ -49,7 +52,8 @@ pub fn stewards(map: &ShardMap) -> Vec<usize> {
 /// the process. Something must [follow](MapSource::follow) `source`.
 pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Error> {
     let (ages, checked_at) = (Ages::default(), Instant::now());
-    let mut steward = Steward { source, client, name, ages, checked_at, is_troubled: false };
+    let mut steward =
+        Steward { source, client, name, ages, checked_at, set_back_at: None, is_troubled: false };
     crate::spawn("steward", move || {
         loop {
             let (is_confirmed, map) = (steward.source.is_confirmed(), steward.source.latest());
@@ -73,6 +77,7 @@ struct Steward {
     name: String,
     ages: Ages,
     checked_at: Instant,
+    set_back_at: Option<Instant>,
     is_troubled: bool,
 }
 
@@ -87,6 +92,11 @@ impl Steward {
 
     fn act(&mut self, map: &ShardMap, survey: &Survey) {
         self.ages.update(map, survey, Instant::now());
+        let since = self.set_back_at.unwrap_or_else(Instant::now);
+        self.set_back_at = survey.is_ahead_of(map).then_some(since);
+        if self.set_back_at.is_some_and(|since| since.elapsed() < SET_BACK_PATIENCE) {
+            return;
+        }
         let mut planned = map.clone();
         plan::step(&mut planned, survey, &self.ages);
         if planned == *map && self.checked_at.elapsed() < CHECK_INTERVAL {

@@ -60,6 +60,16 @@ impl Survey {
         block_on(join_all(map.servers.iter().map(tell)));
     }
 
+    /// Whether a replica knows of a move that the map has neither recorded nor asked for.
+    pub(super) fn is_ahead_of(&self, map: &ShardMap) -> bool {
+        self.servers.values().flatten().any(|ReplicaStatus { cache, shard, roster, .. }| {
+            map.cache(cache).is_ok_and(|cache| {
+                let recorded = cache.rosters.get(shard).map_or(0, |it| it.version);
+                roster.version > recorded + u32::from(cache.moves.contains_key(shard))
+            })
+        })
+    }
+
     /// Whether the server answered.
     pub fn hears(&self, server: &str) -> bool {
         self.servers.contains_key(server)
