@@ -129,7 +129,9 @@ impl Need {
             Need::Memccapable => &[MEMCACHED_TOOLS],
             Need::Compilers => &[COMPILERS],
             Need::OtherUsers => {
-                return (!succeeds(&["setpriv", "--reuid=65534", "true"])).then_some("root");
+                // Without the capability this would also succeed for that very user.
+                let probe = ["setpriv", "--reuid=65534", "--inh-caps=+dac_override", "true"];
+                return (!succeeds(&probe)).then_some("root");
             }
             Need::CpuQuota => {
                 let probe = "mkdir $0/probe-$$ || exit; ls $0/probe-$$ | grep -E 'cpu.(max|cfs)'; \
