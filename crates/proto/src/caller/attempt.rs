@@ -204,12 +204,18 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Queues the attempt to say whatever it owes.
+    /// Queues the attempt to say whatever it owes. One that needs a grant, or is not its call's
+    /// first, has a round trip more to make than the rest of its page, so it passes them.
     pub(super) fn send(&mut self, key: usize) {
         let attempt = &mut self.attempts[key];
         if !std::mem::replace(&mut attempt.is_sending, true) {
             self.sessions[attempt.session].sending.push_back(attempt.number);
-            self.sessions.ready.join(attempt.session);
+            let open = &self.calls[attempt.call];
+            if open.call.payload.len() > attempt.prefix_bytes as usize || open.attempts_made > 1 {
+                self.sessions.ready.join_ahead(attempt.session);
+            } else {
+                self.sessions.ready.join(attempt.session);
+            }
         }
     }
 }
@@ -227,9 +233,10 @@ fn kind(call: &Call, tried: u8, attempts_made: u32) -> Kind {
     };
     match call.is_write {
         true => Kind::Write,
-        false if !is_movable() => Kind::Read,
-        false if attempts_made == 0 => Kind::MovableRead,
-        false => Kind::MovedRead,
+        false if is_movable() && attempts_made == 0 => Kind::MovableRead,
+        false if is_movable() => Kind::MovedRead,
+        false if tried.count_ones() > 1 => Kind::LastRead,
+        false => Kind::Read,
     }
 }
 

@@ -236,7 +236,8 @@ impl<T> Caller<T> {
         let closed: Vec<_> = keys.into_iter().map(|key| self.close_attempt(key)).collect();
         self.sessions.close(session);
         for attempt in closed {
-            let open = &self.calls[attempt.call];
+            // A shard that names one server twice can have two attempts of a call on one session.
+            let Some(open) = self.calls.get(attempt.call) else { continue };
             let may_have_run = open.call.is_write && attempt.was_announced;
             if !may_have_run && open.attempts_made < ATTEMPTS_MAX {
                 self.open_attempt(now, attempt.call, attempt.replica);

@@ -61,10 +61,22 @@ impl Replicas {
         let best_class = classes.iter().min();
         let mut pool: ArrayVec<_, REPLICAS_MAX> =
             (0..classes.len()).filter(|&replica| Some(&classes[replica]) == best_class).collect();
-        let first = pool.swap_remove((entropy & 0xffff) as usize % pool.len());
+        let first = pool.swap_remove(self.draw_by_weight(now, &pool, entropy as u16));
         let second = pool.get((entropy >> 16) as usize % pool.len().max(1)).copied();
         let start_us = |replica: usize| self.routes[replica].start_us(now, service);
         second.filter(|&second| start_us(second) < start_us(first)).unwrap_or(first)
+    }
+
+    /// A place in `pool`. Strain is old news, so it only tilts the odds, and no crowd moves at once.
+    fn draw_by_weight(&self, now: Time, pool: &[usize], entropy: u16) -> usize {
+        let weights: ArrayVec<_, REPLICAS_MAX> =
+            pool.iter().map(|&replica| self.routes[replica].weight(now)).collect();
+        let mut left = weights.iter().sum::<f32>() * f32::from(entropy) / 65_536.0;
+        let is_drawn = |weight: &f32| {
+            left -= weight;
+            left < 0.0
+        };
+        weights.iter().position(is_drawn).unwrap_or(0)
     }
 }
 

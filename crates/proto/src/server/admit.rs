@@ -84,6 +84,7 @@ impl Server {
             target,
             method: announce.method.method,
             is_traced,
+            is_granted_early: !matches!(announce.kind, Kind::Read | Kind::Write),
             priority: announce.priority,
             announced_at: now,
             deadline: at + announce.timeout,
@@ -159,7 +160,7 @@ impl Server {
             Kind::MovedRead if self.workers.is_short_of_cores() => SHORT_SECOND_MOVE_WAIT_SHARE,
             Kind::MovableRead => MOVE_WAIT_SHARE,
             Kind::MovedRead => SECOND_MOVE_WAIT_SHARE,
-            Kind::Read | Kind::Write => return None,
+            Kind::Read | Kind::LastRead | Kind::Write => return None,
         };
         let Settings { grants, core_wait_max, .. } = self.settings;
         grants.policy().refuses_early().then(|| core_wait_max.mul_f32(share))
@@ -169,10 +170,17 @@ impl Server {
     fn deflects(&mut self, now: Time, key: usize, target: Target, wait: Duration) -> bool {
         let link_wait =
             self.link.uplink.wait_to_report(now).max(self.outflow.wait(now, Some(target.service)));
-        let start_in = self.workers.start_in(target, Commitment::Announced) + link_wait;
-        let is_long = start_in > wait;
+        let mut start_in = self.workers.start_in(target, Commitment::Announced);
+        // A service that is within its share would take cores from reads that cannot move.
+        if self.workers.is_short_of_cores() && !self.floods.has_any(now) {
+            start_in = start_in.max(self.workers.shared_start_in(target));
+        }
+        let is_long = start_in + link_wait > wait;
         if is_long {
-            self.deflect(key, start_in);
+            self.strain.note_deflected(now);
+            self.deflect(key, start_in + link_wait);
+        } else {
+            self.strain.note_kept();
         }
         is_long
     }

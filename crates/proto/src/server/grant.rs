@@ -16,7 +16,8 @@ const LINE_MAX: usize = 1024;
 const EARLY_BY: Duration = Duration::from_micros(50);
 
 /// Requests that need no grant pass those that are held. A read that can move was let in only
-/// because its wait is short, so it comes earlier and takes its place in the queue.
+/// because its wait is short, so it comes earlier and takes its place in the queue. So does one
+/// that has moved as far as it can, which would otherwise wait for all of those.
 const MOVABLE_EARLY_BY: Duration = Duration::from_micros(250);
 
 /// A read that can move is deflected once it has been held this much longer than it was to wait.
@@ -134,21 +135,14 @@ impl Server {
             let Stage::Arriving(arriving) = &self.requests[key].stage else { return None };
             let outlook =
                 if is_committed(arriving) { Outlook::default() } else { outlook(arriving.target) };
-            let is_movable = self.requests[key].moves_after.is_some();
-            Some((self.rank(now, arriving, is_movable, outlook)?, key))
+            Some((self.rank(now, arriving, outlook)?, key))
         };
         self.line.keys.iter().filter_map(rank).min()
     }
 
-    fn rank(
-        &self,
-        now: Time,
-        arriving: &Arriving,
-        is_movable: bool,
-        outlook: Outlook,
-    ) -> Option<Rank> {
+    fn rank(&self, now: Time, arriving: &Arriving, outlook: Outlook) -> Option<Rank> {
         let missing_bytes = arriving.inbound.missing_bytes();
-        let early_by = if is_movable { MOVABLE_EARLY_BY } else { EARLY_BY };
+        let early_by = if arriving.is_granted_early { MOVABLE_EARLY_BY } else { EARLY_BY };
         let whole_in = self.line.round_trip + self.settings.transfer_time(missing_bytes) + early_by;
         let announced_at = arriving.announced_at;
         let candidate = Candidate { announced_at, missing_bytes, outlook, whole_in };

@@ -14,6 +14,7 @@ mod peers;
 mod receive;
 mod request;
 mod session;
+mod strain;
 mod tally;
 mod transmit;
 mod workers;
@@ -32,6 +33,7 @@ use self::grant::Line;
 use self::outflow::Outflow;
 use self::request::{Request, Stage};
 use self::session::Sessions;
+use self::strain::Strain;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
 pub use self::workers::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
@@ -55,6 +57,7 @@ pub struct Server {
     line: Line,
     outflow: Outflow,
     floods: Floods,
+    strain: Strain,
     jobs: VecDeque<Job>,
     held_bytes: usize,
     unbooked_in: Unbooked,
@@ -87,6 +90,7 @@ impl Server {
             line: Line::default(),
             outflow: Outflow::default(),
             floods: Floods::default(),
+            strain: Strain::default(),
             jobs: VecDeque::new(),
             held_bytes: 0,
             unbooked_in: Unbooked::default(),

@@ -51,6 +51,7 @@ pub(super) struct Arriving {
     pub(super) target: Target,
     pub(super) method: u32,
     pub(super) is_traced: bool,
+    pub(super) is_granted_early: bool,
     pub(super) priority: u8,
     pub(super) announced_at: Time,
     pub(super) deadline: Time,

@@ -19,6 +19,7 @@ struct Reporter<'a> {
     floods: &'a Floods,
     now: Time,
     is_dropping: bool,
+    strain: u8,
     uplink_wait: Duration,
 }
 
@@ -29,6 +30,7 @@ impl Reporter<'_> {
         Report {
             start_us: wait.as_micros().try_into().unwrap_or(u16::MAX),
             prefix_bytes: prefix_budget(self.settings, pressure) as u16,
+            strain: self.strain,
         }
     }
 
@@ -74,6 +76,7 @@ impl Server {
             floods: &self.floods,
             now,
             is_dropping: self.link.is_dropping(now),
+            strain: self.strain.level(now),
             uplink_wait: self.link.uplink.wait_to_report(now),
         };
         let session = &mut self.sessions[key];

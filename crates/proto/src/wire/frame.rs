@@ -48,6 +48,8 @@ code! {
         MovableRead = 2,
         /// The same on its second try, when it has less to gain by going on.
         MovedRead = 3,
+        /// A read that has lost time at other replicas, and can go no further.
+        LastRead = 4,
     }
 }
 
@@ -73,6 +75,8 @@ record! {
     struct Report {
         start_us: u16,
         prefix_bytes: u16,
+        /// The share of reads that its host has lately deflected, in 255ths.
+        strain: u8,
     }
 }
 

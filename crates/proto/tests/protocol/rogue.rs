@@ -17,7 +17,7 @@ const TIMEOUT_US: u32 = 60_000_000;
 pub(crate) fn empty_promise(datagram: &[u8], attempt: u64, size: u32) -> Vec<u8> {
     let (number, server) = (attempt.to_le_bytes(), 1_u128.to_le_bytes());
     let header = [&[oncue_proto::WIRE_VERSION, 2, 0, 0], &number[..], &datagram[12..28], &server];
-    let reply = [&[2], &number[..], &[0], &size.to_le_bytes(), &[0; 4], &[0; 16]];
+    let reply = [&[2], &number[..], &[0], &size.to_le_bytes(), &[0; 5], &[0; 16]];
     [header.concat(), reply.concat()].concat()
 }
 
