@@ -81,7 +81,7 @@ impl Frame {
         if name.starts_with("Announce") {
             let method = [READ, WRITE][usize::from(self.code & 1)];
             out.extend([method.service, method.method].map(u32::to_le_bytes).as_flattened());
-            out.extend([self.code % 3, self.code]);
+            out.extend([self.code % 5, self.code]);
         } else if name == "Reply" || name == "Refuse" {
             out.push(self.code % 6);
         }
