@@ -32,6 +32,7 @@ pub(super) struct OpenCall<T> {
     pub(super) attempts_made: u32,
     /// One bit for each replica.
     pub(super) tried: u8,
+    pub(super) started_at: Time,
     retry_at: Time,
 }
 
@@ -56,8 +57,9 @@ impl<T> Caller<T> {
             call.replicas.origin.moves(call.method).earn(now);
         }
         let cancel_id = call.cancel_id;
-        let (attempts, retry_at) = (ArrayVec::new(), Time::NEVER);
-        let open = OpenCall { call, token, attempts, attempts_made: 0, tried: 0, retry_at };
+        let (attempts, started_at, retry_at) = (ArrayVec::new(), now, Time::NEVER);
+        let open =
+            OpenCall { call, token, attempts, attempts_made: 0, tried: 0, started_at, retry_at };
         let key = self.calls.insert(open);
         if let Some(cancel_id) = cancel_id {
             self.key_of_cancel_id.insert(cancel_id, key);

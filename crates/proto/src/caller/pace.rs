@@ -16,6 +16,11 @@ use crate::credit::{RECONSIDER_AFTER, UPLINK_LEAD};
 /// A request's turn comes this many times its own time on the link after its grant.
 const TURN_AFTER_LENGTHS: u32 = 40;
 
+/// It comes sooner by as much as its call is older than this, so that a grant that was late is not
+/// also last. The limit keeps the later windows of a long message from passing everything.
+const USUAL_AGE: Duration = Duration::from_micros(250);
+const COUNTED_AGE_MAX: Duration = Duration::from_millis(1);
+
 /// Writes, which carry replication, and later attempts go ahead of the rest and of responses.
 const HEAD_START: Duration = Duration::from_millis(5);
 
@@ -50,7 +55,12 @@ impl<T> Caller<T> {
         if !std::mem::replace(&mut attempt.is_paced, true) {
             let (open, length) = (&self.calls[attempt.call], self.settings.transfer_time(bytes));
             let is_urgent = open.call.is_write || open.attempts_made > 1;
-            let turn = if is_urgent { now - HEAD_START } else { now + TURN_AFTER_LENGTHS * length };
+            let turn = if is_urgent {
+                now - HEAD_START
+            } else {
+                let age = (now - open.started_at).min(COUNTED_AGE_MAX);
+                now + USUAL_AGE + TURN_AFTER_LENGTHS * length - age
+            };
             self.paced.turns.push(Reverse((turn, key, length)));
             self.paced.due_at = now;
         }
