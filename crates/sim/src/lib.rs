@@ -29,7 +29,7 @@ pub mod swarm;
 mod world;
 
 pub use hardware::Hardware;
-pub use options::{Balance, Options};
+pub use options::{Balance, ComputeReplicas, Options};
 pub use run::{Simulation, measure};
 
 /// Later than anything that happens. Names that end in `_ns` are on the simulation's own clock,

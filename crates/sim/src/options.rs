@@ -23,6 +23,8 @@ pub struct Options {
     pub lending: Lending,
     /// How callers choose a replica.
     pub balance: Balance,
+    /// Where the compute services' replicas are.
+    pub compute_replicas: ComputeReplicas,
     /// What things cost.
     pub hardware: Hardware,
     /// The bounds on what each replica keeps.
@@ -43,3 +45,15 @@ pub enum Balance {
 }
 
 oncue_proto::spelled!(Balance { Credit => "credit", LeastLoaded => "least-loaded" });
+
+/// Where the replicas of the compute services are. Those of the caches are always in a ring.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ComputeReplicas {
+    /// On the same three neighbours as every other service's, as on the real rigs.
+    #[default]
+    Ring,
+    /// On three servers that differ for each service. Faults are still drawn for the ring.
+    Scattered,
+}
+
+oncue_proto::spelled!(ComputeReplicas { Ring => "ring", Scattered => "scattered" });

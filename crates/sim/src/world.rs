@@ -8,11 +8,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use oncue_bench::payload::Pattern;
 use oncue_bench::plan::{Key, Placement, Plan, REPLICAS, Size, Window};
-use oncue_bench::workload::{Effect, Loss, Workload};
+use oncue_bench::workload::{Effect, Loss, ServiceKind, Workload};
 use oncue_proto::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
-use crate::{Balance, NEVER, Options};
+use crate::{Balance, ComputeReplicas, NEVER, Options};
 
 /// The service that carries replication. It comes after the workload's own.
 const STORE_SERVICE: &str = "oncue-store";
@@ -118,6 +118,17 @@ impl World {
         self.methods[service][usize::from(is_write)]
     }
 
+    /// The servers of a service's shard, if they are not those of the ring.
+    pub(crate) fn scattered(&self, service: usize, shard: usize) -> Option<[usize; REPLICAS]> {
+        let is_scattered = self.options.compute_replicas == ComputeReplicas::Scattered
+            && matches!(self.plan.workload.services[service].kind, ServiceKind::Compute(_));
+        let servers = self.placement.servers;
+        // The same steps for all its shards, so that each server still has three.
+        let step = |prime: usize| 1 + (service + 1) * prime % ((servers - 1) / 2);
+        let steps = || [0, step(31), step(31) + step(53)];
+        is_scattered.then(|| steps().map(|step| (shard + step) % servers))
+    }
+
     /// Numbers the shards of all caches together.
     pub(crate) fn shard_id(&self, key: Key) -> u32 {
         (key.service() * self.plan.size.servers + key.shard()) as u32
@@ -167,4 +178,29 @@ fn lasting(name: &str) -> &'static str {
     let name = names.get(name).copied().unwrap_or_else(|| name.to_owned().leak());
     names.insert(name);
     name
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scattering_gives_every_server_three_shards_and_leaves_the_caches_alone() {
+        let workload: Workload = include_str!("../../../workloads/herd.toml").parse().unwrap();
+        for servers in [3, 4, 8, 1000] {
+            let compute_replicas = ComputeReplicas::Scattered;
+            let options = Options { servers: Some(servers), compute_replicas, ..<_>::default() };
+            let world = World::new(&workload, options).unwrap();
+            let mut held = vec![BTreeSet::new(); servers];
+            for shard in 0..servers {
+                assert_eq!(world.scattered(0, shard), None);
+                world
+                    .scattered(2, shard)
+                    .unwrap()
+                    .iter()
+                    .for_each(|&it| _ = held[it].insert(shard));
+            }
+            assert!(held.iter().all(|shards| shards.len() == REPLICAS));
+        }
+    }
 }

@@ -88,9 +88,10 @@ impl Builder {
         let (pending, world, now) = (self.pending[key], context.world, context.now());
         let is_incast = pending.offer.is_some_and(|offer| offer.class == Class::Incast);
         let ranks = if is_incast { 1 } else { to.ranks };
-        let servers = world.placement.replicas(to.shard);
+        let scattered = world.scattered(to.service, to.shard);
+        let servers = scattered.unwrap_or_else(|| world.placement.replicas(to.shard));
         let routes = &mut self.client(pending.client, context).routes;
-        let replicas = if ranks == ALL_RANKS || world.is_slice() {
+        let replicas = if ranks == ALL_RANKS && scattered.is_none() || world.is_slice() {
             routes.shard(to.shard, context)
         } else {
             let chosen = (0..REPLICAS).filter(|rank| ranks >> rank & 1 == 1);

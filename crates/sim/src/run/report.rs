@@ -98,6 +98,7 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
             "every figure is simulated, and memory is not measured".into(),
             format!("a step of the protocol costs {} ns", options.hardware.step_ns),
             format!("callers balance by {}", options.balance),
+            format!("compute replicas: {}", options.compute_replicas),
         ],
     }
 }

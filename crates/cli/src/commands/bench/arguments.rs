@@ -10,7 +10,7 @@ use oncue::{Datapath, Grants, Lending, Prefix};
 use oncue_bench::measure::Slo;
 use oncue_bench::run::{Options, Rig};
 use oncue_bench::workload::{Portion, Workload};
-use oncue_sim::Balance;
+use oncue_sim::{Balance, ComputeReplicas};
 
 use super::peers::System;
 
@@ -86,6 +86,9 @@ pub(crate) struct Arguments {
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
+    /// Where compute services' replicas are: ring, or in the simulator scattered.
+    #[arg(long, default_value_t)]
+    compute_replicas: ComputeReplicas,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -122,6 +125,10 @@ impl Arguments {
         ensure!(
             self.balance == Balance::Credit,
             "least-loaded exists only in the simulator; use --on sim, or --balance credit"
+        );
+        ensure!(
+            self.compute_replicas == ComputeReplicas::Ring,
+            "scattered exists only in the simulator; use --on sim, or --compute-replicas ring"
         );
         let rig = match (self.on, self.servers) {
             (On::Sim, _) => unreachable!("the simulator has options of its own"),
@@ -163,6 +170,7 @@ impl Arguments {
             prefix: self.prefix,
             lending: self.cores,
             balance: self.balance,
+            compute_replicas: self.compute_replicas,
             ..oncue_sim::Options::default()
         })
     }
