@@ -101,10 +101,12 @@ fn a_hot_key_hurts_no_other_service() {
                guaranteed_cores = 1\nkeys_per_server = 10\nzipf = 0\nwrite_fraction = 0\n\
                value_bytes = 4000\nwork_us = 1\n\
                [[event]]\nkind = 'hot_key'\nat = 0\nservice = 'hot'\nshare = 1";
-    let report = run(&workload_with("peak", hot, 0.7, 0.02), &on(24));
-    assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
-    let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
-    assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");
+    for seed in [1, 3, 6, 7] {
+        let report = run(&Workload { seed, ..workload_with("peak", hot, 0.7, 0.02) }, &on(24));
+        assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
+        let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
+        assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");
+    }
 }
 
 #[test]

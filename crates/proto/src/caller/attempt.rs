@@ -76,6 +76,9 @@ impl<T> Caller<T> {
             first_grant.bytes =
                 first_grant.bytes.min(prefix_budget(&self.settings, Duration::ZERO));
         }
+        if open.attempts_made > 0 {
+            origin.discount_first_grant(&mut first_grant);
+        }
         let patience = origin.patience(call.method, call.deadline - now);
         // A server may hold an announcement without a word, and then it is least in need of a hedge.
         let is_held = (prefix_bytes as usize) < call.payload.len();

@@ -20,6 +20,10 @@ const FIRST_GRANT_BYTES_MIN: u32 = 512;
 const TRICKLE_SLOWDOWN: u32 = 4;
 const TRICKLE_BURST: Duration = Duration::from_micros(50);
 
+/// So many later attempts cost the budget as much as one first. Their own budgets keep them to about
+/// a third of all calls, so their responses still fit the port.
+const LATER_ATTEMPTS_A_CHARGE: u32 = 4;
+
 /// The mean response is that of about this many.
 const MEAN_RESPONSES: u32 = 64;
 
@@ -125,6 +129,14 @@ impl Origin {
         let FirstGrant { bytes, charge } = self.first_grant(method);
         self.unscheduled_bytes.fetch_add(charge, Relaxed);
         FirstGrant { bytes, charge }
+    }
+
+    /// A later attempt is likely to wait in a queue again. At full price, those for one hot key
+    /// would hold back the calls to every other server.
+    pub(super) fn discount_first_grant(&self, grant: &mut FirstGrant) {
+        let discount = grant.charge - grant.charge / LATER_ATTEMPTS_A_CHARGE;
+        self.unscheduled_bytes.fetch_sub(discount, Relaxed);
+        grant.charge -= discount;
     }
 
     pub(super) fn release_first_grant(&self, grant: &mut FirstGrant) {
