@@ -76,8 +76,9 @@ pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaS
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-/// Shows a server some rosters, each with its [shard's id](crate::CacheEntry::shard_id). Its replicas
-/// adopt those that are later than their own, and it answers with those of its own that are later.
+/// Shows a server some rosters, each with its [shard's id](crate::CacheEntry::shard_id). Its
+/// replicas adopt those that are later than their own, and it answers with those of its own that
+/// are later.
 pub async fn compare_rosters(
     client: &Client,
     server: SocketAddr,
@@ -90,7 +91,8 @@ pub async fn compare_rosters(
 /// Makes a server's replica the truth for a shard that cannot go on. The shard's other replicas
 /// discard their data, now or when they return, so **writes that only they had are lost**.
 ///
-/// It is declined if the shard can go on without it, or if its servers have not confirmed their map.
+/// It is declined if the shard can go on without it, or if its servers have not confirmed their
+/// map.
 pub async fn trust(client: &Client, server: SocketAddr, cache: &str, shard: usize) -> Outcome<()> {
     call(client, server, TRUST, &encode(&(cache, shard, false))).await.and_then(|_| Ok(()))
 }

@@ -1,7 +1,8 @@
 //! A sharded, replicated cache on oncue: `oncue-store` with real threads, disks and calls.
 //!
-//! A [`ShardMap`] places shards on servers. A [`Server`] holds the replicas that the map gives it, and adds its
-//! services to an [`oncue::Host`]. A [`Cache`] makes [`Session`]s, which read and write.
+//! A [`ShardMap`] places shards on servers. A [`Server`] holds the replicas that the map gives it,
+//! and adds its services to an [`oncue::Host`]. A [`Cache`] makes [`Session`]s, which read and
+//! write.
 //!
 //! ```
 //! use oncue::{Binding, Config, Host};

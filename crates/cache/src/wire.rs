@@ -54,6 +54,7 @@ impl Methods {
     }
 }
 
+/// The start of a read. The key follows.
 #[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
 pub(crate) struct GetRequest {
@@ -64,7 +65,8 @@ pub(crate) struct GetRequest {
     pub(crate) work: U64,
     /// Comes back in the response, so that the caller need remember nothing.
     pub(crate) shard: U32,
-    /// On the caller's clock. It comes back too, so that further calls get only the time that is left.
+    /// On the caller's clock. It comes back too, so that further calls get only the time that is
+    /// left.
     pub(crate) deadline_ns: U64,
     /// Asks for what did not fit in [`FOUND_START`].
     pub(crate) wants_rest: u8,
@@ -81,13 +83,16 @@ pub(crate) struct GetResponse {
     pub(crate) verdict: u8,
 }
 
+/// There is no such key.
 pub(crate) const MISSING: u8 = 0;
+/// The whole value follows.
 pub(crate) const FOUND: u8 = 1;
 /// The first [`PART_BYTES_MAX`] of the value, after an [`Again`].
 pub(crate) const FOUND_START: u8 = 2;
 /// The rest of such a value, after an [`Again`].
 pub(crate) const FOUND_REST: u8 = 3;
-/// This replica is suspect, behind the caller, or gone. An [`Again`] follows, and maybe [`Whereabouts`].
+/// This replica is suspect, behind the caller, or gone. An [`Again`] follows, and maybe
+/// [`Whereabouts`].
 pub(crate) const ELSEWHERE: u8 = 4;
 
 /// What a caller needs in order to ask again. The key follows.
@@ -102,6 +107,7 @@ pub(crate) struct Again {
     pub(crate) key_bytes: u8,
 }
 
+/// In place of a rank, for no replica.
 pub(crate) const NO_RANK: u8 = u8::MAX;
 
 /// Where a shard is. Once it has moved, every response that sends the caller elsewhere says so, and
@@ -122,6 +128,7 @@ impl Whereabouts {
     }
 }
 
+/// The start of every request for the engine.
 #[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
 pub(crate) struct Addressed {

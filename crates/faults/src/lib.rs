@@ -8,7 +8,8 @@
 //! ONCUE_SEED=7 cargo test -p oncue-faults -- --nocapture
 //! ```
 //!
-//! The seed fixes the faults and what each client sends. It cannot fix how real processes interleave.
+//! The seed fixes the faults and what each client sends. It cannot fix how real processes
+//! interleave.
 
 mod disks;
 pub mod errand;

@@ -1,8 +1,9 @@
 //! A fleet's shard map over time. Nothing here is on a call's path.
 //!
-//! A [`MapSource`] is where the map lives: a file, or etcd. Servers and clients [follow](MapSource::follow) it. An
-//! operator's [`edits`] say which servers should have shards, and a [`steward`] on a few of the servers asks for the
-//! moves that this takes. Losing any of them loses no data, since each shard's own log decides whether it moves.
+//! A [`MapSource`] is where the map lives: a file, or etcd. Servers and clients
+//! [follow](MapSource::follow) it. An operator's [`edits`] say which servers should have shards,
+//! and a [`steward`] on a few of the servers asks for the moves that this takes. Losing any of them
+//! loses no data, since each shard's own log decides whether it moves.
 //!
 //! ```no_run
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -1,8 +1,9 @@
 //! The replicated store, with no I/O, clock, threads or randomness of its own.
 //!
-//! A [`Replica`] is one of the (usually three) copies of a shard. It takes the time and an input, and gives back
-//! [`Output`]s: messages to send, things to flush, and answers. Reads do not go through it: they use an immutable
-//! [`View`], which any thread may hold. A [`Writer`] is a client's half of the write protocol.
+//! A [`Replica`] is one of the (usually three) copies of a shard. It takes the time and an input,
+//! and gives back [`Output`]s: messages to send, things to flush, and answers. Reads do not go
+//! through it: they use an immutable [`View`], which any thread may hold. A [`Writer`] is a
+//! client's half of the write protocol.
 //!
 //! `docs/store.md` states the promises and the restart rule.
 
@@ -34,10 +35,12 @@ pub use writer::{Attempt, Ending, Hints, Step, Writer};
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 3;
 
-/// A reading of the caller's monotonic clock, from any origin. Readings of two machines are never compared.
+/// A reading of the caller's monotonic clock, from any origin. Readings of two machines are never
+/// compared.
 pub type Time = std::time::Duration;
 
-/// The shard, out of `shard_count`, that holds `key`. It is the same on every machine and in every release.
+/// The shard, out of `shard_count`, that holds `key`. It is the same on every machine and in every
+/// release.
 pub fn shard_of(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(xxhash_rust::xxh3::xxh3_64(key)) * shard_count as u128) >> 64) as usize
 }

@@ -16,8 +16,9 @@ pub struct WriteRequest {
     pub client: u128,
     /// Rises with each request of the client, and may have gaps.
     pub sequence: u64,
-    /// The log time after which the request never runs. The same in every retry, and never less than that of the
-    /// client's earlier requests: so the shard may forget the client once this time has passed.
+    /// The log time after which the request never runs. The same in every retry, and never less
+    /// than that of the client's earlier requests: so the shard may forget the client once this
+    /// time has passed.
     pub expires_ms: u64,
     /// The writes.
     pub writes: Vec<Write>,

@@ -15,8 +15,8 @@ pub struct Member {
 
 /// A shard's members, by rank.
 ///
-/// Each version after the first is committed in the shard's log before anyone hears of it. So a roster is a fact: it
-/// may be out of date, but never wrong, and of any two the later wins.
+/// Each version after the first is committed in the shard's log before anyone hears of it. So a
+/// roster is a fact: it may be out of date, but never wrong, and of any two the later wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     /// How many moves have been made or called off.
@@ -25,7 +25,8 @@ pub struct Roster {
     pub members: [Member; REPLICAS_MAX],
 }
 
-/// A wish that another server hold one of a shard's ranks. The shard's log decides what comes of it.
+/// A wish that another server hold one of a shard's ranks. The shard's log decides what comes of
+/// it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
     /// The rank.

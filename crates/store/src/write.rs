@@ -42,7 +42,8 @@ pub enum Change {
     Delete,
     /// Gives the key a new time to live, or none.
     Touch(Option<Duration>),
-    /// Empties the whole shard after this delay, replacing any flush that is still to come. The key is ignored.
+    /// Empties the whole shard after this delay, replacing any flush that is still to come. The key
+    /// is ignored.
     FlushAll(Duration),
 }
 

@@ -17,6 +17,7 @@ use crate::wire::Addressed;
 const ATTEMPT_TIME: Duration = Duration::from_millis(10);
 const ATTEMPTS_WITHOUT_PAUSE: u32 = 3;
 
+/// One such read, while it looks for the leader.
 pub(super) struct Barrier {
     routes: Arc<Routes>,
     shard: usize,

@@ -2,13 +2,13 @@
 //! only waits for something that is already under way.
 
 mod barrier;
-mod lane;
 mod pause;
 mod place;
 mod position;
 mod read;
 mod routes;
 mod session;
+mod write;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,7 +79,8 @@ impl Cache {
         Ok(())
     }
 
-    /// Gives reads and writes this long, instead of 20 and 22 ms. Linearizable reads count as writes.
+    /// Gives reads and writes this long, instead of 20 and 22 ms. Linearizable reads count as
+    /// writes.
     #[must_use]
     pub fn with_timeouts(self, read: Duration, write: Duration) -> Self {
         Self { read_timeout: read, write_timeout: write, ..self }

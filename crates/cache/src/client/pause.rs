@@ -16,7 +16,8 @@ static QUEUE: LazyLock<Sender<Paused>> = LazyLock::new(|| {
     let run = move || {
         for (due_at, resume) in receiver {
             thread::sleep(due_at.saturating_duration_since(Instant::now()));
-            // It may end a call, and a caller's callback that panics must not strand all the others.
+            // It may end a call, and a caller's callback that panics must not strand all the
+            // others.
             let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(resume));
         }
     };

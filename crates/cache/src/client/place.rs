@@ -12,6 +12,7 @@ use oncue_store::{Answer, Hints, Refusal, decode};
 
 use crate::wire::Whereabouts;
 
+/// Shared by all the sessions of a [`Cache`](crate::Cache).
 pub(super) struct ShardPlace {
     pub(super) id: u64,
     /// `whereabouts` has changed since the cache was made. Until then a call need not look at it.

@@ -42,7 +42,8 @@ pub trait ReadSink: Send + Sync {
     fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>);
 }
 
-/// Starts a session's reads without allocating. Made by [`Session::reader`](crate::Session::reader).
+/// Starts a session's reads without allocating. Made by
+/// [`Session::reader`](crate::Session::reader).
 #[derive(Clone)]
 pub struct Reader(Arc<Call>);
 

@@ -9,8 +9,8 @@ use oncue::{ErrorKind, Outcome};
 use parking_lot::Mutex;
 
 use super::barrier::Barrier;
-use super::lane::Lane;
 use super::routes::Routes;
+use super::write::ShardWriter;
 use super::{Item, Position, ReadSink, Reader};
 use crate::wire::call_error;
 use crate::{Change, Error, ItemRef, Reply, Write};
@@ -22,12 +22,12 @@ use crate::{Change, Error, ItemRef, Reply, Write};
 #[derive(Clone)]
 pub struct Session {
     routes: Arc<Routes>,
-    lanes: Arc<[OnceLock<Arc<Lane>>]>,
+    writers: Arc<[OnceLock<Arc<ShardWriter>>]>,
 }
 
 impl Session {
     pub(super) fn new(routes: Arc<Routes>) -> Self {
-        Self { lanes: routes.cache.shards.iter().map(|_| OnceLock::new()).collect(), routes }
+        Self { writers: routes.cache.shards.iter().map(|_| OnceLock::new()).collect(), routes }
     }
 
     /// A session whose writes do not wait for this one's, but that shares its position: each reads
@@ -92,8 +92,8 @@ impl Session {
 
     /// Writes, after this session's earlier writes to the shard, whether or not those have ended.
     ///
-    /// A reply means that it is saved. `Busy` means that it never runs. `Timeout` means that it runs
-    /// at most once, and if so before the session's later writes to the key.
+    /// A reply means that it is saved. `Busy` means that it never runs. `Timeout` means that it
+    /// runs at most once, and if so before the session's later writes to the key.
     pub fn write(&self, write: Write) -> impl Future<Output = Outcome<Reply>> + Send + use<> {
         self.write_to(self.routes.cache.shard_of(&write.key), write)
     }
@@ -118,15 +118,16 @@ impl Session {
         if let Err(error) = write.check() {
             return done(Outcome::Response(Err(call_error(ErrorKind::Service, error))));
         }
-        let lane = self.lanes[shard].get_or_init(|| Lane::new(Arc::clone(&self.routes), shard));
-        lane.write(write, Box::new(done));
+        let writer =
+            self.writers[shard].get_or_init(|| ShardWriter::new(Arc::clone(&self.routes), shard));
+        writer.write(write, Box::new(done));
     }
 
     /// Empties every shard after `delay`. Shards do so one by one, so it is `Busy` only if it runs
     /// on none, and `Timeout` if it may have run on some.
     pub fn flush_all(&self, delay: Duration) -> impl Future<Output = Outcome<()>> + Send + use<> {
         let flush = |shard| self.write_to(shard, Write::new("*", Change::FlushAll(delay)));
-        let flushes: Vec<_> = (0..self.lanes.len()).map(flush).collect();
+        let flushes: Vec<_> = (0..self.writers.len()).map(flush).collect();
         async {
             let mut outcomes = Vec::new();
             for flush in flushes {
@@ -145,14 +146,14 @@ impl Session {
 
     /// Everything that this session has read or saved so far.
     pub fn position(&self) -> Position {
-        let shards = (0..self.lanes.len()).map(|shard| (shard, self.routes.position(shard)));
+        let shards = (0..self.writers.len()).map(|shard| (shard, self.routes.position(shard)));
         let cache = self.routes.cache.methods.service.into();
         Position { cache, shards: shards.filter(|&(_, position)| position > 0).collect() }
     }
 
     /// From now on, reads nothing older than what another session had seen at `position`.
     pub fn observe(&self, position: &Position) -> Result<(), Error> {
-        let (cache, shards) = (self.routes.cache.methods.service, self.lanes.len());
+        let (cache, shards) = (self.routes.cache.methods.service, self.writers.len());
         if position.cache != cache || position.shards.iter().any(|&(shard, _)| shard >= shards) {
             let advice = format!("take it from a session of {cache}, with the same shard map");
             return Err(Error::Invalid(format!("{position} is from another cache; {advice}")));

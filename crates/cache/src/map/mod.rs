@@ -67,7 +67,8 @@ pub struct CacheEntry {
 
 impl ShardMap {
     /// Puts shard *s* of every cache on servers *s*, *s* + 1 and *s* + 2, in a ring. So a server
-    /// exchanges heartbeats with four others, however many there are. Failure domains are kept apart.
+    /// exchanges heartbeats with four others, however many there are. Failure domains are kept
+    /// apart.
     pub fn spread(servers: Vec<ServerEntry>, caches: &[&str], shards_per_cache: usize) -> Self {
         let shards = server::spread(&servers, shards_per_cache, REPLICAS_MAX);
         let cache = |name: &&str| CacheEntry {

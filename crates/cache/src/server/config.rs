@@ -33,8 +33,8 @@ pub struct ServerConfig {
     /// Where its own threads may run; best not on the host's polling cores. Empty: wherever the
     /// thread that starts it may.
     pub background_cpus: Vec<usize>,
-    /// Whether it asks the other servers if its shards have moved before it helps to found or reform
-    /// one, which takes two to five seconds. Set it wherever shards may move.
+    /// Whether it asks the other servers if its shards have moved before it helps to found or
+    /// reform one, which takes two to five seconds. Set it wherever shards may move.
     pub calls_roll: bool,
     /// The keys that each shard starts with.
     pub preload: Option<Preload>,

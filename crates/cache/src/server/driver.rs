@@ -28,6 +28,7 @@ pub(super) trait Driven {
     fn turn(&mut self) -> Time;
 }
 
+/// Lets one thread at a time take a turn of the engine.
 pub(super) struct Driver<Engine> {
     /// Empty while the engine's thread is not running.
     seat: Mutex<Option<Seat<Engine>>>,
@@ -63,7 +64,8 @@ impl<Engine: Driven> Driver<Engine> {
                 thread::park_timeout(alarm_at.saturating_sub(crate::now()));
             }
         }
-        // Dropping the engine ends calls, whose news comes back here. So the lock is released first.
+        // Dropping the engine ends calls, whose news comes back here. So the lock is released
+        // first.
         let seat = self.seat.lock().take();
         drop(seat);
     }

@@ -42,6 +42,7 @@ impl Queues {
     }
 }
 
+/// Each turn hands the replicas their inputs, lets them act, and carries out what they ask.
 pub(super) struct Engine {
     shared: Arc<Shared>,
     /// By slot.

@@ -47,6 +47,7 @@ struct Peer {
     receipt: Arc<Receipt>,
 }
 
+/// One link for each server that shares a shard with this one.
 pub(super) struct Links {
     client: Client,
     shared: Arc<Shared>,

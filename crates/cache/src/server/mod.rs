@@ -11,7 +11,19 @@
 //!   log thread   snapshot thread   tidying thread
 //! ```
 //!
-//! The engine runs on whichever of these brings it news; see `driver`.
+//! The engine runs on whichever of these brings it news.
+//!
+//! | module | its job |
+//! |---|---|
+//! | `services` | the handlers, on the polling cores |
+//! | `shared`, `slot` | the engine's inbox, and what it publishes of each shard |
+//! | `driver` | which thread takes the engine's next turn |
+//! | `engine`, `resident` | one turn of all the replicas, and of each |
+//! | `links` | replication, as calls to other servers |
+//! | `workers`, `disk` | the threads that may block, and the data folder |
+//! | `holdings` | taking up and letting go of replicas as the map changes |
+//! | `roll_call` | asking the other servers, after a start, whether its shards have moved |
+//! | `status`, `turned_away` | what an operator is told |
 
 mod config;
 pub(crate) mod disk;
@@ -146,8 +158,8 @@ impl Server {
     }
 
     /// Takes a later map: takes up the replicas that are moving here, and deletes those that have
-    /// moved away. It blocks while it uses the disk. A new cache, or a new address of its own, needs
-    /// a restart. After an error it goes on as it was, and may be called again.
+    /// moved away. It blocks while it uses the disk. A new cache, or a new address of its own,
+    /// needs a restart. After an error it goes on as it was, and may be called again.
     ///
     /// If the map lives in etcd, `map` must be one that etcd has confirmed in this life of the
     /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server helps

@@ -18,7 +18,9 @@ pub(super) struct Resident {
     /// `None` once it has panicked or left. The server's other shards go on.
     pub(super) replica: Option<Replica>,
     pub(super) rank: usize,
+    /// It has had an input since it last advanced.
     pub(super) stirred: bool,
+    /// The callers that wait for an answer, by ticket.
     pub(super) waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
     /// The number of its last save, until that is flushed.
     pub(super) unflushed: Option<u64>,
@@ -46,6 +48,7 @@ impl Resident {
         }
     }
 
+    /// Gives the replica to `work`. A panic in there stops this replica alone.
     pub(super) fn run<T>(&mut self, work: impl FnOnce(&mut Replica) -> T) -> Option<T> {
         let replica = self.replica.as_mut()?;
         self.stirred = true;

@@ -1,5 +1,6 @@
 //! Asking the other servers, after a start, whether this one's shards have moved. Even the map's
-//! home may have been set back. But a roster is a fact, so one server that knows a later one is enough.
+//! home may have been set back. But a roster is a fact, so one server that knows a later one is
+//! enough.
 
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;

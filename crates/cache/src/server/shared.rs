@@ -14,7 +14,7 @@ use super::driver::Driver;
 use super::engine::Engine;
 use super::slot::{Directory, Slot, directory};
 use super::turned_away::{Bound, TurnedAway};
-use crate::{CacheEntry, ShardMap};
+use crate::ShardMap;
 
 const INBOX_INPUTS_MAX: usize = 8192;
 const INBOX_BYTES_MAX: usize = 64 << 20;
@@ -59,14 +59,12 @@ pub(super) struct Shared {
     inbox_bytes: AtomicUsize,
 }
 
-fn shards(cache: &CacheEntry) -> std::ops::Range<usize> {
-    0..cache.shards.len()
-}
-
 impl Shared {
     pub(super) fn new(map: &ShardMap, name: &str) -> Arc<Self> {
-        let slots_of = |cache| shards(cache).map(move |shard| Slot::new(map, cache, shard, name));
-        let slots: Vec<_> = map.caches.iter().flat_map(slots_of).collect();
+        let mut slots = Vec::new();
+        for cache in &map.caches {
+            slots.extend((0..cache.shards.len()).map(|shard| Slot::new(map, cache, shard, name)));
+        }
         Arc::new(Self {
             name: name.into(),
             by_id: slots.iter().enumerate().map(|(index, slot)| (slot.id, index)).collect(),

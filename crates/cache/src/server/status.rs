@@ -73,7 +73,9 @@ fn explain(
         format!("`oncue shard trust {}/{} --server NAME --map FILE`", slot.cache, slot.shard);
     match problem {
         Problem::Joining => "it is moving here, and waits for the shard's consent".into(),
-        Problem::RuledOut => "it has moved away, and is deleted once this server gets a map that says so".into(),
+        Problem::RuledOut => {
+            "it has moved away, and is deleted once this server gets a map that says so".into()
+        }
         Problem::CatchingUp => "it is catching up".into(),
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \
@@ -86,7 +88,8 @@ fn explain(
                 .into()
         }
         Problem::WaitingForMap => "the shard may have moved away, and only etcd can tell; \
-            bring etcd back, and if it has lost the map, run `oncue cluster use-etcd` on the latest copy"
+            bring etcd back, and if it has lost the map, run `oncue cluster use-etcd` on the \
+            latest copy"
             .into(),
         Problem::DisksLost(ranks) => format!(
             "the disks of {} were empty or damaged, or are old copies, so saved writes may be \

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+/// In the order of `NAMES`.
 #[derive(Clone, Copy)]
 pub(super) enum Bound {
     /// Writes and frames that found the engine's inbox full.
@@ -12,7 +13,8 @@ pub(super) enum Bound {
     Waiting,
     /// Attempts that found the memory or the disk full.
     Room,
-    /// Envelopes for another server that found its queue full, or that waited until it was given up.
+    /// Envelopes for another server that found its queue full, or that waited until it was given
+    /// up.
     Link,
     /// Old views that the engine had to free itself.
     Retired,

@@ -32,6 +32,7 @@ pub(super) enum Retired {
     Replica(Box<Replica>),
 }
 
+/// What each of those threads is given.
 #[derive(Clone)]
 pub(super) struct Worker {
     pub(super) shared: Arc<Shared>,

@@ -1,4 +1,5 @@
-//! Clusters of real servers, in one process. Faults under load are tested on real processes, elsewhere.
+//! Clusters of real servers, in one process. Faults under load are tested on real processes,
+//! elsewhere.
 
 mod calls;
 mod disks;

@@ -40,6 +40,7 @@ pub(crate) enum Command {
     },
 }
 
+/// The flags that both commands take.
 #[derive(clap::Args)]
 pub(crate) struct Cluster {
     #[command(flatten)]
@@ -79,6 +80,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
     })
 }
 
+/// A client that asks again while a server is busy, until its time is up.
 #[derive(Clone)]
 struct Caller {
     client: Client,
@@ -176,7 +178,8 @@ async fn trust(
     };
     if let Some(ReplicaStatus { server, .. }) = replicas.iter().find(is_elsewhere) {
         bail!(
-            "{cache}/{shard} has moved, and is running on {server}; this map is old, so get the latest"
+            "{cache}/{shard} has moved, and is running on {server}; this map is old, \
+             so get the latest"
         );
     }
     let version = map.roster(map.cache(cache)?, *shard).version;

@@ -1,5 +1,6 @@
 //! Attached services fail under load. Each call has one outcome, no answer is wrong, no write runs
-//! twice or after `Busy`, and no neighbour's call fails. `benches/isolation.rs` times the same faults.
+//! twice or after `Busy`, and no neighbour's call fails. `benches/isolation.rs` times the same
+//! faults.
 
 mod load;
 mod trial;

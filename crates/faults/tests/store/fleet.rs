@@ -1,4 +1,5 @@
-//! A cluster whose shards move: six servers in three racks, of which the first three begin with all.
+//! A cluster whose shards move: six servers in three racks, of which the first three begin with
+//! all.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;

@@ -1,8 +1,8 @@
 //! What the clients sent and got back, and the verdict on it.
 //!
 //! There are three kinds of key. A *list* is only appended to, with each write's ID, so its value
-//! is evidence of what ran, how often and in which order. A *register* is overwritten with values of
-//! all sizes. A *number* takes every other operation, and goes to the linearizability checker.
+//! is evidence of what ran, how often and in which order. A *register* is overwritten with values
+//! of all sizes. A *number* takes every other operation, and goes to the linearizability checker.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -138,7 +138,8 @@ impl Journal {
         self.add(occasion, event);
     }
 
-    /// The longest time for which a shard saved nothing, between its first saved write and its last.
+    /// The longest time for which a shard saved nothing, between its first saved write and its
+    /// last.
     pub(crate) fn longest_write_gap_ns(&self) -> u64 {
         let is_saved = |record: &&Record| {
             matches!(record.event, Event::Write { ending: Ending::Saved { .. }, .. })

@@ -16,6 +16,7 @@ const CALL_TIME: Duration = Duration::from_secs(3);
 /// A connection that has died silently is noticed when the watch is renewed.
 const WATCH_TIME: Duration = Duration::from_secs(30);
 
+/// A client that tries each endpoint in turn.
 pub(super) struct Etcd {
     pub(super) entry: EtcdEntry,
     agent: ureq::Agent,
@@ -103,8 +104,9 @@ impl Etcd {
         Ok(self.call("kv/txn", &transaction)?["succeeded"] == true)
     }
 
-    /// Hands over changes after the revision `since`, while `take` returns true and for at most half
-    /// a minute. After an error the revision means nothing: etcd may have been compacted or restored.
+    /// Hands over changes after the revision `since`, while `take` returns true and for at most
+    /// half a minute. After an error the revision means nothing: etcd may have been compacted or
+    /// restored.
     pub(super) fn watch(
         &self,
         since: i64,

@@ -60,8 +60,8 @@ impl MapSource {
         }))
     }
 
-    /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it must
-    /// share a server with this one, and the later of the two is kept.
+    /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
+    /// must share a server with this one, and the later of the two is kept.
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
         let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
         let source = Self::of(path, own.clone());

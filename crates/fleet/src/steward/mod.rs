@@ -32,7 +32,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const SET_BACK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// The servers that act as stewards: the first that hold shards, in different domains if there are
-/// enough. One that is drained or gone passes the duty on, so draining gets past three dead stewards.
+/// enough. One that is drained or gone passes the duty on, so draining gets past three dead
+/// stewards.
 pub fn stewards(map: &ShardMap) -> Vec<usize> {
     let counts = map.replica_counts();
     let mut chosen = Vec::new();
@@ -48,8 +49,8 @@ pub fn stewards(map: &ShardMap) -> Vec<usize> {
     chosen
 }
 
-/// Starts the thread with which the server `name` acts whenever it is a steward. It lasts as long as
-/// the process. Something must [follow](MapSource::follow) `source`.
+/// Starts the thread with which the server `name` acts whenever it is a steward. It lasts as long
+/// as the process. Something must [follow](MapSource::follow) `source`.
 pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Error> {
     let (ages, checked_at) = (Ages::default(), Instant::now());
     let mut steward =

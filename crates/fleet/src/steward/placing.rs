@@ -16,6 +16,7 @@ pub fn clashes(map: &ShardMap, server: usize, others: impl Iterator<Item = usize
     others.filter(|&other| map.servers[other].shares_domain_with(&map.servers[server])).count()
 }
 
+/// One replica's place: a rank of a shard.
 #[derive(Clone, Copy)]
 struct Seat {
     cache: usize,
@@ -32,6 +33,8 @@ struct Placer<'a> {
     incoming: Vec<usize>,
 }
 
+/// Writes in the map as many moves as may start now: first off the servers that must be emptied,
+/// and then onto those that are being filled.
 pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
     let mut placer = Placer::new(map, survey, deeds);
     let mut leaving = placer.seats();
@@ -114,7 +117,8 @@ impl<'a> Placer<'a> {
             && self.incoming.iter().sum::<usize>() < MOVES_MAX
     }
 
-    /// Where a replica that must leave can go now. It waits for the best place, if that is only busy.
+    /// Where a replica that must leave can go now. It waits for the best place, if that is only
+    /// busy.
     fn refuge(&self, seat: Seat, ages: &Ages) -> Option<usize> {
         let (servers, leaver) = (&self.map.servers, &self.map.servers[self.holder(seat)]);
         let takers = (0..servers.len()).filter(|server| {

@@ -9,7 +9,8 @@ use super::survey::{Ages, Survey};
 
 /// A shard agrees to a move within a second, unless the newcomer or another replica is away.
 pub(super) const MOVE_PATIENCE: Duration = Duration::from_secs(10);
-/// If more than one server in this many is silent, the network is more likely at fault than they are.
+/// If more than one server in this many is silent, the network is more likely at fault than they
+/// are.
 const BRAKE_RATIO: usize = 10;
 
 /// What a step did, for the log.

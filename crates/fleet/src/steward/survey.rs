@@ -93,7 +93,8 @@ impl Survey {
 /// A cache, a shard, and the version of the roster that its move starts from.
 type MoveKey = (String, usize, u32);
 
-/// By one steward's own clock, and from when it first looked. So a new one waits longer, never less.
+/// By one steward's own clock, and from when it first looked. So a new one waits longer, never
+/// less.
 #[derive(Default)]
 pub(super) struct Ages {
     silences: BTreeMap<String, Duration>,
@@ -131,7 +132,9 @@ fn aged<Key: Ord>(
     keys: impl Iterator<Item = Key>,
     step: Duration,
 ) -> BTreeMap<Key, Duration> {
-    keys.map(|key| (before.get(&key).map_or(Duration::ZERO, |age| *age + step), key))
-        .map(|(age, key)| (key, age))
-        .collect()
+    let with_age = |key| {
+        let age = before.get(&key).map_or(Duration::ZERO, |age| *age + step);
+        (key, age)
+    };
+    keys.map(with_age).collect()
 }

@@ -53,7 +53,8 @@ impl Replica {
     }
 
     fn note_standing(&mut self, from: usize, standing: Standing) {
-        // Incarnations have no order, so a late message brings an old one back for a moment. That costs only time.
+        // Incarnations have no order, so a late message brings an old one back for a moment. That
+        // costs only time.
         if self.peers[from].incarnation() != Some(standing.incarnation) {
             self.forget(from);
         }
@@ -115,7 +116,8 @@ impl Replica {
             }
             Kind::AppendResponse | Kind::HeartbeatResponse if self.leads() => {
                 self.peers[from].followed_at = Some(self.now);
-                // A reordered rejection can pull this below what is matched (raft-rs 557, fixed after 0.7.0).
+                // A reordered rejection can pull this below what is matched (raft-rs 557, fixed
+                // after 0.7.0).
                 let progress = self.progress_of(from);
                 progress.next_idx = progress.next_idx.max(progress.matched + 1);
             }
@@ -126,8 +128,9 @@ impl Replica {
         }
     }
 
-    /// An append that only brings news of a commit follows every write, and the library would repeat
-    /// its last answer. Should that have been lost, the leader asks again, with no such news.
+    /// An append that only brings news of a commit follows every write, and the library would
+    /// repeat its last answer. Should that have been lost, the leader asks again, with no such
+    /// news.
     fn drop_needless_acknowledgement(&mut self, leader: usize, committed_before: u64) {
         let raft = &mut self.node.raft;
         let is_acknowledgement =
@@ -171,7 +174,8 @@ impl Replica {
     }
 
     pub(super) fn post_to(&mut self, to: Member, addressee: Option<u128>, body: Body) {
-        // Others discard their data when they hear of a new history, so it must be on our disk first.
+        // Others discard their data when they hear of a new history, so it must be on our disk
+        // first.
         if self.restart.history_is_saved {
             self.envelopes_sent += 1;
             self.outputs
@@ -179,7 +183,8 @@ impl Replica {
         }
     }
 
-    /// While all is well, heartbeats and their answers say everything, and two followers say nothing to each other.
+    /// While all is well, heartbeats and their answers say everything, and two followers say
+    /// nothing to each other.
     pub(super) fn greet_peers(&mut self) {
         let unsettled = !self.restart.trusted || !self.is_led_within(LOYALTY);
         for rank in self.peer_ranks() {

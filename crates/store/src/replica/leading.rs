@@ -15,9 +15,13 @@ use crate::Time;
 const HANDOVER_TIME_MAX: Duration = Duration::from_millis(50);
 /// The least time from taking the lead, or from a failed handover, to a handover.
 const HANDOVER_INTERVAL: Duration = Duration::from_millis(500);
-/// An election that is lost doubles the wait, this many times at most, so that one succeeds on slow disks too.
+/// An election that is lost doubles the wait, this many times at most, so that one succeeds on slow
+/// disks too.
 const ELECTION_DOUBLINGS_MAX: u32 = 5;
+/// A follower that lacks more committed entries than this is not in step.
+const IN_STEP_LAG_MAX: u64 = 16;
 
+/// The timers of elections and of the lead. They start afresh whenever the lead is won or lost.
 #[derive(Default)]
 pub(super) struct Leading {
     leader_heard_at: Option<Time>,
@@ -28,7 +32,8 @@ pub(super) struct Leading {
     /// The term that this replica leads, and since when.
     tenure: Option<(u64, Time)>,
     handover_at: Time,
-    /// A commit index of the leader's, and when it was heard. Applying it shows that we were up to date then.
+    /// A commit index of the leader's, and when it was heard. Applying it shows that we were up to
+    /// date then.
     target: Option<(u64, Time)>,
 }
 
@@ -53,7 +58,8 @@ impl Replica {
         }
     }
 
-    /// Only some idle heartbeats are answered; the same ones for all shards, so that they share a call.
+    /// Only some idle heartbeats are answered; the same ones for all shards, so that they share a
+    /// call.
     pub(super) fn owes_idle_answer(&mut self) -> bool {
         let owed = self.now >= self.leading.idle_answer_at;
         self.leading.idle_answer_at = next_multiple(self.now, IDLE_ANSWER_INTERVAL);
@@ -65,7 +71,8 @@ impl Replica {
     }
 
     pub(super) fn may_campaign(&self) -> bool {
-        // The library looks through its unapplied entries first, and panics if a snapshot is replacing them.
+        // The library looks through its unapplied entries first, and panics if a snapshot is
+        // replacing them.
         self.restart.trusted
             && !self.leads()
             && self.node.raft.raft_log.applied == self.state.summary.index
@@ -154,7 +161,8 @@ impl Replica {
         }
     }
 
-    /// The map spreads leaders by making each shard's first replica lead. And a leader needs a disk that works.
+    /// The map spreads leaders by making each shard's first replica lead. And a leader needs a disk
+    /// that works.
     fn should_hand_over_to(&mut self, rank: usize) -> bool {
         let must_go =
             !self.own_room().disk || self.stopping || self.is_due_to_leave(self.settings.rank);
@@ -168,11 +176,13 @@ impl Replica {
             && peer.standing.is_some_and(|standing| {
                 standing.trusted && standing.room.disk && !standing.stopping
             });
-        let near = self.progress_of(rank).matched + 16 >= self.node.raft.raft_log.committed;
+        let near =
+            self.progress_of(rank).matched + IN_STEP_LAG_MAX >= self.node.raft.raft_log.committed;
         able && near && self.counts(rank) && self.is_replicating_to(rank)
     }
 
-    /// Extends the time for which reads are answered, if the replica has just shown itself to be up to date.
+    /// Extends the time for which reads are answered, if the replica has just shown itself to be up
+    /// to date.
     pub(super) fn refresh(&mut self) {
         let applied = &self.state.summary;
         let current_at = if !self.leads() {

@@ -14,6 +14,7 @@ pub(super) fn entry_bytes(entry: &Entry) -> u64 {
     entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
 }
 
+/// What the Raft library reads as its storage.
 pub(super) struct Log {
     /// What the library reads when it starts.
     pub(super) hard_state: HardState,

@@ -1,8 +1,9 @@
 //! Telling an old disk by what the other replicas remember of it.
 //!
-//! A log never loses an entry that is both committed and flushed. The leader notes how far that holds for each rank.
-//! The marks go on every envelope, and to disk with whatever is saved next. A log that ends before its mark has been set
-//! back, and counts as a lost disk. No promise rests on this: it only stops a shard that has had two bad disks at once.
+//! A log never loses an entry that is both committed and flushed. The leader notes how far that
+//! holds for each rank. The marks go on every envelope, and to disk with whatever is saved next. A
+//! log that ends before its mark has been set back, and counts as a lost disk. No promise rests on
+//! this: it only stops a shard that has had two bad disks at once.
 
 use super::message::Standing;
 use super::{Disk, Replica};

@@ -78,6 +78,7 @@ pub(super) struct LogEnd {
     pub(super) index: u64,
 }
 
+/// What an envelope says besides its sender's standing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     /// Nothing but the standing.
@@ -100,12 +101,14 @@ pub(super) enum Body {
     },
 }
 
+/// Names one sending of a snapshot. A later one is greater, and replaces an earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct TransferId {
     pub(super) term: u64,
     pub(super) number: u64,
 }
 
+/// One piece of a snapshot. They are numbered from 0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Chunk {
     pub(super) transfer: TransferId,
@@ -139,7 +142,8 @@ const KINDS: [(Kind, MessageType); 9] = [
     (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
 ];
 
-/// The library's message in our own encoding, so that bytes from the network never reach its protobuf parser.
+/// The library's message in our own encoding, so that bytes from the network never reach its
+/// protobuf parser.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct RaftMessage {
     pub(super) kind: Kind,

@@ -50,7 +50,8 @@ pub enum Output {
     Send(Member, Envelope),
     /// Flush this, then call [`Replica::handle_saved`].
     Save(Save),
-    /// Atomically replace the snapshot on disk and flush it, then call [`Replica::handle_snapshot_saved`].
+    /// Atomically replace the snapshot on disk and flush it, then call
+    /// [`Replica::handle_snapshot_saved`].
     SaveSnapshot(Box<Snapshot>),
     /// Answer the write or barrier that came with this ticket.
     Answer(u64, Answer),
@@ -58,8 +59,9 @@ pub enum Output {
 
 /// One replica of one shard.
 ///
-/// Give it inputs with the `handle_*` calls. After any number of those, and at [`Replica::wake_at`], call
-/// [`Replica::advance`]; publish [`Replica::view`] to readers; and then act on every [`Replica::poll_output`].
+/// Give it inputs with the `handle_*` calls. After any number of those, and at
+/// [`Replica::wake_at`], call [`Replica::advance`]; publish [`Replica::view`] to readers; and then
+/// act on every [`Replica::poll_output`].
 pub struct Replica {
     settings: Settings,
     node: RawNode<Log>,
@@ -152,8 +154,9 @@ impl Replica {
         self.snapshot_if_due();
     }
 
-    /// Takes the tables that the replica has let go of. Freeing a large one takes seconds, so a host
-    /// does that on another thread. Any that it does not take are freed when there are too many.
+    /// Takes the tables that the replica has let go of. Freeing a large one takes seconds, so a
+    /// host does that on another thread. Any that it does not take are freed when there are too
+    /// many.
     pub fn take_garbage(&mut self) -> Vec<Table> {
         std::mem::take(&mut self.garbage)
     }
@@ -180,7 +183,8 @@ impl Replica {
 
     /// The position and log time of the last applied entry.
     pub fn progress(&self) -> Progress {
-        // Any position of a later history is past all those of an earlier one, so that clients can go on.
+        // Any position of a later history is past all those of an earlier one, so that clients can
+        // go on.
         let position =
             restart::history_number(self.promises.history) << 48 | self.state.summary.index;
         Progress { position, time_ms: self.state.summary.time_ms }
@@ -219,7 +223,8 @@ fn raft_id(rank: usize) -> u64 {
     rank as u64 + 1
 }
 
-/// The library is never ticked: its timers draw unseeded random numbers, so `leading` keeps the timers instead.
+/// The library is never ticked: its timers draw unseeded random numbers, so `leading` keeps the
+/// timers instead.
 fn start_library(settings: &Settings, log: Log) -> RawNode<Log> {
     let config = raft::Config {
         id: raft_id(settings.rank),

@@ -1,14 +1,15 @@
 //! Moving one of a shard's three ranks to another server. `docs/store.md` explains the rule, and
 //! `tests/restart_model` checks it.
 //!
-//! 1. The leader appends the next [`Roster`]. Whoever has that entry takes no vote and no acknowledgement from the
-//!    member that is leaving, so **the two that stay commit it between themselves**. Everything that the leaver ever
-//!    helped to save is then on both their disks.
-//! 2. Every envelope carries its sender's roster, and a later one is saved before anything is acknowledged under it.
-//!    Nothing else is believed from a sender whose roster is older.
-//! 3. To the others, the newcomer is that rank restarted with an empty disk, and the restart rule lets it in.
-//! 4. Nobody joins a reform on the word of a map that may be old. Three former members that have forgotten their moves
-//!    would otherwise make a second shard beside the real one.
+//! 1. The leader appends the next [`Roster`]. Whoever has that entry takes no vote and no
+//!    acknowledgement from the member that is leaving, so **the two that stay commit it between
+//!    themselves**. Everything that the leaver ever helped to save is then on both their disks.
+//! 2. Every envelope carries its sender's roster, and a later one is saved before anything is
+//!    acknowledged under it. Nothing else is believed from a sender whose roster is older.
+//! 3. To the others, the newcomer is that rank restarted with an empty disk, and the restart rule
+//!    lets it in.
+//! 4. Nobody joins a reform on the word of a map that may be old. Three former members that have
+//!    forgotten their moves would otherwise make a second shard beside the real one.
 
 use raft::{GetEntriesContext, StateRole};
 
@@ -18,12 +19,14 @@ use super::settings::PRESENCE;
 use crate::state::{Action, Command};
 use crate::{Move, REPLICAS_MAX, Roster, Time, decode};
 
+/// What a replica knows of a move that is not yet committed.
 #[derive(Default)]
 pub(super) struct Moving {
     wish: Option<Move>,
     is_map_in_doubt: bool,
     newcomer_heard_at: Option<Time>,
-    /// A roster that was in the log, and not known to be committed, when it last looked or proposed one.
+    /// A roster that was in the log, and not known to be committed, when it last looked or proposed
+    /// one.
     proposed: Option<Roster>,
 }
 
@@ -36,12 +39,14 @@ impl Replica {
         }
     }
 
-    /// Tells the replica whether its map has yet to be checked since its start, and so may be as old as its disk.
+    /// Tells the replica whether its map has yet to be checked since its start, and so may be as
+    /// old as its disk.
     pub fn set_map_in_doubt(&mut self, is_in_doubt: bool) {
         self.moving.is_map_in_doubt = is_in_doubt;
     }
 
-    /// Whether the shard may have moved on without a trace here. One with fewer replicas never moves.
+    /// Whether the shard may have moved on without a trace here. One with fewer replicas never
+    /// moves.
     pub(super) fn doubts_roster(&self) -> bool {
         self.moving.is_map_in_doubt && self.settings.replicas == REPLICAS_MAX
     }
@@ -79,7 +84,8 @@ impl Replica {
         }
     }
 
-    /// Whether the sender and this replica are members under one roster. Whichever was behind is told.
+    /// Whether the sender and this replica are members under one roster. Whichever was behind is
+    /// told.
     pub(super) fn compare_rosters(&mut self, from: usize, sender: &Standing) -> bool {
         self.adopt(sender.roster);
         let roster = self.roster();
@@ -92,8 +98,8 @@ impl Replica {
         sender.roster == roster && roster.members[from] == sender.member && self.is_member()
     }
 
-    /// A roster in the log that is not known to be committed. There is at most one, since a leader proposes the next
-    /// only under the last.
+    /// A roster in the log that is not known to be committed. There is at most one, since a leader
+    /// proposes the next only under the last.
     fn roster_in_log(&self) -> Option<Roster> {
         let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
         let entries = self.node.raft.raft_log.entries(first, None, context);
@@ -104,8 +110,8 @@ impl Replica {
         })
     }
 
-    /// Once an operator has made this log the truth, so is a move in it. Only the two that stay could commit that, and
-    /// one of them may be the very server that is lost.
+    /// Once an operator has made this log the truth, so is a move in it. Only the two that stay
+    /// could commit that, and one of them may be the very server that is lost.
     pub(super) fn adopt_move_in_log(&mut self) {
         let own = self.settings.rank;
         if let Some(next) = self.roster_in_log().filter(|&next| !self.replaces(Some(next), own)) {
@@ -120,7 +126,8 @@ impl Replica {
         })
     }
 
-    /// Called on taking the lead, before anything is sent, and at each beat of a replica that does not lead.
+    /// Called on taking the lead, before anything is sent, and at each beat of a replica that does
+    /// not lead.
     pub(super) fn look_for_move(&mut self) {
         let is_following = !self.leads() && self.is_led_within(PRESENCE);
         self.moving.proposed = if is_following { None } else { self.roster_in_log() };
@@ -142,7 +149,8 @@ impl Replica {
         self.replaces(next, rank)
     }
 
-    /// As leader, proposes the roster that settles the map's wish, once that would be committed at once.
+    /// As leader, proposes the roster that settles the map's wish, once that would be committed at
+    /// once.
     pub(super) fn move_if_due(&mut self) {
         let Some(wish) = self.moving.wish else { return };
         let Some(next) = self.roster().after(wish) else { return };

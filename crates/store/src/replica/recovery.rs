@@ -28,9 +28,11 @@ pub struct Promises {
     pub(super) term: u64,
     pub(super) vote: u64,
     pub(super) commit: u64,
-    /// Rises when an operator chooses a replica to trust. Logs of different histories are never compared.
+    /// Rises when an operator chooses a replica to trust. Logs of different histories are never
+    /// compared.
     pub(super) history: u64,
-    /// The history for which this replica last discarded its data. Snapshots from before then are void.
+    /// The history for which this replica last discarded its data. Snapshots from before then are
+    /// void.
     pub(super) discarded_for: u64,
     pub(super) disk: Disk,
     /// The latest that it has heard of.
@@ -123,7 +125,8 @@ impl Recovery {
         }
         let applied = self.log.applied;
         if entry.index <= applied.index {
-            // A crash can leave a snapshot from the leader beside the shorter or different log that it was to replace.
+            // A crash can leave a snapshot from the leader beside the shorter or different log that
+            // it was to replace.
             self.joined = LogEnd { term: entry.term, index: entry.index } == applied;
         } else if !self.joined {
             self.log_is_void = true;

@@ -1,12 +1,13 @@
 //! The restart rule. `docs/store.md` explains it, and `tests/restart_model` checks it.
 //!
-//! A replica cannot tell an old disk from the one that it left, so it starts *suspect*: it does not vote, campaign or
-//! answer, and no leader counts its acknowledgements. It becomes *trusted* once it has flushed and applied an entry
-//! that admits its own incarnation. There are two ways for such an entry to be committed.
+//! A replica cannot tell an old disk from the one that it left, so it starts *suspect*: it does not
+//! vote, campaign or answer, and no leader counts its acknowledgements. It becomes *trusted* once
+//! it has flushed and applied an entry that admits its own incarnation. There are two ways for such
+//! an entry to be committed.
 //!
 //! - **Admission.** A leader and the other replica commit it between themselves.
-//! - **Reform.** If no majority is trusted, *all* replicas elect the one with the most advanced log, in a term that is
-//!   new to each. Having voted, they count for that term.
+//! - **Reform.** If no majority is trusted, *all* replicas elect the one with the most advanced
+//!   log, in a term that is new to each. Having voted, they count for that term.
 
 use std::time::Duration;
 
@@ -20,10 +21,12 @@ use super::{Disk, Promises, Recovery, Replica, raft_id};
 use crate::Time;
 use crate::state::Action;
 
-/// The wait before another reform. It doubles up to the maximum, so that one succeeds however slow the disks are.
+/// The wait before another reform. It doubles up to the maximum, so that one succeeds however slow
+/// the disks are.
 const REFORM_WAIT_MIN: Duration = Duration::from_millis(200);
 const REFORM_WAIT_MAX: Duration = Duration::from_millis(3_200);
 
+/// How far this life of the replica has come from suspect to trusted.
 pub(super) struct Restart {
     pub(super) incarnation: u128,
     pub(super) trusted: bool,
@@ -60,12 +63,14 @@ pub enum TrustError {
     NotStuck,
     /// It could not save anything, and cannot know that the others are not working without it.
     #[error(
-        "this replica hears no other; start one more of the shard's servers, with an empty disk if need be"
+        "this replica hears no other; start one more of the shard's servers, \
+         with an empty disk if need be"
     )]
     Alone,
     /// It, or a replica that it hears, may be a former member that has forgotten a move.
     #[error(
-        "the shard may have moved away, since its servers have not confirmed their map, and nothing was changed; \
+        "the shard may have moved away, since its servers have not confirmed their map, \
+         and nothing was changed; \
          its status says what they wait for"
     )]
     MapInDoubt,
@@ -76,7 +81,8 @@ pub(super) fn is_in_doubt(attendance: &[(usize, Standing)]) -> bool {
     attendance.iter().any(|(_, standing)| standing.doubts_roster)
 }
 
-/// How many times an operator has chosen. The low half of a history is random, to tell two choices apart.
+/// How many times an operator has chosen. The low half of a history is random, to tell two choices
+/// apart.
 pub(super) fn history_number(history: u64) -> u64 {
     history >> 32
 }
@@ -123,7 +129,8 @@ impl Replica {
     }
 
     pub(super) fn become_trusted(&mut self) {
-        // An operator's choice during the flush made a new incarnation, which is not the one admitted.
+        // An operator's choice during the flush made a new incarnation, which is not the one
+        // admitted.
         self.restart.trusted = self.restart.admitted && self.is_member();
         self.postpone_election();
     }
@@ -139,7 +146,8 @@ impl Replica {
         peers.chain([(self.settings.rank, self.standing())]).collect()
     }
 
-    /// Whether a majority is trusted, or is being caught up by a leader. One that may be leaving is of no help.
+    /// Whether a majority is trusted, or is being caught up by a leader. One that may be leaving is
+    /// of no help.
     pub(super) fn has_healthy_majority(&self, attendance: &[(usize, Standing)]) -> bool {
         let is_spurned = |rank| attendance.iter().any(|(_, other)| other.spurns == Some(rank));
         let healthy = attendance.iter().filter(|(_, standing)| standing.trusted || standing.led);
@@ -195,8 +203,8 @@ impl Replica {
         }
     }
 
-    /// If the best log is empty, an empty disk lacks nothing. Otherwise a crash just after a shard's first entry would
-    /// look like the loss of two disks.
+    /// If the best log is empty, an empty disk lacks nothing. Otherwise a crash just after a
+    /// shard's first entry would look like the loss of two disks.
     fn notice_new_shard(&mut self, best: LogEnd) {
         if best.index == 0 && self.promises.disk == Disk::Empty {
             self.promises.disk = Disk::Whole;
@@ -208,7 +216,8 @@ impl Replica {
     }
 
     pub(super) fn handle_reform(&mut self, from: usize, term: u64, log_end: LogEnd) {
-        // Not even a repeat gets a second vote: the candidate may have led this very term in a life that it forgot.
+        // Not even a repeat gets a second vote: the candidate may have led this very term in a life
+        // that it forgot.
         if term <= self.term() || log_end < self.log_end() {
             return;
         }
@@ -250,7 +259,8 @@ impl Replica {
         self.trust_despite_map(now)
     }
 
-    /// The same, even if the shard may have moved away. If it has, this makes a second one, whose writes are all lost.
+    /// The same, even if the shard may have moved away. If it has, this makes a second one, whose
+    /// writes are all lost.
     pub fn trust_despite_map(&mut self, now: Time) -> Result<(), TrustError> {
         self.now = now;
         let attendance = self.attendance();

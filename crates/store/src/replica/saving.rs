@@ -11,7 +11,8 @@ use super::settings::FLUSH_STALL;
 use super::{Output, Replica, Room, Save};
 use crate::{Snapshot, Time};
 
-/// Once a flush has taken this long, no more entries are accepted, which bounds what waits for the disk.
+/// Once a flush has taken this long, no more entries are accepted, which bounds what waits for the
+/// disk.
 const FLUSH_BACKLOG_MAX: Duration = Duration::from_secs(1);
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(1);
 
@@ -38,6 +39,7 @@ pub(super) enum SnapshotJob {
     Void,
 }
 
+/// The flushes that are under way, and what is gathered for the next.
 #[derive(Default)]
 pub(super) struct Saving {
     last_number: u64,
@@ -76,7 +78,8 @@ impl Replica {
         }
     }
 
-    /// Takes the end of an [`Output::SaveSnapshot`]. If it failed, the snapshot before must still be on disk.
+    /// Takes the end of an [`Output::SaveSnapshot`]. If it failed, the snapshot before must still
+    /// be on disk.
     pub fn handle_snapshot_saved(&mut self, saved: bool, now: Time) {
         self.now = now;
         match self.saving.snapshot_job.take().expect("a snapshot was asked for") {
@@ -113,16 +116,12 @@ impl Replica {
         while self.node.has_ready() || self.saving.needed {
             let mut ready = self.node.ready();
             let mut then = vec![AfterFlush::Persisted(ready.number())];
-            let immediate = ready.take_messages().into_iter().map(|message| (message, true));
-            // An answer to a heartbeat promises nothing about the disk, and must not wait for a slow one.
-            let heartbeat = MessageType::MsgHeartbeatResponse;
-            let held = ready
-                .take_persisted_messages()
-                .into_iter()
-                .map(|held| (held.msg_type == heartbeat, held));
-            for (message, at_once) in
-                immediate.chain(held.map(|(at_once, message)| (message, at_once)))
-            {
+            let immediate = ready.take_messages().into_iter().map(|message| (true, message));
+            // An answer to a heartbeat promises nothing about the disk, and must not wait for a
+            // slow one.
+            let held = ready.take_persisted_messages().into_iter();
+            let held = held.map(|it| (it.msg_type == MessageType::MsgHeartbeatResponse, it));
+            for (at_once, message) in immediate.chain(held) {
                 match self.letter_from_library(message) {
                     Some(letter) if at_once => self.post(letter),
                     Some(letter) => then.push(AfterFlush::Post(letter)),

@@ -12,19 +12,23 @@ use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command};
 use crate::{Answer, Progress, Refusal, Reply, Time, Write, WriteRequest, decode, encode};
 
-/// Log time stands still when it is this far past the last entry, so a client's idea of it stays good while idle.
+/// Log time stands still when it is this far past the last entry, so a client's idea of it stays
+/// good while idle.
 const IDLE_ADVANCE_MAX_MS: u64 = 1_000;
-/// While something is waiting to expire, entries come at least this often, so that log time keeps up with real time.
+/// While something is waiting to expire, entries come at least this often, so that log time keeps
+/// up with real time.
 const TICK_INTERVAL_MS: u64 = 500;
 /// A request must have this much life left, so that its retries are not refused as expired.
 const REQUEST_LIFE_MIN_MS: u64 = 500;
 const _: () = assert!(IDLE_ADVANCE_MAX_MS + REQUEST_LIFE_MIN_MS < REQUEST_LIFE_MS);
 
+/// The writes and barriers that wait for an answer, and the clock that log time follows.
 pub(super) struct Serving {
     /// A log time, and our clock's reading at that time.
     anchor: (u64, Time),
     readable_until: Time,
-    /// The tickets of the attempts at each request that this leader proposed, and the request's size.
+    /// The tickets of the attempts at each request that this leader proposed, and the request's
+    /// size.
     writes: BTreeMap<(u128, u64), (Vec<u64>, usize)>,
     write_tickets: usize,
     write_bytes: usize,
@@ -55,7 +59,8 @@ impl Serving {
 }
 
 impl Replica {
-    /// The [`Replica::view`] may answer reads before this time. It is zero while the replica is suspect.
+    /// The [`Replica::view`] may answer reads before this time. It is zero while the replica is
+    /// suspect.
     pub fn readable_until(&self) -> Time {
         self.serving.readable_until
     }
@@ -87,7 +92,8 @@ impl Replica {
         self.serving.writes.entry(id).or_default().0.push(ticket);
     }
 
-    /// Asks for a position that covers every write saved so far. A read at that position is linearizable.
+    /// Asks for a position that covers every write saved so far. A read at that position is
+    /// linearizable.
     pub fn handle_barrier(&mut self, ticket: u64, now: Time) {
         self.now = now;
         self.notice_role();
@@ -97,7 +103,8 @@ impl Replica {
                 self.answer(ticket, Err(Refusal::Overloaded))
             }
             Ok(()) => {
-                // Each has a context of its own, or a late answer to an earlier heartbeat could confirm it.
+                // Each has a context of its own, or a late answer to an earlier heartbeat could
+                // confirm it.
                 self.serving.last_barrier += 1;
                 self.serving.barriers.insert(self.serving.last_barrier, ticket);
                 self.node.read_index(encode(&self.serving.last_barrier));
@@ -146,8 +153,9 @@ impl Replica {
         }
     }
 
-    /// A client is remembered until its request expires. Requests that outlive the usual get half of the
-    /// table at most, or a broken client could fill it for good. A sound one sends them after log time has gone back.
+    /// A client is remembered until its request expires. Requests that outlive the usual get half
+    /// of the table at most, or a broken client could fill it for good. A sound one sends them
+    /// after log time has gone back.
     fn can_remember(&mut self, request: &WriteRequest) -> bool {
         if request.expires_ms > self.log_time_ms() + REQUEST_LIFE_MS {
             return !self.is_crowded();
@@ -242,7 +250,8 @@ impl Replica {
         }
     }
 
-    /// Answers everything that waits, since a replica that no longer leads may never learn how it ended.
+    /// Answers everything that waits, since a replica that no longer leads may never learn how it
+    /// ended.
     pub(super) fn abandon_waiting(&mut self) {
         let serving = &mut self.serving;
         let writes =

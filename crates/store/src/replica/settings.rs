@@ -10,7 +10,8 @@ use crate::{Member, Roster, Table, Time};
 pub(super) const BEAT: Duration = Duration::from_millis(40);
 /// A follower that heard its leader this recently helps nobody to replace it.
 pub(super) const LOYALTY: Duration = Duration::from_millis(65);
-/// The silence after which the first replica campaigns: longer than a beat and a stall of the machine together.
+/// The silence after which the first replica campaigns: longer than a beat and a stall of the
+/// machine together.
 pub(super) const ELECTION: Duration = Duration::from_millis(90);
 /// Each later replica waits this much longer, which avoids split votes without randomness.
 pub(super) const ELECTION_STAGGER: Duration = Duration::from_millis(12);
@@ -20,7 +21,8 @@ pub(super) const IDLE_ANSWER_INTERVAL: Duration = Duration::from_millis(120);
 pub(super) const PRESENCE: Duration = Duration::from_millis(220);
 /// A leader that no majority has answered for this long steps down.
 pub(super) const ABDICATION: Duration = Duration::from_millis(400);
-/// How long after it was last known to be up to date a replica answers reads. No promise depends on it.
+/// How long after it was last known to be up to date a replica answers reads. No promise depends on
+/// it.
 pub(super) const FRESHNESS: Duration = Duration::from_millis(500);
 /// A flush that takes longer counts as a disk without room.
 pub(super) const FLUSH_STALL: Duration = Duration::from_millis(150);
@@ -52,9 +54,11 @@ pub struct Settings {
 pub struct Limits {
     /// Log kept in memory though no follower needs it, for whoever is behind after an election.
     pub log_tail_bytes: u64,
-    /// Log kept in memory for a follower that is away. It is eight times this for one that is catching up.
+    /// Log kept in memory for a follower that is away. It is eight times this for one that is
+    /// catching up.
     pub log_for_absent_bytes: u64,
-    /// The log on disk is replaced by a snapshot once it exceeds both this and half of the snapshot.
+    /// The log on disk is replaced by a snapshot once it exceeds both this and half of the
+    /// snapshot.
     pub log_on_disk_bytes: u64,
     /// Clients that have written in the last few seconds. Further ones are refused.
     pub clients: usize,

@@ -13,7 +13,8 @@ pub struct Status {
     pub leads: bool,
     /// What its disk is known to be.
     pub disk: Disk,
-    /// The term of its last entry. With `last_index`, it tells an operator which log is the most advanced.
+    /// The term of its last entry. With `last_index`, it tells an operator which log is the most
+    /// advanced.
     pub last_term: u64,
     /// The index of its last entry.
     pub last_index: u64,
@@ -44,9 +45,11 @@ pub enum Problem {
     CatchingUp,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
     WaitingFor(Vec<usize>),
-    /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map is confirmed.
+    /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map
+    /// is confirmed.
     WaitingForMap,
-    /// The disks of the replicas of these ranks are empty, damaged or old, so saved writes may be gone.
+    /// The disks of the replicas of these ranks are empty, damaged or old, so saved writes may be
+    /// gone.
     DisksLost(Vec<usize>),
     /// Writes are refused, because too many disks are full or hang.
     DiskFull,

@@ -1,7 +1,8 @@
 //! Snapshots for replicas that are too far behind for the log.
 //!
-//! The leader sends one chunk at a time from a frozen copy of its state. The follower builds the state in memory, has
-//! it written to disk, and only then tells the library, so a flush of the shared log never waits for a snapshot.
+//! The leader sends one chunk at a time from a frozen copy of its state. The follower builds the
+//! state in memory, has it written to disk, and only then tells the library, so a flush of the
+//! shared log never waits for a snapshot.
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use crate::{Snapshot, SnapshotReader, Time};
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 const ABANDON_AFTER: Duration = Duration::from_secs(2);
 
+/// A snapshot that the leader is sending to one peer.
 pub(super) struct Outgoing {
     chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
     current: Chunk,
@@ -41,6 +43,7 @@ enum Stage {
     Done,
 }
 
+/// How many snapshots it has begun to send, and the one that it is receiving.
 #[derive(Default)]
 pub(super) struct Transfers {
     started: u64,

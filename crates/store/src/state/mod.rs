@@ -27,6 +27,7 @@ pub(crate) struct Command {
     pub(crate) action: Action,
 }
 
+/// What an entry does.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Action {
     /// Only moves the log time on.
@@ -61,6 +62,7 @@ pub(crate) struct Summary {
     flush_ms: u64,
 }
 
+/// The same on every replica that has applied the same entries.
 #[derive(Clone)]
 pub(crate) struct State {
     pub(crate) summary: Summary,

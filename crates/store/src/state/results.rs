@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Reply;
 
+/// One client's last request, kept so that a retry gets the same replies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub(crate) client: u128,
@@ -14,6 +15,7 @@ pub(crate) struct Record {
     pub(crate) replies: Vec<Reply>,
 }
 
+/// Each record is kept until its request has expired, and so can no longer run.
 #[derive(Clone, Default)]
 pub(crate) struct Results {
     by_client: BTreeMap<u128, Record>,

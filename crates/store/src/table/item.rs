@@ -6,9 +6,11 @@ use triomphe::ThinArc;
 /// The expiry of an item that has none.
 pub(crate) const NEVER_MS: u64 = u64::MAX;
 
-/// What an item costs beyond its key and value: this header, the allocator's, and a share of the trie.
+/// What an item costs beyond its key and value: this header, the allocator's, and a share of the
+/// trie.
 const OVERHEAD_BYTES: u64 = 80;
 
+/// All of an item but its key and its value.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub(crate) cas: u64,

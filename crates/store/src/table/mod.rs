@@ -29,11 +29,13 @@ pub struct Table {
     keys: u64,
 }
 
-/// Makes the table that a shard starts with. Every replica must put in the same keys and values, at every start.
+/// Makes the table that a shard starts with. Every replica must put in the same keys and values, at
+/// every start.
 pub struct TableBuilder(Preloaded);
 
 impl TableBuilder {
-    /// `seed` should be random, so that clients cannot choose keys that collide. Replicas need not agree on it.
+    /// `seed` should be random, so that clients cannot choose keys that collide. Replicas need not
+    /// agree on it.
     pub fn new(seed: u64) -> Self {
         Self(Preloaded::new(seed))
     }
@@ -90,7 +92,8 @@ impl Table {
         self.keys = 0;
     }
 
-    /// Frees up to `items_max` expired items. Readers cannot tell which, so replicas need not agree.
+    /// Frees up to `items_max` expired items. Readers cannot tell which, so replicas need not
+    /// agree.
     pub(crate) fn sweep(&mut self, time_ms: u64, items_max: usize) {
         for _ in 0..items_max {
             let Some(item) = self.changes.find_expired(time_ms).cloned() else { return };

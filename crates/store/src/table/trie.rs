@@ -1,7 +1,8 @@
 //! A copy-on-write hash trie.
 //!
-//! A clone is one pointer and never changes, so readers and snapshots need no lock. A change copies only the nodes on
-//! its path that a clone still shares. The trie grows a leaf at a time, so there is never a pause to rehash.
+//! A clone is one pointer and never changes, so readers and snapshots need no lock. A change copies
+//! only the nodes on its path that a clone still shares. The trie grows a leaf at a time, so there
+//! is never a pause to rehash.
 
 use std::sync::Arc;
 
@@ -11,7 +12,8 @@ use super::item::{Item, NEVER_MS};
 
 const FAN_OUT_BITS: u32 = 3;
 const FAN_OUT: usize = 1 << FAN_OUT_BITS;
-/// Larger leaves cost less memory a key, and more time to copy. This makes one as large as a branch.
+/// Larger leaves cost less memory a key, and more time to copy. This makes one as large as a
+/// branch.
 const LEAF_ITEMS_MAX: usize = 40;
 /// The path takes the low bits of a hash, and a leaf's tags the high ones.
 const PATH_BITS: u32 = 54;
@@ -38,6 +40,7 @@ struct Leaf {
     items: Vec<Item>,
 }
 
+/// Items by their keys.
 #[derive(Clone)]
 pub(crate) struct Trie {
     root: Link,

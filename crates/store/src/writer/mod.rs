@@ -1,8 +1,8 @@
 //! A client's half of the write protocol, for one shard.
 //!
-//! One request is in flight at a time, and writes that arrive meanwhile go together in the next. A shard drops any
-//! request older than the last that it ran for the client, so a request that timed out lands before its successor,
-//! or never.
+//! One request is in flight at a time, and writes that arrive meanwhile go together in the next. A
+//! shard drops any request older than the last that it ran for the client, so a request that timed
+//! out lands before its successor, or never.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,10 +15,12 @@ const WAITING_MAX: usize = 1024;
 const REQUEST_BYTES_MAX: usize = 256 << 10;
 /// With less time left an attempt would most likely turn a clean `Busy` into a `Timeout`.
 const ATTEMPT_TIME_MIN: Duration = Duration::from_millis(2);
-/// Leaves time to find the new leader when the old one is dead. Large requests get longer, and so do later attempts.
+/// Leaves time to find the new leader when the old one is dead. Large requests get longer, and so
+/// do later attempts.
 const ATTEMPT_TIME: Duration = Duration::from_millis(12);
 const ATTEMPT_TIME_PER_KIB: Duration = Duration::from_micros(25);
-/// Enough to be redirected and to learn the log time. Later attempts wait for an election, so they pause first.
+/// Enough to be redirected and to learn the log time. Later attempts wait for an election, so they
+/// pause first.
 const ATTEMPTS_WITHOUT_PAUSE: u32 = 4;
 /// A probe is answered without a flush, and giving up on it costs nothing.
 const PROBE_TIME: Duration = Duration::from_millis(5);
@@ -95,7 +97,8 @@ struct Flight<Tag> {
     sent_at: Time,
 }
 
-/// Orders, retries and ends one client's writes to one shard. `Tag` is how the caller tells its writes apart.
+/// Orders, retries and ends one client's writes to one shard. `Tag` is how the caller tells its
+/// writes apart.
 #[derive(Debug)]
 pub struct Writer<Tag> {
     client: u128,
@@ -133,7 +136,8 @@ impl<Tag> Writer<Tag> {
         self.waiting.len() >= WAITING_MAX
     }
 
-    /// Queues a checked write behind the earlier ones. Deadlines must not fall from one write to the next.
+    /// Queues a checked write behind the earlier ones. Deadlines must not fall from one write to
+    /// the next.
     pub fn push(&mut self, write: Write, deadline: Time, tag: Tag) {
         if !self.is_full() {
             self.waiting.push_back((write, deadline, tag));
@@ -201,7 +205,8 @@ impl<Tag> Writer<Tag> {
         self.phase = Phase::Ready;
     }
 
-    /// Takes the end of the attempt last sent. The transport's own definite refusal is `NotLeader(None)`.
+    /// Takes the end of the attempt last sent. The transport's own definite refusal is
+    /// `NotLeader(None)`.
     pub fn handle_answer(&mut self, answer: Answer) {
         let replicas = self.replicas;
         self.handle_answer_choosing(answer, |replica| (replica + 1) % replicas);

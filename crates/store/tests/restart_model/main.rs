@@ -1,5 +1,5 @@
-//! Checks the rules for restarts and moves in every state that a small shard can reach, and shows that each weaker
-//! rule loses a write or elects two leaders.
+//! Checks the rules for restarts and moves in every state that a small shard can reach, and shows
+//! that each weaker rule loses a write or elects two leaders.
 //!
 //! The model is of the rule, not of the code: it has no snapshots, timers or unflushed writes.
 //! `tests/simulation` runs the code.
@@ -45,7 +45,8 @@ struct Bounds {
     delayed: usize,
 }
 
-/// All the bounds cannot be large at once, so they take turns. Every weaker rule fails within these.
+/// All the bounds cannot be large at once, so they take turns. Every weaker rule fails within
+/// these.
 const BOUNDS: [Bounds; 4] = [
     Bounds { terms: 2, entries: 2, restarts: 2, delayed: 0 },
     Bounds { terms: 2, entries: 2, restarts: 1, delayed: 1 },
@@ -59,7 +60,8 @@ const WIDE_BOUNDS: [Bounds; 3] = [
     Bounds { terms: 2, entries: 2, restarts: 3, delayed: 0 },
 ];
 
-/// Each with the rank that leaves. Rank 0 is the first leader, so it can leave only in a later term.
+/// Each with the rank that leaves. Rank 0 is the first leader, so it can leave only in a later
+/// term.
 const MOVE_BOUNDS: [(Bounds, u8); 3] = [
     (Bounds { terms: 2, entries: 2, restarts: 1, delayed: 0 }, 1),
     (Bounds { terms: 2, entries: 2, restarts: 1, delayed: 0 }, 0),

@@ -23,8 +23,8 @@ pub(crate) struct State {
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Action {
-    /// With `entries` of its log, and no later term or vote than those imply; or else with all its disk.
-    /// A bad disk also has the first roster.
+    /// With `entries` of its log, and no later term or vote than those imply; or else with all its
+    /// disk. A bad disk also has the first roster.
     Restart {
         rank: u8,
         entries: Option<u8>,
@@ -87,7 +87,8 @@ impl Shard {
         if !replica.lists(rank) {
             return;
         }
-        // The code reforms only when it must. The model may at any time, which asks more of the rule.
+        // The code reforms only when it must. The model may at any time, which asks more of the
+        // rule.
         for term in replica.term + 1..=self.bounds.terms {
             actions.push(Action::Campaign { rank, term, reform: true });
             if replica.trusted && term == replica.term + 1 {
@@ -261,7 +262,8 @@ impl Model for Shard {
                 _ => {}
             },
         }
-        // One that can no longer have any effect is as good as lost, and another may take its place.
+        // One that can no longer have any effect is as good as lost, and another may take its
+        // place.
         let replicas = &state.replicas;
         state.delayed.retain(|message| replicas[usize::from(message.to.0)].could_use(message));
         (state != *before).then_some(state)

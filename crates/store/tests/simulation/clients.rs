@@ -1,6 +1,7 @@
 //! Clients that check the promises as they go.
 //!
-//! Every write appends its own number to a key, so a value shows exactly which writes ran, and in what order.
+//! Every write appends its own number to a key, so a value shows exactly which writes ran, and in
+//! what order.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

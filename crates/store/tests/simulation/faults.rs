@@ -65,8 +65,9 @@ pub(crate) fn heal(world: &mut World) {
     (0..world.servers.len()).for_each(|rank| world.start(rank));
 }
 
-/// A damaged disk in a shard that never formed looks just like the loss of all three, so the shard rightly stops.
-/// The replicas may take a moment to agree on that, so the operator looks more than once.
+/// A damaged disk in a shard that never formed looks just like the loss of all three, so the shard
+/// rightly stops. The replicas may take a moment to agree on that, so the operator looks more than
+/// once.
 pub(crate) fn operate_if_never_formed(world: &mut World) {
     let is_stopped = |status: &Status| matches!(status.problem, Some(Problem::DisksLost(_)));
     for _ in 0..10 {

@@ -1,4 +1,5 @@
-//! A shard's former servers, all of which may forget. The other simulations allow one bad disk among all servers.
+//! A shard's former servers, all of which may forget. The other simulations allow one bad disk
+//! among all servers.
 
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use crate::disk::Disk;
 use crate::moves::Mover;
 use crate::world::World;
 
-/// Moves the shard off its founders, and then lets them restart at random with their first map. Says whether they
-/// made a second shard.
+/// Moves the shard off its founders, and then lets them restart at random with their first map.
+/// Says whether they made a second shard.
 fn haunts(seed: u64, doubts: bool) -> bool {
     let mut world = World::new(seed, 3);
     let (first_map, mut mover) = (world.servers[0].map, Mover::new(&world));

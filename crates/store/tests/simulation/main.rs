@@ -1,7 +1,7 @@
 //! Real replicas and writers on a simulated network, clock and disk, held against the promises.
 //!
-//! `ONCUE_SEEDS=17..18 cargo test -p oncue-store --test simulation random_faults` replays a failure, and a longer range
-//! searches further.
+//! `ONCUE_SEEDS=17..18 cargo test -p oncue-store --test simulation random_faults` replays a
+//! failure, and a longer range searches further.
 
 mod clients;
 mod disk;

@@ -1,7 +1,8 @@
 //! Ranks move from server to server while everything else goes wrong.
 //!
-//! The map here is as unhelpful as it may be. Servers hear of it late, never, or go back to an old one when they
-//! start; moves are called off at any moment; and replaced servers stay around with their disks and their old maps.
+//! The map here is as unhelpful as it may be. Servers hear of it late, never, or go back to an old
+//! one when they start; moves are called off at any moment; and replaced servers stay around with
+//! their disks and their old maps.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +20,8 @@ const RUNNING_MAX: usize = 6;
 pub(crate) struct Mover {
     /// Every version of the map.
     maps: Vec<Map>,
-    /// The server whose disk was harmed, until it has caught up or is ruled out. A newcomer's is not one.
+    /// The server whose disk was harmed, until it has caught up or is ruled out. A newcomer's is
+    /// not one.
     bad_disk: Option<usize>,
     backups: BTreeMap<usize, Vec<Disk>>,
     pub(crate) made: u64,
@@ -155,8 +157,9 @@ impl Mover {
     }
 }
 
-/// A newcomer cannot tell that its disk was always empty, so one lost disk beside it stops the shard. The operator
-/// then trusts the most advanced log, and the checks that follow demand that this loses nothing.
+/// A newcomer cannot tell that its disk was always empty, so one lost disk beside it stops the
+/// shard. The operator then trusts the most advanced log, and the checks that follow demand that
+/// this loses nothing.
 fn operate_if_stopped(world: &mut World) {
     let stopped = |index| {
         let status = world.status(index)?;
@@ -246,7 +249,8 @@ fn a_move_waits_for_its_newcomer_and_can_be_called_off() {
     world.check();
 }
 
-/// At first the move is in the leader's log and cannot be committed. Later the newcomer is not yet trusted.
+/// At first the move is in the leader's log and cannot be committed. Later the newcomer is not yet
+/// trusted.
 #[test]
 fn trusting_the_longest_log_gets_past_a_stayer_that_dies_at_any_moment_of_a_move() {
     let mut stops = 0;

@@ -36,7 +36,8 @@ pub(crate) struct Network {
     pub(crate) harm: f64,
     /// By sender, then receiver.
     pub(crate) cut: [[bool; 4]; 4],
-    /// Pairs of servers, whatever their ranks, between which envelopes are lost. The sender is first.
+    /// Pairs of servers, whatever their ranks, between which envelopes are lost. The sender is
+    /// first.
     pub(crate) severed: BTreeSet<(usize, usize)>,
     pub(crate) sent: u64,
     in_flight: BTreeMap<(Time, u64), (usize, Packet)>,

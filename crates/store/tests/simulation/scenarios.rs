@@ -122,7 +122,8 @@ fn two_empty_disks_wait_for_an_operator() {
     world.check();
 }
 
-/// The third was away for the last writes, and then lost its memory too. All that is left is on its disk.
+/// The third was away for the last writes, and then lost its memory too. All that is left is on its
+/// disk.
 #[test]
 fn two_bad_disks_wait_for_an_operator_if_the_third_remembers_more_of_them() {
     for (seed, is_one_empty) in (0..12).zip([false, true].into_iter().cycle()) {
@@ -177,7 +178,8 @@ fn a_replica_that_was_away_during_the_choice_gives_up_its_own_history() {
         world.start(1);
         world.run_ms(500);
         assert_eq!(trust(&mut world, 2), Ok(()));
-        // Saved writes are lost, as the operator was warned. Check only what is written from here on.
+        // Saved writes are lost, as the operator was warned. Check only what is written from here
+        // on.
         world.clients = Clients::new(3, &mut world.random);
         world.clients.writing = false;
         world.run_until("two are ready", |world| {

@@ -107,7 +107,8 @@ impl Server {
         self.process.iter_mut().for_each(|process| process.inbox.push_back(packet.clone()));
     }
 
-    /// The view that a read would be answered from. A paused server answers too: that only makes it staler.
+    /// The view that a read would be answered from. A paused server answers too: that only makes it
+    /// staler.
     pub(crate) fn readable_view(&self, now: Time) -> Option<View> {
         let replica = &self.process.as_ref()?.replica;
         replica.view().filter(|_| now + self.clock_offset < replica.readable_until())

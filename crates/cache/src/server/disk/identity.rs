@@ -16,6 +16,7 @@ pub(super) fn check_format(saved: Option<&[u8]>, folder: &Path) -> Result<(), Er
     if format == FORMAT { Ok(()) } else { Err(other_format(folder, format)) }
 }
 
+/// The server and the replicas that a folder was last used for. It is kept in the log.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Identity {
     /// First in every format. It speaks for a folder whose stamp is missing or damaged.

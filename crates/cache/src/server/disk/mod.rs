@@ -45,6 +45,7 @@ pub(super) struct Change {
     departures: Vec<u64>,
 }
 
+/// An open data folder. No other process can open it meanwhile.
 pub(super) struct Disk {
     pub(super) log: Log,
     folder: PathBuf,
@@ -56,6 +57,7 @@ pub(super) struct Disk {
 }
 
 impl Disk {
+    /// Makes it if need be, and checks the log. Each shard's data is read by [`Disk::recover`].
     pub(super) fn open(config: &ServerConfig) -> Result<Self, Error> {
         let folder = config.data_dir.clone();
         fs::create_dir_all(folder.join("snapshots")).map_err(Error::at(&folder))?;
@@ -117,7 +119,8 @@ impl Disk {
         Ok(())
     }
 
-    /// No departing replica may be running. A crash between two steps leaves the rest for the next start.
+    /// No departing replica may be running. A crash between two steps leaves the rest for the next
+    /// start.
     pub(super) fn carry_out(&self, change: Change) -> Result<(), Error> {
         for shard_id in change.departures {
             let path = self.snapshot_path(shard_id);

@@ -20,7 +20,8 @@ pub(super) const FORMAT: u32 = 4;
 pub(super) fn other_format(what: &Path, format: u32) -> Error {
     Error::Invalid(format!(
         "{} is in disk format {format}, and this release reads only format {FORMAT}; run the \
-         release that wrote it, or give this server an empty folder to fill from the other replicas",
+         release that wrote it, or give this server an empty folder to fill from the other \
+         replicas",
         what.display()
     ))
 }

@@ -13,6 +13,7 @@ static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
 
 type Plain = <DefaultFileSystem as FileSystem>::Writer;
 
+/// The library's own file system, but for its writer.
 pub(super) struct ZeroingFileSystem;
 
 pub(super) struct ZeroingWriter {

@@ -34,7 +34,8 @@ fn restart_founders(trial: &mut Trial, disk: DiskState) {
     }
 }
 
-/// While the true holders are frozen, a client with the first map reaches only the founders, so whatever it is told comes from a ghost.
+/// While the true holders are frozen, a client with the first map reaches only the founders, so
+/// whatever it is told comes from a ghost.
 fn assert_no_ghost(trial: &mut Trial, writes: usize) {
     trial.cluster.await_status("the founders are up", &FOUNDERS, |replicas| {
         replicas.len() == SHARDS * SERVERS
@@ -78,7 +79,8 @@ fn former_servers_make_no_second_shard_while_etcd_is_down() {
     trial.cluster.etcd().kill();
     let holders = trial.cluster.holders();
     for disk in [Empty, Old] {
-        // With no witness, and for longer than a roll call, so that only the wait for etcd holds them.
+        // With no witness, and for longer than a roll call, so that only the wait for etcd holds
+        // them.
         holders.iter().for_each(|&server| trial.cluster.nodes.process(server).pause());
         restart_founders(&mut trial, disk);
         let started = std::time::Instant::now();
@@ -137,7 +139,8 @@ fn former_servers_do_not_fill_an_empty_etcd_with_their_old_map() {
     finish(trial);
 }
 
-/// Their file is from before etcd, and from before the other servers were added. So they can ask nobody.
+/// Their file is from before etcd, and from before the other servers were added. So they can ask
+/// nobody.
 #[test]
 fn former_servers_that_believe_an_old_file_are_told_by_the_stewards() {
     let Some(mut trial) = leave_founders(Home::Etcd) else { return };

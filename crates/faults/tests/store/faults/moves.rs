@@ -182,8 +182,8 @@ fn a_move_whose_newcomer_never_comes_is_rolled_back() {
     trial.finish();
 }
 
-/// Does as `docs/fleet.md` says for each shard that has stopped: trusts its longest log. Returns how
-/// many it trusted, or `None` if none has stopped.
+/// Does as `docs/fleet.md` says for each shard that has stopped: trusts its longest log. Returns
+/// how many it trusted, or `None` if none has stopped.
 fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
     trust_stopped_with(cluster, dead, admin::trust)
 }
@@ -210,7 +210,8 @@ pub(super) fn trust_stopped_with(
     stopped.map(trust).reduce(|sum, more| sum + more)
 }
 
-/// The one interruption that needs an operator. No saved write is lost, but no replica can know that.
+/// The one interruption that needs an operator. No saved write is lost, but no replica can know
+/// that.
 #[test]
 fn a_stayer_that_dies_before_the_newcomer_is_filled_stops_the_shard_and_loses_nothing() {
     let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
@@ -252,7 +253,8 @@ fn a_newcomer_that_dies_for_good_is_given_up_and_the_leaver_takes_its_place_agai
     trial.finish();
 }
 
-/// No replica that saw the first writes is left. Then one of them comes back, as if nothing had happened.
+/// No replica that saw the first writes is left. Then one of them comes back, as if nothing had
+/// happened.
 #[test]
 fn all_the_first_servers_die_for_good_one_by_one_and_are_copied_again_unasked() {
     let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
@@ -272,7 +274,8 @@ fn all_the_first_servers_die_for_good_one_by_one_and_are_copied_again_unasked() 
     trial.finish();
 }
 
-/// Sends one request to its shard's leader until that has saved it, as a client whose replies are lost does.
+/// Sends one request to its shard's leader until that has saved it, as a client whose replies are
+/// lost does.
 fn send(cluster: &Cluster, shard: usize, request: &WriteRequest) -> Vec<Reply> {
     let (cache, client) = (&cluster.map.caches[0], cluster.host.client());
     let leader = cluster.address(number(&cluster.map.servers[cache.shards[shard][0]]));
@@ -289,7 +292,8 @@ fn send(cluster: &Cluster, shard: usize, request: &WriteRequest) -> Vec<Reply> {
     replies
 }
 
-/// A real request expires after three seconds, which a test cannot count on. So this one never does.
+/// A real request expires after three seconds, which a test cannot count on. So this one never
+/// does.
 #[test]
 fn a_retry_gets_its_first_result_from_servers_that_never_saw_the_write() {
     let Some(mut trial) = Trial::start_fleet(Home::File, false) else { return };

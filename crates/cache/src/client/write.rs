@@ -18,7 +18,8 @@ pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 /// An attempt that did not reach the replica's log.
 const UNDELIVERED: Answer = Answer::Refused(Refusal::NotLeader(None));
 
-pub(super) struct Lane {
+/// The [`Writer`] decides under a lock. This then sends, pauses or ends writes without it.
+pub(super) struct ShardWriter {
     routes: Arc<Routes>,
     shard: usize,
     writer: Mutex<Writer<Done>>,
@@ -38,7 +39,7 @@ enum Next {
     Wait,
 }
 
-impl Lane {
+impl ShardWriter {
     pub(super) fn new(routes: Arc<Routes>, shard: usize) -> Arc<Self> {
         let writer = Mutex::new(Writer::new(rand::random(), routes.place(shard).replicas));
         Arc::new(Self { routes, shard, writer })
@@ -55,8 +56,8 @@ impl Lane {
         match next {
             Next::Send { rank, request, deadline } => self.send(rank, request, deadline),
             Next::Pause => {
-                let lane = Arc::clone(self);
-                pause::then(move || lane.handle(Input::Resume));
+                let this = Arc::clone(self);
+                pause::then(move || this.handle(Input::Resume));
             }
             Next::Wait => {}
         }
@@ -112,25 +113,25 @@ impl Lane {
         let header = Addressed { shard_id, staged: (rand::random::<u64>() | 1).into() };
         let (start, end) = request.split_at(PART_BYTES_MAX);
         let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
-        let (lane, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
+        let (this, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
         self.routes.attempt(
             (self.shard, rank),
             (stage, end),
             deadline,
             move |outcome| match outcome {
-                Outcome::Response(Ok(_)) => lane.send_write(rank, start, deadline),
-                Outcome::Response(Err(error)) => lane.handle(Input::Error(error)),
-                Outcome::Busy | Outcome::Timeout => lane.handle(Input::Answer(UNDELIVERED)),
+                Outcome::Response(Ok(_)) => this.send_write(rank, start, deadline),
+                Outcome::Response(Err(error)) => this.handle(Input::Error(error)),
+                Outcome::Busy | Outcome::Timeout => this.handle(Input::Answer(UNDELIVERED)),
             },
         );
     }
 
     fn send_write(self: &Arc<Self>, rank: usize, payload: Buffer, deadline: Time) {
-        let (lane, write) = (Arc::clone(self), self.routes.cache.methods.write);
+        let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
-            lane.handle(match outcome {
+            this.handle(match outcome {
                 Outcome::Response(Ok(bytes)) => {
-                    Input::Answer(lane.routes.place(lane.shard).read_answer(&bytes))
+                    Input::Answer(this.routes.place(this.shard).read_answer(&bytes))
                 }
                 Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
                     Input::Error(error)
