@@ -1,5 +1,6 @@
 //! The core crates take the time and an input and give back outputs, so that one seed replays any
-//! run of them. One test keeps out whatever would break that. Another keeps `unsafe` in its place.
+//! run of them. One test keeps out whatever would break that. Another keeps `unsafe` in its place,
+//! and a third keeps comments within the margin.
 
 mod tree;
 
@@ -132,4 +133,22 @@ fn unsafe_code_stays_in_a_few_small_modules() {
     }
     found.sort();
     assert_eq!(found, UNSAFE_MODULES, "move the code, or list it in order, with its reason");
+}
+
+/// `rustfmt` holds code to this, but leaves comments alone.
+const COLUMNS_MAX: usize = 100;
+
+#[test]
+fn comments_stay_within_the_margin() {
+    let mut report = String::new();
+    for folder in ["crates", "examples", "fuzz", "peers", "xtask"] {
+        for file in files(&root().join(folder), "rs") {
+            for (number, line) in (1..).zip(fs::read_to_string(&file).unwrap().lines()) {
+                if line.trim_start().starts_with("//") && line.chars().count() > COLUMNS_MAX {
+                    report += &format!("{}:{number}\n", file.display());
+                }
+            }
+        }
+    }
+    assert!(report.is_empty(), "wrap these comments at {COLUMNS_MAX} columns:\n{report}");
 }

@@ -72,7 +72,8 @@ impl ComputeRequest {
         Pattern { seed: xxh3_64(target), bytes: self.response_bytes as usize }
     }
 
-    /// The work in nanoseconds that `request` asks for, and its answer, which depends on every byte.
+    /// The work in nanoseconds that `request` asks for, and its answer, which depends on every
+    /// byte.
     pub fn answer(request: &[u8]) -> Option<(u32, Pattern)> {
         let (work_ns, rest) = request.split_first_chunk()?;
         let bytes = u32::from_le_bytes(*rest.first_chunk()?) as usize;

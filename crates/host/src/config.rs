@@ -21,7 +21,8 @@ pub enum Cores {
 }
 
 impl Cores {
-    /// Pins a thread to every CPU that this process may use, [within its cgroup](Self::within_cgroup).
+    /// Pins a thread to every CPU that this process may use, [within its
+    /// cgroup](Self::within_cgroup).
     pub fn all() -> Self {
         Self::Pinned(os::allowed_cpus()).within_cgroup()
     }

@@ -1,8 +1,8 @@
 //! Pinned threads, UDP sockets and the kernel's signals for oncue.
 //!
-//! A host has one thread for each core, and as many *lanes*: a socket with its own caller,
-//! server and queue. A core looks after its own lane first, but nothing is its alone. Any core takes over a
-//! lane that has been left for a moment, and any core runs any queued request.
+//! A host has one thread for each core, and as many *lanes*: a socket with its own caller, server
+//! and queue. A core looks after its own lane first, but nothing is its alone. Any core takes over
+//! a lane that has been left for a moment, and any core runs any queued request.
 //!
 //! Two rules keep one stalled core from stalling the others. No lock is held across a system
 //! call, a handler or a callback. And no core waits for a lock: it leaves a message instead.

@@ -1,4 +1,5 @@
-//! What it costs to seal and to open one datagram: `cargo run --release -p oncue-proto --example seal_cost`.
+//! What it costs to seal and to open one datagram:
+//! `cargo run --release -p oncue-proto --example seal_cost`.
 
 use std::hint::black_box;
 use std::sync::Arc;

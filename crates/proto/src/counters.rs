@@ -43,7 +43,8 @@ macro_rules! with_counters {
             refused_whole,
             /// Reads refused because their responses would have waited long for the outgoing link.
             refused_responses,
-            /// Requests, calls and sessions turned away because a table, or their peer's share of it, was full.
+            /// Requests, calls and sessions turned away because a table, or their peer's share of
+            /// it, was full.
             turned_away,
             /// Requests refused because their peer keeps sending nothing for its grants.
             refused_on_probation,
@@ -57,7 +58,8 @@ macro_rules! with_counters {
             mail_dropped,
             /// Resets and refusals left unsent because too many were waiting.
             unanswered,
-            /// Calls refused by their own caller, because their servers have been overloaded for a while.
+            /// Calls refused by their own caller, because their servers have been overloaded for a
+            /// while.
             shed,
             /// Calls that waited at their caller until its port had room for their responses.
             held,

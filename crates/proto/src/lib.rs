@@ -48,7 +48,8 @@ pub struct Arrival {
 /// Any input can change [`due_at`](Machine::due_at). Whenever that time has come, call
 /// [`handle_timers`](Machine::handle_timers) and then [`poll_transmit`](Machine::poll_transmit).
 pub trait Machine {
-    /// Takes one datagram that [`Keys::open`] has passed. Anything malformed or unexpected is counted and ignored.
+    /// Takes one datagram that [`Keys::open`] has passed. Anything malformed or unexpected is
+    /// counted and ignored.
     fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]);
 
     /// Does whatever has fallen due.

@@ -15,6 +15,7 @@ const TRUSTED_NS: u64 = 400_000;
 const FIRST_RUNS: u32 = 256;
 const SAMPLE_EVERY_NS: u64 = 1 << 18;
 
+/// A moving mean, which all cores share.
 pub(crate) struct Cost {
     mean_ns: AtomicU64,
     first_runs: AtomicU32,

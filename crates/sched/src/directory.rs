@@ -23,6 +23,7 @@ struct Open {
     first_method: usize,
 }
 
+/// Linked services' methods are known. An attached service is *open*: any method is let in.
 pub(crate) struct Directory {
     entries: Vec<Entry>,
     /// In the order of their hashes.

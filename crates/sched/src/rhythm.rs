@@ -22,7 +22,8 @@ pub const BUSY_WATCH: Watch =
     Watch { every: Duration::from_micros(100), left_for: Duration::from_micros(200) };
 
 /// The order in which a core looks at the lanes besides its `home`. It stands in at one a turn, and
-/// goes on after the `last`, or with many cores gone those late in the order would never be reached.
+/// goes on after the `last`, or with many cores gone those late in the order would never be
+/// reached.
 pub fn other_lanes(home: usize, last: usize, lanes: usize) -> impl Iterator<Item = usize> {
     (last + 1..lanes).chain(0..=last).filter(move |&lane| lane != home)
 }

@@ -20,7 +20,8 @@ pub trait PeerClient: Send + Sync {
     /// ticket, at the latest when the call's deadline passes.
     fn send(&self, sender: usize, service: usize, request: Request, ticket: Ticket);
 
-    /// Takes in whatever has arrived. Each core calls this all the time. Returns whether anything had.
+    /// Takes in whatever has arrived. Each core calls this all the time. Returns whether anything
+    /// had.
     fn poll(&self, core: usize) -> bool;
 }
 

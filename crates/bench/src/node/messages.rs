@@ -1,4 +1,5 @@
-//! What a run and its nodes say to each other: one line of JSON each, on the node's standard streams.
+//! What a run and its nodes say to each other: one line of JSON each, on the node's standard
+//! streams.
 
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
@@ -66,12 +67,14 @@ pub(crate) struct Policies {
     pub(crate) interface: Option<String>,
 }
 
+/// The CPUs that a node is pinned to, or how many threads it has that float.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum CoreSpec {
     Pinned(Vec<usize>),
     Floating(usize),
 }
 
+/// What a node that holds replicas is told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ServerSpec {
     pub(crate) index: usize,
@@ -81,6 +84,7 @@ pub(crate) struct ServerSpec {
     pub(crate) only_service: Option<usize>,
 }
 
+/// What a node that makes calls is told.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BuilderSpec {
     /// Its place among the run's builder `processes`.

@@ -9,8 +9,8 @@ use crate::workload::Workload;
 /// Builders that are busier than this start calls late, whatever the server does.
 const BUILDER_CPU_MAX: f64 = 0.85;
 
-/// Searches over the page rate, with one call of `measure` for each try. Reports the last run that held,
-/// or if none did, the last run.
+/// Searches over the page rate, with one call of `measure` for each try. Reports the last run that
+/// held, or if none did, the last run.
 pub fn find_capacity(
     workload: &Workload,
     measure: impl Fn(&Workload, Observer) -> Result<Report>,

@@ -1,7 +1,7 @@
 //! Notices when what a core sends stays in the kernel's queue.
 //!
-//! The protocol reckons that queue from the link's speed. This is for when the link is slower.
-//! It suits the direct path only: a UDP socket also holds whatever waits for a dead neighbour's ARP.
+//! The protocol reckons that queue from the link's speed. This is for when the link is slower. It
+//! suits the direct path only: a UDP socket also holds whatever waits for a dead neighbour's ARP.
 
 use std::time::Duration;
 

@@ -9,6 +9,7 @@ use super::Core;
 use super::meter::Spent;
 use crate::lane::Work;
 
+/// What a core does next: returns to that service's handler, or runs what it took from a queue.
 pub(super) enum Pick {
     Guest(usize),
     Queued(Option<Work>),

@@ -12,6 +12,7 @@ use crate::stats::CoreFigures;
 /// Nothing that a core does outside a handler takes this long, unless it was not running.
 const STALL: Duration = Duration::from_millis(1);
 
+/// What a stretch of a core's time went on.
 #[derive(Clone, Copy)]
 pub(super) enum Spent {
     Handlers,
@@ -22,6 +23,7 @@ pub(super) enum Spent {
     Polling,
 }
 
+/// One core's stopwatch. It also serves as the core's clock, which is read only at each lap.
 pub(super) struct Meter<'a> {
     figures: &'a CoreFigures,
     presence: &'a Presence,

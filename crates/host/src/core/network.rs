@@ -15,6 +15,7 @@ use crate::os;
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
+/// Buffers and timers that a core keeps between its turns at the lanes.
 pub(super) struct Network {
     jobs: Vec<Job>,
     endings: Vec<(Completion, Ending)>,

@@ -34,6 +34,7 @@ struct Desk {
     counted_calls: u64,
 }
 
+/// When the next look is due, and what is kept from one to the next.
 pub(super) struct Review {
     due_at_ns: CachePadded<AtomicU64>,
     loaded_until_ns: CachePadded<AtomicU64>,

@@ -43,6 +43,7 @@ thread_local! {
     static FINISHED: Cell<Option<Finished>> = const { Cell::new(None) };
 }
 
+/// A handler's answer, and the request that it is for.
 pub(super) struct Finished {
     pub(super) lane: usize,
     pub(super) handle: RequestHandle,

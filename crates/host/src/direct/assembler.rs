@@ -7,6 +7,7 @@ use crate::os::bpf::Instruction;
 /// 0 takes results, 1 to 5 are arguments, 6 to 9 survive calls, and 10 is the top of the stack.
 pub(super) type Register = u8;
 
+/// The size of a load or a store, as its bits in the opcode.
 #[derive(Clone, Copy)]
 pub(super) enum Width {
     Word = 0x00,
@@ -15,6 +16,7 @@ pub(super) enum Width {
     Double = 0x18,
 }
 
+/// The opcodes of jumps that compare a register with a constant.
 #[derive(Clone, Copy)]
 pub(super) enum If {
     Always = 0x05,
@@ -29,6 +31,7 @@ pub(super) enum If {
     Below = 0xa5,
 }
 
+/// The opcodes of 64-bit arithmetic with a constant.
 #[derive(Clone, Copy)]
 pub(super) enum Operation {
     Add = 0x07,

@@ -41,6 +41,7 @@ const REREAD_ROUTES_EVERY: Duration = Duration::from_millis(250);
 const NEVER_WAKE: u32 = 1;
 const ALWAYS_WAKE: u32 = 2;
 
+/// A host's open direct path. Dropping it detaches the program.
 pub(crate) struct Direct {
     pub(crate) rings: Box<[Ring]>,
     interface: Interface,

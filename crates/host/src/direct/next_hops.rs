@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::interface::HardwareAddress;
 
+/// Where a route leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Way {
     /// The address is on our interface's own network.

@@ -14,6 +14,7 @@ use crate::stripes::{QUEUE_SPINS, lock_briefly};
 /// Admission keeps queues far shorter. This only bounds the harm of a bad prediction.
 const QUEUED_MAX: usize = 1 << 14;
 
+/// A request that has yet to start, or a waiting handler that has been woken.
 pub(crate) enum Work {
     Start { lane: usize, job: Job },
     Resume { task: Runnable, claim: Claim },

@@ -33,6 +33,7 @@ enum Mail<Input> {
     Input(Input),
 }
 
+/// The machine, behind a lock, and mail for what comes while that is taken.
 pub(crate) struct Station<M: Half> {
     machine: Mutex<M>,
     /// For whoever next holds the lock.

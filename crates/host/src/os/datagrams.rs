@@ -46,7 +46,8 @@ impl Inbox {
             header.msg_controllen = size_of::<Control>() as _;
         }
         let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
-        // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths it states.
+        // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths
+        // it states.
         let count = unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
         let Ok(count) = usize::try_from(count) else { return false };
         let (now, wall) = super::now_and_wall();

@@ -18,11 +18,13 @@ const DEFLECTIONS_MAX: u32 = 2;
 /// Time for the refusal of an announcement that was held for too long to come back.
 const HELD_SLACK: Duration = Duration::from_micros(200);
 
+/// `call` and `session` are slab keys, and `number` is its name on the wire.
 pub(super) struct Attempt {
     pub(super) call: usize,
     pub(super) replica: usize,
     pub(super) session: usize,
     pub(super) number: u64,
+    /// How many lanes past the route's own it reaches the server on.
     detour: u8,
     pub(super) kind: Kind,
 
@@ -38,6 +40,7 @@ pub(super) struct Attempt {
     pub(super) is_in_line: bool,
     pub(super) is_paced: bool,
 
+    /// How long it may make no progress before it is overdue.
     pub(super) patience: Duration,
     pub(super) progress_at: Time,
     pub(super) probe_at: Time,
@@ -72,7 +75,8 @@ impl<T> Caller<T> {
 
         let (prefix_bytes, mut first_grant) = unscheduled(&self.settings, now, call, route);
         if !session.is_bound() && !call.is_write {
-            // A server cannot tell a first contact from a recording of one, with any source address.
+            // A server cannot tell a first contact from a recording of one, with any source
+            // address.
             first_grant.bytes =
                 first_grant.bytes.min(prefix_budget(&self.settings, Duration::ZERO));
         }
@@ -80,7 +84,8 @@ impl<T> Caller<T> {
             origin.discount_first_grant(&mut first_grant);
         }
         let patience = origin.patience(call.method, call.deadline - now);
-        // A server may hold an announcement without a word, and then it is least in need of a hedge.
+        // A server may hold an announcement without a word, and then it is least in need of a
+        // hedge.
         let is_held = (prefix_bytes as usize) < call.payload.len();
         let held = (self.settings.core_wait_max.mul_f32(HELD_WAIT_SHARE) + HELD_SLACK)
             .min((call.deadline - now) / 8);

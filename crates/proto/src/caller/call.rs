@@ -25,6 +25,7 @@ const BUDGETED_ROUNDS: u32 = 2;
 
 const RETRY_AFTER_MIN: Duration = Duration::from_micros(50);
 
+/// A call that has not ended, and its attempts that are open.
 pub(super) struct OpenCall<T> {
     pub(super) call: Call,
     token: T,

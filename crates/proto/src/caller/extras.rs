@@ -1,4 +1,5 @@
-//! The budgets for what a call sends beyond its first attempt: retries, hedges, early probes and moves.
+//! The budgets for what a call sends beyond its first attempt: retries, hedges, early probes and
+//! moves.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicU32};
@@ -27,6 +28,7 @@ const SAVINGS_HALF_LIFE_US: f32 = 400_000.0;
 const DEBT_HALF_LIFE_US: f32 = 2_000_000.0;
 const FADE_EVERY_US: u32 = 50_000;
 
+/// The budget for retries, hedges and early probes of one method.
 #[derive(Default)]
 pub(super) struct Extras {
     /// Earned less spent.

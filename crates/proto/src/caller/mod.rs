@@ -1,9 +1,17 @@
 //! The half of a lane that makes calls.
 //!
 //! A *call* is what the user starts, and ends exactly once. It makes *attempts*, each to one
-//! incarnation of one server over a *session*. `call.rs` decides when to make another,
-//! `attempt.rs` opens and closes them, `receive.rs` and `transmit.rs` speak to the server, and
-//! `grant.rs` paces the responses.
+//! incarnation of one server over a *session*.
+//!
+//! | modules | their job |
+//! |---|---|
+//! | `call`, `attempt` | when to make another attempt; opening and closing one |
+//! | `session`, `receive`, `transmit` | speaking to one server |
+//! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
+//! | `pace` | pacing what goes out |
+//! | `replicas`, `route` | choosing a server, by what is known of each |
+//! | `extras`, `backoff`, `shedding`, `lag` | not making an overload worse |
+//! | `origin`, `table` | what all lanes share of budgets and estimates |
 
 mod attempt;
 mod backoff;

@@ -20,8 +20,8 @@ const FIRST_GRANT_BYTES_MIN: u32 = 512;
 const TRICKLE_SLOWDOWN: u32 = 4;
 const TRICKLE_BURST: Duration = Duration::from_micros(50);
 
-/// So many later attempts cost the budget as much as one first. Their own budgets keep them to about
-/// a third of all calls, so their responses still fit the port.
+/// So many later attempts cost the budget as much as one first. Their own budgets keep them to
+/// about a third of all calls, so their responses still fit the port.
 const LATER_ATTEMPTS_A_CHARGE: u32 = 4;
 
 /// The mean response is that of about this many.

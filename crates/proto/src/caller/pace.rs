@@ -1,9 +1,9 @@
 //! Granted bytes wait here for room on the outgoing link, and not in its queue.
 //!
-//! A hundred servers can grant a page's large requests at once. In the link's queue those would hold
-//! up every small request and grant behind them. Here the small go first, so that when pages overlap
-//! it is a few large calls that are late. Lanes share no line: the further a request is past its
-//! turn, the longer a queue it may join.
+//! A hundred servers can grant a page's large requests at once. In the link's queue those would
+//! hold up every small request and grant behind them. Here the small go first, so that when pages
+//! overlap it is a few large calls that are late. Lanes share no line: the further a request is
+//! past its turn, the longer a queue it may join.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

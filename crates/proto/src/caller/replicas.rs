@@ -67,7 +67,8 @@ impl Replicas {
         second.filter(|&second| start_us(second) < start_us(first)).unwrap_or(first)
     }
 
-    /// A place in `pool`. Strain is old news, so it only tilts the odds, and no crowd moves at once.
+    /// A place in `pool`. Strain is old news, so it only tilts the odds, and no crowd moves at
+    /// once.
     fn draw_by_weight(&self, now: Time, pool: &[usize], entropy: u16) -> usize {
         let weights: ArrayVec<_, REPLICAS_MAX> =
             pool.iter().map(|&replica| self.routes[replica].weight(now)).collect();

@@ -23,6 +23,7 @@ const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A cancellation only frees memory sooner, so more than fit in any datagram are dropped.
 const CANCELS_MAX: usize = 48;
 
+/// What passes between this lane and one incarnation of one server.
 pub(super) struct Session {
     /// The header of the next datagram. Its server is zero until the first answer names one.
     pub(super) header: Header,
@@ -56,6 +57,7 @@ impl Session {
     }
 }
 
+/// All of a lane's, by slab key.
 #[derive(Default)]
 pub(super) struct Sessions {
     slab: Slab<Session>,

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// Pressure builds while reported starts are over this share of the longest wait, and falls under it.
+/// Pressure builds while reported starts are over this share of the longest wait, and falls under
+/// it.
 const TARGET_WAIT_SHARE: f32 = 0.28;
 
 /// How fast it moves when starts are at zero or twice the target. A refusal pushes twice as hard.
@@ -38,8 +39,8 @@ const JOINS_FOR: Duration = Duration::from_millis(500);
 
 /// The highest pressure among an origin's methods.
 ///
-/// A page that has lost its calls to one overloaded method is not worth another's time. So all
-/// that are overloaded shed alike. The rest do not, or a flood would cost its neighbours their calls.
+/// A page that has lost its calls to one overloaded method is not worth another's time. So all that
+/// are overloaded shed alike. The rest do not, or a flood would cost its neighbours their calls.
 #[derive(Default)]
 pub(super) struct Overload(Stamped);
 

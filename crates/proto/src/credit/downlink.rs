@@ -82,8 +82,8 @@ impl Downlink {
         self.dropping_until_ns.store((now + DROP_MEMORY).as_nanos(), Relaxed);
     }
 
-    /// Tells the link that the kernel is slower to send than its speed says. Other traffic may share
-    /// it, or it may be short of packets a second.
+    /// Tells the link that the kernel is slower to send than its speed says. Other traffic may
+    /// share it, or it may be short of packets a second.
     pub fn note_send_backlog(&self, now: Time) {
         self.uplink.note_backlog(now);
     }

@@ -31,6 +31,7 @@ pub(crate) struct Candidate {
     pub(crate) whole_in: Duration,
 }
 
+/// Which requests are granted, and in what order. [`Grants`] names each.
 pub(crate) trait Policy {
     /// Whether senders wait for grants at all.
     fn is_scheduled(&self) -> bool {

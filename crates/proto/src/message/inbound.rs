@@ -20,6 +20,7 @@ pub(crate) enum Piece {
     Stray,
 }
 
+/// A message that is being put together from pieces, which may come in any order.
 pub(crate) struct Inbound {
     bytes: Buffer,
     size: u32,

@@ -7,6 +7,7 @@ use arrayvec::ArrayVec;
 use super::RESENDS_MAX;
 use crate::wire::Packer;
 
+/// Only offsets. The bytes stay with the call or the response.
 pub(crate) struct Outbound {
     size: u32,
     granted: u32,

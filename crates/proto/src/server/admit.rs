@@ -15,7 +15,8 @@ const REQUESTS_A_SESSION_MAX: usize = 1 << 14;
 const HELD_BYTES_MAX: usize = 128 << 20;
 const TURNED_AWAY_MAX: usize = 8;
 
-/// What a request takes on the link besides its prefix, between a datagram of its own and a shared one.
+/// What a request takes on the link besides its prefix, between a datagram of its own and a shared
+/// one.
 const SMALL_CALL_BYTES: usize = 150;
 
 /// Forgetting an attempt also shuts out older ones that have not arrived yet. They get this long.

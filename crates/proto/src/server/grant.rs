@@ -28,6 +28,7 @@ const LEASE_MIN: Duration = Duration::from_micros(500);
 /// New bytes renew a grant's lease this often at most, so that a trickle cannot keep its credit.
 const LEASES_A_GRANT_MAX: u32 = 8;
 
+/// The slab keys of the requests that wait for a grant. The policy ranks them afresh each time.
 pub(super) struct Line {
     keys: Vec<usize>,
     reconsider_at: Time,

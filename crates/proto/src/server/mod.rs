@@ -1,9 +1,17 @@
 //! The half of a lane that answers calls.
 //!
-//! A request moves through the stages in `request.rs`. `receive.rs` moves it on a caller's frames,
-//! `admit.rs` decides whether it may run, `grant.rs` when its bytes may come, `outflow.rs` when its
-//! response may leave, and `transmit.rs` says all that on the wire. The server never retransmits by itself: callers probe.
-//! `peers.rs` keeps any one caller from taking it all.
+//! The server never retransmits by itself: callers probe.
+//!
+//! | modules | their job |
+//! |---|---|
+//! | `request` | a request's stages, and what each holds |
+//! | `session`, `receive`, `transmit` | speaking to one caller |
+//! | `admit`, `floods` | whether a request may run |
+//! | `grant` | when its bytes may come |
+//! | `outflow` | when its response may leave |
+//! | `peers` | keeping any one caller from taking it all |
+//! | `workers` | what it asks of the host's scheduler, and hands to its cores |
+//! | `drain`, `tally` | stopping; counting |
 
 mod admit;
 mod drain;

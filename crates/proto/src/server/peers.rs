@@ -17,6 +17,7 @@ pub(super) fn is_within_share(held: usize, more: usize, (used, limit): (usize, u
     held + more <= limit.saturating_sub(used)
 }
 
+/// What all the sessions of one IP address hold between them.
 pub(super) struct Peer {
     address: IpAddr,
     pub(super) sessions: usize,

@@ -13,6 +13,7 @@ use crate::message::{Inbound, Outbound};
 use crate::wire::Reason;
 use crate::{Buffer, MESSAGE_BYTES_MAX, Status, Time};
 
+/// The record of one of a caller's attempts, from its announcement until it is forgotten.
 pub(super) struct Request {
     pub(super) session: usize,
     pub(super) attempt: u64,
@@ -46,6 +47,7 @@ pub(super) enum Stage {
     Refused(Reason),
 }
 
+/// A request that still lacks bytes.
 pub(super) struct Arriving {
     pub(super) inbound: Inbound,
     pub(super) target: Target,
@@ -66,6 +68,7 @@ pub(super) struct Arriving {
     pub(super) timed_grant: Option<Time>,
 }
 
+/// A response, and how much of it has been sent.
 pub(super) struct Answered {
     pub(super) status: Status,
     pub(super) body: Buffer,

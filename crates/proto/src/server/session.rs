@@ -27,6 +27,7 @@ const TRIM_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) type Path = (SocketAddr, Option<IpAddr>);
 
+/// What passes between this lane and one incarnation of one caller.
 pub(super) struct Session {
     /// The header of the next datagram to the caller.
     pub(super) header: Header,
@@ -55,6 +56,7 @@ impl Session {
     }
 }
 
+/// All of a lane's, by slab key.
 #[derive(Default)]
 pub(super) struct Sessions {
     slab: Slab<Session>,
@@ -67,6 +69,7 @@ pub(super) struct Sessions {
     pub(super) resets: VecDeque<(Header, Path)>,
 }
 
+/// What became of the search for a datagram's session.
 pub(super) enum Lookup {
     Found(usize),
     Replayed,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::MethodId;
 
+/// A value whose encoding always has the same length.
 pub(crate) trait Field: Sized {
     const BYTES: usize;
 

@@ -61,6 +61,7 @@ impl Transmit {
     }
 }
 
+/// Fills one [`Transmit`], and starts a new datagram whenever the last is full.
 pub(crate) struct Packer<'a> {
     transmit: &'a mut Transmit,
     /// The session's header, whose number goes up with each datagram.

@@ -136,7 +136,8 @@ impl Host {
             && self.server.as_ref().is_none_or(|server| server.is_ready(now))
     }
 
-    /// The hosts that have held its credit for `time`, on lanes that are not behind with their work.
+    /// The hosts that have held its credit for `time`, on lanes that are not behind with their
+    /// work.
     pub(crate) fn creditors(&self, now_ns: u64, time: Duration) -> impl Iterator<Item = usize> {
         let before = self.clock.read(now_ns) - time;
         let lanes = self.process.lanes.iter().filter(move |lane| lane.server_due_ns > now_ns);

@@ -11,6 +11,7 @@ use super::work::{Ticket, Work};
 use super::{Host, Surroundings, Token};
 use crate::builder::Builder;
 
+/// One thing that a core does, which costs simulated time.
 pub(super) enum Step {
     /// Makes the calls of a page that is due.
     Build,
