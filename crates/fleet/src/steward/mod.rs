@@ -10,6 +10,8 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -49,33 +51,54 @@ pub fn stewards(map: &ShardMap) -> Vec<usize> {
     chosen
 }
 
-/// Starts the thread with which the server `name` acts whenever it is a steward. It lasts as long
+/// Starts the threads with which the server `name` acts whenever it is a steward. They last as long
 /// as the process. Something must [follow](MapSource::follow) `source`.
+///
+/// One thread talks to the servers and the other to etcd. Stragglers wait only briefly to be told
+/// of a later map, so a hung etcd must not hold that up.
 pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Error> {
-    let (ages, checked_at) = (Ages::default(), Instant::now());
-    let mut steward =
-        Steward { source, client, name, ages, checked_at, set_back_at: None, is_troubled: false };
+    let (sender, rounds) = sync_channel::<Option<(Arc<ShardMap>, Survey)>>(0);
+    let mut steward = Steward {
+        source: source.clone(),
+        ages: Ages::default(),
+        checked_at: Instant::now(),
+        set_back_at: None,
+        is_troubled: false,
+    };
     crate::spawn("steward", move || {
-        loop {
-            let (is_confirmed, map) = (steward.source.is_confirmed(), steward.source.latest());
-            let survey = steward.is_on_duty(&map).then(|| Survey::take(&steward.client, &map));
-            survey.iter().for_each(|survey| survey.tell_stragglers(&steward.client, &map));
-            // Unconfirmed, it might fill an empty etcd with an old copy, and so vouch for that.
-            match survey.filter(|_| is_confirmed) {
-                Some(survey) => steward.act(&map, &survey),
+        for round in rounds {
+            match round {
+                Some((map, survey)) => steward.act(&map, &survey),
                 None => steward.ages = Ages::default(),
             }
+        }
+    })?;
+    crate::spawn("surveyor", move || {
+        loop {
+            let (is_confirmed, map) = (source.is_confirmed(), source.latest());
+            let survey = is_on_duty(&map, &name).then(|| Survey::take(&client, &map));
+            survey.iter().for_each(|survey| survey.tell_stragglers(&client, &map));
             let is_moving = map.caches.iter().any(|cache| !cache.moves.is_empty());
+            // Unconfirmed, it might fill an empty etcd with an old copy, and so vouch for that.
+            let round = survey.filter(|_| is_confirmed).map(|survey| (map, survey));
+            // If the steward is still waiting for etcd, a later survey serves it better.
+            drop(sender.try_send(round));
             let interval = if is_moving { MOVING_INTERVAL } else { IDLE_INTERVAL };
             sleep(interval.mul_f64(rand::random_range(0.5..1.5)));
         }
     })
 }
 
+fn is_on_duty(map: &ShardMap, name: &str) -> bool {
+    let has_work = map.repair_after_seconds.is_some()
+        || map.etcd.is_some()
+        || map.servers.iter().any(|server| server.state != ServerState::Active)
+        || map.caches.iter().any(|cache| !cache.moves.is_empty() || !cache.rosters.is_empty());
+    has_work && stewards(map).iter().any(|&server| map.servers[server].name == name)
+}
+
 struct Steward {
     source: MapSource,
-    client: Client,
-    name: String,
     ages: Ages,
     checked_at: Instant,
     set_back_at: Option<Instant>,
@@ -83,14 +106,6 @@ struct Steward {
 }
 
 impl Steward {
-    fn is_on_duty(&self, map: &ShardMap) -> bool {
-        let has_work = map.repair_after_seconds.is_some()
-            || map.etcd.is_some()
-            || map.servers.iter().any(|server| server.state != ServerState::Active)
-            || map.caches.iter().any(|cache| !cache.moves.is_empty() || !cache.rosters.is_empty());
-        has_work && stewards(map).iter().any(|&server| map.servers[server].name == self.name)
-    }
-
     fn act(&mut self, map: &ShardMap, survey: &Survey) {
         self.ages.update(map, survey, Instant::now());
         let since = self.set_back_at.unwrap_or_else(Instant::now);
