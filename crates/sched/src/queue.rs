@@ -11,6 +11,11 @@ use crate::rhythm::{MERGE_WINDOW, SHARE_QUEUE_AFTER};
 /// have waited this long, and all brief ones, go ahead of them in the order of the shares.
 const BY_AGE_FOR: Duration = Duration::from_micros(300);
 
+/// After this share of the longest wait a request goes ahead of all others. A burst of pages would
+/// otherwise starve the service that is furthest over its share, until its requests were refused.
+/// A flood gains little by it, since admission keeps its backlog to what its own share could run.
+const URGENT_WAIT_SHARE: f32 = 0.7;
+
 struct Entry<T> {
     since: Time,
     /// From when it goes by its service's share, and not by its age.
@@ -22,21 +27,30 @@ struct Entry<T> {
 pub struct Queue<T> {
     by_service: Box<[VecDeque<Entry<T>>]>,
     len: usize,
+    urgent_after: Duration,
 }
 
 /// A request that could run next. Of two, the lesser should.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Choice {
-    /// Its service's place in the core's order if it is due, or else last.
-    place: usize,
+    standing: Standing,
     since: Time,
     service: usize,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Urgent,
+    /// With its service's place in the core's order.
+    ByShare(usize),
+    ByAge,
+}
+
 impl<T> Queue<T> {
-    /// Empty queues for this many services.
-    pub fn new(services: usize) -> Self {
-        Self { by_service: (0..services).map(|_| VecDeque::new()).collect(), len: 0 }
+    /// Empty queues for this many services, whose requests are refused after `wait_max`.
+    pub fn new(services: usize, wait_max: Duration) -> Self {
+        let by_service = (0..services).map(|_| VecDeque::new()).collect();
+        Self { by_service, len: 0, urgent_after: wait_max.mul_f32(URGENT_WAIT_SHARE) }
     }
 
     /// How many requests wait.
@@ -68,8 +82,14 @@ impl<T> Queue<T> {
     pub fn choose(&self, now: Time, order: impl Iterator<Item = usize>) -> Option<Choice> {
         let choice = |(place, service): (usize, usize)| {
             let head = self.by_service[service].front()?;
-            let place = if head.due_at <= now { place } else { usize::MAX };
-            Some(Choice { place, since: head.since, service })
+            let standing = if head.since + self.urgent_after <= now {
+                Standing::Urgent
+            } else if head.due_at <= now {
+                Standing::ByShare(place)
+            } else {
+                Standing::ByAge
+            };
+            Some(Choice { standing, since: head.since, service })
         };
         order.enumerate().filter_map(choice).min()
     }

@@ -125,17 +125,17 @@ fn a_core_divides_its_time_by_the_shares_whatever_requests_cost() {
 }
 
 #[test]
-fn long_requests_run_oldest_first_until_one_is_overdue() {
+fn long_requests_run_oldest_first_then_by_share_until_one_is_nearly_too_late() {
     let (scheduler, [big, small]) = scheduler(Lending::Lent);
     let mut picker = Picker::new(&scheduler, 0);
     picker.charge(big.service, COST);
     let at = |micros| Time::ZERO + Duration::from_micros(micros);
     let first_at = |micros| {
-        let mut queue = Queue::new(2);
+        let mut queue = Queue::new(2, Duration::from_millis(1));
         for (since_us, target) in [(0, big), (10, small)] {
             queue.push(at(since_us), scheduler.claim(0, target, Commitment::Committed), |it| it);
         }
         queue.pop(queue.choose(at(micros), picker.order()).unwrap()).unwrap().target
     };
-    assert_eq!([first_at(100), first_at(400)], [big, small]);
+    assert_eq!([100, 400, 705].map(first_at), [big, small, big]);
 }

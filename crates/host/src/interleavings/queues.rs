@@ -44,7 +44,7 @@ fn work(number: u64) -> Work {
 #[test]
 fn a_queue_hides_nothing() {
     schedules(|| {
-        let queue = Queue::new(1);
+        let queue = Queue::new(1, std::time::Duration::from_millis(1));
         assert_each_comes_out_once(
             |number| queue.push(Time::ZERO, work(number)).is_ok(),
             || queue.pop(Time::ZERO, once(0)).map(|work| work.claim().cost_ns),

@@ -115,7 +115,12 @@ fn one_core_takes_over_a_lane_and_each_drop_is_counted_once() {
         let (settings, link) = (Config::new(loopback()).settings(), &host.dialer().link);
         let workers = Arc::new(Scheduler::new(&[], 1, Lending::Lent));
         let server = Server::new(settings, 0, workers, Arc::clone(link), [0; 32]);
-        let lane = &Lane::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap(), server, 0);
+        let lane = &Lane::new(
+            Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap(),
+            server,
+            0,
+            Duration::from_millis(1),
+        );
         let visit = |drops| (lane.take_over(NOW, Duration::from_millis(1)), lane.note_drops(drops));
         let visits = scope(|scope| {
             [3, 5, 5].map(|drops| scope.spawn(move || visit(drops))).map(|it| it.join().unwrap())

@@ -27,12 +27,12 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    pub(crate) fn new(socket: Socket, server: Server, services: usize) -> Self {
+    pub(crate) fn new(socket: Socket, server: Server, services: usize, wait_max: Duration) -> Self {
         let (attended_at_ns, drops) = Default::default();
         Self {
             socket,
             server: Station::new(server),
-            queue: Queue::new(services),
+            queue: Queue::new(services, wait_max),
             attended_at_ns,
             drops,
         }

@@ -1,6 +1,7 @@
 //! The requests that a lane's core has taken in, by service.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use async_task::Runnable;
 use crossbeam_utils::CachePadded;
@@ -39,8 +40,8 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    pub(crate) fn new(services: usize) -> Self {
-        let waiting = Mutex::new(Waiting::new(services)).into();
+    pub(crate) fn new(services: usize, wait_max: Duration) -> Self {
+        let waiting = Mutex::new(Waiting::new(services, wait_max)).into();
         Self { waiting, shared_at_ns: AtomicU64::new(Time::NEVER.as_nanos()).into() }
     }
 

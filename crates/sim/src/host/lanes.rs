@@ -56,7 +56,7 @@ impl Lane {
             server_due_ns: NEVER,
             caller_due_ns: NEVER,
             mail: Vec::new(),
-            queue: Queue::new(scheduler.loads().count()),
+            queue: Queue::new(scheduler.loads().count(), settings.core_wait_max),
             server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random()),
             caller: Caller::new(settings, lane as u8, random.random()),
         }
