@@ -15,7 +15,7 @@ pub use policy::Grants;
 pub(crate) use policy::{Candidate, Outlook, Rank};
 pub use prefix::{Prefix, prefix_budget};
 pub(crate) use probation::Probation;
-pub(crate) use uplink::{UPLINK_LEAD, Unbooked};
+pub(crate) use uplink::{UPLINK_LEAD, Unbooked, Uplink};
 
 /// How soon a lane looks again at messages that it could not grant. What they wait for, a core or
 /// room on the link, is freed on other lanes without a word.

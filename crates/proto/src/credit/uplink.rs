@@ -1,5 +1,6 @@
 //! The queue for a host's outgoing link, reckoned from what the host sends.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -18,6 +19,17 @@ pub(crate) const UPLINK_LEAD: Duration = Duration::from_micros(40);
 /// How long a backlog in the kernel is believed for, and the wait that it counts as.
 const BACKLOG_WAIT: Duration = Duration::from_micros(600);
 
+/// Large responses that must wait are a crowd while they ask for over one part in this many.
+const CROWD_AT_ONE_IN: u32 = 3;
+
+/// How far ahead of that they must be to count as a crowd, and the most that is remembered.
+const CROWD_LEAD: Duration = Duration::from_micros(300);
+const CROWD_LEAD_MAX: Duration = Duration::from_micros(500);
+
+/// A crowd has passed once there has been no sign of it for the first of these. By the second,
+/// none of its responses still waits.
+const CROWD_PASSED: Range<Duration> = Duration::from_micros(300)..Duration::from_millis(5);
+
 /// A host's outgoing link. No receiver can pace it, since each sees only its own part.
 #[derive(Default)]
 pub(crate) struct Uplink {
@@ -26,6 +38,15 @@ pub(crate) struct Uplink {
     /// `drained_at_ns`, as of the last time that it was far off.
     noticed_ns: AtomicU64,
     backlog_until_ns: AtomicU64,
+    crowd: CachePadded<Crowd>,
+}
+
+/// The large responses that have had to wait, on all lanes. One lane sees too few to judge by.
+#[derive(Default)]
+struct Crowd {
+    /// When their part of the link would have carried them.
+    carried_at_ns: AtomicU64,
+    seen_at_ns: AtomicU64,
 }
 
 impl Uplink {
@@ -40,6 +61,23 @@ impl Uplink {
     /// Says that the kernel's queue is long, whatever we had reckoned.
     pub(crate) fn note_backlog(&self, now: Time) {
         self.backlog_until_ns.store((now + BACKLOG_WAIT).as_nanos(), Relaxed);
+    }
+
+    /// Says that a large response, which takes `time` on the link, has begun to wait.
+    pub(crate) fn note_large_waiter(&self, now: Time, time: Duration) {
+        // Racing updates lose a response, which is harmless.
+        let from = now.max(Time::from_nanos(self.crowd.carried_at_ns.load(Relaxed)));
+        let lead = CROWD_LEAD_MAX.min(from + CROWD_AT_ONE_IN * time - now);
+        self.crowd.carried_at_ns.store((now + lead).as_nanos(), Relaxed);
+        if lead > CROWD_LEAD {
+            self.crowd.seen_at_ns.store(now.as_nanos(), Relaxed);
+        }
+    }
+
+    /// Whether large responses crowded the link a moment ago, and have stopped coming.
+    pub(crate) fn has_crowd_passed(&self, now: Time) -> bool {
+        let seen_at_ns = self.crowd.seen_at_ns.load(Relaxed);
+        seen_at_ns > 0 && CROWD_PASSED.contains(&(now - Time::from_nanos(seen_at_ns)))
     }
 
     /// The wait to tell callers of. A backlog holds no response back, since that would turn one
@@ -72,5 +110,26 @@ impl Unbooked {
     pub(crate) fn add(&mut self, bytes: usize) -> Option<u32> {
         self.0 += bytes;
         (self.0 >= UNBOOKED_BYTES_MAX).then(|| std::mem::take(&mut self.0) as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_has_passed_only_just_after_large_responses_stop_coming() {
+        let at = |micros: u64| Time::ZERO + Duration::from_micros(1000 + micros);
+        // For 4 ms, one response of 20 µs comes every `gap_us`.
+        let has_passed = |gap_us| {
+            let uplink = Uplink::default();
+            for micros in (0..=4000).step_by(gap_us) {
+                assert!(!uplink.has_crowd_passed(at(micros)));
+                uplink.note_large_waiter(at(micros), Duration::from_micros(20));
+            }
+            [4200, 4400, 8000, 9100].map(|micros| uplink.has_crowd_passed(at(micros)))
+        };
+        assert_eq!(has_passed(40), [false, true, true, false]);
+        assert_eq!(has_passed(100), [false; 4]);
     }
 }

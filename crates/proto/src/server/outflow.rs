@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Server;
 use super::request::{Request, Stage};
-use crate::credit::{RECONSIDER_AFTER, UPLINK_LEAD};
+use crate::credit::{RECONSIDER_AFTER, UPLINK_LEAD, Uplink};
 use crate::{Settings, Time};
 
 /// Each release looks at the whole line, so it is kept short.
@@ -63,19 +63,19 @@ impl Default for Outflow {
 }
 
 impl Outflow {
-    /// Whether what `request` has to send must wait in line, while the link's queue is `wait` long.
+    /// Whether what `request` has to send must wait in line.
     pub(super) fn holds(
         &mut self,
         now: Time,
         (key, request): (usize, &mut Request),
-        wait: Duration,
+        uplink: &Uplink,
         settings: &Settings,
     ) -> bool {
         let service = request.service();
         let Stage::Answered(answered) = &mut request.stage else { return false };
         if answered.clearance == Clearance::Unasked {
             let waiter = (key, service, answered.outbound.unsent_bytes());
-            answered.clearance = self.ask(now, waiter, wait, settings);
+            answered.clearance = self.ask(now, waiter, uplink, settings);
         }
         if answered.clearance == Clearance::Given {
             answered.clearance = Clearance::Unasked;
@@ -87,9 +87,10 @@ impl Outflow {
         &mut self,
         now: Time,
         (key, service, bytes): (usize, Option<usize>, u32),
-        wait: Duration,
+        uplink: &Uplink,
         settings: &Settings,
     ) -> Clearance {
+        let wait = uplink.wait(now);
         // A refusal would take nearly as much of the link.
         let is_tiny = bytes as usize <= settings.mtu / 4;
         let is_idle = wait <= UPLINK_LEAD && self.line.is_empty();
@@ -103,6 +104,9 @@ impl Outflow {
         }
         if wait <= allowance && self.line.iter().all(|waiter| waiter.allowance < allowance) {
             return Clearance::Given;
+        }
+        if packets >= LARGE_PACKETS {
+            uplink.note_large_waiter(now, settings.transfer_time(bytes));
         }
         let review_at = now + settings.core_wait_max.mul_f32(NOTICE_WAIT_SHARE);
         self.line.push(Waiter { key, service, since: now, allowance, review_at });
@@ -155,18 +159,22 @@ impl Server {
         let Request { target, moves_after, stage, .. } = &mut self.requests[key];
         let Stage::Answered(answered) = stage else { unreachable!("it has left the line") };
         let turn = self.settings.transfer_time(answered.body.len() as u32);
-        let refuse_at =
-            since + REFUSAL_WAIT_FACTOR * self.settings.core_wait_max + TURNS_WAITED_MAX * turn;
+        let send_back_at = since + REFUSAL_WAIT_FACTOR * self.settings.core_wait_max;
+        let refuse_at = send_back_at + TURNS_WAITED_MAX * turn;
+        // Most likely a popular value has shrunk. Asked again, the read gets the new one.
+        let is_sent_back = now >= send_back_at && self.link.uplink.has_crowd_passed(now);
         if answered.outbound.has_begun() || target.is_none_or(|it| it.is_write) {
             self.clear(key);
         } else if moves_after.is_some() {
             self.deflect(key, now - since);
-        } else if now >= refuse_at || place >= LINE_MAX {
+        } else if now >= refuse_at || is_sent_back || place >= LINE_MAX {
             self.counters.refused_responses += 1;
             self.refuse(key);
+        } else if now >= send_back_at {
+            self.outflow.line[place].review_at = refuse_at;
         } else {
             answered.clearance = Clearance::Waiting(Some(refuse_at - now));
-            self.outflow.line[place].review_at = refuse_at;
+            self.outflow.line[place].review_at = send_back_at;
             self.send(key);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::floods::Floods;
 use super::request::{Request, Stage};
 use super::{Commitment, Drain, Server, Target, Workers};
-use crate::credit::prefix_budget;
+use crate::credit::{Uplink, prefix_budget};
 use crate::wire::{Frame, Packer, Reason, Report};
 use crate::{Settings, Time, Transmit};
 
@@ -17,6 +17,7 @@ struct Reporter<'a> {
     settings: &'a Settings,
     workers: &'a dyn Workers,
     floods: &'a Floods,
+    uplink: &'a Uplink,
     now: Time,
     is_dropping: bool,
     strain: u8,
@@ -43,7 +44,8 @@ impl Reporter<'_> {
     ) -> Frame {
         let start_in = |target| self.workers.start_in(target, Commitment::Announced);
         let start_in = target.map(start_in).unwrap_or_default().max(self.uplink_wait);
-        let is_stuck = line_wait > self.settings.core_wait_max;
+        let is_stuck =
+            line_wait > self.settings.core_wait_max && !self.uplink.has_crowd_passed(self.now);
         let is_flooded =
             |it: Target| !it.is_write && (is_stuck || self.floods.has(self.now, it.service));
         let stays_away = reason == Reason::Busy && target.is_some_and(is_flooded);
@@ -74,6 +76,7 @@ impl Server {
             settings: &self.settings,
             workers: &*self.workers,
             floods: &self.floods,
+            uplink: &self.link.uplink,
             now,
             is_dropping: self.link.is_dropping(now),
             strain: self.strain.level(now),
@@ -97,7 +100,7 @@ impl Server {
             let Some(key) = session.requests.get(attempt) else { continue };
             let request = &mut self.requests[key];
             request.is_sending = false;
-            if self.outflow.holds(now, (key, request), self.link.uplink.wait(now), &self.settings) {
+            if self.outflow.holds(now, (key, request), &self.link.uplink, &self.settings) {
                 if let Some(by) = request.take_notice_of_delay() {
                     packer.frame(Frame::Delayed { attempt, by });
                 }

@@ -79,6 +79,20 @@ fn large_reads_pay_for_a_full_outgoing_link_and_small_ones_do_not() {
 }
 
 #[test]
+fn a_read_that_waited_in_vain_is_tried_again_only_once_the_large_ones_stop_coming() {
+    let mut world = warm_world(20, 30_000);
+    // Twice what the link can carry, for 12 ms.
+    for call in 0..1000 {
+        world.call(call % 20, READ, (8, 30_000));
+        world.run_for(micros(12));
+    }
+    assert!(world.counters().refused_responses > 100);
+    assert_eq!(world.counters().retries, 0);
+    world.assert_drains();
+    assert!(world.counters().retries > 50);
+}
+
+#[test]
 fn a_link_that_is_full_of_responses_still_carries_granted_requests() {
     let mut world = warm_world(20, 30_000);
     let uplink = world.host.link.clone();
