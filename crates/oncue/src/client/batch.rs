@@ -11,7 +11,7 @@ use crate::{Buffer, Method, RawMethod, Sink, Time};
 
 /// A long batch does not hold its first calls back while the rest are being made. Smaller waves
 /// than this cost more sends and gain nothing.
-const CALLS_A_WAKE: usize = 128;
+const CALLS_A_WAKE: usize = 48;
 
 /// Calls that leave together, at the latest when the batch is dropped. Their timeouts run from
 /// when it was made.
