@@ -1,6 +1,5 @@
 //! Open-loop load, started from the polling cores of a real host.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,6 +12,7 @@ use rand::rngs::SmallRng;
 
 use super::caller::{Caller, Calls, Origin, Reach};
 use super::ledger::{Ledger, Pulse};
+use super::next_page::NextPage;
 use crate::clock::RunClock;
 use crate::measure::Tally;
 use crate::node::{BuilderSpec, NodeSpec};
@@ -45,6 +45,7 @@ struct Stream {
     /// The next arrival. The core that moves this on makes that arrival's calls.
     due_ns: CachePadded<AtomicU64>,
     next_scan_ns: CachePadded<AtomicU64>,
+    next_page: NextPage,
 }
 
 struct Incast {
@@ -100,6 +101,7 @@ impl Generator {
                 builders: (core as usize % builders.len()..builders.len()).step_by(cores).collect(),
                 due_ns: AtomicU64::new(first_ns).into(),
                 next_scan_ns: <_>::default(),
+                next_page: NextPage::default(),
             }
         });
         let streams = streams.collect();
@@ -155,25 +157,46 @@ impl Generator {
 
     /// Returns how many calls it started.
     fn arrive(&self, stream: &Stream, due_ns: u64, mut random: SmallRng) -> usize {
-        thread_local!(static PAGE: RefCell<Vec<Call>> = const { RefCell::new(Vec::new()) });
-        let arrivals = &stream.arrivals;
-        let builder =
-            &self.builders[stream.builders[random.random_range(0..stream.builders.len())]];
-        let page_id = random.random();
+        let (builder, page_id) = self.draw_origin(stream, &mut random);
         if !self.plan.size.whole_pages {
-            let call = arrivals.single_call(&self.plan, due_ns, &mut random);
+            let call = stream.arrivals.single_call(&self.plan, due_ns, &mut random);
             builder.start(call.as_slice(), due_ns, page_id, Origin::Single);
             return 1;
         }
-        if !arrivals.keeps_page(&self.plan, due_ns, &mut random) {
-            return 0;
-        }
-        PAGE.with_borrow_mut(|calls| {
-            self.plan.draw_page(due_ns, &mut random, calls);
+        let draw = |calls: &mut _| self.draw_page(stream, due_ns, &mut random, calls);
+        stream.next_page.with_calls(due_ns, draw, |calls| {
             let page = self.ledger.open_page(due_ns, calls.len());
             builder.start(calls, due_ns, page_id, page.map_or(Origin::Single, Origin::Page));
             calls.len()
         })
+    }
+
+    /// An arrival's first draws: who makes its calls, and the page's ID.
+    fn draw_origin(&self, stream: &Stream, random: &mut SmallRng) -> (&dyn Calls, u64) {
+        let builder = stream.builders[random.random_range(0..stream.builders.len())];
+        (&*self.builders[builder], random.random())
+    }
+
+    /// A candidate that is not kept has no calls.
+    fn draw_page(
+        &self,
+        stream: &Stream,
+        due_ns: u64,
+        random: &mut SmallRng,
+        calls: &mut Vec<Call>,
+    ) {
+        calls.clear();
+        if stream.arrivals.keeps_page(&self.plan, due_ns, random) {
+            self.plan.draw_page(due_ns, random, calls);
+        }
+    }
+
+    fn draw_ahead(&self, stream: &Stream, now_ns: u64, due_ns: u64) {
+        stream.next_page.draw_ahead(now_ns, due_ns, |calls| {
+            let (_, mut random) = stream.arrivals.advance(&self.plan, due_ns);
+            self.draw_origin(stream, &mut random);
+            self.draw_page(stream, due_ns, &mut random, calls);
+        });
     }
 
     /// Like [`Self::run_stream`].
@@ -225,6 +248,9 @@ impl Poller for Generator {
         let mut next_ns = self.run_stream(own, now_ns);
         // Another's stream costs more than its own, so a core that is behind leaves those alone.
         if next_ns > now_ns {
+            if self.plan.size.whole_pages && next_ns < self.plan.end_ns() {
+                self.draw_ahead(own, now_ns, next_ns);
+            }
             next_ns = next_ns.min(self.take_over(own, now_ns));
         }
         let incasts_ns = self.incasts.iter().map(|incast| self.run_incast(incast, now_ns));

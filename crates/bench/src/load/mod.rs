@@ -7,6 +7,7 @@ mod caller;
 mod generator;
 mod lanes;
 mod ledger;
+mod next_page;
 mod pages;
 mod peer;
 mod probes;
