@@ -33,7 +33,8 @@ The ID cannot be inside the value: `peak` has values of 2 bytes. It is stored be
 | drawing the time, service, key, sizes and work | 170, 178, 183 |
 | that, with writing requests and checking answers | 374, 387, 392 |
 
-That is a quarter of one core at 600,000 calls a second, and about 0.1 ms for a page. We had meant to prepare pages ahead of their start. At that cost we did not.
+That is a quarter of one core at 600,000 calls a second, and about 0.1 ms for a page. We had meant to prepare pages ahead of their start. At that cost we did not at first.
+Now the draws, and nothing else, [are made ahead](page-latency.md#it-is-not-only-the-builder).
 
 ## Work that is really work
 

@@ -84,6 +84,55 @@ for seconds in 5, 20:
 We checked it against one real run of 20 s at 2,000, using that run's own writes. The model lost 716 reads, and oncue refused 972; 400 are allowed. So the SLO at 2,000
 is about a coin toss for any system, a search for capacity is noisy, and `cache-only` has the same bound. In a fleet such a read is deflected to another replica.
 
+## Asking again once the value has shrunk
+
+That model has one blind spot. When a write ends an episode, the line still holds 4 ms of copies of the old value, more than the link can carry in time.
+Asked again, those reads would get the new value, and still make their page's 5 ms. With `reads * .004` in place of `served * .0046` where it is larger,
+the model holds at 2,000 for 20 s in 66% of seeds instead of 54%.
+
+But a read that is asked again while the value is still large only takes the link from one that could be in time. So the lanes keep one shared count
+of the large responses that begin to wait. Once those have stopped coming, a read that has waited 4 ms is refused without being told to stay away.
+Reads lost to the hot key, in one run of 4 s for each of three seeds:
+
+| | seed 1 | seed 2 | seed 4 |
+|---|---|---|---|
+| before | 77 | 475 | 45 |
+| asking again, chosen | 74 | 381 | 32 |
+| that, with responses ranked by size up to 16 packets instead of 4 | 60 | 727 | 30 |
+
+That is less than the model promises, and too few runs to show that the SLO holds more often. Waiting longer would gain little: most refusals already come at 4.3 to 5 ms.
+
+## Why runs miss
+
+`peak` on a slice, with a log of every late call, slow flush and stalled core. Runs are of 4 or 5 s, but for the last row's, which are of 20.
+
+| guest | pages a second | runs | held | only whole pages missed | a storm | out of CPU | only writes missed |
+|---|---|---|---|---|---|---|---|
+| Intel | 2,000 | 7 | 4 | 2 | 1 | | 0 |
+| Intel | 2,200 | 4 | 1 | 1 | 2 | | 0 |
+| AMD | 1,000 | 7 | 7 | | | | 0 |
+| AMD | 1,500 | 14 | 9 | | 5 | | 0 |
+| AMD | 2,000 | 7 | 0 | | | 7 | 0 |
+
+- **Whole pages** were lost to the hot key in all three. In one, most of the loss came from 13 ms in which about one lane's share of the calls stood still. That looks like a builder's lane
+  whose core had stalled with its lock, which we did not prove.
+- **Writes** never failed a slice by themselves. Single flushes of 11 ms happened, and the other two replicas hid them. On a cluster of 8, whose servers share one disk,
+  writes missed in 3 runs of 12, mostly when several flushes were slow at once.
+- **A storm** lasts 50 to 300 ms, fails nearly every point, and loses thousands of calls. Some begin with a stall of 2 ms, and some with no cause that we logged. In one,
+  only compute calls were late for the first 15 ms. Then the port toward the server dropped packets, and hedges and probes kept it full.
+
+Storms are ours to fix, and **we have not**. To make them at will, we stopped all the server's cores for 2 ms, six times a run, at 2,000 pages a second.
+That holds up 7,200 calls. Calls that were refused or took over 5 ms, for two seeds:
+
+| | lost | |
+|---|---|---|
+| as it was | 5,555, 3,853 | with 23,000 and 26,000 hedges |
+| a request that is nearly too late goes first, as in the rows below too | 3,437, 2,690 | [kept](page-latency.md#it-is-not-only-the-builder) |
+| no hedging | 7,091, 12,032 | probes take the hedges' place, and are worse |
+| no hedge to the same server for 20 ms after a late answer | 4,280, 3,878 | each of 2,000 builders has only a call or two in the stall, so it learns too late |
+| refusals in a flood may be retried | 24,172, 18,741 | in a slow phase, so not comparable; but no cure |
+| a cap on granted bytes of 1 MiB | 23,030, 17,066 | likewise |
+
 ## What is left
 
 Past the shaper's limit on packets a slice now degrades instead of stopping, but badly, since a refusal is a packet too. A pause of some milliseconds near capacity still costs
