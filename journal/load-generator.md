@@ -52,7 +52,7 @@ With four processes on two cores and the shipped limit of 1 ms on waiting for a 
 The wait was the kernel's, and no other replica was better off. So nodes on shared cores wait up to 10 ms, the screen says so, and the report still holds them to 1 ms.
 In the same 4 s run no call was then refused, 96% of pages were whole in time, and 65% of calls took under 2 ms. The demo calls that a miss.
 
-A first result that always misses tells a newcomer little, so we tried a smaller demo on the same two cores, without root. One run of each:
+A first result that always misses tells a newcomer little, so we tried a smaller demo on the same two cores, without root. Each row is one run:
 
 | calls a page | page rate | seconds | calls within 2 ms | longest wait for a core | SLO |
 |---|---|---|---|---|---|
@@ -63,6 +63,7 @@ A first result that always misses tells a newcomer little, so we tried a smaller
 | 30 | 40% | 2 | 100% | 299 µs | held |
 | 30 | full | 2 | 100% | 1,448 µs | missed |
 | 30 | full | 10 | 99.97% | 817 µs | held |
+| 30, again, on a later commit | full | 10 | 99.93% | 3,041 µs | missed |
 
 Fewer pages were not enough, since one whole page takes about 2 ms when its calls run one after another. So under 9 cores the demo's
 pages have 30 calls, at the full rate, and it says so. The limits are unchanged, and the kernel can still make a run miss one.
