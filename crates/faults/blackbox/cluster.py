@@ -49,8 +49,8 @@ class Node:
             command += ["--secret-file", f"{folder}/secret"]
         self.command = command + list(flags)
 
-    def start(self):
-        shutil.copy(self.first_map, self.map)
+    def start(self, map=None):
+        shutil.copy(map or self.first_map, self.map)
         with open(self.log, "a") as log:
             self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
         self.pid = self.child.pid
@@ -136,9 +136,9 @@ class Cluster:
         address = getattr(node, "http", None) or node.memcached
         self.filter(*[f"ip {end} {address.split(':')[0]} drop" for end in ends])
 
-    def oncue(self, words):
+    def oncue(self, words, map=None):
         command = ["ip", "netns", "exec", self.gateways[0].netns, self.program, *words.split()]
-        done = subprocess.run(command + ["--map", f"{self.folder}/map.toml"], capture_output=True, text=True)
+        done = subprocess.run(command + ["--map", map or f"{self.folder}/map.toml"], capture_output=True, text=True)
         return done.returncode == 0, done.stdout + done.stderr
 
     def order(self, words):

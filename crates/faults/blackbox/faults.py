@@ -35,13 +35,16 @@ class Faults:
         node.send(signal.SIGCONT)
         self.mark(f"{node.name} wakes")
 
-    def cut(self, node=None, seconds=(0.1, 2.0)):
-        node, ends = node or self.victim(), self.random.choice([["saddr", "daddr"], ["saddr"], ["daddr"]])
+    def cut(self, node=None, seconds=(0.1, 2.0), ends=None):
+        node, ends = node or self.victim(), ends or self.random.choice([["saddr", "daddr"], ["saddr"], ["daddr"]])
         self.cluster.cut(node, ends)
         self.mark(f"{node.name} is cut off ({' and '.join(ends)})")
         self.linger(*seconds)
         self.cluster.filter()
         self.mark(f"{node.name} is healed")
+
+    def deafen(self):
+        self.cut(seconds=(1.0, 1.5), ends=["daddr"])
 
     def cut_gateway(self):
         self.cut(self.cluster.gateways[1], (1.0, 2.0))
@@ -94,12 +97,12 @@ class Faults:
             node.start()
             self.linger(0, 0.2)
 
-    def kill_gateway(self, node=None):
+    def kill_gateway(self, node=None, map=None):
         node = node or self.random.choice(self.cluster.gateways)
         self.mark(f"{node.name} is killed")
         node.kill()
         self.gateway_starts.setdefault(node.name, []).append(time.monotonic())
-        node.start()
+        node.start(map)
 
     def start_alone(self, node=None):
         """A new gateway beside a new server that is cut off knows nothing, and must be told nothing."""

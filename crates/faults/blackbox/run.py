@@ -11,22 +11,25 @@ sys.dont_write_bytecode = True
 import check
 from clients import KEYS_A_SECOND, LARGE_KEYS, Client, Connection, large_value, list_key
 from cluster import Cluster
-from faults import Faults
+from setbacks import Setbacks
 
 SCENARIOS = {
     "restarts": "kill kill pause cut lose_packets terminate terminate_all kill_all kill_gateway cut_gateway"
     " start_alone bounce_interface",
     "moves": "move repair",
     "stale-maps": "forget_founders forget_replicas",
+    "bad-disks": "spoil_two_disks power_cut",
+    "old-homes": "believe_old_file believe_alone believe_old_etcd trust_founders",
     # For a quiet machine: it also holds the record against the promised times.
-    "times": "kill pause cut cut_gateway terminate terminate rotate",
+    "times": "kill pause cut deafen cut_gateway terminate terminate rotate",
 }
 SERVERS = 6
 OVERRUN_SECONDS = 100
 OUTCOME_SECONDS = 0.05
 RESUME_MS = 200
-# A leader that is heard but cannot hear has not died. It steps down after 400 ms, and then the rest elect.
-DEAF_RESUME_MS = 400 + RESUME_MS
+# A leader that is heard but cannot hear has not died. It holds up writes for "about half a second", and reads no longer
+# than a dead one.
+DEAF_RESUME_MS = 550
 COUNTERS = ["deflected", "refused_responses", "unauthentic"]
 
 
@@ -36,7 +39,7 @@ def parse():
     parser.add_argument("--oncue", default="target/release/oncue")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
     parser.add_argument("--seconds", type=int, default=45)
-    parser.add_argument("--faults", help="names from faults.py, instead of the scenario's")
+    parser.add_argument("--faults", help="names from faults.py or setbacks.py, instead of the scenario's")
     parser.add_argument("--direct-from", type=int, metavar="CPU", help="pins each server to two CPUs, on the direct path")
     parser.add_argument("--link-gbit", help="tells servers that their links are this slow, and adds clients that fill them")
     return parser.parse_args()
@@ -87,8 +90,9 @@ def report_times(calls, marks, is_overloaded):
             continue
         if failed and re.search("SIGTERM|drained|rotated", text):
             findings.append(("a planned change failed a call", text))
-        if last_ms > (limit_ms := DEAF_RESUME_MS if "(daddr)" in text else RESUME_MS):
-            findings.append((f"calls still failed after {limit_ms} ms", text))
+        for call in failed:
+            if 1000 * (call.sent - at) > (limit_ms := DEAF_RESUME_MS if call.id and "(daddr)" in text else RESUME_MS):
+                findings.append((f"calls still failed after {limit_ms} ms", (text, call)))
     return findings
 
 
@@ -117,7 +121,7 @@ def record(cluster, arguments):
     time.sleep(check.STALE_SECONDS)
 
     kinds = ["pipeline"] * 4 + ["single"] * 4 + ["watcher"] * 2 + ["large"] + ["hog"] * (4 if arguments.link_gbit else 0)
-    faults, stop = Faults(cluster, arguments.seed, time.monotonic()), multiprocessing.Event()
+    faults, stop = Setbacks(cluster, arguments.seed, time.monotonic()), multiprocessing.Event()
     paths, processes = [f"{cluster.folder}/calls-{number}" for number in range(len(kinds))], []
     for number, kind in enumerate(kinds):
         client = Client(number, kind, cluster.gateways[number % 2], arguments.seed, faults.began)
