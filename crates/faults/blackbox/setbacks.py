@@ -6,8 +6,7 @@ from cluster import wait_for
 from faults import Faults
 
 ROLL_CALL_SECONDS = 5
-# Until a leader steps down it may mend old disks, and then its shard has no reason to stop.
-STEP_DOWN_SECONDS = 0.7
+SHORTEST_ROLL_CALL_SECONDS = 2
 
 
 class Setbacks(Faults):
@@ -17,9 +16,15 @@ class Setbacks(Faults):
     def require(self, is_kept, promise, evidence):
         self.findings += [] if is_kept else [(promise, evidence)]
 
-    def power_cut(self):
+    def interrupt_reform(self):
+        """A second power cut, about when the roll call ends. Any sooner, and it would find nothing under way."""
+        self.kill_all(loser := self.victim())
+        self.linger(SHORTEST_ROLL_CALL_SECONDS - 0.15, SHORTEST_ROLL_CALL_SECONDS + 0.1)
+        self.power_cut(loser)
+
+    def power_cut(self, loser=None):
         """One bad disk must never be taken for two, not even for a moment: the status would advise a loss."""
-        self.kill_all()
+        self.kill_all(loser)
         servers = self.cluster.servers
         wait_for("they have loaded", lambda: all("oncue_service" in it.fetch("/metrics") for it in servers))
         back_at = time.monotonic()
@@ -29,7 +34,8 @@ class Setbacks(Faults):
             return all(it.is_ready() for it in servers)
 
         wait_for("the shards go on", goes_on)
-        self.mark(f"the shards go on after {time.monotonic() - back_at:.1f} s")
+        self.mark(f"the shards go on after {(seconds := time.monotonic() - back_at):.1f} s")
+        self.require(seconds < ROLL_CALL_SECONDS, "a power cut cost over five seconds, with no server silent", seconds)
 
     def spoil_two_disks(self):
         """The third misses the last writes. The shard must stop, and go on once a disk is put back."""
@@ -45,7 +51,6 @@ class Setbacks(Faults):
         first.kill(), second.kill()
         shutil.copytree(first.data_dir, aside := f"{first.data_dir}.aside")
         first.change_disk("old"), second.change_disk(disk)
-        time.sleep(STEP_DOWN_SECONDS)
         first.start(), second.start()
         {"killed": third.start, "paused": lambda: third.send(signal.SIGCONT), "cut off": self.cluster.filter}[absence]()
 
