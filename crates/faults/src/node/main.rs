@@ -38,7 +38,14 @@ enum Role {
     /// An attached service.
     Tenant { name: String, socket: PathBuf, host: SocketAddr, trace: PathBuf },
     /// A server of the store.
-    Store { map: PathBuf, name: String, data: PathBuf, memory_limit_bytes: u64 },
+    Store {
+        map: PathBuf,
+        name: String,
+        data: PathBuf,
+        memory_limit_bytes: u64,
+        #[arg(long)]
+        skip_roll_call: bool,
+    },
     /// A gateway to the map's first cache.
     Gateway { map: PathBuf, listen: SocketAddr, timeout_ms: Option<u64> },
 }
@@ -80,12 +87,13 @@ fn main() -> Result<()> {
                 tenant::service(tenant::LINKED, "/dev/null".as_ref(), (binding.client(), listen))?;
             run(binding.service(linked).start()?)
         }
-        Role::Store { map, name, data, memory_limit_bytes } => {
+        Role::Store { map, name, data, memory_limit_bytes, skip_roll_call } => {
             let source = MapSource::open(&map, Some(&Server::kept_map(&data)))?;
             let map = ShardMap::clone(&source.latest());
             let binding = Host::bind(config(map.servers[map.server_index(&name)?].address))?;
             let defaults = ServerConfig::new(map, &name, data);
-            let config = ServerConfig { memory_limit_bytes, calls_roll: true, ..defaults };
+            let config =
+                ServerConfig { memory_limit_bytes, calls_roll: !skip_roll_call, ..defaults };
             let server = Server::start(config, binding.client())?;
             let host = server.services().into_iter().fold(binding, Binding::service).start()?;
             source.follow(move |map| server.follow(map))?;

@@ -36,6 +36,7 @@ pub(crate) struct Setup {
     /// If set, there are spare servers too, and the map lives there.
     pub(crate) fleet: Option<Home>,
     pub(crate) has_ballast: bool,
+    pub(crate) skips_roll_call: bool,
     pub(crate) memory_limit_bytes: Option<u64>,
     pub(crate) volume: Option<fn(std::path::PathBuf) -> Volume>,
 }
@@ -82,7 +83,8 @@ impl Cluster {
             let memory_limit = setup.memory_limit_bytes.unwrap_or(u64::MAX).to_string();
             let server =
                 launch("store", index).args([format!("s{index}")]).args([disks[index].path()]);
-            nodes.add(server.args([memory_limit]).on(place));
+            let flag = setup.skips_roll_call.then_some("--skip-roll-call");
+            nodes.add(server.args([memory_limit]).args(flag).on(place));
         }
         for (port, timeout) in GATEWAY_PORTS.into_iter().zip([None, Some(PATIENT_TIMEOUT)]) {
             let gateway =

@@ -50,11 +50,21 @@ fn all_three_die_at_once_and_one_may_lose_its_disk() {
     trial.finish();
 }
 
-/// Faults strike during elections, catch-up and one another. Only one disk is harmed between two
-/// recoveries, since the loss of two is more than the store promises to survive.
 #[test]
 fn faults_overlap() {
-    let mut trial = Trial::start(Setup { has_ballast: true, ..Setup::default() });
+    overlap_faults(Setup::default());
+}
+
+/// A roll call outlasts a whole burst of faults, so only without one do they strike during a reform.
+#[test]
+fn faults_overlap_with_reforms() {
+    overlap_faults(Setup { skips_roll_call: true, ..Setup::default() });
+}
+
+/// Faults strike during elections, catch-up and one another. Only one disk is harmed between two
+/// recoveries, since the loss of two is more than the store promises to survive.
+fn overlap_faults(setup: Setup) {
+    let mut trial = Trial::start(Setup { has_ballast: true, ..setup });
     for _ in 0..4 {
         let unlucky = trial.random.random_range(0..SERVERS);
         trial.cluster.disks[unlucky].keep_copy().unwrap();
