@@ -268,3 +268,45 @@ Four checks ask less in other ways, each for a sound reason:
 - The black box runs `use-etcd` after 15 s even if a steward should have mended etcd, so it does not hold the stewards to
   their ten seconds. Neither run needed it. In one trial by hand, a steward mended an etcd from a backup in 9.6 s.
 - An attached service may wait 10 ms for a core where the rig sets that limit. With pinned cores it is still 1 ms.
+
+## The third audit
+
+Made without a hand in the code, for what came after `0f8a141`: the roll call, the stewards' telling, the marks that show old disks,
+and the refusals of `shard trust`. The black box has two more scenarios.
+
+    crates/faults/blackbox/run.py bad-disks  # two bad disks must stop a shard; one, in a power cut, must not
+    crates/faults/blackbox/run.py old-homes  # former servers and half the clients get an old file, or an old etcd
+
+**Commit `ff200c0`: not clean**, by finding 15. Nothing else failed, with seed 29057982 and those after it: the 51 tests of
+`crates/faults`, the simulations with 2,000 new seeds, and every scenario of the black box.
+
+| promise | what was done | seen |
+|---|---|---|
+| Two old or empty disks stop a shard. | The third was killed, paused, cut off, or still leading. Then it restarted. | It stopped each time, and lost nothing once a disk was put back. |
+| One bad disk does not. | Power cuts, a second cut during the reform, moves, snapshots, and lost unflushed writes on a loop device. | No false alarm. Shards went on 2.0 to 2.5 s after the last server. |
+| A witness that answers in time prevents a ghost. | An old file or an old etcd, with the witnesses paused for 3.5 s. | No ghost. Paused for 7 s, which is the stated limit, there was one, and the record showed it. |
+| The stewards tell those who can ask nobody. | An old file with no live address, while etcd hangs. | Finding 15. |
+| `trust` refuses an old map. | Two former servers, with etcd down or a file, and the true shard silent or not. | It refused each time. |
+| A folder of format 3 is refused and left alone. | One that `0f8a141` wrote. | A clear error, and the same checksums. |
+
+In `times` on the direct path, the longest outcome took 40.5 ms, and the last write to fail was sent 58 ms after a kill.
+The one piece of code that now replaces files still flushes the draft, renames it, and flushes the folder.
+
+15. **A hung etcd silenced the stewards. Fixed in `c40daf7`.** They told former servers and wrote to etcd on one thread, and a write
+    hangs for 3 s, while former servers wait for 2 s. With a repair pending, ghosts formed beside live stewards, and 9 saved writes
+    were lost in one run. The first check for it went by the clock, and passed twice on the broken commit. It now waits until the
+    stewards have just called etcd. Then three runs of three failed on `ff200c0`, and none of three on `c40daf7`.
+
+### Changed tests
+
+- `an_operators_choice_needs_no_etcd` is as strict. It gives the new flag, and its load and checks are the same.
+- `former_servers_make_no_second_shard_while_etcd_is_down` is stricter. It keeps its assertions for 7 s with no witness, and then follows a write
+  to the true shard. With the wait for etcd taken out, it fails. So do the new tests of `trust` and of two old disks, without what they guard.
+- **`faults_overlap` had become weaker**, with no change to its text. The test's servers now call the roll, which outlasts a burst of faults, so none
+  struck during a reform. `faults_overlap_with_reforms` is the test as it was.
+- The black box allowed any call 600 ms beside a deaf server. It now allows writes 550 and reads 200, and makes such a cut in every round.
+  In four cuts no read failed, and the last write to fail was sent after 358 ms. The documents promise no less than "about half a second".
+
+### Not covered
+
+A copy of a disk from within one flush of the third replica's last, which the marks cannot show. An etcd that stays behind for over 30 s.

@@ -1,6 +1,6 @@
 """Faults that set more back than one disk: two disks of a shard, or the map's home."""
 
-import os, re, shutil, signal, time, tomllib
+import contextlib, os, re, shutil, signal, time, tomllib
 
 from cluster import wait_for
 from faults import Faults
@@ -126,6 +126,23 @@ class Setbacks(Faults):
         self.cluster.etcd.send(signal.SIGCONT)
         self.restore_maps(founders)
 
+    def await_calls_to_etcd(self, stewards):
+        """Returns when all have just begun a call, which will hang for longer than a roll call; or when that takes too long."""
+        def sockets(node):
+            return {line.split()[1] for line in open(f"/proc/{node.pid}/net/tcp") if f":{port:04X} 01 " in line}
+
+        def have_all_called():
+            for node in stewards:
+                if fresh := sockets(node) - known[node]:
+                    known[node], called_at[node] = known[node] | fresh, time.monotonic()
+            return min(called_at.values()) > time.monotonic() - 0.9
+
+        port = int(self.cluster.etcd.url.rsplit(":", 1)[1])
+        known, called_at = {node: sockets(node) for node in stewards}, dict.fromkeys(stewards, 0)
+        with contextlib.suppress(TimeoutError):
+            wait_for("the stewards call etcd", have_all_called, 9)
+            self.mark("the stewards wait for etcd")
+
     def believe_during_repair(self):
         """The same, while the stewards have a change for that etcd: they want to give a dead server up."""
         founders, holders = self.leave_founders()
@@ -134,7 +151,7 @@ class Setbacks(Faults):
         self.mark(f"etcd hangs, and {holders[2].name} is killed")
         self.cluster.etcd.send(signal.SIGSTOP)
         holders[2].kill()
-        time.sleep(3.6)
+        self.await_calls_to_etcd(holders[:2])
         self.haunt(founders, self.old_file(holders), [], 0)
         holders[2].start()
         wait_for("it has loaded", lambda: "oncue_service" in holders[2].fetch("/metrics"))
