@@ -55,7 +55,7 @@ fn faults_overlap() {
     overlap_faults(Setup::default());
 }
 
-/// A roll call outlasts a whole burst of faults, so only without one do they strike during a reform.
+/// A roll call outlasts a burst of faults, so only without one do they strike during a reform.
 #[test]
 fn faults_overlap_with_reforms() {
     overlap_faults(Setup { skips_roll_call: true, ..Setup::default() });
