@@ -79,19 +79,55 @@ We had guessed that the cure was to favour reads on their last chance. It only m
 reads gather there are too few cores for them. It is also less stable: with the fourth row, `overload` admitted and then
 refused 562 calls instead of 5, and the control, which never deflects, fell to 99.41%.
 
-**The SLO still does not hold: two services miss their 99.9%.** What is left has three causes. In a trace of a
-variant with the same result, of about 2,400 late or failed ranking calls:
+That still left two services at 99.85%.
 
-- A fifth waited for their own builder's link, which one page fills for 0.5 ms.
-- A quarter were rescued by a hedge, too late.
-- Over half were refused or deflected twice. These come from the **placement**. The benchmark puts shard `n` of every
-  service on servers `n` to `n + 2`, so a server can shed load to only four others. Where several in a row lose cores,
-  that stretch of the ring is overloaded, whatever the transport does.
+## Where the rest was
 
-To check the last, we gave each compute service a stride of its own round the ring. That cause all but vanished, and the
-second row held the SLO, with 99.97% and 99.94%. We did not keep it: it makes the test easier and the product no
-better, and it lifts the control to 99.96% of all calls too. But it is good advice: **do not put all services' replicas on the
-same three servers.**
+We logged both ends of every late ranking call. Of 2,250 on the workload's seed, 1,457 had been deflected twice, 396 were in a
+core when it was taken, and 379 waited for their own builder's link. Then we printed each server's time, millisecond by millisecond.
+
+The late calls came from about ten **stretches of the ring**. Shard `n` of every service is on servers `n` to `n + 2`, so where four or five servers of six
+lose cores, the load has nowhere to go. Even a perfect assignment keeps the worst stretch 86 to 93% busy, depending on the seed. And there
+each short server spent **a third of its eight cores on transport, half of that on deflections**: 125 a millisecond, at 11 µs each.
+Deflection was the cure, and it was eating the slack that it needed.
+
+All of these are 1,000 servers for 50 ms, on the workload's seed. Each is good to about 0.01.
+
+| | `ads-rank` | `feed-rank` | pages whole |
+|---|---|---|---|
+| before | 99.849% | 99.844% | 99.9% |
+| *tied announcements:* after one deflection, ask all three, and send to the first that grants | 99.835% | 99.812% | 96.1% |
+| the same after two deflections | 99.877% | 99.859% | 98.6% |
+| callers avoid a host that was short of cores in the last 100 ms | 99.848% | 99.845% | 99.9% |
+| the same, six times in ten | 99.874% | 99.860% | 99.9% |
+| **A:** last attempts are granted as early as movable ones, and a short host counts all services' work when it deflects | 99.878% | 99.862% | 99.9% |
+| A (on all hosts), and avoiding short hosts six times in ten | 99.905% | 99.893% | 99.9% |
+| much the same, but all hosts deflect from 0.15 ms | 99.841% | 99.816% | 99.8% |
+| **B:** A (on all hosts), and callers weigh replicas by **strain** | 99.928% | 99.908% | 99.98% |
+| B, with half that weight | 99.914% | 99.896% | 99.9% |
+| B, with no special thresholds on short hosts | 99.907% | 99.882% | 99.9% |
+| B, standing in at three lanes a turn | 99.922% | 99.904% | 99.9% |
+| B, and large announcements leave their builder first | 99.928% | 99.900% | 99.8% |
+| **C:** B, and so do their granted bytes, and later attempts; a turn on the link goes by the call's age | 99.936% | 99.924% | 99.9% |
+| C, and a request that has been held for 0.5 ms goes to the back | 99.946% | 99.920% | 99.9% |
+
+We ship C, with A on short hosts only, which did as well and leaves healthy hosts' thresholds alone.
+
+**Strain** is the share of reads that a host has lately deflected. It rides on every answer, and a caller remembers it for a quarter of a second,
+where it remembers a queue for 4 ms. A call that is never sent to a busy host costs that host nothing. It is old news, so it only tilts the odds.
+
+Our wrong guesses:
+
+- *Late binding would be the answer.* It fits the idea well: announcements are small, and a grant says that a core is free. But it triples the
+  announcements at exactly the hosts that have no time for them. Their transport rose from 2.7 cores to 3.5.
+- *The thing to avoid is a host that has lost cores.* That pushes load onto the one healthy server in the middle of a bad stretch. What must be avoided is
+  pressure, healthy or not, so that load flows out to the ends.
+- *Lower thresholds spread load sooner.* They add sends faster than they move work.
+- *A host should report requests that are stuck in a stolen core.* Not built. The traces show that it would know only about 100 µs before the caller hedges anyway.
+
+## The result
+
+RESULTS
 
 ## Against the control
 
@@ -99,17 +135,7 @@ same three servers.**
 
     cargo run --release -p oncue-sim --example herding -- docs/herding.svg
 
-| 1,000 servers, 50 ms | shipped | `least-loaded` | the SLO |
-|---|---|---|---|
-| calls within 2 ms | 99.939% | 99.899% | 99.9% |
-| the worst service | **99.84%** | 99.73% | 99.9% |
-| pages whole | 99.9% | 99.99% | 99% |
-| longest wait for a core | 1.0 ms | 5.2 ms | 1 ms |
-| admitted, then refused | 25 | 0 | 603 |
-
-The control's queues are longer. With three replicas a shard, one server gets six calls in 50 µs, which is too few for
-a real stampede. So its callers do nearly as well as ours, at the price of over twice the hedges. It gains from the quicker
-stand-ins too, and its share of all calls is now too close to 99.9% to call a miss.
+CONTROL
 
 ## What it costs
 

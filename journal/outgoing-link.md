@@ -29,6 +29,20 @@ the large value was waiting behind that value's own readers.
 Lanes share no line. The larger a response, the shorter the link's queue must be before it may join, and that is enough to order them.
 In the simulator, with a tenth of `graph` on one key, 32 servers went from 96.6% to 99.98%, and only `graph` missed any.
 
+That was one seed. Eight seeds of the suite's hot-key test showed that the other services missed 99.9% in three, and never without the hot key.
+The cause was at the *builders*. Each read of the hot key held its part of the budget for responses while it waited at one replica after another,
+and the calls to every other server were held behind those. A later attempt now pays a quarter.
+
+| 24 simulated servers, eight seeds | the worst other service, in the worst seed | seeds under 99.9% |
+|---|---|---|
+| full price | 99.73% | 3 |
+| third attempts are free | 99.82% | 2 |
+| all later attempts are free | 99.97% | 0 |
+| calls to a server that reports a queue are free | 99.98% | 0 |
+| **later attempts pay a quarter** | 99.95% | 0 |
+
+We took the last because the others put no bound on what can come to the port at once.
+
 ## Wrong guesses
 
 - **Newest first.** We served the newest and refused after 2 ms, which is best for the 2 ms limit. But 99% of pages must be whole in 5 ms,
