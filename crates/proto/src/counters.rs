@@ -41,6 +41,8 @@ macro_rules! with_counters {
             deflected,
             /// Requests refused once they were whole.
             refused_whole,
+            /// Small reads dropped unanswered because they had waited too long in the socket.
+            stale_reads,
             /// Reads refused because their responses would have waited long for the outgoing link.
             refused_responses,
             /// Requests, calls and sessions turned away because a table, or their peer's share of

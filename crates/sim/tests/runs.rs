@@ -110,6 +110,15 @@ fn a_hot_key_hurts_no_other_service() {
 }
 
 #[test]
+fn a_stall_near_capacity_starts_no_storm() {
+    let stall = "[[event]]\nkind = 'busy_cores'\nat = 0.5\nfor_ms = 2\ncores = 16";
+    let calls = run(&workload_with("peak", stall, 1.0, 0.1), &on(1)).calls;
+    // The stall itself holds up 1,200 calls.
+    let late = (1.0 - calls.within_slo) * calls.offered as f64;
+    assert!((500.0..3000.0).contains(&late) && calls.refusals < 1000, "{late} late: {calls:?}");
+}
+
+#[test]
 fn servers_can_build_their_own_pages() {
     assert_eq!(run(&workload("colocated", 0.2, 0.02), &on(4)).setting.builders, 0);
 }

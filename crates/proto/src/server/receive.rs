@@ -1,5 +1,7 @@
 //! What each of a caller's frames does.
 
+use std::time::Duration;
+
 use super::Server;
 use super::outflow::Clearance;
 use super::request::{Answered, Stage};
@@ -7,6 +9,10 @@ use super::session::Lookup;
 use crate::message::Piece;
 use crate::wire::{self, Announce, Direction, Frame, Kind, Reason};
 use crate::{Arrival, Time};
+
+/// Of the longest wait for a core. A lower one ends a backlog sooner, but loses more reads that
+/// could still have run.
+const STALE_WAIT_PERCENT: u32 = 50;
 
 impl Server {
     pub(super) fn receive(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) -> Option<()> {
@@ -88,11 +94,24 @@ impl Server {
         announce: &Announce,
         is_traced: bool,
     ) {
+        if self.is_stale_read(now - arrival.at, announce) {
+            self.counters.stale_reads += 1;
+            return;
+        }
         match self.sessions[session].requests.get(announce.attempt) {
             Some(key) => self.on_probe(now, arrival.at, key),
             None if announce.attempt < self.sessions[session].floor => {}
             None => self.open(now, arrival.at, session, announce, is_traced),
         }
+    }
+
+    /// After a stall the socket is full of small reads, too many to run in time, whose callers
+    /// are asking again. Refusing one takes nearly as long as answering it, so the host would stay
+    /// behind. Treated as lost it costs next to nothing, and a probe can still bring it back.
+    fn is_stale_read(&self, waited: Duration, announce: &Announce) -> bool {
+        waited > self.settings.core_wait_max * STALE_WAIT_PERCENT / 100
+            && announce.kind != Kind::Write
+            && announce.prefix >= announce.size
     }
 
     /// A repeated announcement asks for whatever its caller has missed.
