@@ -127,7 +127,7 @@ Our wrong guesses:
 
 ## The result
 
-RESULTS
+To come from the final runs.
 
 ## Against the control
 
@@ -135,7 +135,7 @@ RESULTS
 
     cargo run --release -p oncue-sim --example herding -- docs/herding.svg
 
-CONTROL
+
 
 ## What it costs
 
