@@ -310,3 +310,41 @@ The one piece of code that now replaces files still flushes the draft, renames i
 ### Not covered
 
 A copy of a disk from within one flush of the third replica's last, which the marks cannot show. An etcd that stays behind for over 30 s.
+
+## The fourth audit
+
+Made without a hand in the code or its tests, for what came after `ff200c0`: stale reads, strain, wire version 3, urgent requests, and the
+stewards' two threads.
+
+**Commit `7c8d442`: no wrong answer and no lost write, but not clean**, by findings 16 and 17. Nothing else failed, with seed 6521343 and
+those after it: the 52 tests of `crates/faults`, the simulations with 2,000 new seeds, and the other scenarios of the black box. In `times`
+the longest outcome took 40.7 ms.
+
+16. **A host with slow handlers timed small reads out, where it had promised to refuse them.** A read that has waited 0.5 ms in the socket is
+    dropped, since its caller is about to hedge or probe. But callers may do that for only 5% of their calls, and any handler of over 0.5 ms
+    keeps a core from its socket. The promise's own test sends writes. These are reads to one core, over loopback, with a deadline of 20 ms:
+
+    | handler | load | reads | timed out | with no drops | with one drop at most for ten other announcements |
+    |---|---|---|---|---|---|
+    | 0.4 ms | about three times what it can run | 3,000 | 147 | 0 | 117 |
+    | 0.7 ms | the same | 3,000 | 1,226 | 0 | 166 |
+    | 2 ms | the same | 3,000 | 2,109 | 0 | 76 |
+    | 2 ms | half, at random times | 600 | 139 | 0 | 33 |
+
+    That budget changed no figure of the simulated stall, on eight seeds. Dropping only after 16 stale reads in a row fails the stall's test.
+17. **The black box crashed when it emptied a disk twice**, in `moves` with seed 6521345, so that record was not checked. The server was still
+    waiting for an etcd that had just started, and had made no folder. With a missing folder taken as empty, one run of that seed was clean.
+
+At 2.5 times the load of `peak`, the simulator reports wrong answers. They are reads of writes that are still open when it stops, and so not
+in its record. When it runs on for a second there are none.
+
+### Changed tests
+
+- `faults_overlap_with_reforms` has the old test's faults, load and checks. The black box is stricter: its limit for a deaf server is lower, and
+  covers only writes.
+- `a_hot_key_hurts_no_other_service` is stricter. It fails without the discount for later attempts, and eight more seeds keep its limit of 99.9%.
+- **`a_stall_near_capacity_starts_no_storm` can fail, but its limit holds by the luck of its seed.** It allows 3,000 late calls and has 2,919.
+  Seven other seeds have 2,281 to 4,909, and four are over. Without the drops all eight have 6,747 to 8,986. So the cure is real, and halves
+  the harm; lowering the threshold from 0.6 to 0.5 ms gained less than the seeds differ by.
+- The scheduling test keeps both its cases and adds one. The sizes in the protocol's tests grew by the report's one byte. The test of another
+  user asks for a capability that it always needed, and still runs as root.
