@@ -84,7 +84,7 @@ class Node:
         self.send(signal.SIGCONT)
 
     def change_disk(self, disk):
-        if disk != "own":
+        if disk != "own" and os.path.exists(self.data_dir):
             shutil.rmtree(self.data_dir)
         if disk == "old":
             subprocess.run(["cp", "-a", f"{self.data_dir}.old", self.data_dir], check=True)

@@ -22,6 +22,7 @@ mod peers;
 mod receive;
 mod request;
 mod session;
+mod stale;
 mod strain;
 mod tally;
 mod transmit;
@@ -41,6 +42,7 @@ use self::grant::Line;
 use self::outflow::Outflow;
 use self::request::{Request, Stage};
 use self::session::Sessions;
+use self::stale::StaleReads;
 use self::strain::Strain;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
@@ -65,6 +67,7 @@ pub struct Server {
     line: Line,
     outflow: Outflow,
     floods: Floods,
+    stale_reads: StaleReads,
     strain: Strain,
     jobs: VecDeque<Job>,
     held_bytes: usize,
@@ -98,6 +101,7 @@ impl Server {
             line: Line::default(),
             outflow: Outflow::default(),
             floods: Floods::default(),
+            stale_reads: StaleReads::default(),
             strain: Strain::default(),
             jobs: VecDeque::new(),
             held_bytes: 0,

@@ -94,7 +94,7 @@ impl Server {
         announce: &Announce,
         is_traced: bool,
     ) {
-        if self.is_stale_read(now - arrival.at, announce) {
+        if self.stale_reads.drops(now, self.is_stale_read(now - arrival.at, announce)) {
             self.counters.stale_reads += 1;
             return;
         }
@@ -105,9 +105,6 @@ impl Server {
         }
     }
 
-    /// After a stall the socket is full of small reads, too many to run in time, whose callers
-    /// are asking again. Refusing one takes nearly as long as answering it, so the host would stay
-    /// behind. Treated as lost it costs next to nothing, and a probe can still bring it back.
     fn is_stale_read(&self, waited: Duration, announce: &Announce) -> bool {
         waited > self.settings.core_wait_max * STALE_WAIT_PERCENT / 100
             && announce.kind != Kind::Write
