@@ -212,14 +212,13 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Queues the attempt to say whatever it owes. One that needs a grant, or is not its call's
-    /// first, has a round trip more to make than the rest of its page, so it passes them.
+    /// Queues the attempt to say whatever it owes. One that needs a grant has a round trip more to
+    /// make than the small calls of its page, so it passes them.
     pub(super) fn send(&mut self, key: usize) {
         let attempt = &mut self.attempts[key];
         if !std::mem::replace(&mut attempt.is_sending, true) {
             self.sessions[attempt.session].sending.push_back(attempt.number);
-            let open = &self.calls[attempt.call];
-            if open.call.payload.len() > attempt.prefix_bytes as usize || open.attempts_made > 1 {
+            if self.calls[attempt.call].call.payload.len() > attempt.prefix_bytes as usize {
                 self.sessions.ready.join_ahead(attempt.session);
             } else {
                 self.sessions.ready.join(attempt.session);
