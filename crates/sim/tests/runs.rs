@@ -112,10 +112,42 @@ fn a_hot_key_hurts_no_other_service() {
 #[test]
 fn a_stall_near_capacity_starts_no_storm() {
     let stall = "[[event]]\nkind = 'busy_cores'\nat = 0.5\nfor_ms = 2\ncores = 16";
-    let calls = run(&workload_with("peak", stall, 1.0, 0.1), &on(1)).calls;
-    // The stall itself holds up 1,200 calls.
-    let late = (1.0 - calls.within_slo) * calls.offered as f64;
-    assert!((500.0..3000.0).contains(&late) && calls.refusals < 1000, "{late} late: {calls:?}");
+    for seed in 1..=4 {
+        let calls = run(&Workload { seed, ..workload_with("peak", stall, 1.0, 0.1) }, &on(1)).calls;
+        // The stall itself holds up 1,200 calls.
+        let late = (1.0 - calls.within_slo) * calls.offered as f64;
+        assert!((500.0..3000.0).contains(&late) && calls.refusals < 1000, "{late} late: {calls:?}");
+    }
+}
+
+#[test]
+fn reads_that_a_slow_handler_keeps_in_the_socket_are_refused_and_not_dropped() {
+    let text = "
+        name = 'slow'
+        about = 'One caller, one core, and a handler that keeps that core from its socket.'
+        seed = 1
+        warmup_seconds = 0.1
+        seconds = 1
+        [fleet]
+        servers = 3
+        builders = 1
+        cores = 1
+        link_gbit = 10
+        port_buffer_kb = 512
+        mtu = 1500
+        [pages]
+        per_server_per_second = 1000
+        [[service]]
+        name = 'slow'
+        kind = 'compute'
+        calls_per_page = 1
+        guaranteed_cores = 1
+        request_bytes = 100
+        response_bytes = 100
+        work_us = 2000
+    ";
+    let report = run(&text.parse().unwrap(), &on(1));
+    assert!(report.calls.refusals > 300 && report.calls.timeouts == 0, "{report}");
 }
 
 #[test]
