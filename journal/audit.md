@@ -1,6 +1,7 @@
 # The audit
 
 Made without a hand in the code that it checks. [docs/promises.md](../docs/promises.md) lists what was checked.
+There were five audits, in order below. **The latest, of `cba4c8e`, is clean.** Of the 17 findings, what remains of 11, 14 and 16 is a stated limit.
 
 ## Method
 
@@ -348,3 +349,19 @@ in its record. When it runs on for a second there are none.
   the harm; lowering the threshold from 0.6 to 0.5 ms gained less than the seeds differ by.
 - The scheduling test keeps both its cases and adds one. The sizes in the protocol's tests grew by the report's one byte. The test of another
   user asks for a capability that it always needed, and still runs as root.
+
+## The fifth audit
+
+**Commit `cba4c8e`: clean**, in one run with the new seed 6259907 and those after it: the 52 tests of `crates/faults`, the simulations with
+2,000 new seeds, and every scenario of the black box. The control found its ghost. In `times` the longest outcome took 40.6 ms. With overloaded
+links, where the black box allows failures, one read failed during a drain. None did otherwise.
+
+**Finding 16 is fixed, up to a stated limit.** Its four rows now have 0, 24, 12 and 0 timeouts. Bursts to a slow handler still lose reads, with no stall:
+of 3,000 sent 50 at a time to a handler of 2 ms, 228 to 385 timed out in four runs. In the one that counted drops there were 512, and the limit is 528. A dropped read may be asked again, and then run.
+
+### Changed tests
+
+- The black box takes a missing folder as an empty disk, which ends finding 17. It is as strict: an old disk must still be copied back.
+- `a_stall_near_capacity_starts_no_storm` is stricter, and no longer holds by luck. Twelve seeds have 1,330 to 1,981 late calls, of the 3,000 allowed.
+  It fails with no drops.
+- `reads_that_a_slow_handler_*` fails if every stale read is dropped, as before the fix. It does not cover bursts.
