@@ -9,6 +9,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [prefix](prefix.md): how much may be sent unasked.
 - [overload](overload.md): why the first version collapsed, and stayed so.
 - [outgoing-link](outgoing-link.md): a hot key fills the link, and what bounds `peak`.
+- [storms](storms.md): a stall of 2 ms that cost 10, and when not to answer.
 - [shedding](shedding.md): losing whole pages instead of a part of each.
 - [herding](herding.md): choosing a replica on stale news.
 - [loss-and-patience](loss-and-patience.md): when to probe and hedge.

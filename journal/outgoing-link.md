@@ -135,7 +135,7 @@ That is less than the model promises, and too few runs to show that the SLO hold
 - **A storm** lasts 50 to 300 ms, fails nearly every point, and loses thousands of calls. Some begin with a stall of 2 ms, and some with no cause that we logged. In one,
   only compute calls were late for the first 15 ms. Then the port toward the server dropped packets, and hedges and probes kept it full.
 
-Storms are ours to fix, and **we have not**. To make them at will, we stopped all the server's cores for 2 ms, six times a run, at 2,000 pages a second.
+Storms are ours to fix. [What worked](storms.md) came later; these attempts did not. To make them at will, we stopped all the server's cores for 2 ms, six times a run, at 2,000 pages a second.
 That holds up 7,200 calls. Calls that were refused or took over 5 ms, for two seeds:
 
 | | lost | |
