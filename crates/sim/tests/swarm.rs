@@ -3,6 +3,12 @@
 use oncue_sim::swarm::{Coverage, run_seed};
 use rayon::prelude::*;
 
+/// A request that had lost its lease and rejoined the line kept its claim until its deadline.
+#[test]
+fn a_seed_that_once_failed() {
+    oncue_sim::swarm::run_seed(8203, |_| {}).unwrap();
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let run = |seed| {

@@ -82,8 +82,9 @@ impl Server {
             arriving.claim =
                 Some(self.workers.claim(self.lane, arriving.target, Commitment::Announced));
         }
-        if !arriving.was_granted {
-            // An announcement is held only briefly, or the line would be a hidden backlog.
+        if !is_committed(arriving) {
+            // An announcement is held only briefly, or the line would be a hidden backlog. So is a
+            // request that has lost its lease, whose sender may be dead by now.
             let longest = self.settings.core_wait_max.mul_f32(HELD_WAIT_SHARE);
             let held = moves_after.map_or(longest, |wait| wait + MOVE_SLACK);
             self.timers.set(key, forget_at.min(now + held));
@@ -193,6 +194,10 @@ impl Server {
 
     fn renew_lease(&mut self, now: Time, key: usize) {
         let (request, lease) = (&mut self.requests[key], self.line.lease());
+        if request.arriving().is_in_line && !is_committed(request.arriving()) {
+            // It has no lease, and the limit on holding it stands.
+            return;
+        }
         let latest = request.arriving().granted_at + LEASES_A_GRANT_MAX * lease;
         self.timers.set(key, request.forget_at.min(latest).min(now + lease));
     }
@@ -217,7 +222,12 @@ impl Server {
             self.sessions.peer(session).probation.note_wasted_grant(now);
         }
         arriving.inbound.release(&self.link);
-        // If it is in line then the wait is ours, not the sender's.
+        if arriving.is_in_line && !is_committed(arriving) {
+            // It keeps the bytes that it has, and a probe brings it back.
+            arriving.is_in_line = false;
+            self.line.leave(key);
+        }
+        // If it is still in line then it waits for our link, and not for its sender.
         if let Some(claim) = arriving.claim.take_if(|_| !arriving.is_in_line) {
             self.release_claim(key, claim);
         }
