@@ -1,7 +1,7 @@
 # The audit
 
 Made without a hand in the code that it checks. [docs/promises.md](../docs/promises.md) lists what was checked.
-There were five audits, in order below. **The latest, of `cba4c8e`, is clean.** Of the 17 findings, what remains of 11, 14 and 16 is a stated limit.
+There were six audits, in order below. **The latest, of `f9b2bb2`, is clean.** Of the 17 findings, what remains of 11, 14 and 16 is a stated limit.
 
 ## Method
 
@@ -365,3 +365,21 @@ of 3,000 sent 50 at a time to a handler of 2 ms, 228 to 385 timed out in four ru
 - `a_stall_near_capacity_starts_no_storm` is stricter, and no longer holds by luck. Twelve seeds have 1,330 to 1,981 late calls, of the 3,000 allowed.
   It fails with no drops.
 - `reads_that_a_slow_handler_*` fails if every stale read is dropped, as before the fix. It does not cover bursts.
+
+## The sixth audit
+
+After the fifth, the swarm's seed 8203 showed a dead sender keeping its credit. The fix puts a request that has lost its lease out of line
+once it has been held as long as an announcement.
+
+**Commit `f9b2bb2`: clean**, in one run with the new seed 25618842 and those after it: the 52 tests of `crates/faults`, the simulations with
+2,000 new seeds, and every scenario of the black box. The control found its ghost. No fault test was changed, and there is no new finding.
+
+Reading the fix showed no way to break a promise. But it costs live senders something: one that is put out of line waits for its own next probe,
+which backs off. On the simulated wire of the protocol's tests, with 24,000 calls of 5 to 300 KB and cores that are busy 40% of the time:
+
+| loss | answered, before and after | timeouts, before and after |
+|---|---|---|
+| 1% | 14,993 and 15,049 | 0 and 0 |
+| 5% | 14,602 and 13,941 | 17 and 44 |
+
+The rest were `Busy`. With idle cores the counts did not change. That is within the stated limit on heavy loss.
