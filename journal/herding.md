@@ -111,7 +111,7 @@ All of these are 1,000 servers for 50 ms, on the workload's seed. Each is good t
 | **C:** B, and so do their granted bytes, and later attempts; a turn on the link goes by the call's age | 99.936% | 99.924% | 99.9% |
 | C, and a request that has been held for 0.5 ms goes to the back | 99.946% | 99.920% | 99.9% |
 
-We ship C, with A on short hosts only, which did as well and leaves healthy hosts' thresholds alone.
+We ship C, with two changes. Only a short host counts all services' work, which did as well. And small later attempts do not go first, since that [fed storms](storms.md#two-mistakes).
 
 **Strain** is the share of reads that a host has lately deflected. It rides on every answer, and a caller remembers it for a quarter of a second,
 where it remembers a queue for 4 ms. A call that is never sent to a busy host costs that host nothing. It is old news, so it only tilts the odds.
@@ -127,7 +127,22 @@ Our wrong guesses:
 
 ## The result
 
-To come from the final runs.
+    oncue bench workloads/herd.toml --on sim --seconds 0.05 --seed N
+
+At `cba4c8e`. A seed picks which 200 servers lose cores, and 5 is the workload's own. We tuned on 5, and looked at 11 to 14 as we went.
+
+| seed | 5 | 11 | 12 | 13 | 14 | 15 | 16 | 17 |
+|---|---|---|---|---|---|---|---|---|
+| all calls, % | 99.965 | 99.956 | 99.966 | 99.975 | 99.927 | 99.982 | 99.977 | 99.947 |
+| the worst service, % | 99.917 | 99.908 | 99.915 | 99.938 | **99.820** | 99.948 | 99.937 | **99.861** |
+| pages whole, % | 99.99 | 99.13 | 99.98 | 99.99 | 99.00 | 99.98 | 99.99 | 99.11 |
+
+**The SLO holds for six seeds of eight.** On seed 5, deflections fell from 294,000 to 209,000. Most late calls now come in the first of a run's five
+episodes, before any caller has heard of strain: 471 of 657 in a trace of C.
+
+Seed 14 has a stretch of fourteen servers, ten of them short, that a perfect assignment would keep 93% busy. No transport will fix that, but placement does.
+With `--compute-replicas scattered`, which gives each compute service its own triples, seeds 14 and 17 hold with SCATTER for the worst service.
+We keep the ring as the default because it is the harder test. For a real fleet: **do not put all services' replicas on the same three servers.**
 
 ## Against the control
 
@@ -135,7 +150,7 @@ To come from the final runs.
 
     cargo run --release -p oncue-sim --example herding -- docs/herding.svg
 
-
+CONTROL
 
 ## What it costs
 

@@ -32,6 +32,10 @@ The real code has since become about as cheap as the guess, so only the guess is
 53 million of them refused or timed out, through 1.6 million faults, 134,949 of them lost disks. It took under
 15 minutes on 8 shared cores.
 
+We ran them again at `cba4c8e`, and **one failed**: in seed 8203 a dead sender kept its credit. Its request had lost its lease, and a probe had put it back
+in line, where only a request that had never been granted had a time limit. So it could claim its service's time until its deadline. Both now have that limit,
+and the suite runs the seed. SWARM
+
 To see that it can fail, we planted three bugs, one at a time, and ran the suite's 200 seeds:
 
 | bug | seeds that failed | as |
