@@ -141,7 +141,7 @@ At `cba4c8e`. A seed picks which 200 servers lose cores, and 5 is the workload's
 episodes, before any caller has heard of strain: 471 of 657 in a trace of C.
 
 Seed 14 has a stretch of fourteen servers, ten of them short, that a perfect assignment would keep 93% busy. No transport will fix that, but placement does.
-With `--compute-replicas scattered`, which gives each compute service its own triples, seeds 14 and 17 hold with SCATTER for the worst service.
+With `--compute-replicas scattered`, which gives each compute service its own triples, seeds 14 and 17 hold with 99.954% and 99.959% for the worst service.
 We keep the ring as the default because it is the harder test. For a real fleet: **do not put all services' replicas on the same three servers.**
 
 ## Against the control
@@ -150,7 +150,18 @@ We keep the ring as the default because it is the harder test. For a real fleet:
 
     cargo run --release -p oncue-sim --example herding -- docs/herding.svg
 
-CONTROL
+| 1,000 servers, 50 ms, at `f9b2bb2` | shipped | `least-loaded` | the SLO |
+|---|---|---|---|
+| calls within 2 ms | 99.965% | 99.931% | 99.9% |
+| the worst service | 99.917% | **99.816%** | 99.9% |
+| pages whole | 99.99% | 99.99% | 99% |
+| longest wait for a core | 0.98 ms | **5.1 ms** | 1 ms |
+| hedges | 18,053 | 42,144 | |
+
+The control misses the SLO on each of seeds 5, 13 and 14, where its worst service has 99.82, 99.83 and 99.61%. Its queues swing to 3 and 4 ms in the bad stretches.
+But **its share of all calls is mostly still over 99.9%**: 99.93, 99.94 and 99.86%. Half the calls are cache reads, which are hardly ever late either way.
+And with three replicas a shard, one server gets six calls in 50 µs, which is too few for a real stampede. It also shares all that we did
+at the builder, and knows every queue in the fleet for nothing. We did not weaken it.
 
 ## What it costs
 

@@ -34,7 +34,7 @@ The real code has since become about as cheap as the guess, so only the guess is
 
 We ran them again at `cba4c8e`, and **one failed**: in seed 8203 a dead sender kept its credit. Its request had lost its lease, and a probe had put it back
 in line, where only a request that had never been granted had a time limit. So it could claim its service's time until its deadline. Both now have that limit,
-and the suite runs the seed. SWARM
+and the suite runs the seed. At `f9b2bb2` all 100,000 pass, in four minutes.
 
 To see that it can fail, we planted three bugs, one at a time, and ran the suite's 200 seeds:
 
