@@ -27,6 +27,18 @@ fn data_outlasts_a_run_and_no_process_does() {
 }
 
 #[test]
+fn the_number_of_shards_is_chosen_once() {
+    let folder = Scratch::new().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &["--shards", "7"]);
+    assert!(
+        printed(oncue(&["cluster", "status", "--map", &cluster.map])).contains("7 of 7 shards")
+    );
+    assert!(cluster.stop(Signal::SIGINT).success());
+    let refusal = oncue(&["up", "--shards", "8", "--dir", folder.path().to_str().unwrap()]).stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("holds the data of 7 shards"));
+}
+
+#[test]
 fn a_shaped_cluster_works_inside_its_namespaces_and_removes_them() {
     if !require(Need::Shaping) {
         return;

@@ -59,20 +59,30 @@ impl Folder {
     }
 
     /// Addresses are new in each run. Shards stay where an earlier run put them.
-    pub(super) fn write_map(&self, nodes: &[Node], etcd: Option<EtcdEntry>) -> Result<ShardMap> {
+    pub(super) fn write_map(
+        &self,
+        nodes: &[Node],
+        shards: Option<usize>,
+        etcd: Option<EtcdEntry>,
+    ) -> Result<ShardMap> {
         let path = self.map_file();
         let earlier = if path.exists() {
             ShardMap::load(&path)?
         } else {
             let entry = |(index, node)| ServerEntry::new(server_name(index), server_address(node));
             let servers = nodes.iter().enumerate().map(entry).collect();
-            let map = ShardMap::spread(servers, &[DEFAULT_CACHE], nodes.len());
+            let map = ShardMap::spread(servers, &[DEFAULT_CACHE], shards.unwrap_or(nodes.len()));
             ShardMap { repair_after_seconds: Some(REPAIR_AFTER_SECONDS), ..map }
         };
         let folder = self.path.display();
         ensure!(
             etcd.is_some() || earlier.etcd.is_none(),
             "the map of {folder} is in etcd; add --etcd, or change --dir"
+        );
+        let held = earlier.cache(DEFAULT_CACHE).map_or(0, |cache| cache.shards.len());
+        ensure!(
+            shards.is_none_or(|shards| shards == held),
+            "{folder} holds the data of {held} shards; leave out --shards, or change --dir"
         );
         ShardMap { etcd, ..earlier }.save(&path)?;
         let map = MapSource::open(&path, None)?.edit(|map| {
