@@ -33,6 +33,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [moves](moves.md): moving a replica under load.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
+- [etcd-client](etcd-client.md): TLS and logins, and building without `protoc`.
 
 ## Measuring and checking
 

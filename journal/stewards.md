@@ -23,8 +23,7 @@ them, so if all three died, nothing could ever move again. A server that is drai
 has not heard it for the whole wait, and the leaders of its shards, who hear it in their heartbeats, all miss it too. A
 steward that is cut off hears no leader, and so does nothing. Beyond a tenth of the fleet, nobody is given up.
 
-**etcd's client.** One key needs a get, a swap and a watch. etcd's JSON gateway gives those to a small blocking HTTP client,
-where the gRPC clients bring an async runtime into every program that follows a map. The price is no TLS and no login yet.
+**etcd.** One key needs a get, a swap and a watch, through [a library](etcd-client.md).
 The map is one value, 18 kB for 250 servers, so that a change is one atomic write. Each change sends all of it to every watcher.
 
 **250 servers.** One machine of 32 cores, loopback, two sleeping threads a server, and nothing else running:

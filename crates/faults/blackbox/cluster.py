@@ -162,7 +162,7 @@ class Cluster:
         copies = [open(path).read() for path in glob.glob(f"{self.folder}/s?/last.toml")]
         with open(f"{self.folder}/map.toml", "w") as file:
             file.write(max(copies, key=lambda text: tomllib.loads(text)["version"]))
-        self.order(f"cluster use-etcd {self.etcd.url}")
+        self.order(f"cluster use-etcd --insecure {self.etcd.url}")
 
     def accidents(self):
         ended = [it for it in self.nodes if it.child and it.child.poll() is not None]

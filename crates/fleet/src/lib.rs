@@ -14,7 +14,7 @@
 //! # Ok(()) }
 //! ```
 //!
-//! `docs/fleet.md` is for operators.
+//! A map in etcd needs the `etcd` feature. `docs/fleet.md` has that, and is for operators too.
 
 pub mod edits;
 mod source;
@@ -29,8 +29,8 @@ pub enum Error {
     /// The map, its file, or the change that was asked for is wrong.
     #[error(transparent)]
     Map(#[from] oncue_cache::Error),
-    /// No endpoint answered.
-    #[error("cannot use etcd ({0}); check it, and `endpoints` in the map's file")]
+    /// No endpoint answered, or all refused. The text says what to do.
+    #[error("cannot use etcd: {0}")]
     Etcd(String),
     /// A thread could not be started.
     #[error("cannot start a thread ({0}); raise the limit on them")]

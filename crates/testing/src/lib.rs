@@ -38,6 +38,7 @@ pub const PYTHON: &str = "/usr/bin/python3";
 
 const IPROUTE: Package = Package { name: "iproute2", probe: &["tc", "-V"] };
 const ETCD: Package = Package { name: "etcd-server", probe: &["etcd", "--version"] };
+const ETCDCTL: Package = Package { name: "etcd-client", probe: &["etcdctl", "version"] };
 const NFTABLES: Package = Package { name: "nftables", probe: &["nft", "--version"] };
 const MEMCACHED: Package = Package { name: "memcached", probe: &["memcached", "-V"] };
 const MEMCACHED_TOOLS: Package =
@@ -57,6 +58,7 @@ pub const PACKAGES: &[Package] = &[
     PYMEMCACHE,
     COMPILERS,
     ETCD,
+    ETCDCTL,
     PROMETHEUS,
     EXT4_TOOLS,
 ];
@@ -79,7 +81,7 @@ pub enum Need {
     DirectPath,
     /// Mounting an ext4 file system from a file.
     LoopDevice,
-    /// The `etcd` program.
+    /// The `etcd` and `etcdctl` programs.
     Etcd,
     /// Room for a little over 10,000 open files in one process.
     ManyFiles,
@@ -120,7 +122,7 @@ impl Need {
                 }
                 &[EXT4_TOOLS]
             }
-            Need::Etcd => &[ETCD],
+            Need::Etcd => &[ETCD, ETCDCTL],
             Need::ManyFiles => {
                 return (!succeeds(&["sh", "-c", "ulimit -n 11000"]))
                     .then_some("11,000 open files");

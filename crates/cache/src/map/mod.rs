@@ -1,5 +1,6 @@
 //! Which servers hold which shards.
 
+mod etcd;
 mod moves;
 mod server;
 
@@ -12,6 +13,7 @@ use oncue_store::{REPLICAS_MAX, encode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::etcd::EtcdEntry;
 pub use self::moves::{MoveEntry, RosterEntry};
 pub use self::server::{ServerEntry, ServerState};
 use crate::Error;
@@ -36,16 +38,6 @@ pub struct ShardMap {
     pub servers: Vec<ServerEntry>,
     /// The caches.
     pub caches: Vec<CacheEntry>,
-}
-
-/// The place in etcd where a map lives.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EtcdEntry {
-    /// Client URLs, such as `http://10.0.0.9:2379`.
-    pub endpoints: Vec<String>,
-    /// The key whose value is the map.
-    pub key: String,
 }
 
 /// One cache: a space of keys, and a service of the same name on each of its servers.

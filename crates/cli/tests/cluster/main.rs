@@ -3,11 +3,13 @@
 mod config;
 mod damage;
 mod errors;
+mod etcd;
 mod fleet;
 mod gateway;
 mod hostile;
 mod restart;
 mod secret;
+mod secure_etcd;
 mod services;
 mod shard;
 mod support;

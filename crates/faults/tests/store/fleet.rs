@@ -60,7 +60,12 @@ impl Fleet {
         let etcd = (kind == Home::Etcd).then(|| {
             let (launch, url) = oncue_rig::etcd(place.ip(), &path.with_file_name("etcd"));
             let process = launch.on(place).log_to(path.with_file_name("etcd.log")).spawn().unwrap();
-            let entry = EtcdEntry { endpoints: vec![url], key: "map".into() };
+            let entry = EtcdEntry {
+                endpoints: vec![url],
+                key: "map".into(),
+                insecure: true,
+                ..Default::default()
+            };
             let store = || MapSource::move_to_etcd(path, entry.clone()).is_ok();
             wait_until("etcd has the map", || place.enter(store).unwrap());
             process

@@ -36,7 +36,7 @@ impl MapSource {
     /// Reads the file. If the map lives in etcd, it takes the latest of that, `other_copy` and what
     /// etcd has. etcd need not be up.
     pub fn open(path: &Path, other_copy: Option<&Path>) -> Result<Self, Error> {
-        let source = Self::of(path, ShardMap::load(path)?);
+        let source = Self::of(path, ShardMap::load(path)?)?;
         if let Some(etcd) = &source.0.etcd {
             if let Some(map) = other_copy.and_then(|path| ShardMap::load(path).ok()) {
                 source.learn(map);
@@ -48,23 +48,23 @@ impl MapSource {
         Ok(source)
     }
 
-    fn of(path: &Path, map: ShardMap) -> Self {
-        let etcd = map.etcd.clone().map(Etcd::new);
+    fn of(path: &Path, map: ShardMap) -> Result<Self, Error> {
+        let etcd = map.etcd.clone().map(Etcd::new).transpose()?;
         let (latest, is_confirmed) = (Mutex::new(Arc::new(map)), etcd.is_none().into());
-        Self(Arc::new(Inner {
+        Ok(Self(Arc::new(Inner {
             path: path.into(),
             etcd,
             latest,
             is_confirmed,
             lag: Mutex::default(),
-        }))
+        })))
     }
 
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
     /// must share a server with this one, and the later of the two is kept.
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
         let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
-        let source = Self::of(path, own.clone());
+        let source = Self::of(path, own.clone())?;
         if let Some(text) = source.0.etcd.as_ref().expect("it was just set").get()?.text {
             let theirs = ShardMap::parse(&text, "etcd's key")?;
             if !theirs.servers.iter().any(|server| own.servers.contains(server)) {
@@ -164,7 +164,7 @@ impl MapSource {
                 return Ok(self.latest());
             }
         }
-        Err(Error::Etcd("others keep changing the map".into()))
+        Err(Error::Etcd("others keep changing the map; try again".into()))
     }
 
     /// A copy that cannot be kept only makes a start without etcd use an older one.

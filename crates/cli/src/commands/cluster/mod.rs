@@ -2,13 +2,14 @@
 
 mod progress;
 mod status;
+mod use_etcd;
 
 use std::io::Write;
 use std::net::ToSocketAddrs;
 
 use anyhow::{Context, Result};
-use oncue_cache::{EtcdEntry, ServerEntry, ShardMap};
-use oncue_fleet::{MapSource, edits};
+use oncue_cache::{ServerEntry, ShardMap};
+use oncue_fleet::edits;
 
 use crate::flags::MapFlag;
 
@@ -62,16 +63,7 @@ pub(crate) enum Command {
         map: MapFlag,
     },
     /// Puts the map in etcd and turns repairs on. Give every node the changed file, and restart it.
-    UseEtcd {
-        /// etcd's client URLs.
-        #[arg(value_name = "http://HOST:PORT", required = true)]
-        endpoints: Vec<String>,
-        /// The key that holds the map.
-        #[arg(long, default_value = DEFAULT_KEY)]
-        key: String,
-        #[command(flatten)]
-        map: MapFlag,
-    },
+    UseEtcd(use_etcd::Arguments),
 }
 
 /// The flags of the commands that move shards.
@@ -116,14 +108,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             })?;
             status::describe_repair(&map)
         }
-        Command::UseEtcd { endpoints, key, map } => {
-            let source = MapSource::move_to_etcd(map.path(), EtcdEntry { endpoints, key })?;
-            source.edit(|map| {
-                map.repair_after_seconds.get_or_insert(REPAIR_AFTER_SECONDS);
-                Ok(())
-            })?;
-            format!("the map is in etcd; give {} to every node", map.path().display())
-        }
+        Command::UseEtcd(arguments) => use_etcd::run(arguments)?,
     };
     Ok(writeln!(std::io::stdout(), "{done}")?)
 }

@@ -26,8 +26,10 @@ impl<'a> Etcd<'a> {
         Ok(Self { node, process, description })
     }
 
+    /// An address other than loopback is in a namespace that only this machine can reach.
     pub(super) fn entry(&self) -> EtcdEntry {
-        EtcdEntry { endpoints: vec![self.description.url.clone()], key: DEFAULT_KEY.into() }
+        let (endpoints, key) = (vec![self.description.url.clone()], DEFAULT_KEY.into());
+        EtcdEntry { endpoints, key, insecure: !self.node.ip().is_loopback(), ..Default::default() }
     }
 
     /// Repeats `write`, where etcd can be reached, until etcd is up.

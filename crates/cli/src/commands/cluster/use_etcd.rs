@@ -1,0 +1,64 @@
+//! `oncue cluster use-etcd`.
+
+use std::path::{PathBuf, absolute};
+
+use anyhow::Result;
+use oncue_cache::EtcdEntry;
+use oncue_fleet::MapSource;
+
+use super::{DEFAULT_KEY, REPAIR_AFTER_SECONDS};
+use crate::flags::MapFlag;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// etcd's client URLs.
+    #[arg(value_name = "https://HOST:PORT", required = true)]
+    endpoints: Vec<String>,
+    /// The key that holds the map.
+    #[arg(long, default_value = DEFAULT_KEY)]
+    key: String,
+    /// The authorities that may sign etcd's certificate, in PEM. The map keeps only files' paths.
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// The certificate to show to etcd, in PEM.
+    #[arg(long, value_name = "FILE", requires = "private_key_file")]
+    certificate_file: Option<PathBuf>,
+    /// That certificate's key, in PEM, which only its owner may read.
+    #[arg(long, value_name = "FILE", requires = "certificate_file")]
+    private_key_file: Option<PathBuf>,
+    /// The name to log in to etcd with.
+    #[arg(long, value_name = "NAME", requires = "password_file")]
+    user: Option<String>,
+    /// That user's password, which only its owner may read.
+    #[arg(long, value_name = "FILE", requires = "user")]
+    password_file: Option<PathBuf>,
+    /// Allows an etcd beyond loopback without TLS or a login. Whoever reaches it can delete data.
+    #[arg(long)]
+    insecure: bool,
+    #[command(flatten)]
+    map: MapFlag,
+}
+
+/// Returns what to tell the operator.
+pub(super) fn run(arguments: Arguments) -> Result<String> {
+    let resolve = |path: Option<PathBuf>| path.map(absolute).transpose();
+    let entry = EtcdEntry {
+        endpoints: arguments.endpoints,
+        key: arguments.key,
+        ca_file: resolve(arguments.ca_file)?,
+        certificate_file: resolve(arguments.certificate_file)?,
+        private_key_file: resolve(arguments.private_key_file)?,
+        user: arguments.user,
+        password_file: resolve(arguments.password_file)?,
+        insecure: arguments.insecure,
+    };
+    let path = arguments.map.path();
+    MapSource::move_to_etcd(path, entry)?.edit(|map| {
+        map.repair_after_seconds.get_or_insert(REPAIR_AFTER_SECONDS);
+        Ok(())
+    })?;
+    Ok(format!(
+        "the map is in etcd; give {} and any files that it names to every node",
+        path.display()
+    ))
+}

@@ -1,0 +1,138 @@
+//! The way to etcd: TLS, logins, refusals and silence.
+
+use std::fs;
+use std::net::TcpListener;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal::SIGTERM;
+use oncue_cache::ShardMap;
+use oncue_fleet::{Error, MapSource};
+use oncue_testing::wait_until;
+
+use crate::secure_etcd::{BY_CERTIFICATE, BY_PASSWORD, PASSWORD, SecureEtcd, write_secret};
+use crate::support::{Cluster, printed, respawn};
+
+fn open(etcd: &SecureEtcd, flags: &str) -> MapSource {
+    printed(etcd.use_etcd(&format!("{} {flags}", etcd.url)));
+    MapSource::open(&etcd.path("map.toml"), None).unwrap()
+}
+
+fn set_repair(source: &MapSource, seconds: u32) -> Result<(), Error> {
+    let change = |map: &mut ShardMap| {
+        map.repair_after_seconds = Some(seconds);
+        Ok(())
+    };
+    source.edit(change).map(drop)
+}
+
+#[test]
+fn servers_follow_the_map_through_tls_and_a_login_and_no_secret_is_stored() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &[]);
+    cluster.stop(SIGTERM);
+    printed(
+        etcd.oncue(&format!("cluster use-etcd {} {BY_PASSWORD} --map {}", etcd.url, cluster.map)),
+    );
+    let _servers = Vec::from_iter(cluster.nodes.servers.iter().map(|it| respawn(&it.command)));
+    let status = format!("cluster status --map {}", cluster.map);
+    wait_until("the shards are whole", || etcd.oncue(&status).status.success());
+
+    // The change is made through another copy, so only etcd can bring it to the servers.
+    fs::copy(&cluster.map, etcd.path("map.toml")).unwrap();
+    printed(etcd.oncue("cluster repair --after-seconds 777 --map map.toml"));
+    for server in &cluster.nodes.servers {
+        let last = || ShardMap::load(&server.data_dir.join("last.toml"));
+        wait_until("it has the change", || {
+            last().is_ok_and(|it| it.repair_after_seconds == Some(777))
+        });
+    }
+    let stored = printed(etcd.administer("get /oncue/map"));
+    assert!(stored.contains("777") && !stored.contains("etcd") && !stored.contains("password"));
+    assert!(!fs::read_to_string(&cluster.map).unwrap().contains(PASSWORD));
+}
+
+#[test]
+fn each_refusal_by_etcd_says_what_to_do_and_leaves_the_file_alone() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    write_secret(&etcd.path("wrong"), "wrong");
+    let before = fs::read(etcd.path("map.toml")).unwrap();
+    let good = format!("{} {BY_PASSWORD}", etcd.url);
+    let refusals = [
+        (good.replace("file password", "file wrong"), "check `user` and `password_file`"),
+        (good.replace("file password", "file absent"), "put the file there"),
+        (good.replace("file password", "file ca.pem"), "chmod 600"),
+        (good.replace("nobody.key", "root.key"), "`private_key_file`"),
+        (good.replace("ca.pem", "other-ca.pem"), "check that `ca_file` signed"),
+        (good.replace("127.0.0.1", "localhost"), "a name or address that its certificate has"),
+        (good.replace("nobody", "stranger"), "`certificate_file`"),
+        (format!("{good} --key /other"), "etcdctl role"),
+        (format!("{} {}", etcd.url, BY_CERTIFICATE.replace("oncue", "nobody")), "etcdctl role"),
+        (format!("{} --ca-file ca.pem", etcd.url), "`certificate_file`"),
+        (etcd.url.replace("https", "http"), "`endpoints`"),
+    ];
+    for (flags, advice) in refusals {
+        let output = etcd.use_etcd(&flags);
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        println!("{complaint}");
+        assert!(!output.status.success() && complaint.contains(advice), "{flags}: {complaint}");
+    }
+    printed(etcd.administer("auth disable"));
+    assert!(String::from_utf8_lossy(&etcd.use_etcd(&good).stderr).contains("etcdctl auth enable"));
+    assert_eq!(fs::read(etcd.path("map.toml")).unwrap(), before);
+}
+
+#[test]
+fn an_expired_token_and_a_changed_password_fail_no_call() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    let source = open(&etcd, BY_PASSWORD);
+    std::thread::sleep(Duration::from_secs(4));
+    set_repair(&source, 1).unwrap();
+    for order in ["user delete oncue", "user add oncue:new", "user grant-role oncue oncue"] {
+        printed(etcd.administer(order));
+    }
+    write_secret(&etcd.path("password"), "new");
+    set_repair(&source, 2).unwrap();
+}
+
+#[test]
+fn a_follower_outlasts_a_restart_of_etcd_and_the_deletion_of_its_key() {
+    let Some(mut etcd) = SecureEtcd::start() else { return };
+    let (writer, follower) = (open(&etcd, BY_CERTIFICATE), open(&etcd, BY_PASSWORD));
+    let (report, reports) = mpsc::sync_channel(16);
+    let take = move |map: &ShardMap| {
+        let _ = report.send(map.repair_after_seconds);
+        Ok(())
+    };
+    follower.follow(take).unwrap();
+    // Sooner than the watch is renewed.
+    let next = || reports.recv_timeout(Duration::from_secs(20)).unwrap().unwrap();
+    next();
+    printed(etcd.administer("del /oncue/map"));
+    wait_until("it sees that the key is gone", || follower.etcd_lag().is_some());
+    set_repair(&writer, 1).unwrap();
+    assert_eq!(next(), 1);
+    etcd.process.restart().unwrap();
+    wait_until("etcd is back", || set_repair(&writer, 2).is_ok());
+    assert_eq!(next(), 2);
+}
+
+/// It runs as a task of tokio, as an embedder's code may.
+#[test]
+fn a_silent_endpoint_is_given_three_seconds_and_then_passed_over() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let flags = format!("https://{} {BY_PASSWORD}", silent.local_addr().unwrap());
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+        let source = open(&etcd, &flags);
+        (1..200).for_each(|seconds| set_repair(&source, seconds).unwrap());
+        etcd.process.pause();
+        let started = Instant::now();
+        let error = source.refresh().unwrap_err().to_string();
+        assert!((6..9).contains(&started.elapsed().as_secs()), "{:?}", started.elapsed());
+        assert!(error.contains(&etcd.url) && error.contains("check that etcd is up"), "{error}");
+        etcd.process.resume();
+        source.refresh().unwrap();
+    });
+}

@@ -1,0 +1,125 @@
+//! Which ways to etcd are allowed, and the credentials for them.
+//!
+//! Whoever can write the map's key, or pose as etcd, can make servers delete data.
+
+use std::fs::File;
+use std::net::IpAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
+use http::Uri;
+use oncue_cache::EtcdEntry;
+
+/// Beyond loopback, etcd must prove who it is and be told who we are, unless `insecure` is set.
+pub(super) fn check(entry: &EtcdEntry) -> Result<(), String> {
+    let EtcdEntry { ca_file, certificate_file, private_key_file, user, password_file, .. } = entry;
+    let files = [ca_file, certificate_file, private_key_file, password_file];
+    let problem = if entry.endpoints.is_empty() {
+        "give at least one of `endpoints`"
+    } else if certificate_file.is_some() != private_key_file.is_some() {
+        "set both `certificate_file` and `private_key_file`, or neither"
+    } else if user.is_some() != password_file.is_some() {
+        "set both `user` and `password_file`, or neither"
+    } else if certificate_file.is_some() && ca_file.is_none() {
+        "a client certificate needs TLS, so set `ca_file` and use https://"
+    } else if files.into_iter().flatten().any(|path| path.is_relative()) {
+        "give the absolute path of each file"
+    } else {
+        return entry.endpoints.iter().try_for_each(|endpoint| check_endpoint(endpoint, entry));
+    };
+    Err(format!("in the settings for etcd, {problem}"))
+}
+
+fn check_endpoint(endpoint: &str, entry: &EtcdEntry) -> Result<(), String> {
+    if endpoint.contains('@') {
+        return Err("an endpoint of etcd holds a login; use `user` and `password_file`".into());
+    }
+    let uri: Uri = endpoint.parse().unwrap_or_default();
+    let has_login = entry.user.is_some() || entry.certificate_file.is_some();
+    let problem = match (uri.scheme_str(), entry.ca_file.is_some()) {
+        (Some("https"), false) => "needs `ca_file`, the authority that signed etcd's certificate",
+        (Some("http"), true) => "is plain, although `ca_file` is set; use https://",
+        (Some("http" | "https"), _) if entry.insecure || is_loopback(&uri) => return Ok(()),
+        (Some("https"), _) if has_login => return Ok(()),
+        (Some("http" | "https"), _) => {
+            "lacks TLS or a login, and whoever can write the map can delete data. Run `oncue \
+             cluster use-etcd` with https://, --ca-file, and --certificate-file or --user; or \
+             accept the risk with --insecure"
+        }
+        _ => "is no URL; write one such as https://10.0.9.1:2379",
+    };
+    Err(format!("etcd's endpoint {endpoint} {problem}"))
+}
+
+fn is_loopback(uri: &Uri) -> bool {
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
+/// The files are read for each connection, so replacing them needs no restart.
+pub(super) fn options(entry: &EtcdEntry) -> Result<ConnectOptions, String> {
+    let mut options = ConnectOptions::new();
+    if let Some(ca_file) = &entry.ca_file {
+        let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(read(ca_file)?));
+        if let (Some(certificate), Some(key)) = (&entry.certificate_file, &entry.private_key_file) {
+            tls = tls.identity(Identity::from_pem(read(certificate)?, read_secret(key)?));
+        }
+        options = options.with_tls(tls);
+    }
+    if let (Some(user), Some(password_file)) = (&entry.user, &entry.password_file) {
+        let password = read_secret(password_file)?;
+        options = options.with_user(user, password.trim_end_matches(['\r', '\n']));
+    }
+    Ok(options)
+}
+
+fn read(path: &Path) -> Result<String, String> {
+    File::open(path).and_then(std::io::read_to_string).map_err(|error| {
+        format!("cannot read {} ({error}); put the file there, for this user", path.display())
+    })
+}
+
+fn read_secret(path: &Path) -> Result<String, String> {
+    if path.metadata().is_ok_and(|metadata| metadata.mode() & 0o077 != 0) {
+        return Err(format!("others can use {}; run `chmod 600` on it", path.display()));
+    }
+    read(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn beyond_loopback_etcd_needs_tls_and_a_login_unless_the_risk_is_accepted() {
+        let path = || Some("/file".into());
+        let plain = EtcdEntry::default();
+        let accepted = EtcdEntry { insecure: true, ..plain.clone() };
+        let tls = EtcdEntry { ca_file: path(), ..plain.clone() };
+        let login = |entry| EtcdEntry { user: Some("u".into()), password_file: path(), ..entry };
+        let mutual =
+            EtcdEntry { certificate_file: path(), private_key_file: path(), ..tls.clone() };
+        for (endpoint, entry, complaint) in [
+            ("http://127.0.0.9:2379", &plain, None),
+            ("http://[::1]:2379", &plain, None),
+            ("http://localhost:2379", &plain, None),
+            ("http://10.0.0.9:2379", &accepted, None),
+            ("https://10.0.0.9:2379", &login(tls.clone()), None),
+            ("https://10.0.0.9:2379", &mutual, None),
+            ("http://10.0.0.9:2379", &plain, Some("--insecure")),
+            ("http://localhost.example.com:2379", &plain, Some("--insecure")),
+            ("http://10.0.0.9:2379", &login(plain.clone()), Some("--insecure")),
+            ("https://10.0.0.9:2379", &tls, Some("--insecure")),
+            ("https://10.0.0.9:2379", &login(plain.clone()), Some("needs `ca_file`")),
+            ("http://10.0.0.9:2379", &mutual, Some("use https://")),
+            ("https://u:secret@10.0.0.9:2379", &mutual, Some("`password_file`")),
+            ("10.0.0.9:2379", &accepted, Some("is no URL")),
+        ] {
+            let error =
+                check(&EtcdEntry { endpoints: vec![endpoint.into()], ..entry.clone() }).err();
+            assert_eq!(error.is_some(), complaint.is_some(), "{endpoint}: {error:?}");
+            assert!(error.zip(complaint).is_none_or(|(error, words)| error.contains(words)));
+        }
+    }
+}
