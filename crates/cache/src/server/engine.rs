@@ -220,6 +220,8 @@ impl Engine {
     /// Lets each replica act, carries out what it asks, and says when the first next wants a turn.
     fn advance(&mut self, now: Time) -> Time {
         let replicas = self.residents.values().filter_map(|resident| resident.replica.as_ref());
+        let mut recipients: Vec<_> =
+            replicas.clone().flat_map(Replica::snapshot_recipients).collect();
         let memory = replicas.map(Replica::memory_bytes).sum::<u64>() < self.memory_limit_bytes;
         let room = Room { disk: self.shared.disk_has_room.load(Ordering::Relaxed), memory };
         let (mut saves, mut wake_at) = (Vec::new(), Time::MAX);
@@ -232,7 +234,9 @@ impl Engine {
                     if self.shared.is_handing_over.load(Ordering::Relaxed) {
                         replica.prepare_to_stop();
                     }
+                    replica.defer_snapshots_to(&recipients);
                     replica.advance(now);
+                    recipients.extend(replica.snapshot_recipients());
                 });
                 resident.stirred = false;
                 // Before any answer, so that a client finds its own write on the leader.

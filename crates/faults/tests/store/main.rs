@@ -11,6 +11,7 @@ mod journal;
 mod trial;
 
 mod faults {
+    mod catch_up;
     mod disks;
     mod etcd;
     mod ghosts;

@@ -21,7 +21,7 @@ const LIST_TTL: Duration = Duration::from_secs(6 * 3600);
 const REST_MIN: Duration = Duration::from_millis(1);
 
 pub(crate) struct Trial {
-    crew: Crew,
+    pub(crate) crew: Crew,
     pub(crate) commons: Arc<Commons>,
     pub(crate) cluster: Cluster,
     pub(crate) random: SmallRng,

@@ -127,7 +127,7 @@ impl Replica {
                 self.look_for_move();
             }
             for peer in &mut self.peers {
-                (peer.followed_at, peer.transfer) = (None, None);
+                (peer.followed_at, peer.transfer, peer.catch_up) = (None, None, None);
             }
         }
     }

@@ -9,6 +9,8 @@ use super::message::LogEnd;
 
 /// Roughly what an entry costs beyond its data, in memory or in the log store's index.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
+/// The log shrinks by at most this much at a time, because freeing a long one stalls the replica.
+const SHRINK_BYTES_MAX: u64 = 8 << 20;
 
 pub(super) fn entry_bytes(entry: &Entry) -> u64 {
     entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
@@ -23,8 +25,10 @@ pub(super) struct Log {
     voters: ConfState,
     /// The entry just before `entries`.
     trimmed: LogEnd,
-    entries: VecDeque<Entry>,
-    bytes: u64,
+    /// Each with the offset at which it starts, in a count of bytes that trimming does not change.
+    entries: VecDeque<(u64, Entry)>,
+    end_offset: u64,
+    bytes_after_last_trim: u64,
 }
 
 impl Log {
@@ -37,7 +41,8 @@ impl Log {
             voters,
             trimmed: after,
             entries: VecDeque::new(),
-            bytes: 0,
+            end_offset: 0,
+            bytes_after_last_trim: 0,
         }
     }
 
@@ -46,7 +51,17 @@ impl Log {
     }
 
     pub(super) fn entry(&self, index: u64) -> Entry {
-        self.entries[self.slot(index).expect("entries are kept until they are applied")].clone()
+        self.entries[self.slot(index).expect("entries are kept until they are applied")].1.clone()
+    }
+
+    pub(super) fn end_offset(&self) -> u64 {
+        self.end_offset
+    }
+
+    /// The offset at which the entries after `index` start, unless some of them are trimmed.
+    pub(super) fn offset_after(&self, index: u64) -> Option<u64> {
+        let next = self.entries.get(index.checked_sub(self.trimmed.index)? as usize);
+        Some(next.map_or(self.end_offset, |(offset, _)| *offset))
     }
 
     /// Adds an entry, in place of any at or after its index.
@@ -55,21 +70,33 @@ impl Log {
             self.applied.index < entry.index && entry.index <= self.last() + 1,
             "the log has no holes"
         );
-        while let Some(replaced) = self.entries.pop_back_if(|last| last.index >= entry.index) {
-            self.bytes -= entry_bytes(&replaced);
+        while let Some((offset, _)) = self.entries.pop_back_if(|last| last.1.index >= entry.index) {
+            self.end_offset = offset;
         }
-        self.bytes += entry_bytes(&entry);
-        self.entries.push_back(entry);
+        let offset = self.end_offset;
+        self.end_offset += entry_bytes(&entry);
+        self.entries.push_back((offset, entry));
     }
 
     /// Drops entries up to `index_max` while more than `bytes_max` are held.
     pub(super) fn trim(&mut self, index_max: u64, bytes_max: u64) {
         let index_max = index_max.min(self.applied.index);
-        while let Some(entry) =
-            self.entries.pop_front_if(|first| first.index <= index_max && self.bytes > bytes_max)
-        {
-            self.bytes -= entry_bytes(&entry);
+        while let Some((_, entry)) = self.entries.pop_front_if(|(offset, first)| {
+            first.index <= index_max && self.end_offset - *offset > bytes_max
+        }) {
             self.trimmed = LogEnd { term: entry.term, index: entry.index };
+        }
+    }
+
+    /// Does [`Log::trim`] with each pair, but if there is much to free, leaves some for later.
+    pub(super) fn trim_gradually(&mut self, bounds: [(u64, u64); 3]) {
+        let bytes_min = self.bytes_after_last_trim.saturating_sub(SHRINK_BYTES_MAX);
+        for (index_max, bytes_max) in bounds {
+            self.trim(index_max, bytes_max.max(bytes_min));
+        }
+        self.bytes_after_last_trim = self.entries.front().map_or(0, |it| self.end_offset - it.0);
+        if self.entries.capacity() > 8 * self.entries.len() {
+            self.entries.shrink_to(2 * self.entries.len());
         }
     }
 
@@ -106,7 +133,7 @@ impl raft::Storage for Log {
         let bytes_max = bytes_max.into().unwrap_or(u64::MAX);
         let mut bytes = 0;
         let wanted = self.entries.range(self.slot(low)?..).take((high - low) as usize);
-        let fitting = wanted.take_while(|entry| {
+        let fitting = wanted.map(|(_, entry)| entry).take_while(|entry| {
             bytes += entry.data.len() as u64;
             entry.index == low || bytes <= bytes_max
         });
@@ -117,7 +144,7 @@ impl raft::Storage for Log {
         Ok(if index == self.trimmed.index {
             self.trimmed.term
         } else {
-            self.entries[self.slot(index)?].term
+            self.entries[self.slot(index)?].1.term
         })
     }
 

@@ -10,7 +10,9 @@
 //! | `serving` | writes, read barriers, log time and applying |
 //! | `saving` | flushes, what waits for them, and compaction |
 //! | `transfer` | snapshots for replicas that are far behind |
+//! | `catch_up` | keeping the log that such a replica needs next |
 
+mod catch_up;
 mod exchange;
 mod leading;
 mod log;

@@ -1,5 +1,6 @@
 //! What a replica knows of another.
 
+use super::catch_up::CatchUp;
 use super::exchange::Letter;
 use super::message::{LogEnd, Standing};
 use super::settings::PRESENCE;
@@ -24,6 +25,9 @@ pub(super) struct Peer {
     /// The term in which it voted for our reform.
     pub(super) reform_term: Option<u64>,
     pub(super) transfer: Option<Outgoing>,
+    pub(super) catch_up: Option<CatchUp>,
+    /// Where our log ended, and when, as it began its present round of catching up.
+    pub(super) round: Option<(u64, Time)>,
 }
 
 impl Peer {

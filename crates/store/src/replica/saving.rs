@@ -243,24 +243,6 @@ impl Replica {
     pub(super) fn snapshot(&self) -> Snapshot {
         Snapshot { state: self.state.clone(), history: self.promises.history }
     }
-
-    fn trim_log(&mut self) {
-        let limits = self.settings.limits;
-        let applied = self.node.raft.raft_log.applied;
-        let (mut unneeded, mut unneeded_by_present) = (applied, applied);
-        for rank in self.peer_ranks().filter(|_| self.leads()).collect::<Vec<_>>() {
-            let progress = self.progress_of(rank);
-            let has = progress.matched.max(progress.pending_snapshot);
-            unneeded = unneeded.min(has);
-            if self.peers[rank].present(self.now).is_some() {
-                unneeded_by_present = unneeded_by_present.min(has);
-            }
-        }
-        let log = self.node.mut_store();
-        log.trim(unneeded, limits.log_tail_bytes);
-        log.trim(unneeded_by_present, limits.log_for_absent_bytes);
-        log.trim(applied, limits.log_for_absent_bytes * 8);
-    }
 }
 
 impl Flush {

@@ -139,6 +139,7 @@ impl Replica {
         } else if !self.can_remember(request)
             || self.serving.write_bytes >= self.settings.limits.waiting_bytes
             || !self.has_disk_room()
+            || self.must_slow_writes()
         {
             // A slow flush or a silent peer may be over before the client's time is.
             Err(Refusal::Overloaded)

@@ -19,6 +19,8 @@ pub(super) const ELECTION_STAGGER: Duration = Duration::from_millis(12);
 pub(super) const IDLE_ANSWER_INTERVAL: Duration = Duration::from_millis(120);
 /// A peer that has been silent for longer is taken to be away.
 pub(super) const PRESENCE: Duration = Duration::from_millis(220);
+/// A peer that has been silent for longer is no longer sent a snapshot, or kept log for.
+pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// A leader that no majority has answered for this long steps down.
 pub(super) const ABDICATION: Duration = Duration::from_millis(400);
 /// How long after it was last known to be up to date a replica answers reads. No promise depends on
@@ -55,7 +57,7 @@ pub struct Limits {
     /// Log kept in memory though no follower needs it, for whoever is behind after an election.
     pub log_tail_bytes: u64,
     /// Log kept in memory for a follower that is away. It is eight times this for one that is
-    /// catching up.
+    /// only slow, and in proportion to the shard for one that is sent a snapshot.
     pub log_for_absent_bytes: u64,
     /// The log on disk is replaced by a snapshot once it exceeds both this and half of the
     /// snapshot.
@@ -66,6 +68,12 @@ pub struct Limits {
     pub waiting: usize,
     /// The size of the requests that wait for an answer.
     pub waiting_bytes: usize,
+}
+
+impl Limits {
+    pub(super) fn log_for_present_bytes(&self) -> u64 {
+        self.log_for_absent_bytes * 8
+    }
 }
 
 impl Default for Limits {

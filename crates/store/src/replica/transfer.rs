@@ -11,18 +11,20 @@ use raft::{ProgressState, SnapshotStatus};
 
 use super::log::Log;
 use super::message::{Body, Chunk, TransferId};
+use super::peer::Peer;
 use super::recovery::applied_end;
 use super::saving::SnapshotJob;
+use super::settings::GIVE_UP_AFTER;
 use super::{Output, Replica, raft_id};
 use crate::{Snapshot, SnapshotReader, Time};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
-const ABANDON_AFTER: Duration = Duration::from_secs(2);
 
 /// A snapshot that the leader is sending to one peer.
 pub(super) struct Outgoing {
     chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
     current: Chunk,
+    is_large: bool,
     sent_at: Time,
     answered_at: Time,
 }
@@ -47,14 +49,36 @@ enum Stage {
 #[derive(Default)]
 pub(super) struct Transfers {
     started: u64,
+    /// The servers to which the host is sending a large snapshot, of any shard.
+    busy_servers: Vec<u32>,
     incoming: Option<Incoming>,
 }
 
 impl Replica {
+    /// The servers to which it is sending a large snapshot.
+    pub fn snapshot_recipients(&self) -> impl Iterator<Item = u32> {
+        let is_sent_one = |peer: &&Peer| peer.transfer.as_ref().is_some_and(|it| it.is_large);
+        self.peers.iter().filter(is_sent_one).filter_map(|peer| Some(peer.standing?.member.server))
+    }
+
+    /// Takes the [`Replica::snapshot_recipients`] of all the host's replicas. Large snapshots go to
+    /// a server one at a time: side by side they would take no less time in all, and each would
+    /// need its log kept for all of that time.
+    pub fn defer_snapshots_to(&mut self, servers: &[u32]) {
+        servers.clone_into(&mut self.transfers.busy_servers);
+    }
+
+    /// If it starts none, the library is told of a failure at the next beat, and asks again.
     pub(super) fn start_transfer(&mut self, to: usize) {
-        if !self.leads() {
+        let is_large = self.state.table.changed_bytes() > self.settings.limits.log_for_absent_bytes;
+        let peer = &mut self.peers[to];
+        (peer.transfer, peer.catch_up) = (None, None);
+        let is_busy =
+            peer.standing.is_some_and(|it| self.transfers.busy_servers.contains(&it.member.server));
+        if !self.leads() || is_large && is_busy {
             return;
         }
+        self.begin_catch_up(to);
         self.transfers.started += 1;
         let transfer = TransferId { term: self.term(), number: self.transfers.started };
         let mut chunks = Box::new(self.snapshot().into_chunks());
@@ -65,7 +89,7 @@ impl Replica {
         };
         self.send(to, Body::Chunk(current.clone()));
         self.peers[to].transfer =
-            Some(Outgoing { chunks, current, sent_at: self.now, answered_at: self.now });
+            Some(Outgoing { chunks, current, is_large, sent_at: self.now, answered_at: self.now });
     }
 
     pub(super) fn handle_chunk_taken(&mut self, from: usize, id: TransferId, next: Option<u64>) {
@@ -95,7 +119,7 @@ impl Replica {
             let wanted = self.leads() && self.progress_of(rank).state == ProgressState::Snapshot;
             self.peers[rank]
                 .transfer
-                .take_if(|outgoing| !wanted || outgoing.answered_at + ABANDON_AFTER < now);
+                .take_if(|outgoing| !wanted || outgoing.answered_at + GIVE_UP_AFTER < now);
             match &mut self.peers[rank].transfer {
                 None if wanted => self.node.report_snapshot(raft_id(rank), SnapshotStatus::Failure),
                 Some(outgoing) if outgoing.sent_at + RESEND_AFTER <= now => {
@@ -110,7 +134,7 @@ impl Replica {
             .transfers
             .incoming
             .as_ref()
-            .is_some_and(|incoming| incoming.heard_at + ABANDON_AFTER < now)
+            .is_some_and(|incoming| incoming.heard_at + GIVE_UP_AFTER < now)
         {
             self.abandon_incoming();
         }

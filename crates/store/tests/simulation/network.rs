@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use oncue_store::{Answer, Time, WriteRequest};
+use oncue_store::{Answer, Envelope, Time, Urgency, WriteRequest};
 use rand::prelude::*;
 
 #[derive(Clone)]
@@ -30,8 +30,19 @@ pub(crate) enum Packet {
 /// The address of all clients. Those of the replicas are their ranks.
 pub(crate) const CLIENTS: usize = 3;
 
+/// How fast envelopes travel to each server.
+#[derive(Clone, Copy)]
+pub(crate) struct Speeds {
+    pub(crate) entries_bytes_per_ms: u32,
+    pub(crate) snapshot_bytes_per_ms: u32,
+}
+
 #[derive(Default)]
 pub(crate) struct Network {
+    /// With them, envelopes stay in order, as on a real link. Without them, size costs no time.
+    pub(crate) speeds: Option<Speeds>,
+    /// By server, and whether it is for snapshots.
+    busy_until: BTreeMap<(usize, bool), Time>,
     /// The chance of each kind of harm to a packet.
     pub(crate) harm: f64,
     /// By sender, then receiver.
@@ -44,6 +55,18 @@ pub(crate) struct Network {
 }
 
 impl Network {
+    /// When an envelope of this size has been sent in full.
+    pub(crate) fn pace(&mut self, to: usize, envelope: &Envelope, bytes: usize, now: Time) -> Time {
+        let (is_snapshot, bytes_per_ms) = match (self.speeds, envelope.urgency()) {
+            (Some(speeds), Urgency::Entries) => (false, speeds.entries_bytes_per_ms),
+            (Some(speeds), Urgency::Snapshot) => (true, speeds.snapshot_bytes_per_ms),
+            _ => return now,
+        };
+        let busy_until = self.busy_until.entry((to, is_snapshot)).or_default();
+        *busy_until = now.max(*busy_until) + Duration::from_millis(bytes as u64) / bytes_per_ms;
+        *busy_until
+    }
+
     pub(crate) fn send(
         &mut self,
         from: usize,
@@ -60,6 +83,7 @@ impl Network {
         for _ in 0..=u8::from(repeated) {
             let delay_us_max = match random.random_bool(self.harm) {
                 true => *[5_000, 50_000, 500_000, 5_000_000].choose(random).unwrap(),
+                false if self.speeds.is_some() => 2,
                 false => 100,
             };
             self.sent += 1;

@@ -157,8 +157,9 @@ impl Server {
             let from = self.rank;
             match output {
                 Output::Send(to, envelope) => {
-                    let to = to.server as usize;
-                    let packet = Packet::Envelope { from, to, bytes: encode(&envelope) };
+                    let (to, bytes) = (to.server as usize, encode(&envelope));
+                    let now = network.pace(to, &envelope, bytes.len(), now);
+                    let packet = Packet::Envelope { from, to, bytes };
                     if !network.severed.contains(&(self.member.server as usize, to)) {
                         // `cut` is only used where a server's index is its rank.
                         network.send(from, to % 3, packet, now, random);

@@ -1,0 +1,125 @@
+//! Makes sure that a follower that is sent a snapshot also gets the log that follows it.
+//!
+//! Sending a snapshot takes time in proportion to its size, so the leader keeps log in that
+//! proportion until the follower is in step. If writes outrun the follower even so, the leader
+//! slows them, but never below half of their rate. That is enough for any follower that could keep
+//! up with them, and a failing one cannot stop the shard.
+
+use std::time::Duration;
+
+use super::Replica;
+use super::settings::{GIVE_UP_AFTER, PRESENCE};
+use crate::Time;
+
+/// A follower's way from the start of a snapshot until it is in step, as the leader sees it.
+#[derive(Clone, Copy)]
+pub(super) struct CatchUp {
+    snapshot_index: u64,
+    /// Where the log after the snapshot begins; see `Log::offset_after`.
+    offset: u64,
+    began_at: Time,
+    /// How much may be written before writes are slowed. At most twice this much log is kept.
+    allowance_bytes: u64,
+    /// How long the writers took to use up the allowance.
+    allowance_lasted: Option<Duration>,
+}
+
+impl CatchUp {
+    /// Whether writes must wait, given how much log there is after the snapshot, and how much of it
+    /// the follower has.
+    fn is_outrun(&mut self, written_bytes: u64, delivered_bytes: u64, now: Time) -> bool {
+        let Some(excess_bytes) = written_bytes.checked_sub(self.allowance_bytes) else {
+            return false;
+        };
+        let elapsed = now.saturating_sub(self.began_at);
+        let lasted = *self.allowance_lasted.get_or_insert(elapsed);
+        let is_over_half_rate = 2 * u128::from(excess_bytes) * lasted.as_micros()
+            >= u128::from(self.allowance_bytes) * (elapsed - lasted).as_micros();
+        is_over_half_rate && 2 * excess_bytes > delivered_bytes
+    }
+}
+
+impl Replica {
+    /// Called as a snapshot of the present state starts out.
+    pub(super) fn begin_catch_up(&mut self, to: usize) {
+        self.peers[to].round = None;
+        let snapshot_index = self.state.summary.index;
+        let allowance_bytes_min = self.settings.limits.log_for_present_bytes() / 2;
+        self.peers[to].catch_up = Some(CatchUp {
+            snapshot_index,
+            offset: self.node.store().offset_after(snapshot_index).expect("it is not trimmed"),
+            began_at: self.now,
+            allowance_bytes: self.state.table.changed_bytes().max(allowance_bytes_min),
+            allowance_lasted: None,
+        });
+    }
+
+    /// The last entry that a follower has, or is being sent in a snapshot.
+    fn last_held_by(&mut self, rank: usize) -> u64 {
+        let coming = self.peers[rank].catch_up.map_or(0, |catch_up| catch_up.snapshot_index);
+        self.progress_of(rank).matched.max(coming)
+    }
+
+    /// The size of the log that a follower lacks, unless some of that is trimmed.
+    fn backlog_bytes(&mut self, rank: usize) -> Option<u64> {
+        let held = self.last_held_by(rank);
+        Some(self.node.store().end_offset() - self.node.store().offset_after(held)?)
+    }
+
+    /// Whether a follower has just flushed what the log held a moment ago; asked at each beat.
+    /// The follower chases the log in rounds, each to where the log ended when the round began, and
+    /// it has caught up once a round is short.
+    pub(super) fn has_caught_up(&mut self, rank: usize) -> bool {
+        let (matched, next_round) =
+            (self.progress_of(rank).matched, (self.log_end().index, self.now));
+        let round = self.peers[rank].round.get_or_insert(next_round);
+        matched >= round.0 && std::mem::replace(round, next_round).1 + PRESENCE >= self.now
+    }
+
+    /// Whether writes must wait for a follower that is catching up. They never wait for one that is
+    /// silent, or whose disk is full or stalled.
+    pub(super) fn must_slow_writes(&mut self) -> bool {
+        self.peer_ranks().any(|rank| {
+            let (now, backlog_bytes) = (self.now, self.backlog_bytes(rank));
+            let peer = &mut self.peers[rank];
+            let is_able = peer.present(now).is_some_and(|standing| standing.room.disk);
+            peer.catch_up.as_mut().zip(backlog_bytes).is_some_and(|(catch_up, backlog_bytes)| {
+                let written_bytes = self.node.store().end_offset() - catch_up.offset;
+                catch_up.is_outrun(written_bytes, written_bytes - backlog_bytes, now) && is_able
+            })
+        })
+    }
+
+    fn end_catch_up_if_due(&mut self, rank: usize) {
+        let Some(CatchUp { allowance_bytes, .. }) = self.peers[rank].catch_up else { return };
+        if self.has_caught_up(rank)
+            || self.peers[rank].heard_at + GIVE_UP_AFTER < self.now
+            || self.backlog_bytes(rank).is_none_or(|bytes| bytes > 2 * allowance_bytes)
+        {
+            self.peers[rank].catch_up = None;
+        }
+    }
+
+    /// Bounds the log in memory. The likelier a follower is to use an entry, the longer it stays.
+    pub(super) fn trim_log(&mut self) {
+        let applied = self.node.raft.raft_log.applied;
+        let [mut held_by_all, mut held_by_present, mut held_by_catching_up] = [applied; 3];
+        for rank in self.peer_ranks().filter(|_| self.leads()).collect::<Vec<_>>() {
+            self.end_catch_up_if_due(rank);
+            let (held, next) = (self.last_held_by(rank), self.progress_of(rank).next_idx);
+            let needs_snapshot = self.node.store().offset_after(next.saturating_sub(1)).is_none();
+            held_by_all = held_by_all.min(held);
+            if self.peers[rank].catch_up.is_some() {
+                held_by_catching_up = held_by_catching_up.min(held);
+            } else if self.peers[rank].present(self.now).is_some() && !needs_snapshot {
+                held_by_present = held_by_present.min(held);
+            }
+        }
+        let limits = self.settings.limits;
+        self.node.mut_store().trim_gradually([
+            (held_by_all, limits.log_tail_bytes),
+            (held_by_present.min(held_by_catching_up), limits.log_for_absent_bytes),
+            (held_by_catching_up, limits.log_for_present_bytes()),
+        ]);
+    }
+}

@@ -1,0 +1,153 @@
+//! A large, busy shard on links of limited speed.
+
+use std::time::Duration;
+
+use oncue_store::{Change, Write, WriteRequest};
+
+use crate::network::{Packet, Speeds};
+use crate::world::World;
+
+const KEYS: u64 = 2_000;
+const VALUE_BYTES: u64 = 1_000;
+/// As on a real link, a snapshot has half the pace of the log. It takes two seconds.
+const SPEEDS: Speeds = Speeds { entries_bytes_per_ms: 2_000, snapshot_bytes_per_ms: 1_000 };
+
+/// Overwrites the shard's values at a steady rate, and never tries one again.
+pub(crate) struct Load {
+    bytes_per_ms: u64,
+    owed_bytes: u64,
+    sent: u64,
+}
+
+impl Load {
+    /// Fills the shard, and then limits its links.
+    pub(crate) fn start(world: &mut World, bytes_per_ms: u64) -> Self {
+        let mut load = Self { bytes_per_ms: 4 * VALUE_BYTES, owed_bytes: 0, sent: 0 };
+        load.send(world, Change::Set(Default::default()));
+        load.run_until(world, "the shard is full", |world| saved(world) >= KEYS);
+        load.bytes_per_ms = bytes_per_ms;
+        load.run_ms(world, 200);
+        world.network.speeds = Some(SPEEDS);
+        load
+    }
+
+    fn send(&mut self, world: &mut World, count: Change) {
+        let leads = |&index: &usize| world.status(index).is_some_and(|status| status.leads);
+        let Some(leader) = (0..world.servers.len()).find(leads) else { return };
+        self.sent += 1;
+        let value = Write::set(format!("key{}", self.sent % KEYS), vec![7; VALUE_BYTES as usize]);
+        let writes = vec![value, Write::new("count", count)];
+        let request =
+            WriteRequest { client: 1, sequence: self.sent, expires_ms: u64::MAX / 2, writes };
+        world.servers[leader].deliver(Packet::Write { ticket: 0, request });
+    }
+
+    pub(crate) fn run_ms(&mut self, world: &mut World, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.owed_bytes += self.bytes_per_ms;
+            while self.owed_bytes >= VALUE_BYTES {
+                self.owed_bytes -= VALUE_BYTES;
+                self.send(world, Change::Append(vec![0]));
+            }
+            world.run_ms(1);
+        }
+    }
+
+    /// Runs until `done`. Returns the share of the writes that were saved meanwhile.
+    pub(crate) fn run_until(
+        &mut self,
+        world: &mut World,
+        what: &str,
+        done: impl Fn(&World) -> bool,
+    ) -> f64 {
+        let (start, sent_before, saved_before) = (world.now, self.sent, saved(world));
+        while !done(world) {
+            assert!(world.now < start + Duration::from_secs(20), "never happened: {what}");
+            self.run_ms(world, 1);
+        }
+        self.run_ms(world, 1);
+        (saved(world) - saved_before) as f64 / (self.sent - sent_before) as f64
+    }
+}
+
+fn saved(world: &World) -> u64 {
+    let views = world.servers.iter().filter_map(|it| it.process.as_ref()?.replica.view());
+    views.filter_map(|view| Some(view.get(b"count")?.value.len() as u64)).max().unwrap_or(0)
+}
+
+/// Replica 2 has just come back, too far behind for the log.
+fn returned(seed: u64, bytes_per_ms: u64) -> (World, Load) {
+    let mut world = World::new(seed, 3);
+    let mut load = Load::start(&mut world, bytes_per_ms);
+    world.crash(2);
+    load.run_ms(&mut world, 1_000);
+    world.servers[2].snapshots_installed = 0;
+    world.start(2);
+    (world, load)
+}
+
+fn is_back(world: &World) -> bool {
+    world.status(2).unwrap().ready
+}
+
+fn share_saved_during_catch_up(seed: u64, bytes_per_ms: u64) -> f64 {
+    let (mut world, mut load) = returned(seed, bytes_per_ms);
+    let share = load.run_until(&mut world, "it is ready", is_back);
+    assert_eq!(world.servers[2].snapshots_installed, 1);
+    load.run_ms(&mut world, 2_000);
+    let end = world.now + Duration::from_secs(1);
+    assert!(load.run_until(&mut world, "", |world| world.now >= end) > 0.98, "writes stay slow");
+    world.check();
+    share
+}
+
+#[test]
+fn a_busy_shard_catches_up_with_one_snapshot_and_refuses_no_write() {
+    for (seed, bytes_per_ms) in (0..).zip([100, 300, 600]) {
+        let share = share_saved_during_catch_up(seed, bytes_per_ms);
+        assert!(share > 0.99, "{share} at {bytes_per_ms}");
+    }
+}
+
+#[test]
+fn writes_that_outrun_a_snapshot_are_slowed_until_it_has_caught_up() {
+    for (seed, bytes_per_ms) in (0..).zip([1_100, 1_300, 1_500]) {
+        let share = share_saved_during_catch_up(seed, bytes_per_ms);
+        assert!((0.5..0.95).contains(&share), "{share} at {bytes_per_ms}");
+    }
+}
+
+#[test]
+fn a_pause_of_a_second_does_not_begin_the_catch_up_again() {
+    let (mut world, mut load) = returned(1, 300);
+    load.run_ms(&mut world, 1_000);
+    world.servers[2].paused_until = world.now + Duration::from_secs(1);
+    load.run_until(&mut world, "it is ready", is_back);
+    assert_eq!(world.servers[2].snapshots_installed, 1);
+}
+
+#[test]
+fn a_follower_that_never_saves_its_snapshot_costs_half_of_the_writes_for_a_while_at_most() {
+    let (mut world, mut load) = returned(1, 1_000);
+    load.run_ms(&mut world, 500);
+    world.servers[2].disk_hangs_until = world.now + Duration::from_secs(12);
+    for second in 0..12 {
+        let end = world.now + Duration::from_secs(1);
+        let share = load.run_until(&mut world, "", |world| world.now >= end);
+        assert!(share > if second < 8 { 0.45 } else { 0.98 }, "{share} in second {second}");
+    }
+    load.run_until(&mut world, "it is ready", is_back);
+    world.check();
+}
+
+#[test]
+fn a_large_snapshot_waits_for_its_turn() {
+    let (mut world, mut load) = returned(1, 600);
+    world.replica(0).defer_snapshots_to(&[2]);
+    load.run_ms(&mut world, 5_000);
+    assert_eq!(world.servers[2].snapshots_installed, 0);
+    world.replica(0).defer_snapshots_to(&[1]);
+    load.run_ms(&mut world, 200);
+    assert!(world.replica(0).snapshot_recipients().eq([2]));
+    assert!(load.run_until(&mut world, "it is ready", is_back) > 0.99);
+}
