@@ -14,6 +14,7 @@ use socket2::Socket;
 use crate::core::{self, Shared};
 use crate::direct::Direct;
 use crate::lane::Lane;
+use crate::restore::RestoreWatch;
 use crate::sleep::Sleep;
 use crate::{Config, Cores, Datapath, Dialer, Error, Hosted, Poller, Stats, os};
 
@@ -36,6 +37,8 @@ impl Runtime {
     /// Checks `config` and takes its port. Calls can be queued from now on.
     pub fn bind(config: Config) -> Result<Self, Error> {
         config.check()?;
+        // The watch must begin before any seed is drawn, or an image could repeat that seed.
+        RestoreWatch::get().exit_if_restored();
         let lanes = config.cores.count().min(Downlink::LANES_MAX);
         let (sockets, address) =
             os::bind_lanes(config.listen, lanes).map_err(|error| match error.kind() {

@@ -38,7 +38,7 @@ pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable};
 pub use oncue_host::{
     CallError, Config, Cores, Datapath, Error, ErrorKind, Outcome, Poller, Rotation, Secret,
-    ServiceStats, Sink, Stats, Times, Unanswered, now,
+    ServiceStats, Sink, Stats, Times, Unanswered, machine_generation, now,
 };
 pub use oncue_proto::{Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Time, UnknownChoice};
 pub use oncue_sched::Lending;

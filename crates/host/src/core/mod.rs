@@ -27,6 +27,7 @@ pub(crate) use self::shared::Shared;
 pub use self::task::TASKS_A_SERVICE_MAX;
 use crate::guest::{THIS_CORE, Unfinished};
 use crate::os;
+use crate::restore::RestoreWatch;
 use crate::stats::CoreFigures;
 
 struct Core<'a> {
@@ -39,6 +40,8 @@ struct Core<'a> {
     network: Network,
     cipher: Cipher,
     port: Port<'a>,
+    /// Asked at each turn, and before each batch is taken in, each handler and each send.
+    restore: RestoreWatch,
     transmit: Transmit,
     picker: Picker,
     /// A lane whose core needs help with its queue.
@@ -91,6 +94,7 @@ impl<'a> Core<'a> {
             network: Network::new(),
             cipher: Cipher::new(shared),
             port: Port::new(shared, figures),
+            restore: RestoreWatch::get(),
             transmit: Transmit::default(),
             picker: Picker::new(&shared.scheduler, index),
             helping: None,
@@ -105,6 +109,7 @@ impl<'a> Core<'a> {
     }
 
     fn turn(&mut self) {
+        self.restore.exit_if_restored();
         self.run_pollers();
         let began_at = self.meter.now();
         let moved_datagrams = self.attend_lanes();

@@ -125,6 +125,7 @@ impl Core<'_> {
         let Some(batch) = self.port.receive(self.meter.now(), index, is_home) else {
             return (0, 0);
         };
+        self.restore.exit_if_restored();
         let (now, mut addressed_lanes) = (batch.read_at, 0);
         for received in &batch.received {
             if let Some(drops @ 1..) = received.drops.map(|total| lane.note_drops(total)) {
@@ -204,6 +205,7 @@ impl Core<'_> {
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
         self.cipher.seal(&mut self.transmit);
+        self.restore.exit_if_restored();
         let Err(error) = self.port.send(now, lane, &self.transmit) else { return };
         self.figures.send_errors.add(1);
         if now >= self.network.warn_at {

@@ -67,6 +67,7 @@ impl Core<'_> {
         self.meter.expect_back_in(2 * cost);
         let presence = &shared.presences[self.index].time;
         presence.note_running(Some(work.claim()));
+        self.restore.exit_if_restored();
         let (claim, ran) = match work {
             Work::Start { lane, job } => self.start(lane, job),
             Work::Resume { task, claim } => {

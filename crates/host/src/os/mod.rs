@@ -7,6 +7,7 @@ mod cpus;
 mod datagrams;
 pub(crate) mod ring;
 mod socket;
+mod vmclock;
 
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ pub use self::cpus::pin_to;
 pub(crate) use self::cpus::{allowed_cpus, pinnable_cpus};
 pub(crate) use self::datagrams::{Inbox, send};
 pub(crate) use self::socket::bind_lanes;
+pub(crate) use self::vmclock::map_restore_counter;
 
 /// The monotonic clock. Readings can be compared between the processes of one machine.
 pub fn now() -> Time {

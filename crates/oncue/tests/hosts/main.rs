@@ -8,6 +8,7 @@ mod calls;
 mod context;
 mod direct;
 mod drain;
+mod restore;
 mod runtime;
 mod secrets;
 
