@@ -18,7 +18,7 @@ pub struct ReplicaStatus {
     pub shard: usize,
     /// Its server.
     pub server: String,
-    /// It is trusted and up to date, and answers reads.
+    /// It is trusted and up to date, it answers reads, and its log is not blocked.
     pub ready: bool,
     /// It is the shard's leader.
     pub leads: bool,
@@ -30,6 +30,8 @@ pub struct ReplicaStatus {
     pub applied: u64,
     /// Entries that are known to be committed, and that it has not applied.
     pub lag: u64,
+    /// How far it has come with a snapshot: the chunks received, plus those written to disk.
+    pub snapshot_chunks: u64,
     /// How many keys it holds.
     pub keys: u64,
     /// What its keys and values take, overhead included.
@@ -70,8 +72,27 @@ impl fmt::Display for ReplicaStatus {
     }
 }
 
+/// What a server can take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// The most that its replicas' keys and values may take.
+    pub memory_limit_bytes: u64,
+    /// Its disk is not full, and its log is not blocked.
+    pub has_disk_room: bool,
+    /// It has been told to stop.
+    pub is_stopping: bool,
+}
+
 /// The status of every replica on a server.
 pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaStatus>> {
+    report(client, server).await.and_then(|(replicas, _)| Ok(replicas))
+}
+
+/// The same, with what the server itself can take.
+pub async fn report(
+    client: &Client,
+    server: SocketAddr,
+) -> Outcome<(Vec<ReplicaStatus>, Capacity)> {
     let outcome = call(client, server, STATUS, &[]).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }

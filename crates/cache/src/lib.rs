@@ -37,7 +37,7 @@ mod map;
 mod server;
 mod wire;
 
-pub use admin::ReplicaStatus;
+pub use admin::{Capacity, ReplicaStatus};
 pub use client::{Cache, Item, Position, ReadSink, Reader, Session};
 pub use error::Error;
 pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
@@ -48,7 +48,7 @@ pub use oncue_store::{
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, snapshots};
-pub use server::{Preload, ReadHook, Server, ServerConfig};
+pub use server::{Preload, ReadHook, Server, ServerConfig, exit_on_panic};
 
 /// The host's clock, as the store's core takes it.
 fn now() -> oncue_store::Time {

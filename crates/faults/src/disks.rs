@@ -66,6 +66,13 @@ impl Volume {
         fs::remove_file(self.link.join("filler")).unwrap();
     }
 
+    /// Makes every read and write of its device fail. Writes still reach the page cache, so it is
+    /// the next flush that fails.
+    pub fn fail(&self) {
+        let script = r#"truncate -s 0 "$0" && losetup -c "$(losetup -nO NAME -j "$0")""#;
+        run(Command::new("sh").args(["-c", script]).arg(self.link.with_extension("image")));
+    }
+
     /// Loses whatever has not reached the device. Its node must be dead. Returns whether a file
     /// that was written just before, and not flushed, was indeed lost.
     pub fn cut_power(&mut self) -> bool {

@@ -79,6 +79,13 @@ impl Nodes {
         self.processes[node].kill();
     }
 
+    /// Waits until a node ends by itself. From then on it counts as killed.
+    pub fn await_exit(&mut self, node: usize) -> Option<i32> {
+        self.killed[node] = true;
+        wait_until("the node exits", || self.processes[node].exit_status().is_some());
+        self.processes[node].wait().code()
+    }
+
     /// Starts a killed node again.
     pub fn restart(&mut self, node: usize) {
         assert!(std::mem::take(&mut self.killed[node]), "node {node} was not killed");

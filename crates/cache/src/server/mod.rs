@@ -21,6 +21,7 @@
 //! | `engine`, `resident` | one turn of all the replicas, and of each |
 //! | `links` | replication, as calls to other servers |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
+//! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
 //! | `roll_call` | asking the other servers, after a start, whether its shards have moved |
 //! | `status`, `turned_away` | what an operator is told |
@@ -29,6 +30,7 @@ mod config;
 pub(crate) mod disk;
 mod driver;
 mod engine;
+mod fatal;
 mod holdings;
 #[cfg(all(test, shuttle))]
 mod interleavings;
@@ -49,6 +51,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 pub use config::{Preload, ReadHook, ServerConfig};
+pub use fatal::exit_on_panic;
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::unistd::Pid;
 use oncue::{Client, Service};
@@ -59,7 +62,6 @@ use self::engine::{Engine, Queues};
 use self::holdings::{Holding, Keeper, holdings, load};
 use self::links::Links;
 use self::shared::Shared;
-use self::slot::Slot;
 pub(crate) use self::status::STOPPED;
 use self::workers::Worker;
 use crate::wire::STORE_SERVICE;
@@ -68,6 +70,8 @@ use crate::{Error, ReplicaStatus, ShardMap};
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 
 /// The replicas that a map gives to one server. Its threads stop when it is dropped.
+///
+/// If its disk fails a flush, or one of its threads panics, **it ends the process** with status 1.
 ///
 /// [The crate's example](crate) starts one.
 pub struct Server {
@@ -142,10 +146,11 @@ impl Server {
 
     fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
         let cpus = self.config.background_cpus.clone();
+        let what = format!("the thread {name}");
         let (placed, placement) = mpsc::channel();
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             let _ = placed.send(keep_to(&cpus));
-            work();
+            exit_on_panic(&what, work);
         });
         let unstarted = |error| {
             Error::Invalid(format!("cannot start a thread ({error}); raise the limit on them"))
@@ -166,7 +171,7 @@ impl Server {
     /// to found or reform no shard.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
         map.check()?;
-        self.keeper.lock().follow(&self.config, map)
+        exit_on_panic("following the map", || self.keeper.lock().follow(&self.config, map))
     }
 
     /// Where a server keeps the last map that it used, if that map lives in etcd.
@@ -179,17 +184,18 @@ impl Server {
         let caches = self.config.map.caches.iter().map(|cache| cache.name.as_str());
         let hook = &self.config.read_hook;
         let cache = |name| (name, services::cache_service(&self.shared, name, hook.clone()));
-        let store = (STORE_SERVICE, services::store_service(&self.shared));
+        let store =
+            (STORE_SERVICE, services::store_service(&self.shared, self.config.memory_limit_bytes));
         let guarantee = |(name, service): (&str, Service)| {
             service.guaranteed_cores(self.config.guaranteed_cores.get(name).copied().unwrap_or(0.0))
         };
         caches.map(cache).chain([store]).map(guarantee).collect()
     }
 
-    /// Whether it has its replicas, and every one has caught up and answers reads.
+    /// Whether it has its replicas, and every one has caught up, answers reads and can save.
     pub fn is_ready(&self) -> bool {
         let mut members = self.shared.held_slots().filter(|slot| status::is_member(slot));
-        !self.may_lack_replicas() && members.all(Slot::is_readable)
+        !self.may_lack_replicas() && members.all(|slot| status::is_ready(&self.shared, slot))
     }
 
     /// Whether it waits for etcd, and has reason to think that its copy of the map is old.
@@ -229,7 +235,7 @@ impl Drop for Server {
         self.shared.stopping.store(true, Ordering::SeqCst);
         for thread in self.threads.drain(..) {
             thread.thread().unpark();
-            // A thread that panicked has said so already.
+            // A thread that panics ends the process, so this cannot fail.
             let _ = thread.join();
         }
         while self.shared.take_input().is_some() {}

@@ -41,13 +41,16 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         })
 }
 
-pub(super) fn store_service(shared: &Arc<Shared>) -> Service {
+pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Service {
     let [for_frames, for_status, for_compare, for_trust] = [(); 4].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |_, frame| {
             for_frames.submit(Input::Frame(frame)).map(|()| Buffer::new())
         })
-        .handle(STATUS, move |_, _| Ok(encode(&status::describe_all(&for_status)).into()))
+        .handle(STATUS, move |_, _| {
+            let capacity = status::capacity(&for_status, memory_limit_bytes);
+            Ok(encode(&(status::describe_all(&for_status), capacity)).into())
+        })
         .handle(COMPARE, move |_, request| compare_rosters(&for_compare, &request))
         .handle_async(TRUST, move |_, request| trust(Arc::clone(&for_trust), request))
 }

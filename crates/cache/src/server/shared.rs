@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
@@ -53,6 +53,8 @@ pub(super) struct Shared {
     /// The map lives in etcd, and the engine has had only a copy of it since the start.
     pub(super) is_map_in_doubt: AtomicBool,
     pub(super) disk_has_room: AtomicBool,
+    /// From when the log counts as blocked, unless the write that is under way ends first.
+    pub(super) log_blocked_from_ns: AtomicU64,
     pub(super) driver: Driver<Engine>,
     pub(super) turned_away: TurnedAway,
     inbox: ArrayQueue<Input>,
@@ -74,6 +76,7 @@ impl Shared {
             is_handing_over: AtomicBool::new(false),
             is_map_in_doubt: AtomicBool::new(map.etcd.is_some()),
             disk_has_room: AtomicBool::new(true),
+            log_blocked_from_ns: AtomicU64::new(u64::MAX),
             driver: Driver::new(),
             turned_away: TurnedAway::default(),
             inbox: ArrayQueue::new(INBOX_INPUTS_MAX),
@@ -91,6 +94,11 @@ impl Shared {
 
     pub(super) fn is_stopping(&self) -> bool {
         self.stopping.load(Ordering::Relaxed)
+    }
+
+    /// Whether the disk has refused the write that is under way, or hangs on it.
+    pub(super) fn is_log_blocked(&self) -> bool {
+        oncue::now().as_nanos() >= self.log_blocked_from_ns.load(Ordering::Relaxed)
     }
 
     /// Gives the engine a turn, maybe on this thread.

@@ -29,6 +29,8 @@ pub(super) struct Slot {
     pub(super) view: ArcSwapOption<View>,
     pub(super) readable_until_ns: AtomicU64,
     pub(super) leader: AtomicU8,
+    /// Of the snapshot that is being written, if any.
+    pub(super) chunks_written: AtomicU64,
     /// `None` if there is no replica here, or it has stopped.
     pub(super) status: ArcSwapOption<Status>,
 }
@@ -47,6 +49,7 @@ impl Slot {
             view: ArcSwapOption::empty(),
             readable_until_ns: AtomicU64::new(0),
             leader: AtomicU8::new(NO_RANK),
+            chunks_written: AtomicU64::new(0),
             status: ArcSwapOption::empty(),
         }
     }

@@ -6,7 +6,7 @@ use oncue_store::{Problem, Status};
 
 use super::shared::Shared;
 use super::slot::Slot;
-use crate::ReplicaStatus;
+use crate::{Capacity, ReplicaStatus};
 
 pub(crate) const STOPPED: &str = "the replica stopped on an internal error; see the server's \
     output, and restart it, with an empty data folder if that happens again";
@@ -15,6 +15,20 @@ pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
     let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, slot)).collect();
     statuses.sort_by(|one, other| (&one.cache, one.shard).cmp(&(&other.cache, other.shard)));
     statuses
+}
+
+pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
+    Capacity {
+        memory_limit_bytes,
+        has_disk_room: shared.disk_has_room.load(Ordering::Relaxed) && !shared.is_log_blocked(),
+        is_stopping: shared.is_handing_over.load(Ordering::Relaxed),
+    }
+}
+
+/// Answering reads is not enough. A replica whose log is blocked stays up to date for as long as
+/// its shard commits nothing, and the shard may be waiting for that very log.
+pub(super) fn is_ready(shared: &Shared, slot: &Slot) -> bool {
+    slot.is_readable() && !shared.is_log_blocked()
 }
 
 /// A replica that is moving in or out is nothing to wait for.
@@ -35,7 +49,10 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     };
     let published = slot.status.load_full();
     let problem = match &published {
-        Some(status) => status.problem.as_ref().map(|problem| explain(shared, slot, problem, name)),
+        Some(status) => {
+            let blocked = shared.is_log_blocked().then_some(&Problem::DiskFull);
+            blocked.or(status.problem.as_ref()).map(|problem| explain(shared, slot, problem, name))
+        }
         None => Some(STOPPED.into()),
     };
     let status = published.map_or_else(Status::default, |status| (*status).clone());
@@ -43,12 +60,13 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         cache: slot.cache.into(),
         shard: slot.shard,
         server: shared.name.clone(),
-        ready: slot.is_readable(),
+        ready: is_ready(shared, slot),
         leads: status.leads,
         disk: status.disk,
         log_end: (status.last_term, status.last_index),
         applied: status.applied,
         lag: status.lag,
+        snapshot_chunks: status.chunks_received + slot.chunks_written.load(Ordering::Relaxed),
         keys: status.keys,
         memory_bytes: status.memory_bytes,
         roster,

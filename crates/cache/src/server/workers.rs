@@ -9,9 +9,13 @@ use std::time::Duration;
 use oncue_store::{Replica, Save, Snapshot, Table, View};
 
 use super::disk::Disk;
+use super::fatal::exit_if_disk_failed;
 use super::shared::Shared;
+use super::slot::Slot;
 
 const WRITE_RETRY: Duration = Duration::from_millis(100);
+/// A write that takes longer counts as blocked. By then the replicas have stopped taking entries.
+const WRITE_TIME_MAX: Duration = Duration::from_secs(1);
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
 const TIDY_INTERVAL: Duration = Duration::from_millis(200);
 /// More than the views that one interval of the fastest writes retires.
@@ -74,11 +78,16 @@ impl Worker {
     /// A save cannot be skipped, so a full disk is waited out. The replicas notice the wait, and
     /// refuse writes or hand over the lead. Returns false if the server stops first.
     fn write_until_flushed(&self, saves: &[(usize, Save)]) -> bool {
-        let mut warned = false;
+        let blocked_from_ns = &self.shared.log_blocked_from_ns;
+        blocked_from_ns.store((oncue::now() + WRITE_TIME_MAX).as_nanos(), Ordering::Relaxed);
         loop {
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slots[*slot].id, save));
-            let Err(error) = self.disk.log.write(by_id) else { return true };
-            if !std::mem::replace(&mut warned, true) {
+            let Err(error) = self.disk.log.write(by_id) else {
+                blocked_from_ns.store(u64::MAX, Ordering::Relaxed);
+                return true;
+            };
+            exit_if_disk_failed(&error);
+            if blocked_from_ns.swap(0, Ordering::Relaxed) != 0 {
                 tracing::warn!("cannot write the log, and will keep trying: {error}");
             }
             if self.shared.is_stopping() {
@@ -95,10 +104,14 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return,
                 Err(RecvTimeoutError::Timeout) => {}
                 Ok((slot, snapshot)) => {
-                    let id = self.shared.slots[slot].id;
-                    let result =
-                        self.disk.save_snapshot(id, *snapshot, || self.shared.is_stopping());
+                    let Slot { id, chunks_written, .. } = &self.shared.slots[slot];
+                    let result = self.disk.save_snapshot(*id, *snapshot, || {
+                        chunks_written.fetch_add(1, Ordering::Relaxed);
+                        self.shared.is_stopping()
+                    });
+                    chunks_written.store(0, Ordering::Relaxed);
                     let saved = result
+                        .inspect_err(exit_if_disk_failed)
                         .inspect_err(|error| tracing::warn!("cannot write a snapshot: {error}"))
                         .is_ok();
                     self.report([Finished::Snapshot { slot, saved }]);

@@ -79,6 +79,30 @@ fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
 }
 
 #[test]
+fn a_drain_stops_short_of_a_memory_limit_and_goes_on_once_that_is_raised() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let mut client = cluster.connect(0);
+    for key in 0..3 {
+        let set = format!("set k{key} 0 0 1000000\r\n{}\r\n", "x".repeat(1_000_000));
+        client.expect(&set, "STORED\r\n");
+    }
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    let small = launch(&cluster, 3).args(["--memory-limit-mib=2"]).spawn().unwrap();
+    await_line(&cluster, "s3 _ - active 0 0 0 0 2");
+    printed(run(&cluster, "drain s0 --no-wait"));
+    await_line(
+        &cluster,
+        "default/0 cannot leave s0: no server that may take it has room for 3 MiB;",
+    );
+    client.fill(30);
+
+    drop(small);
+    let _larger = serve(&cluster, 3);
+    await_line(&cluster, "s3 _ - active 1 1");
+}
+
+#[test]
 fn nodes_restart_and_serve_while_etcd_is_down_and_refill_it_when_it_returns_empty() {
     if !require(Need::Etcd) {
         return;

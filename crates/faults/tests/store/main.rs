@@ -19,4 +19,5 @@ mod faults {
     mod moves;
     mod networks;
     mod processes;
+    mod repairs;
 }

@@ -4,6 +4,8 @@
 //! atomic change to the map, and any of them can take the next. Their work grows with the number of
 //! servers, and not with the calls that those serve.
 
+mod health;
+mod memory;
 mod placing;
 mod plan;
 mod survey;
@@ -15,9 +17,10 @@ use std::sync::mpsc::sync_channel;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+pub use health::reasons_not_to_stop;
 use oncue::Client;
-use oncue_cache::{ServerState, ShardMap};
-pub use placing::clashes;
+use oncue_cache::{ServerState, ShardMap, exit_on_panic};
+pub use placing::{clashes, replicas_without_room};
 pub use plan::is_braked;
 pub use survey::Survey;
 
@@ -65,7 +68,7 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
         set_back_at: None,
         is_troubled: false,
     };
-    crate::spawn("steward", move || {
+    spawn("steward", move || {
         for round in rounds {
             match round {
                 Some((map, survey)) => steward.act(&map, &survey),
@@ -73,7 +76,7 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
             }
         }
     })?;
-    crate::spawn("surveyor", move || {
+    spawn("surveyor", move || {
         loop {
             let (is_confirmed, map) = (source.is_confirmed(), source.latest());
             let survey = is_on_duty(&map, &name).then(|| Survey::take(&client, &map));
@@ -87,6 +90,11 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
             sleep(interval.mul_f64(rand::random_range(0.5..1.5)));
         }
     })
+}
+
+/// A steward that had lost a thread would repair nothing, and nobody would know.
+fn spawn(name: &'static str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+    crate::spawn(name, move || exit_on_panic(&format!("the {name}"), work))
 }
 
 fn is_on_duty(map: &ShardMap, name: &str) -> bool {

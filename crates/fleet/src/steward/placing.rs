@@ -1,9 +1,11 @@
-//! Which replica moves where. Failure domains come first, and then equal numbers of replicas.
+//! Which replica moves where. Failure domains come first, then memory, and then equal numbers of
+//! replicas. No move takes a server to its memory limit.
 
 use std::cmp::Reverse;
 
 use oncue_cache::{MoveEntry, REPLICAS_MAX, ServerState, ShardMap};
 
+use super::memory::Memory;
 use super::plan::Deed;
 use super::survey::{Ages, Survey};
 
@@ -31,16 +33,16 @@ struct Placer<'a> {
     /// For each server, its replicas of each rank once the moves under way are done.
     loads: Vec<[usize; REPLICAS_MAX]>,
     incoming: Vec<usize>,
+    memory: Memory,
 }
 
 /// Writes in the map as many moves as may start now: first off the servers that must be emptied,
 /// and then onto those that are being filled.
 pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
     let mut placer = Placer::new(map, survey, deeds);
-    let mut leaving = placer.seats();
-    leaving.retain(|&seat| !placer.map.servers[placer.holder(seat)].state.takes_shards());
+    let mut leaving = placer.leaving();
     // Shards that are a replica short go first.
-    leaving.sort_by_key(|&seat| survey.hears(&placer.map.servers[placer.holder(seat)].name));
+    leaving.sort_by_key(|&seat| placer.is_ready(seat, placer.holder(seat)));
     for seat in leaving {
         if let Some(to) = placer.is_movable(seat).then(|| placer.refuge(seat, ages)).flatten() {
             placer.start(seat, to);
@@ -51,6 +53,29 @@ pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deed
             placer.fill(server);
         }
     }
+}
+
+/// A line for each replica that must leave its server, and that no other has the room for.
+pub fn replicas_without_room(map: &ShardMap, survey: &Survey) -> Vec<String> {
+    let (mut copy, mut deeds) = (map.clone(), Vec::new());
+    let placer = Placer::new(&mut copy, survey, &mut deeds);
+    let is_stuck = |seat: &Seat| {
+        let places = placer.places(*seat);
+        !map.caches[seat.cache].moves.contains_key(&seat.shard)
+            && !places.is_empty()
+            && places.iter().all(|&server| placer.is_too_full(*seat, server))
+    };
+    let explain = |seat: Seat| {
+        let (cache, holder) =
+            (&map.caches[seat.cache].name, &map.servers[placer.holder(seat)].name);
+        format!(
+            "{cache}/{} cannot leave {holder}: no server that may take it has room for {} MiB; \
+             add a server, raise a memory limit, or free a disk",
+            seat.shard,
+            placer.bytes(seat).div_ceil(1 << 20)
+        )
+    };
+    placer.leaving().into_iter().filter(is_stuck).map(explain).collect()
 }
 
 impl<'a> Placer<'a> {
@@ -66,7 +91,7 @@ impl<'a> Placer<'a> {
                 }
             }
         }
-        Self { map, survey, deeds, loads, incoming }
+        Self { memory: Memory::new(map, survey), map, survey, deeds, loads, incoming }
     }
 
     /// Those of the shards that can move at all.
@@ -80,6 +105,16 @@ impl<'a> Placer<'a> {
             }
         }
         seats
+    }
+
+    fn leaving(&self) -> Vec<Seat> {
+        let mut seats = self.seats();
+        seats.retain(|&seat| !self.map.servers[self.holder(seat)].state.takes_shards());
+        seats
+    }
+
+    fn bytes(&self, seat: Seat) -> u64 {
+        self.memory.shard_bytes(seat.cache, seat.shard)
     }
 
     fn servers(&self, seat: Seat) -> &[usize] {
@@ -102,42 +137,58 @@ impl<'a> Placer<'a> {
         self.loads[server].iter().sum()
     }
 
-    fn is_movable(&self, seat: Seat) -> bool {
-        let cache = &self.map.caches[seat.cache];
-        let is_ready = |server: usize| {
-            let name = &self.map.servers[server].name;
-            self.survey.replica(name, &cache.name, seat.shard).is_some_and(|it| it.ready)
-        };
-        !cache.moves.contains_key(&seat.shard) && self.stayers(seat).all(is_ready)
+    fn is_ready(&self, seat: Seat, server: usize) -> bool {
+        let (name, cache) = (&self.map.servers[server].name, &self.map.caches[seat.cache].name);
+        self.survey.replica(name, cache, seat.shard).is_some_and(|it| it.ready)
     }
 
-    fn has_room(&self, server: usize) -> bool {
-        self.survey.hears(&self.map.servers[server].name)
+    fn is_movable(&self, seat: Seat) -> bool {
+        !self.map.caches[seat.cache].moves.contains_key(&seat.shard)
+            && self.stayers(seat).all(|server| self.is_ready(seat, server))
+    }
+
+    fn can_receive_now(&self, server: usize) -> bool {
+        self.survey.has_disk_room(&self.map.servers[server].name)
             && self.incoming[server] < MOVES_TO_A_SERVER_MAX
             && self.incoming.iter().sum::<usize>() < MOVES_MAX
+    }
+
+    /// Nothing is known of a server that is silent.
+    fn is_too_full(&self, seat: Seat, server: usize) -> bool {
+        let name = &self.map.servers[server].name;
+        self.memory.would_overfill(server, self.bytes(seat))
+            || self.survey.hears(name) && !self.survey.has_disk_room(name)
+    }
+
+    /// The servers that would keep a replica's shard in the most failure domains.
+    fn places(&self, seat: Seat) -> Vec<usize> {
+        let takers = (0..self.map.servers.len()).filter(|server| {
+            self.map.servers[*server].state.takes_shards() && !self.servers(seat).contains(server)
+        });
+        let fewest = takers.clone().map(|server| self.clashes(seat, server)).min();
+        takers.filter(|&server| Some(self.clashes(seat, server)) == fewest).collect()
     }
 
     /// Where a replica that must leave can go now. It waits for the best place, if that is only
     /// busy.
     fn refuge(&self, seat: Seat, ages: &Ages) -> Option<usize> {
         let (servers, leaver) = (&self.map.servers, &self.map.servers[self.holder(seat)]);
-        let takers = (0..servers.len()).filter(|server| {
-            servers[*server].state.takes_shards() && !self.servers(seat).contains(server)
-        });
-        let fewest = takers.clone().map(|server| self.clashes(seat, server)).min()?;
-        let best = takers.filter(|&server| self.clashes(seat, server) == fewest);
+        let best = self.places(seat).into_iter().filter(|&server| !self.is_too_full(seat, server));
         let is_heir = |&server: &usize| match &leaver.state {
             ServerState::ReplacedBy(name) => *name == servers[server].name,
             _ => false,
         };
         // An heir that has not started yet is waited for, but not beyond the time for a repair.
-        let is_late = ages.silence(&leaver.name).zip(self.map.repair_after_seconds);
-        let is_late = is_late.is_some_and(|(silence, seconds)| silence.as_secs() >= seconds.into());
+        let is_late = ages.of_stall(&leaver.name).zip(self.map.repair_after_seconds);
+        let is_late = is_late.is_some_and(|(stall, seconds)| stall.as_secs() >= seconds.into());
         let is_up = |&server: &usize| self.survey.hears(&servers[server].name);
         let heir = best.clone().find(is_heir).filter(|heir| is_up(heir) || !is_late);
-        let lightest =
-            || best.filter(is_up).min_by_key(|&server| (self.load(server), self.incoming[server]));
-        heir.or_else(lightest).filter(|&server| self.has_room(server))
+        let burden = |&server: &usize| {
+            let tenths = self.memory.tenths_with(server, self.bytes(seat));
+            (tenths, self.load(server), self.incoming[server])
+        };
+        let lightest = || best.filter(is_up).min_by_key(burden);
+        heir.or_else(lightest).filter(|&server| self.can_receive_now(server))
     }
 
     /// Takes replicas from the fullest servers, and any that it would part from their own domain.
@@ -146,7 +197,11 @@ impl<'a> Placer<'a> {
             let gain = |&seat: &Seat| {
                 let holder = self.holder(seat);
                 let parted = self.clashes(seat, holder).checked_sub(self.clashes(seat, server))?;
-                let is_better = parted > 0 || self.load(holder) >= self.load(server) + 2;
+                let is_fairer = self.load(holder) >= self.load(server) + 2
+                    && self.memory.tenths_with(server, self.bytes(seat))
+                        <= self.memory.tenths_with(holder, 0);
+                let is_better = (parted > 0 || is_fairer)
+                    && !self.memory.would_overfill(server, self.bytes(seat));
                 // Equal numbers of each rank make for equal numbers of leaders.
                 let key = (parted, self.load(holder), Reverse(self.loads[server][seat.rank]));
                 (is_better && !self.servers(seat).contains(&server)).then_some((key, seat))
@@ -154,10 +209,10 @@ impl<'a> Placer<'a> {
             let wanted: Vec<_> = self.seats().iter().filter_map(gain).collect();
             let ready = wanted.iter().filter(|(_, seat)| self.is_movable(*seat));
             match ready.max_by_key(|(key, _)| *key) {
-                Some(&(_, seat)) if self.has_room(server) => self.start(seat, server),
+                Some(&(_, seat)) if self.can_receive_now(server) => self.start(seat, server),
                 None if wanted.is_empty()
                     && self.incoming[server] == 0
-                    && self.has_room(server) =>
+                    && self.can_receive_now(server) =>
                 {
                     return self.map.servers[server].state = ServerState::Active;
                 }
@@ -171,6 +226,7 @@ impl<'a> Placer<'a> {
         self.loads[from][rank] -= 1;
         self.loads[to][rank] += 1;
         self.incoming[to] += 1;
+        self.memory.reserve(to, self.bytes(seat));
         self.map.caches[cache].moves.insert(shard, MoveEntry { rank, to, is_called_off: false });
         let ([from, to], cache) =
             ([from, to].map(|server| &self.map.servers[server].name), &self.map.caches[cache].name);

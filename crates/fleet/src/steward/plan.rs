@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use oncue_cache::{ServerState, ShardMap};
 
-use super::placing;
 use super::survey::{Ages, Survey};
+use super::{health, placing};
 
 /// A shard agrees to a move within a second, unless the newcomer or another replica is away.
 pub(super) const MOVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -74,13 +74,13 @@ fn settle_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Ve
     }
 }
 
-/// Whether so many servers are silent that none is given up. Copying all their shards would load
+/// Whether so many servers are silent or behind that none is given up. Copying all their shards would load
 /// the rest just when they are weakest, and for nothing if a partition heals.
 pub fn is_braked(map: &ShardMap, survey: &Survey) -> bool {
     let holders = map.servers.iter().zip(map.replica_counts()).filter(|(_, count)| *count > 0);
     let silent = holders.clone().filter(|(server, _)| {
         let is_awaited = server.state.takes_shards() || server.state == ServerState::Gone;
-        is_awaited && !survey.hears(&server.name)
+        is_awaited && (!survey.hears(&server.name) || health::is_behind(map, survey, &server.name))
     });
     silent.count() > (holders.count() / BRAKE_RATIO).max(1)
 }
@@ -98,15 +98,16 @@ fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut 
             let mut witnesses = leaders.values().filter(lists_it).peekable();
             witnesses.peek().is_some() && witnesses.all(|leader| leader.unheard.contains(name))
         };
-        if server.state == ServerState::Gone && survey.hears(name) {
+        if server.state == ServerState::Gone && health::is_well(survey, name) {
             deeds.push(Deed::Routine(format!("{name} is back")));
             server.state = ServerState::Filling;
-        } else if ages.silence(name).zip(patience).is_some_and(|(silence, max)| silence >= max)
+        } else if ages.of_stall(name).zip(patience).is_some_and(|(stall, max)| stall >= max)
             && server.state.takes_shards()
             && !is_braked
-            && is_missed()
+            && (survey.hears(name) || is_missed())
         {
-            deeds.push(Deed::Alarming(format!("{name} is gone; its shards are copied again")));
+            let what = if survey.hears(name) { "stays unready" } else { "is gone" };
+            deeds.push(Deed::Alarming(format!("{name} {what}; its shards are copied again")));
             server.state = ServerState::Gone;
         }
     }

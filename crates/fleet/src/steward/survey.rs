@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
 use oncue::Client;
-use oncue_cache::{ReplicaStatus, ServerEntry, ServerState, ShardMap, admin};
+use oncue_cache::{Capacity, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin};
+
+use super::health::CatchUps;
 
 /// A server that is busy refuses at once, so it is asked again.
 const ATTEMPTS: usize = 2;
@@ -17,6 +19,8 @@ const CALL_TIME: Duration = Duration::from_millis(200);
 pub struct Survey {
     /// By name.
     pub servers: BTreeMap<String, Vec<ReplicaStatus>>,
+    /// What each of those servers can take.
+    pub capacities: BTreeMap<String, Capacity>,
 }
 
 impl Survey {
@@ -27,15 +31,20 @@ impl Survey {
 
     /// The same, with this much time for each of two attempts.
     pub fn take_within(client: &Client, map: &ShardMap, time: Duration) -> Self {
+        block_on(Self::ask(client, &Vec::from_iter(&map.servers), time))
+    }
+
+    pub(super) async fn ask(client: &Client, servers: &[&ServerEntry], time: Duration) -> Self {
         let (client, mut survey) = (client.with_timeout(time), Self::default());
         for _ in 0..ATTEMPTS {
-            let silent = map.servers.iter().filter(|server| !survey.hears(&server.name));
-            let ask = async |server: &ServerEntry| {
-                let answer = admin::status(&client, server.address).await.into_result();
-                answer.map(|replicas| (server.name.clone(), replicas))
-            };
-            let answers = block_on(join_all(silent.map(ask)));
-            survey.servers.extend(answers.into_iter().flatten());
+            let silent: Vec<_> = servers.iter().filter(|it| !survey.hears(&it.name)).collect();
+            let calls = Vec::from_iter(silent.iter().map(|it| admin::report(&client, it.address)));
+            for (server, answer) in silent.into_iter().zip(join_all(calls).await) {
+                if let Ok((replicas, capacity)) = answer.into_result() {
+                    survey.servers.insert(server.name.clone(), replicas);
+                    survey.capacities.insert(server.name.clone(), capacity);
+                }
+            }
         }
         survey
     }
@@ -75,6 +84,10 @@ impl Survey {
         self.servers.contains_key(server)
     }
 
+    pub(super) fn has_disk_room(&self, server: &str) -> bool {
+        self.capacities.get(server).is_some_and(|capacity| capacity.has_disk_room)
+    }
+
     /// What a server said of its replica of a shard.
     pub fn replica(&self, server: &str, cache: &str, shard: usize) -> Option<&ReplicaStatus> {
         self.servers.get(server)?.iter().find(|it| it.cache == cache && it.shard == shard)
@@ -97,7 +110,9 @@ type MoveKey = (String, usize, u32);
 /// less.
 #[derive(Default)]
 pub(super) struct Ages {
-    silences: BTreeMap<String, Duration>,
+    /// For how long each server has been silent, or unready and making no progress.
+    stalls: BTreeMap<String, Duration>,
+    catch_ups: CatchUps,
     moves: BTreeMap<MoveKey, Duration>,
     updated_at: Option<Instant>,
 }
@@ -109,8 +124,8 @@ impl Ages {
     pub(super) fn update(&mut self, map: &ShardMap, survey: &Survey, now: Instant) {
         let step = self.updated_at.replace(now).map_or(Duration::ZERO, |at| STEP_MAX.min(now - at));
         let awaited = map.servers.iter().filter(|server| server.state != ServerState::Gone);
-        let silent = awaited.map(|server| server.name.clone()).filter(|name| !survey.hears(name));
-        self.silences = aged(&self.silences, silent, step);
+        let stalled = awaited.filter(|server| self.catch_ups.is_stalled(map, survey, &server.name));
+        self.stalls = aged(&self.stalls, stalled.map(|server| server.name.clone()), step);
         let moves = map.caches.iter().flat_map(|cache| {
             let key = |&shard| (cache.name.clone(), shard, map.roster(cache, shard).version);
             cache.moves.keys().map(key)
@@ -118,8 +133,8 @@ impl Ages {
         self.moves = aged(&self.moves, moves, step);
     }
 
-    pub(super) fn silence(&self, server: &str) -> Option<Duration> {
-        self.silences.get(server).copied()
+    pub(super) fn of_stall(&self, server: &str) -> Option<Duration> {
+        self.stalls.get(server).copied()
     }
 
     pub(super) fn of_move(&self, cache: &str, shard: usize, version: u32) -> Duration {

@@ -1,22 +1,30 @@
 //! The plan, against a make-believe fleet whose shards do at once whatever they can.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use oncue_cache::{Disk, ReplicaStatus, ServerEntry, ServerState, ShardMap};
+use oncue_cache::{Capacity, Disk, ReplicaStatus, ServerEntry, ServerState, ShardMap};
 
-use super::placing::MOVES_TO_A_SERVER_MAX;
+use super::health::shards_that_need;
+use super::placing::{MOVES_TO_A_SERVER_MAX, replicas_without_room};
 use super::plan::{self, MOVE_PATIENCE};
 use super::survey::{Ages, Survey};
 use crate::edits;
 
 const REPAIR_SECONDS: u32 = 60;
+const CAPACITY: Capacity =
+    Capacity { memory_limit_bytes: 1000, has_disk_room: true, is_stopping: false };
 
 struct Fleet {
     map: ShardMap,
     down: BTreeSet<String>,
     /// These work, but the steward does not hear them.
     hidden: BTreeSet<String>,
+    /// These answer, but their replicas are not ready, and have this many chunks of a snapshot.
+    unready: BTreeMap<String, u64>,
+    shard_bytes: u64,
+    /// Those that are not the default.
+    capacities: BTreeMap<String, Capacity>,
     ages: Ages,
     now: Instant,
 }
@@ -31,8 +39,8 @@ impl Fleet {
         let entries = (0..servers).map(|number| server(number, domains)).collect();
         let mut map = ShardMap::spread(entries, &["a", "b"], usize::from(servers) * 2);
         map.repair_after_seconds = Some(REPAIR_SECONDS);
-        let (down, hidden, ages) = Default::default();
-        Self { map, down, hidden, ages, now: Instant::now() }
+        let (down, hidden, unready, shard_bytes, capacities, ages) = Default::default();
+        Self { map, down, hidden, unready, shard_bytes, capacities, ages, now: Instant::now() }
     }
 
     fn survey(&self) -> Survey {
@@ -55,14 +63,16 @@ impl Fleet {
                         cache: cache.name.clone(),
                         shard,
                         server: name(server),
-                        ready: up.len() >= 2,
-                        leads: server == up[0],
+                        ready: up.len() >= 2 && !self.unready.contains_key(&name(server)),
+                        leads: Some(&server)
+                            == up.iter().find(|it| !self.unready.contains_key(&name(**it))),
                         disk: Disk::Whole,
                         log_end: (1, 1),
                         applied: 1,
                         lag: 0,
+                        snapshot_chunks: self.unready.get(&name(server)).copied().unwrap_or(0),
                         keys: 0,
-                        memory_bytes: 0,
+                        memory_bytes: self.shard_bytes,
                         roster,
                         is_member: true,
                         unheard: down.iter().copied().map(name).collect(),
@@ -72,7 +82,16 @@ impl Fleet {
             }
         }
         survey.servers.retain(|name, _| !self.hidden.contains(name));
+        survey.capacities.extend(survey.servers.keys().map(|it| (it.clone(), self.capacity(it))));
         survey
+    }
+
+    fn capacity(&self, name: &str) -> Capacity {
+        self.capacities.get(name).copied().unwrap_or(CAPACITY)
+    }
+
+    fn state(&self, name: &str) -> &ServerState {
+        &self.map.servers[self.map.server_index(name).unwrap()].state
     }
 
     fn run(&mut self, seconds: u32) {
@@ -84,6 +103,10 @@ impl Fleet {
             let mut targets: Vec<_> = self.moves().collect();
             targets.sort_unstable();
             assert!(targets.chunk_by(usize::eq).all(|it| it.len() <= MOVES_TO_A_SERVER_MAX));
+            for (server, count) in self.map.servers.iter().zip(self.map.replica_counts()) {
+                let limit_bytes = self.capacity(&server.name).memory_limit_bytes;
+                assert!(count as u64 * self.shard_bytes < limit_bytes, "{} is full", server.name);
+            }
         }
     }
 
@@ -200,4 +223,103 @@ fn among_a_thousand_servers_a_rack_is_swapped_for_a_new_one() {
     let (fewest, most) = fleet.spread();
     assert!(fewest >= 11 && most <= 13, "{fewest} to {most}");
     assert_eq!((fleet.held_by("s0"), fleet.held_by("s975")), (0, 0));
+}
+
+#[test]
+fn a_server_that_stays_unready_is_given_up_and_gets_nothing_until_it_is_well() {
+    let mut fleet = Fleet::new(12, 4);
+    fleet.unready.insert("s5".into(), 0);
+    fleet.capacities.insert("s5".into(), Capacity { has_disk_room: false, ..CAPACITY });
+    fleet.run(REPAIR_SECONDS - 1);
+    assert_eq!((fleet.held_by("s5"), fleet.moves().count()), (12, 0));
+    fleet.run(30);
+    assert_eq!((fleet.held_by("s5"), fleet.state("s5")), (0, &ServerState::Gone));
+    fleet.unready.clear();
+    fleet.capacities.clear();
+    fleet.run(30);
+    assert!(fleet.held_by("s5") >= 11);
+}
+
+#[test]
+fn a_server_that_catches_up_is_left_alone_but_not_one_that_keeps_crashing_or_starting_over() {
+    for (chunks_max, crashes, is_kept) in
+        [(u64::MAX, false, true), (20, false, false), (1, true, false)]
+    {
+        let mut fleet = Fleet::new(12, 4);
+        for second in 0..u64::from(3 * REPAIR_SECONDS) {
+            fleet.unready.insert("s5".into(), second % chunks_max);
+            fleet.down = (crashes && second % 2 == 0).then(|| "s5".into()).into_iter().collect();
+            fleet.run(1);
+        }
+        assert_eq!(fleet.map.caches.iter().all(|cache| cache.rosters.is_empty()), is_kept);
+    }
+}
+
+#[test]
+fn a_server_that_waits_for_its_peers_is_left_alone() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.unready.insert("s1".into(), 0);
+    fleet.capacities.insert("s2".into(), Capacity { has_disk_room: false, ..CAPACITY });
+    fleet.run(3 * REPAIR_SECONDS);
+    assert_eq!(fleet.state("s1"), &ServerState::Active);
+}
+
+#[test]
+fn a_repair_stops_short_of_memory_limits_and_says_so_and_goes_on_when_there_is_room() {
+    let mut fleet = Fleet::new(4, 4);
+    fleet.shard_bytes = 75;
+    fleet.down.insert("s3".into());
+    fleet.run(2 * REPAIR_SECONDS);
+    assert_eq!((fleet.held_by("s3"), fleet.spread()), (9, (13, 13)));
+    assert_eq!(replicas_without_room(&fleet.map, &fleet.survey()).len(), 9);
+    edits::add(&mut fleet.map, &server(7, 4)).unwrap();
+    fleet.run(30);
+    assert_eq!(
+        (fleet.held_by("s3"), replicas_without_room(&fleet.map, &fleet.survey())),
+        (0, vec![])
+    );
+}
+
+#[test]
+fn a_small_server_that_is_added_or_replaces_another_gets_only_what_fits() {
+    let mut fleet = Fleet::new(12, 4);
+    fleet.shard_bytes = 50;
+    for name in ["s12", "s13"] {
+        fleet.capacities.insert(name.into(), Capacity { memory_limit_bytes: 260, ..CAPACITY });
+    }
+    edits::add(&mut fleet.map, &server(12, 4)).unwrap();
+    fleet.run(30);
+    assert_eq!((fleet.held_by("s12"), fleet.state("s12")), (3, &ServerState::Active));
+    edits::replace(&mut fleet.map, "s1", &server(13, 4)).unwrap();
+    fleet.run(30);
+    assert!(fleet.map.server_index("s1").is_err());
+    assert_eq!(fleet.held_by("s13"), 5);
+}
+
+#[test]
+fn a_server_can_stop_only_if_the_others_are_a_majority_of_each_of_its_shards() {
+    let mut fleet = Fleet::new(4, 4);
+    let reasons = |fleet: &Fleet, name| shards_that_need(&fleet.map, &fleet.survey(), name);
+    assert!(reasons(&fleet, "s0").is_empty());
+    fleet.capacities.insert("s1".into(), Capacity { is_stopping: true, ..CAPACITY });
+    assert_eq!(reasons(&fleet, "s0")[0], "a/0 would stop: s1 is stopping");
+    assert_eq!((reasons(&fleet, "s0").len(), reasons(&fleet, "s1").len()), (8, 0));
+    fleet.capacities.clear();
+
+    // The shard has made the move, and the map does not know yet.
+    edits::drain(&mut fleet.map, "s3").unwrap();
+    fleet.run(1);
+    fleet.down.insert("s3".into());
+    let moved = fleet
+        .map
+        .caches
+        .iter()
+        .flat_map(|cache| cache.moves.keys().map(|shard| format!("{}/{shard} ", cache.name)));
+    let lines = ["s0", "s1", "s2"].map(|name| reasons(&fleet, name)).concat();
+    assert!(fleet.moves().count() > 0 && !lines.is_empty());
+    assert!(moved.into_iter().all(|shard| !lines.iter().any(|line| line.starts_with(&shard))));
+
+    let pair = ShardMap::spread(vec![server(0, 2), server(1, 2)], &["a"], 1);
+    let fleet = Fleet { map: pair, ..Fleet::new(2, 2) };
+    assert_eq!(reasons(&fleet, "s0"), ["a/0 would stop: it has too few replicas to spare one"]);
 }

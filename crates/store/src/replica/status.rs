@@ -22,6 +22,8 @@ pub struct Status {
     pub applied: u64,
     /// Entries that a peer, or its own log, has shown to be committed, and that it has not applied.
     pub lag: u64,
+    /// Of the snapshot that it is being sent, if any.
+    pub chunks_received: u64,
     /// How many keys it holds.
     pub keys: u64,
     /// What its keys and values take, overhead included.
@@ -75,6 +77,7 @@ impl Replica {
             last_index: self.log_end().index,
             applied: self.state.summary.index,
             lag: self.highest_commit().saturating_sub(self.state.summary.index),
+            chunks_received: self.chunks_received(),
             keys: self.state.table.keys(),
             memory_bytes: self.memory_bytes(),
             roster: self.roster(),

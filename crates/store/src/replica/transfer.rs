@@ -141,6 +141,10 @@ impl Replica {
         self.save_if_whole();
     }
 
+    pub(super) fn chunks_received(&self) -> u64 {
+        self.transfers.incoming.as_ref().map_or(0, |incoming| incoming.next)
+    }
+
     fn abandon_incoming(&mut self) {
         match self.transfers.incoming.take().map(|incoming| incoming.stage) {
             Some(Stage::Reading(reader)) => self.let_go(reader.into_table()),

@@ -5,6 +5,8 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+
 const VERSION: Range<usize> = 53..61;
 /// What batches are padded to. Only the second version has it, and ours are not padded.
 const ALIGNMENT: Range<usize> = 61..69;
@@ -17,12 +19,19 @@ pub(super) fn prepare(folder: &Path) -> io::Result<()> {
     let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
     let mut paths = paths.collect::<io::Result<Vec<PathBuf>>>()?;
     paths.sort();
+    // After a failed flush the page cache can hold writes that the disk does not, and never will.
+    paths.iter().try_for_each(|path| drop_from_page_cache(&File::open(path)?))?;
     for kind in ["raftlog", "rewrite"] {
         let mut files = paths.iter().filter(|path| path.extension() == Some(kind.as_ref()));
         files.clone().try_for_each(|path| check_alignment(path))?;
         files.next_back().map_or(Ok(()), |last| remove_if_never_begun(folder, last))?;
     }
     Ok(())
+}
+
+/// So that the next read comes from the disk. Pages that are still to be written stay.
+pub(super) fn drop_from_page_cache(file: &File) -> io::Result<()> {
+    Ok(posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?)
 }
 
 /// A header has no checksum, and the library allocates as much as this field says. An allocation

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::zeroing::ZeroingFileSystem;
+use crate::exit_on_panic;
 
 const PROMISES: &[u8] = b"promises";
 const FLUSHES: &[u8] = b"flushes";
@@ -71,7 +72,8 @@ impl Log {
     fn flush(&self, mut batch: LogBatch) -> io::Result<()> {
         let (_writing, flushes) = (self.writing.lock(), self.flushes() + 1);
         batch.put(SERVER_GROUP, FLUSHES.into(), encode(&flushes)).map_err(convert)?;
-        self.engine.write(&mut batch, true).map_err(convert)?;
+        exit_on_panic("a flush of the log", || self.engine.write(&mut batch, true))
+            .map_err(convert)?;
         self.flushes.store(flushes, Ordering::Release);
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! `oncue cluster`: which servers a cluster has, and where its map lives.
 
+mod can_stop;
 mod progress;
 mod status;
 mod use_etcd;
@@ -22,6 +23,8 @@ pub(crate) const SERVER_SYNTAX: &str = "NAME=HOST:PORT[@DOMAIN]";
 pub(crate) enum Command {
     /// Shows each server and each move, and fails if a shard lacks a ready replica.
     Status(status::Arguments),
+    /// Fails, and says why, if stopping a server now would stop a shard.
+    CanStop(can_stop::Arguments),
     /// Adds a server, and moves its share of the shards to it. Start it once this has begun.
     Add {
         /// Its name, where it takes calls, and its failure domain, such as its rack.
@@ -54,7 +57,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         map: MapFlag,
     },
-    /// Sets how long a server may be silent before its shards are copied again.
+    /// Sets how long a server may be silent, or stay unready, before its shards are copied again.
     Repair {
         /// Leave it out to turn repairs off.
         #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
@@ -86,6 +89,7 @@ pub(crate) fn parse_server(text: &str) -> Result<ServerEntry> {
 pub(crate) fn run(command: Command) -> Result<()> {
     let done = match command {
         Command::Status(arguments) => return status::run(&arguments),
+        Command::CanStop(arguments) => can_stop::run(&arguments)?,
         Command::Add { server, change } => {
             change.make(&server.name, |map| edits::add(map, &server))?
         }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use oncue::Config;
 use oncue_cache::{ServerState, ShardMap};
 use oncue_fleet::MapSource;
-use oncue_fleet::steward::Survey;
+use oncue_fleet::steward::{self, Survey};
 
 use crate::flags::MapFlag;
 use crate::node;
@@ -61,6 +61,9 @@ fn describe(map: &ShardMap, server: &str) -> Stage {
 }
 
 fn obstacle(map: &ShardMap, survey: &Survey) -> String {
+    if let Some(line) = steward::replicas_without_room(map, survey).into_iter().next() {
+        return line;
+    }
     let awaited = map.servers.iter().filter(|server| server.state.takes_shards());
     let silent = awaited.map(|server| server.name.as_str()).filter(|name| !survey.hears(name));
     match &silent.take(5).collect::<Vec<_>>()[..] {

@@ -38,9 +38,11 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(freshness.err().map(|error| format!("shards cannot move: {error}")));
     if map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
         let advice = "if some are gone for good, drain them";
-        lines.push(format!("too many servers are silent, so none is given up; {advice}"));
+        lines
+            .push(format!("too many servers are silent or unready, so none is given up; {advice}"));
     }
     lines.extend(server_table(&map, &survey));
+    lines.extend(steward::replicas_without_room(&map, &survey));
     let (mut count, mut short) = (0, 0);
     for cache in &map.caches {
         for shard in 0..cache.shards.len() {
@@ -64,7 +66,8 @@ pub(super) fn describe_repair(map: &ShardMap) -> String {
 
 fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
     let (counts, stewards) = (map.replica_counts(), steward::stewards(map));
-    let header = ["SERVER", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "READY", "LEADS", "MIB", ""];
+    let header =
+        ["SERVER", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "READY", "LEADS", "MIB", "LIMIT", ""];
     let mut rows = vec![header.map(String::from)];
     for (index, server) in map.servers.iter().enumerate() {
         let state = match &server.state {
@@ -79,6 +82,7 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
         let sum = |of: fn(&oncue_cache::ReplicaStatus) -> u64, unit: u64| {
             replicas.map_or("-".into(), |all| (all.iter().map(of).sum::<u64>() / unit).to_string())
         };
+        let capacity = survey.capacities.get(&server.name);
         let duty = if stewards.contains(&index) { "steward" } else { "" };
         rows.push([
             server.name.clone(),
@@ -89,13 +93,14 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
             sum(|replica| replica.ready.into(), 1),
             sum(|replica| replica.leads.into(), 1),
             sum(|replica| replica.memory_bytes, 1 << 20),
+            capacity.map_or("-".into(), |it| (it.memory_limit_bytes >> 20).to_string()),
             if replicas.is_some() { duty } else { "silent" }.into(),
         ]);
     }
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
     let widths: Vec<_> = (0..header.len()).map(width).collect();
     let pad = |(cell, &width): (&String, &usize)| format!("{cell:width$}  ");
-    let line = |row: &[String; 9]| row.iter().zip(&widths).map(pad).collect::<String>();
+    let line = |row: &[String; 10]| row.iter().zip(&widths).map(pad).collect::<String>();
     rows.iter().map(|row| line(row).trim_end().into()).collect()
 }
 

@@ -1,7 +1,8 @@
-//! `/healthz`, `/ready`, `/metrics` and `/stats`.
+//! `/healthz`, `/ready`, `/can-stop`, `/metrics` and `/stats`.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -10,10 +11,14 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::serve::ListenerExt;
+use oncue_fleet::steward;
 use tokio::net::TcpListener;
 
 use super::visitors::Visitors;
 use super::{Running, metrics};
+
+/// For each of two attempts to reach a peer, so that a probe is answered within a second.
+const PEER_TIME: Duration = Duration::from_millis(400);
 
 /// Empty until the server has loaded its disk.
 pub(super) type Shared = Arc<OnceLock<Running>>;
@@ -24,6 +29,7 @@ pub(super) async fn serve(listener: TcpListener, running: Shared) -> std::io::Re
     let routes = Router::new()
         .route("/healthz", get(healthy))
         .route("/ready", get(ready))
+        .route("/can-stop", get(can_stop))
         .route("/metrics", get(scrape))
         .route("/stats", get(stats));
     let mut visitors = Visitors::default();
@@ -62,6 +68,15 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
     }
     let behind = server.status().into_iter().filter(|replica| !replica.ready);
     Err(unavailable(behind.map(|replica| format!("{replica}\n")).collect()))
+}
+
+async fn can_stop(State(running): State<Shared>) -> Result<&'static str, Unavailable> {
+    let Running { name, source, host, .. } = loaded(&running)?;
+    let (client, map) = (host.client(), source.latest());
+    match &steward::reasons_not_to_stop(&client, &map, name, PEER_TIME).await[..] {
+        [] => Ok("can stop\n"),
+        reasons => Err(unavailable(reasons.join("\n") + "\n")),
+    }
 }
 
 async fn scrape(State(running): State<Shared>) -> Result<impl IntoResponse, Unavailable> {

@@ -39,7 +39,7 @@ pub(crate) struct Arguments {
     /// Where it keeps its data.
     #[arg(long, value_name = "DIR")]
     pub(crate) data_dir: PathBuf,
-    /// Where it serves /metrics, /ready and /healthz.
+    /// Where it serves /metrics, /ready, /can-stop and /healthz.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     http: SocketAddr,
     /// Writes are refused beyond this much data [default: 4096].

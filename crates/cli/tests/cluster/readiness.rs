@@ -1,0 +1,68 @@
+//! What a server says of itself when it, or one of its peers, is not well.
+
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use oncue_faults::Volume;
+use oncue_rig::Scratch;
+use oncue_testing::{Need, require, wait_until};
+
+use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
+
+fn is_ok(page: &str) -> bool {
+    page.starts_with("HTTP/1.0 200")
+}
+
+/// The writes are few enough that the replica with the blocked log receives them all. So it is up
+/// to date, and answers reads, while the shard waits for it.
+#[test]
+fn a_server_whose_log_is_blocked_is_not_ready_and_loses_nothing() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let folder = Scratch::new().unwrap();
+    let volume = Volume::small(folder.path().join("s2"), 128);
+    let cluster = Cluster::start(folder.path(), &[]);
+    let mut client = cluster.connect(0);
+    let (get_all, values) = client.fill(30);
+    volume.fill();
+    let large = format!("set large 0 0 1000000\r\n{}\r\n", "x".repeat(1_000_000));
+    for _ in 0..5 {
+        wait_until("it is saved", || client.first_line(&large) == "STORED\r\n");
+    }
+    wait_until("it says why it is not ready", || {
+        let page = cluster.http(2, "/ready");
+        !is_ok(&page) && page.matches("a disk is full").count() == 3
+    });
+    assert!(cluster.http(1, "/can-stop").contains("s2 has a disk that is full"));
+    let restarted = &cluster.nodes.servers[1];
+    signal(restarted.pid, SIGTERM);
+    wait_until("it has drained", || is_gone(restarted.pid));
+    let _restarted = respawn(&restarted.command);
+    assert!(!is_ok(&cluster.http(2, "/ready")));
+
+    volume.free();
+    wait_until("all are ready", || (0..3).all(|server| is_ok(&cluster.http(server, "/ready"))));
+    client.expect(&get_all, &values);
+    client.fill(30);
+}
+
+/// One shard, so that the servers that are asked about and broken are both followers.
+#[test]
+fn a_follower_cannot_stop_while_the_other_is_away() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let can_stop = |name| oncue(&["cluster", "can-stop", name, "--map", &cluster.map]);
+    let away = cluster.nodes.servers[2].pid;
+    for fault in [SIGSTOP, SIGKILL] {
+        wait_until("it can stop", || is_ok(&cluster.http(1, "/can-stop")));
+        signal(away, fault);
+        let page = cluster.http(1, "/can-stop");
+        assert!(!is_ok(&page) && page.ends_with("default/0 would stop: s2 does not answer\n"));
+        let refusal = can_stop("s1");
+        assert_eq!(refusal.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("s2 does not answer"));
+        wait_until("it is still ready", || is_ok(&cluster.http(1, "/ready")));
+        assert_eq!(printed(can_stop("s2")), "s2 can be stopped\n");
+        (fault == SIGSTOP).then(|| signal(away, SIGCONT));
+    }
+    assert!(String::from_utf8_lossy(&can_stop("s9").stderr).contains("s9"));
+}

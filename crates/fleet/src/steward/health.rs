@@ -1,0 +1,135 @@
+//! Whether shards can do without a server, and whether a server holds its shards back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use oncue::Client;
+use oncue_cache::{CacheEntry, ReplicaStatus, ServerEntry, ShardMap};
+
+use super::survey::Survey;
+
+/// Why the server `name` cannot be stopped now: a line for each shard that would stop with it.
+/// There are none if the other replicas that are ready form a majority in each of its shards.
+///
+/// It asks those servers, since two followers hear nothing of each other. Each has `time` for each
+/// of two attempts. `name` itself need not be running.
+pub async fn reasons_not_to_stop(
+    client: &Client,
+    map: &ShardMap,
+    name: &str,
+    time: Duration,
+) -> Vec<String> {
+    let involved = shards_of(map, name).flat_map(|(cache, shard)| holders(cache, shard));
+    let mut involved: Vec<_> = involved.collect();
+    involved.sort_unstable();
+    involved.dedup();
+    let servers: Vec<_> = involved.into_iter().map(|server| &map.servers[server]).collect();
+    shards_that_need(map, &Survey::ask(client, &servers, time).await, name)
+}
+
+pub(super) fn shards_that_need(map: &ShardMap, survey: &Survey, name: &str) -> Vec<String> {
+    let explain = |(cache, shard): (&CacheEntry, usize)| {
+        let lacks = match &missing_beside(map, survey, name, cache, shard)?[..] {
+            [] => "it has too few replicas to spare one".into(),
+            missing => missing.join(", and "),
+        };
+        Some(format!("{}/{shard} would stop: {lacks}", cache.name))
+    };
+    shards_of(map, name).filter_map(explain).collect()
+}
+
+/// A shard's servers in the map, and the one that it is moving to.
+fn holders(cache: &CacheEntry, shard: usize) -> impl Iterator<Item = usize> {
+    cache.shards[shard].iter().copied().chain(cache.moves.get(&shard).map(|entry| entry.to))
+}
+
+fn shards_of<'a>(map: &'a ShardMap, name: &str) -> impl Iterator<Item = (&'a CacheEntry, usize)> {
+    let index = map.server_index(name).ok();
+    let all =
+        map.caches.iter().flat_map(|cache| (0..cache.shards.len()).map(move |it| (cache, it)));
+    all.filter(move |(cache, shard)| holders(cache, *shard).any(|server| Some(server) == index))
+}
+
+/// `None` if the shard can do without the server `name`. Otherwise, what ails its other replicas.
+fn missing_beside(
+    map: &ShardMap,
+    survey: &Survey,
+    name: &str,
+    cache: &CacheEntry,
+    shard: usize,
+) -> Option<Vec<String>> {
+    let servers = || holders(cache, shard).map(|server| &map.servers[server]);
+    let replica = |server: &ServerEntry| survey.replica(&server.name, &cache.name, shard);
+    // A shard makes a move before the map records it.
+    let rosters = servers().filter_map(replica).map(|replica| replica.roster);
+    let roster = rosters.chain([map.roster(cache, shard)]).max_by_key(|roster| roster.version)?;
+    let members = &roster.members[..cache.shards[shard].len()];
+    let members = members.iter().map(|member| servers().find(|it| it.id() == member.server));
+    let is_it = |server: &Option<&ServerEntry>| server.is_some_and(|server| server.name == name);
+    members.clone().find(is_it)?;
+    let trouble = |server: Option<&ServerEntry>| {
+        let Some(server) = server else { return Some("this map lacks one of its servers".into()) };
+        let trouble = match survey.capacities.get(&server.name) {
+            None => "does not answer",
+            Some(capacity) if capacity.is_stopping => "is stopping",
+            Some(capacity) if !capacity.has_disk_room => "has a disk that is full or hangs",
+            Some(_) if !replica(server).is_some_and(|replica| replica.ready) => "is not ready",
+            Some(_) => return None,
+        };
+        Some(format!("{} {trouble}", server.name))
+    };
+    let count = members.len();
+    let missing: Vec<_> = members.filter(|server| !is_it(server)).filter_map(trouble).collect();
+    (count - 1 - missing.len() <= count / 2).then_some(missing)
+}
+
+fn unready<'a>(survey: &'a Survey, name: &str) -> impl Iterator<Item = &'a ReplicaStatus> {
+    let replicas = survey.servers.get(name).into_iter().flatten();
+    replicas.filter(|replica| replica.is_member && !replica.ready)
+}
+
+/// Whether a server answers, can save, and has all its replicas ready.
+pub(super) fn is_well(survey: &Survey, name: &str) -> bool {
+    survey.has_disk_room(name) && unready(survey, name).next().is_none()
+}
+
+/// Whether it has a replica that is not ready, in a shard that works without it. In any other shard
+/// it may only be waiting for its peers.
+pub(super) fn is_behind(map: &ShardMap, survey: &Survey, name: &str) -> bool {
+    unready(survey, name).any(|&ReplicaStatus { ref cache, shard, .. }| {
+        let cache = map.cache(cache).ok().filter(|cache| shard < cache.shards.len());
+        cache.is_some_and(|cache| missing_beside(map, survey, name, cache, shard).is_none())
+    })
+}
+
+/// The furthest that a replica has come since its server was last well. Only going further is
+/// progress, so a server that keeps crashing, or keeps starting on a snapshot again, makes none.
+#[derive(Default)]
+struct Furthest {
+    applied: u64,
+    snapshot_chunks: u64,
+}
+
+/// By server, and then by cache and shard.
+#[derive(Default)]
+pub(super) struct CatchUps(BTreeMap<String, BTreeMap<(String, usize), Furthest>>);
+
+impl CatchUps {
+    /// Whether a server is silent, or is behind and has made no progress since it was last asked.
+    pub(super) fn is_stalled(&mut self, map: &ShardMap, survey: &Survey, name: &str) -> bool {
+        if is_well(survey, name) {
+            self.0.remove(name);
+            return false;
+        }
+        let (records, mut has_advanced) = (self.0.entry(name.into()).or_default(), false);
+        for replica in unready(survey, name) {
+            let &ReplicaStatus { applied, snapshot_chunks, .. } = replica;
+            let furthest = records.entry((replica.cache.clone(), replica.shard)).or_default();
+            if applied > furthest.applied || snapshot_chunks > furthest.snapshot_chunks {
+                *furthest = Furthest { applied: applied.max(furthest.applied), snapshot_chunks };
+                has_advanced = true;
+            }
+        }
+        !survey.hears(name) || !has_advanced && is_behind(map, survey, name)
+    }
+}
