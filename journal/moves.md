@@ -10,7 +10,7 @@ week's map, and a server that was replaced may come back believing that it is a 
 |---|---|---|
 | the map decides, and servers obey | simple | Two servers with different maps form two majorities. The model shows it (`RosterNeedsNoCommit`). etcd would have to be up, and never restored. |
 | add a learner, then joint consensus | three full copies throughout | The restart rule is about exactly three. It would need a second form, and a second model, for four members and two majorities. |
-| the two that stay commit the swap, and the newcomer is a restart with an empty disk | one new rule; filling, trust and saved results use the restart's code | The shard has two working replicas while the newcomer fills. |
+| the two that stay commit the swap, and the newcomer is a restart with an empty disk | one new rule; filling, trust and saved results use the restart's code | The shard has two working replicas until the newcomer is ready. |
 
 [store.md](../docs/store.md#moves) states the rule. The model finds a lost write or two leaders if the leaver may
 acknowledge, if it may vote, or if a roster holds before it is committed.
@@ -79,6 +79,13 @@ and then refused the true map, which does not settle those moves. Now a steward 
 The waits are a best effort, and were chosen from the stewards' interval, not measured. Rosters now travel between servers that share no shard, so a
 server that is left over from a wiped cluster with the same secret can put the new cluster's replicas out. Give a new cluster a new secret.
 
-**Still open.** A planned move should not need an operator after one failure. Two steps would get there. Copy the snapshot
-before the swap, so that the window is a few round trips whatever the shard's size. And let a stayer go on with a newcomer
-that it knows was never trusted, since it then holds every saved write. Both change the rule, so the model comes first.
+**Filling first.** With the swap first, a planned move left a shard with two working replicas for as long as the copy took. Now the leader fills the newcomer as a
+Raft learner, and swaps once it has caught up. The rule needs no second form, because the learner's word counts for nothing, and a filled newcomer is only a
+restart with an old disk. In the simulation, with a copy that takes two seconds, the newcomer is ready within 150 ms of the swap.
+
+Filling first in every case would be simpler, but a shard that lists a dead server cannot hold a reform, so one restart during a repair would stop it. A leaver
+that has been silent for two seconds is therefore put out at once, and the fill goes on across the swap. At first that cost 200 ms, because the chunk in flight had the
+old roster and was ignored. With the chunk sent again, a replacement takes 2.53 to 2.57 s, and a restart with an empty disk 2.50 to 2.56 s.
+
+**Still open.** A stayer that dies for good in the moment after the swap still needs an operator. The other could go on with a newcomer that it knows was never
+trusted, since it then holds every saved write. That changes the rule, so the model comes first.

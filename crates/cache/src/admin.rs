@@ -42,6 +42,8 @@ pub struct ReplicaStatus {
     pub is_member: bool,
     /// If it leads, the servers of the shard that it does not hear.
     pub unheard: Vec<String>,
+    /// It leads, and is filling the newcomer of a move.
+    pub is_filling: bool,
     /// What keeps it from reads or writes, and what to do about that.
     pub problem: Option<String>,
 }

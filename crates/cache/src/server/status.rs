@@ -72,6 +72,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         roster,
         is_member: is_member(slot),
         unheard: status.unheard.iter().map(name).collect(),
+        is_filling: status.is_filling,
         problem,
     }
 }
@@ -90,7 +91,7 @@ fn explain(
     let trust =
         format!("`oncue shard trust {}/{} --server NAME --map FILE`", slot.cache, slot.shard);
     match problem {
-        Problem::Joining => "it is moving here, and waits for the shard's consent".into(),
+        Problem::Joining => "it is moving here, and is filled before it takes over".into(),
         Problem::RuledOut => {
             "it has moved away, and is deleted once this server gets a map that says so".into()
         }

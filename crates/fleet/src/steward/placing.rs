@@ -9,7 +9,7 @@ use super::memory::Memory;
 use super::plan::Deed;
 use super::survey::{Ages, Survey};
 
-/// A shard is one replica short while it moves, so few do at once, and each is soon done.
+/// Moves share the links with clients, so few run at once, and each is soon done.
 pub(super) const MOVES_TO_A_SERVER_MAX: usize = 2;
 const MOVES_MAX: usize = 64;
 

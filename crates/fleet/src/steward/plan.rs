@@ -7,7 +7,8 @@ use oncue_cache::{ServerState, ShardMap};
 use super::survey::{Ages, Survey};
 use super::{health, placing};
 
-/// A shard agrees to a move within a second, unless the newcomer or another replica is away.
+/// A shard agrees to a move within a second of filling the newcomer, unless that or another replica
+/// is away.
 pub(super) const MOVE_PATIENCE: Duration = Duration::from_secs(10);
 /// If more than one server in this many is silent, the network is more likely at fault than they
 /// are.
@@ -55,6 +56,16 @@ fn settle_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Ve
         let newcomer = entry.map(|entry| &map.servers[entry.to]);
         let is_overdue = ages.of_move(name, shard, recorded) > MOVE_PATIENCE;
         let is_wanted = newcomer.is_some_and(|server| server.state.takes_shards());
+        // A shard has one move at a time, so a long fill must make way for a repair.
+        let delays_repair = entry.is_some_and(|entry| {
+            let servers = map.caches[cache].shards[shard].iter().enumerate();
+            let mut stayers = servers.filter(|(rank, _)| *rank != entry.rank);
+            stayers.any(|(_, &stayer)| {
+                let stayer = &map.servers[stayer];
+                stayer.state == ServerState::Gone
+                    || !stayer.state.takes_shards() && leader.unheard.contains(&stayer.name)
+            })
+        });
         if leader.roster.version > recorded {
             let is_on_its_way = newcomer.is_some_and(|server| {
                 leader.roster.members.iter().any(|member| member.server == server.id())
@@ -66,7 +77,7 @@ fn settle_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Ve
                 deeds.push(Deed::Routine(format!("the move of {name}/{shard} is settled")));
             }
         } else if let Some(entry) = map.caches[cache].moves.get_mut(&shard)
-            && (is_overdue || !is_wanted)
+            && (is_overdue || !is_wanted || delays_repair)
             && !std::mem::replace(&mut entry.is_called_off, true)
         {
             deeds.push(Deed::Alarming(format!("the move of {name}/{shard} is called off")));
@@ -74,8 +85,8 @@ fn settle_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Ve
     }
 }
 
-/// Whether so many servers are silent or behind that none is given up. Copying all their shards would load
-/// the rest just when they are weakest, and for nothing if a partition heals.
+/// Whether so many servers are silent or behind that none is given up. Copying all their shards
+/// would load the rest just when they are weakest, and for nothing if a partition heals.
 pub fn is_braked(map: &ShardMap, survey: &Survey) -> bool {
     let holders = map.servers.iter().zip(map.replica_counts()).filter(|(_, count)| *count > 0);
     let silent = holders.clone().filter(|(server, _)| {

@@ -126,17 +126,22 @@ impl Ages {
         let awaited = map.servers.iter().filter(|server| server.state != ServerState::Gone);
         let stalled = awaited.filter(|server| self.catch_ups.is_stalled(map, survey, &server.name));
         self.stalls = aged(&self.stalls, stalled.map(|server| server.name.clone()), step);
+        let leaders = survey.leaders();
+        let is_filling = |(cache, shard, _): &MoveKey| {
+            leaders.get(&(cache.as_str(), *shard)).is_some_and(|leader| leader.is_filling)
+        };
         let moves = map.caches.iter().flat_map(|cache| {
             let key = |&shard| (cache.name.clone(), shard, map.roster(cache, shard).version);
             cache.moves.keys().map(key)
         });
-        self.moves = aged(&self.moves, moves, step);
+        self.moves = aged(&self.moves, moves.filter(|key| !is_filling(key)), step);
     }
 
     pub(super) fn of_stall(&self, server: &str) -> Option<Duration> {
         self.stalls.get(server).copied()
     }
 
+    /// The time since a move was asked for, or since its newcomer was last being filled.
     pub(super) fn of_move(&self, cache: &str, shard: usize, version: u32) -> Duration {
         self.moves.get(&(cache.into(), shard, version)).copied().unwrap_or_default()
     }

@@ -25,6 +25,8 @@ struct Fleet {
     shard_bytes: u64,
     /// Those that are not the default.
     capacities: BTreeMap<String, Capacity>,
+    /// While set, a newcomer that is up is still being filled.
+    are_fills_slow: bool,
     ages: Ages,
     now: Instant,
 }
@@ -40,7 +42,17 @@ impl Fleet {
         let mut map = ShardMap::spread(entries, &["a", "b"], usize::from(servers) * 2);
         map.repair_after_seconds = Some(REPAIR_SECONDS);
         let (down, hidden, unready, shard_bytes, capacities, ages) = Default::default();
-        Self { map, down, hidden, unready, shard_bytes, capacities, ages, now: Instant::now() }
+        Self {
+            map,
+            down,
+            hidden,
+            unready,
+            shard_bytes,
+            capacities,
+            are_fills_slow: false,
+            ages,
+            now: Instant::now(),
+        }
     }
 
     fn survey(&self) -> Survey {
@@ -51,7 +63,12 @@ impl Fleet {
         for cache in &map.caches {
             for (shard, mut servers) in cache.shards.iter().cloned().enumerate() {
                 let mut roster = map.roster(cache, shard);
-                if let Some((wish, entry)) = map.wish(cache, shard).zip(cache.moves.get(&shard)) {
+                let entry = cache.moves.get(&shard);
+                let is_filling = self.are_fills_slow
+                    && entry.is_some_and(|entry| !entry.is_called_off && is_up(&entry.to));
+                if let Some((wish, entry)) =
+                    map.wish(cache, shard).zip(entry).filter(|_| !is_filling)
+                {
                     if !wish.is_called_off && is_up(&entry.to) {
                         (roster.members[wish.rank], servers[wish.rank]) = (wish.to, entry.to);
                     }
@@ -76,6 +93,7 @@ impl Fleet {
                         roster,
                         is_member: true,
                         unheard: down.iter().copied().map(name).collect(),
+                        is_filling,
                         problem: None,
                     });
                 }
@@ -196,6 +214,25 @@ fn a_move_whose_newcomer_dies_is_called_off_and_made_to_another() {
     fleet.down.clear();
     fleet.run(30);
     assert_eq!((fleet.held_by("s0"), fleet.moves().count()), (0, 0));
+}
+
+#[test]
+fn a_long_fill_is_called_off_only_to_repair_its_shard() {
+    let mut fleet = Fleet::new(12, 4);
+    fleet.are_fills_slow = true;
+    edits::drain(&mut fleet.map, "s0").unwrap();
+    fleet.run(1);
+    let asked = fleet.map.clone();
+    fleet.run(10 * MOVE_PATIENCE.as_secs() as u32);
+    assert_eq!(fleet.map, asked);
+
+    let (&shard, entry) = asked.caches[0].moves.first_key_value().unwrap();
+    let stayer_rank = (entry.rank + 1) % 3;
+    fleet.down.insert(asked.servers[asked.caches[0].shards[shard][stayer_rank]].name.clone());
+    fleet.run(REPAIR_SECONDS - 1);
+    assert_eq!(fleet.map.caches[0].moves.get(&shard), Some(entry));
+    fleet.run(5);
+    assert_ne!(fleet.map.caches[0].moves.get(&shard), Some(entry));
 }
 
 #[test]

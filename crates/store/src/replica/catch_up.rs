@@ -14,7 +14,8 @@ use crate::Time;
 /// A follower's way from the start of a snapshot until it is in step, as the leader sees it.
 #[derive(Clone, Copy)]
 pub(super) struct CatchUp {
-    snapshot_index: u64,
+    /// The follower has the log this far, or is being sent a snapshot that covers it.
+    pub(super) held_index: u64,
     /// Where the log after the snapshot begins; see `Log::offset_after`.
     offset: u64,
     began_at: Time,
@@ -43,11 +44,11 @@ impl Replica {
     /// Called as a snapshot of the present state starts out.
     pub(super) fn begin_catch_up(&mut self, to: usize) {
         self.peers[to].round = None;
-        let snapshot_index = self.state.summary.index;
+        let held_index = self.state.summary.index;
         let allowance_bytes_min = self.settings.limits.log_for_present_bytes() / 2;
         self.peers[to].catch_up = Some(CatchUp {
-            snapshot_index,
-            offset: self.node.store().offset_after(snapshot_index).expect("it is not trimmed"),
+            held_index,
+            offset: self.node.store().offset_after(held_index).expect("it is not trimmed"),
             began_at: self.now,
             allowance_bytes: self.state.table.changed_bytes().max(allowance_bytes_min),
             allowance_lasted: None,
@@ -55,8 +56,8 @@ impl Replica {
     }
 
     /// The last entry that a follower has, or is being sent in a snapshot.
-    fn last_held_by(&mut self, rank: usize) -> u64 {
-        let coming = self.peers[rank].catch_up.map_or(0, |catch_up| catch_up.snapshot_index);
+    pub(super) fn last_held_by(&mut self, rank: usize) -> u64 {
+        let coming = self.peers[rank].catch_up.map_or(0, |catch_up| catch_up.held_index);
         self.progress_of(rank).matched.max(coming)
     }
 
@@ -66,20 +67,24 @@ impl Replica {
         Some(self.node.store().end_offset() - self.node.store().offset_after(held)?)
     }
 
-    /// Whether a follower has just flushed what the log held a moment ago; asked at each beat.
-    /// The follower chases the log in rounds, each to where the log ended when the round began, and
-    /// it has caught up once a round is short.
-    pub(super) fn has_caught_up(&mut self, rank: usize) -> bool {
-        let (matched, next_round) =
-            (self.progress_of(rank).matched, (self.log_end().index, self.now));
-        let round = self.peers[rank].round.get_or_insert(next_round);
-        matched >= round.0 && std::mem::replace(round, next_round).1 + PRESENCE >= self.now
+    /// A leader's work for one follower at each beat. The follower chases the log in rounds, each
+    /// to where the log ended when the round began. It has caught up once a round is short.
+    pub(super) fn tend_catch_up(&mut self, rank: usize) {
+        let (matched, backlog_bytes) = (self.progress_of(rank).matched, self.backlog_bytes(rank));
+        let (now, end, peer) = (self.now, self.log_end().index, &mut self.peers[rank]);
+        let finished = peer.round.take_if(|(goal, _)| matched >= *goal);
+        peer.round.get_or_insert((end, now));
+        peer.has_caught_up = finished.is_some_and(|(_, began_at)| now <= began_at + PRESENCE);
+        let is_over = peer.has_caught_up || peer.heard_at + GIVE_UP_AFTER < now;
+        peer.catch_up.take_if(|catch_up| {
+            is_over || backlog_bytes.is_none_or(|bytes| bytes > 2 * catch_up.allowance_bytes)
+        });
     }
 
     /// Whether writes must wait for a follower that is catching up. They never wait for one that is
     /// silent, or whose disk is full or stalled.
     pub(super) fn must_slow_writes(&mut self) -> bool {
-        self.peer_ranks().any(|rank| {
+        self.followers().any(|rank| {
             let (now, backlog_bytes) = (self.now, self.backlog_bytes(rank));
             let peer = &mut self.peers[rank];
             let is_able = peer.present(now).is_some_and(|standing| standing.room.disk);
@@ -90,22 +95,11 @@ impl Replica {
         })
     }
 
-    fn end_catch_up_if_due(&mut self, rank: usize) {
-        let Some(CatchUp { allowance_bytes, .. }) = self.peers[rank].catch_up else { return };
-        if self.has_caught_up(rank)
-            || self.peers[rank].heard_at + GIVE_UP_AFTER < self.now
-            || self.backlog_bytes(rank).is_none_or(|bytes| bytes > 2 * allowance_bytes)
-        {
-            self.peers[rank].catch_up = None;
-        }
-    }
-
     /// Bounds the log in memory. The likelier a follower is to use an entry, the longer it stays.
     pub(super) fn trim_log(&mut self) {
         let applied = self.node.raft.raft_log.applied;
         let [mut held_by_all, mut held_by_present, mut held_by_catching_up] = [applied; 3];
-        for rank in self.peer_ranks().filter(|_| self.leads()).collect::<Vec<_>>() {
-            self.end_catch_up_if_due(rank);
+        for rank in self.followers().filter(|_| self.leads()).collect::<Vec<_>>() {
             let (held, next) = (self.last_held_by(rank), self.progress_of(rank).next_idx);
             let needs_snapshot = self.node.store().offset_after(next.saturating_sub(1)).is_none();
             held_by_all = held_by_all.min(held);

@@ -29,9 +29,7 @@ impl Replica {
         if from >= self.settings.replicas || from == self.settings.rank {
             return;
         }
-        if !self.compare_rosters(from, &sender) {
-            return;
-        }
+        let Some(from) = self.compare_rosters(from, &sender, &body) else { return };
         if sender.history > self.promises.history && sender.disk == Disk::Whole {
             self.discard_for(sender.history);
         }
@@ -84,7 +82,7 @@ impl Replica {
         let believed = match kind {
             Kind::Heartbeat => true,
             Kind::Append => self.can_queue_flushes(),
-            Kind::AppendResponse | Kind::HeartbeatResponse => self.counts(from),
+            Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
             Kind::PreVote => self.restart.trusted && !self.is_led_within(LOYALTY),
             Kind::Vote => self.restart.trusted,
             Kind::PreVoteResponse | Kind::VoteResponse => self.may_take_vote_of(from),
@@ -148,7 +146,7 @@ impl Replica {
         let to = message.to as usize - 1;
         let as_leader =
             [MessageType::MsgAppend, MessageType::MsgHeartbeat, MessageType::MsgSnapshot];
-        if as_leader.contains(&message.msg_type) && !self.counts(to) {
+        if as_leader.contains(&message.msg_type) && !self.feeds(to) {
             return None;
         }
         if message.msg_type == MessageType::MsgSnapshot {
@@ -170,7 +168,9 @@ impl Replica {
             self.peers[letter.to].vote_request = Some((term, letter.clone()));
         }
         let Letter { to, addressee, body } = letter;
-        self.post_to(self.roster().members[to], addressee, body);
+        if let Some(member) = self.member_at(to) {
+            self.post_to(member, addressee, body);
+        }
     }
 
     pub(super) fn post_to(&mut self, to: Member, addressee: Option<u128>, body: Body) {

@@ -138,12 +138,19 @@ impl Replica {
             || self.majority_with(|peer| peer.followed_within(span, self.now))
     }
 
+    /// Whether, as leader, it has gone for all of `span` without an answer from this peer.
+    pub(super) fn is_unanswered_by(&self, rank: usize, span: Duration) -> bool {
+        self.leading.tenure.is_some_and(|(_, since)| since + span < self.now)
+            && !self.peers[rank].followed_within(span, self.now)
+    }
+
     /// A leader's work at each beat.
     pub(super) fn lead(&mut self) {
         if !self.is_followed_within(ABDICATION) {
             return self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         }
-        for rank in self.peer_ranks() {
+        for rank in self.followers() {
+            self.tend_catch_up(rank);
             if self.peers[rank].present(self.now).is_none() {
                 self.node.report_unreachable(raft_id(rank));
                 self.progress_of(rank).recent_active = false;

@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
+use super::learner::LEARNER;
 use super::message::LogEnd;
+use super::raft_id;
 
 /// Roughly what an entry costs beyond its data, in memory or in the log store's index.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
@@ -22,7 +24,7 @@ pub(super) struct Log {
     pub(super) hard_state: HardState,
     /// The last entry applied, which is where a snapshot taken now would be.
     pub(super) applied: LogEnd,
-    voters: ConfState,
+    members: ConfState,
     /// The entry just before `entries`.
     trimmed: LogEnd,
     /// Each with the offset at which it starts, in a count of bytes that trimming does not change.
@@ -33,12 +35,12 @@ pub(super) struct Log {
 
 impl Log {
     pub(super) fn new(replicas: usize, after: LogEnd) -> Self {
-        let voters = ConfState::from((1..=replicas as u64, []));
+        let members = ConfState::from((1..=replicas as u64, [raft_id(LEARNER)]));
         let hard_state = HardState::default();
         Self {
             hard_state,
             applied: after,
-            voters,
+            members,
             trimmed: after,
             entries: VecDeque::new(),
             end_offset: 0,
@@ -105,7 +107,7 @@ impl Log {
         let mut snapshot = Snapshot::default();
         let metadata = snapshot.mut_metadata();
         (metadata.index, metadata.term) = (end.index, end.term);
-        metadata.set_conf_state(self.voters.clone());
+        metadata.set_conf_state(self.members.clone());
         snapshot
     }
 
@@ -120,7 +122,7 @@ impl Log {
 
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.hard_state.clone(), self.voters.clone()))
+        Ok(RaftState::new(self.hard_state.clone(), self.members.clone()))
     }
 
     fn entries(

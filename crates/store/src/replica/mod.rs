@@ -6,6 +6,7 @@
 //! | `restart` | every start is suspect: admission, reform, and the operator's choice |
 //! | `marks` | telling an old disk by what the others remember of it |
 //! | `moving` | handing a rank to another server |
+//! | `learner` | filling the newcomer before that |
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `serving` | writes, read barriers, log time and applying |
 //! | `saving` | flushes, what waits for them, and compaction |
@@ -15,6 +16,7 @@
 mod catch_up;
 mod exchange;
 mod leading;
+mod learner;
 mod log;
 mod marks;
 mod message;
@@ -74,8 +76,8 @@ pub struct Replica {
     stopping: bool,
     now: Time,
     next_beat: Time,
-    /// By rank. Our own slot stays empty.
-    peers: [Peer; REPLICAS_MAX],
+    /// By rank, and then the learner. Our own slot stays empty.
+    peers: [Peer; REPLICAS_MAX + 1],
     envelopes_sent: u64,
     restart: restart::Restart,
     moving: moving::Moving,

@@ -1,12 +1,13 @@
 //! Moving one of a shard's three ranks to another server. `docs/store.md` explains the rule, and
 //! `tests/restart_model` checks it.
 //!
-//! 1. The leader appends the next [`Roster`]. Whoever has that entry takes no vote and no
-//!    acknowledgement from the member that is leaving, so **the two that stay commit it between
-//!    themselves**. Everything that the leaver ever helped to save is then on both their disks.
+//! 1. Once the newcomer is filled (see `learner`), the leader appends the next [`Roster`].
+//!    Whoever has that entry takes no vote and no acknowledgement from the member that is leaving,
+//!    so **the two that stay commit it between themselves**. Everything that the leaver ever helped
+//!    to save is then on both their disks.
 //! 2. Every envelope carries its sender's roster, and a later one is saved before anything is
 //!    acknowledged under it. Nothing else is believed from a sender whose roster is older.
-//! 3. To the others, the newcomer is that rank restarted with an empty disk, and the restart rule
+//! 3. To the others, the newcomer is that rank restarted with an old disk, and the restart rule
 //!    lets it in.
 //! 4. Nobody joins a reform on the word of a map that may be old. Three former members that have
 //!    forgotten their moves would otherwise make a second shard beside the real one.
@@ -14,17 +15,17 @@
 use raft::{GetEntriesContext, StateRole};
 
 use super::Replica;
+use super::learner::{LEARNER, concerns_learners};
 use super::message::{Body, Standing};
-use super::settings::PRESENCE;
+use super::settings::{GIVE_UP_AFTER, PRESENCE};
 use crate::state::{Action, Command};
-use crate::{Move, REPLICAS_MAX, Roster, Time, decode};
+use crate::{Move, REPLICAS_MAX, Roster, decode};
 
 /// What a replica knows of a move that is not yet committed.
 #[derive(Default)]
 pub(super) struct Moving {
     wish: Option<Move>,
     is_map_in_doubt: bool,
-    newcomer_heard_at: Option<Time>,
     /// A roster that was in the log, and not known to be committed, when it last looked or proposed
     /// one.
     proposed: Option<Roster>,
@@ -35,7 +36,8 @@ impl Replica {
     pub fn handle_map(&mut self, roster: Roster, wish: Option<Move>) {
         self.adopt(roster);
         if wish != self.moving.wish {
-            (self.moving.wish, self.moving.newcomer_heard_at) = (wish, None);
+            self.moving.wish = wish;
+            self.forget(LEARNER);
         }
     }
 
@@ -82,20 +84,31 @@ impl Replica {
             // So that it stops answering reads at once.
             self.post_to(before.members[rank], None, Body::Hello);
         }
+        self.promote_learner();
     }
 
-    /// Whether the sender and this replica are members under one roster. Whichever was behind is
-    /// told.
-    pub(super) fn compare_rosters(&mut self, from: usize, sender: &Standing) -> bool {
+    /// The sender's index among the peers, if it has this replica's roster and the two may exchange
+    /// this body. Whichever was behind is told.
+    pub(super) fn compare_rosters(
+        &mut self,
+        from: usize,
+        sender: &Standing,
+        body: &Body,
+    ) -> Option<usize> {
         self.adopt(sender.roster);
         let roster = self.roster();
-        if self.moving.wish.is_some_and(|wish| wish.to == sender.member) {
-            self.moving.newcomer_heard_at = Some(self.now);
-        }
         if sender.roster.version < roster.version {
             self.post_to(sender.member, None, Body::Hello);
         }
-        sender.roster == roster && roster.members[from] == sender.member && self.is_member()
+        if sender.roster != roster {
+            None
+        } else if roster.members[from] == sender.member {
+            (self.is_member() || self.is_learner() && concerns_learners(body)).then_some(from)
+        } else {
+            let next = self.moving.wish.and_then(|wish| roster.after(wish))?;
+            let is_newcomer = next.members[from] == sender.member;
+            (is_newcomer && self.is_member() && concerns_learners(body)).then_some(LEARNER)
+        }
     }
 
     /// A roster in the log that is not known to be committed. There is at most one, since a leader
@@ -166,13 +179,14 @@ impl Replica {
         }
     }
 
-    /// No promise rests on this. It only keeps a move from stopping the shard.
+    /// No promise rests on this. It only keeps a move from stopping the shard. A dead leaver goes
+    /// at once, because a shard that still lists it cannot hold a reform.
     fn can_spare(&mut self, leaver: usize) -> bool {
-        let newcomer_is_up =
-            self.moving.newcomer_heard_at.is_some_and(|heard_at| self.now <= heard_at + PRESENCE);
+        let learner = &self.peers[LEARNER];
         self.settings.replicas == REPLICAS_MAX
             && leaver != self.settings.rank
-            && newcomer_is_up
+            && learner.present(self.now).is_some()
+            && (learner.has_caught_up || self.is_unanswered_by(leaver, GIVE_UP_AFTER))
             && self.peer_ranks().all(|rank| rank == leaver || self.is_in_step(rank))
     }
 }

@@ -28,6 +28,8 @@ pub(super) struct Peer {
     pub(super) catch_up: Option<CatchUp>,
     /// Where our log ended, and when, as it began its present round of catching up.
     pub(super) round: Option<(u64, Time)>,
+    /// At the last beat it had just finished a short round.
+    pub(super) has_caught_up: bool,
 }
 
 impl Peer {

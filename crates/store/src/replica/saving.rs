@@ -230,7 +230,7 @@ impl Replica {
         // The replicas of a shard take turns, so that a majority's disks are seldom busy at once.
         let due = log_bytes > limit_bytes + limit_bytes / 8 * self.settings.rank as u64;
         if due
-            && self.restart.trusted
+            && (self.restart.trusted || self.is_learner())
             && self.saving.snapshot_job.is_none()
             && self.now >= self.saving.snapshot_after
         {

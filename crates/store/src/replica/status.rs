@@ -32,6 +32,8 @@ pub struct Status {
     pub roster: Roster,
     /// If it leads, the ranks that it does not hear.
     pub unheard: Vec<usize>,
+    /// It leads, and is filling the newcomer of a move.
+    pub is_filling: bool,
     /// What keeps it from reads or writes.
     pub problem: Option<Problem>,
 }
@@ -39,7 +41,7 @@ pub struct Status {
 /// What keeps a replica from reads or writes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Problem {
-    /// It is to take over a rank, and the shard has not agreed yet.
+    /// It is to take over a rank, and is filled before the shard agrees.
     Joining,
     /// Its rank has moved to another server, or the move to it was called off.
     RuledOut,
@@ -82,6 +84,7 @@ impl Replica {
             memory_bytes: self.memory_bytes(),
             roster: self.roster(),
             unheard: self.peer_ranks().filter(is_unheard).collect(),
+            is_filling: self.is_filling(),
             problem: self.problem(ready),
         }
     }

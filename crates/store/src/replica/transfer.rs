@@ -106,27 +106,29 @@ impl Replica {
             && let Some(bytes) = outgoing.chunks.next()
         {
             outgoing.current = Chunk { transfer: id, number, bytes: bytes.into() };
-            outgoing.sent_at = self.now;
-            let chunk = outgoing.current.clone();
-            self.send(from, Body::Chunk(chunk));
+            self.send_chunk(from);
         }
+    }
+
+    /// Sends the chunk that a peer is to take next, if it is being sent a snapshot.
+    pub(super) fn send_chunk(&mut self, to: usize) {
+        let Some(outgoing) = &mut self.peers[to].transfer else { return };
+        outgoing.sent_at = self.now;
+        let chunk = outgoing.current.clone();
+        self.send(to, Body::Chunk(chunk));
     }
 
     /// Resends what was lost, and drops transfers that lead nowhere.
     pub(super) fn tend_transfers(&mut self) {
         let now = self.now;
-        for rank in self.peer_ranks() {
+        for rank in self.followers() {
             let wanted = self.leads() && self.progress_of(rank).state == ProgressState::Snapshot;
             self.peers[rank]
                 .transfer
                 .take_if(|outgoing| !wanted || outgoing.answered_at + GIVE_UP_AFTER < now);
-            match &mut self.peers[rank].transfer {
+            match &self.peers[rank].transfer {
                 None if wanted => self.node.report_snapshot(raft_id(rank), SnapshotStatus::Failure),
-                Some(outgoing) if outgoing.sent_at + RESEND_AFTER <= now => {
-                    outgoing.sent_at = now;
-                    let chunk = outgoing.current.clone();
-                    self.send(rank, Body::Chunk(chunk));
-                }
+                Some(outgoing) if outgoing.sent_at + RESEND_AFTER <= now => self.send_chunk(rank),
                 _ => {}
             }
         }

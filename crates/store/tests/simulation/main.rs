@@ -8,6 +8,7 @@ mod clients;
 mod disk;
 mod faults;
 mod ghosts;
+mod learner;
 mod moves;
 mod network;
 mod scenarios;

@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
-use oncue_cache::{Write, shard_of};
-use oncue_rig::DiskState::Empty;
+use oncue_cache::{MoveEntry, ServerState, Write, shard_of};
+use oncue_rig::DiskState::{Empty, Kept};
 
 use crate::cluster::{SHARDS, Setup};
+use crate::fleet::{Home, neighbour};
 use crate::trial::Trial;
 
 const VALUE_BYTES: usize = 256 << 10;
@@ -49,5 +50,30 @@ fn a_large_busy_shard_catches_up() {
     trial.cluster.nodes.kill(0);
     trial.await_progress_without(0);
     trial.cluster.restart(0, Empty);
+    trial.finish();
+}
+
+/// The stayer that dies is the leader, so another has to take over the fill as well.
+#[test]
+fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
+    let mut trial = Trial::start(Setup { fleet: Some(Home::File), ..Setup::default() });
+    load_first_shard(&mut trial, 192, 24);
+    let (leaver, newcomer) = (2, neighbour(2));
+    trial.cluster.edit(|map| {
+        map.servers[newcomer].state = ServerState::Active;
+        map.caches[0].moves.insert(0, MoveEntry { rank: 2, to: newcomer, is_called_off: false });
+        Ok(())
+    });
+    trial.cluster.await_status("the newcomer is being filled", &[0], |replicas| {
+        replicas.iter().any(|it| it.is_filling)
+    });
+    trial.cluster.nodes.kill(0);
+    trial.await_progress_without(0);
+    trial.cluster.await_status("the leaver still serves", &[leaver], |replicas| {
+        replicas.iter().all(|it| it.ready)
+    });
+    trial.cluster.restart(0, Kept);
+    trial.await_rest();
+    assert_eq!(trial.cluster.map.caches[0].shards[0], [0, 1, newcomer]);
     trial.finish();
 }

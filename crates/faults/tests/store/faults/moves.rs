@@ -19,7 +19,7 @@ use crate::trial::Trial;
 enum Stage {
     /// The map asks for it.
     Asked,
-    /// The shard has agreed, so the leaver is out and the newcomer is being filled.
+    /// The shard has agreed, so the leaver is out, and the map does not say so yet.
     Agreed,
 }
 
