@@ -90,3 +90,9 @@ The server's own queue drained at about 830,000 small packets a second, and in o
   Afterwards it gave 86% and 99.8%, against 96% twice without it.
 
 **Wrong guesses.** We expected AF_XDP to make sends cheaper, because a bare one had measured 4 to 5 µs against a packet socket's 5.6. In the real loop the two cost the same.
+
+## Only when asked for
+
+At first a pinned host took the direct path whenever it could. So whether the firewall applied depended on pinning, on the process's
+privileges and on the kernel's version, and an upgrade could change it with no more than a line in the log. The saving, about a quarter of
+the transport's CPU time, is not worth that surprise. Sockets are now the default, `auto` is gone, and the systemd unit grants no capabilities.

@@ -63,17 +63,16 @@ impl Cores {
 /// How datagrams get between the network and the cores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Datapath {
-    /// `Direct` for pinned cores where that is possible, and otherwise `Sockets`.
+    /// Plain UDP sockets, which need no privilege and obey the firewall.
     #[default]
-    Auto,
+    Sockets,
     /// Round most of the kernel's stack, its firewall included. This needs Linux 6.6, an IPv4
     /// address on Ethernet, and `CAP_BPF`, `CAP_NET_ADMIN`, `CAP_NET_RAW` and `CAP_PERFMON`.
+    /// A host that cannot have it fails to start.
     Direct,
-    /// Plain UDP sockets, which need no privilege.
-    Sockets,
 }
 
-oncue_proto::spelled!(Datapath { Auto => "auto", Direct => "direct", Sockets => "sockets" });
+oncue_proto::spelled!(Datapath { Sockets => "sockets", Direct => "direct" });
 
 /// A host's settings. Start from [`Config::new`].
 #[derive(Clone, Debug)]

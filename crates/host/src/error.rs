@@ -20,7 +20,9 @@ pub enum Error {
     Listen(SocketAddr, io::Error),
 
     /// The direct path was asked for, and cannot be had.
-    #[error("cannot open the direct path: {0}; see docs/datapath.md, or use the datapath `auto`")]
+    #[error(
+        "cannot open the direct path: {0}; see docs/datapath.md, or use the datapath `sockets`"
+    )]
     Direct(io::Error),
 
     /// The system ran out of something, or lacks it.

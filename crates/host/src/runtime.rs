@@ -16,7 +16,7 @@ use crate::direct::Direct;
 use crate::lane::Lane;
 use crate::restore::RestoreWatch;
 use crate::sleep::Sleep;
-use crate::{Config, Cores, Datapath, Dialer, Error, Hosted, Poller, Stats, os};
+use crate::{Config, Datapath, Dialer, Error, Hosted, Poller, Stats, os};
 
 /// Time for callers to hear that a host is leaving, and for the calls that they had sent to end.
 const DRAIN_NOTICE: Duration = Duration::from_millis(250);
@@ -133,25 +133,14 @@ impl Drop for Runtime {
 }
 
 fn open_direct(config: &Config, dialer: &Dialer) -> Result<Option<Direct>, Error> {
-    let is_wanted = match config.datapath {
-        Datapath::Auto => matches!(config.cores, Cores::Pinned(_)),
-        datapath => datapath == Datapath::Direct,
-    };
-    if !is_wanted {
+    if config.datapath == Datapath::Sockets {
         return Ok(None);
     }
-    match Direct::open(dialer.address(), config.interface.as_deref(), dialer.callers.len()) {
-        Ok(direct) => {
-            let interface = direct.interface_name();
-            tracing::info!(interface, "on the direct path, which the firewall does not see");
-            Ok(Some(direct))
-        }
-        Err(error) if config.datapath == Datapath::Direct => Err(Error::Direct(error)),
-        Err(reason) => {
-            tracing::info!(%reason, "on plain sockets, since the direct path cannot be had");
-            Ok(None)
-        }
-    }
+    let direct = Direct::open(dialer.address(), config.interface.as_deref(), dialer.callers.len())
+        .map_err(Error::Direct)?;
+    let interface = direct.interface_name();
+    tracing::info!(interface, "on the direct path, which the firewall does not see");
+    Ok(Some(direct))
 }
 
 /// Straight from the kernel: a generator that a fork or a snapshot had copied would repeat it.

@@ -45,6 +45,7 @@ pub struct Setting {
     pub pinned: bool,
     pub shaped: bool,
     pub encrypted: bool,
+    pub datapath: String,
     pub grants: String,
     pub prefix: String,
     pub lending: String,

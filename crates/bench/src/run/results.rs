@@ -130,6 +130,7 @@ impl Fleet {
                 || self.running.as_ref().is_some_and(|cluster| cluster.is_shaped),
             // A host has no way to send in clear.
             encrypted: true,
+            datapath: spec.policies.datapath.clone(),
             grants: spec.policies.grants.clone(),
             prefix: spec.policies.prefix.clone(),
             lending: spec.policies.lending.clone(),

@@ -22,7 +22,8 @@ pub(crate) struct HostFlags {
     /// Polls on the CPUs that its cgroup gives it, but leaves one in eight for the disk and TCP.
     #[arg(long, conflicts_with_all = ["threads", "pin"])]
     dedicated: bool,
-    /// How datagrams reach the threads: auto, direct, or plain sockets. See docs/datapath.md.
+    /// How datagrams reach the threads: sockets, or direct, which goes round the firewall. See
+    /// docs/datapath.md.
     #[arg(long, default_value_t)]
     datapath: oncue::Datapath,
     /// The direct path's interface, for a host that listens on every address.

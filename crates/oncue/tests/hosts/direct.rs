@@ -50,6 +50,18 @@ async fn hosts_on_either_path_understand_each_other() {
     }
 }
 
+#[tokio::test]
+async fn a_pinned_host_with_every_privilege_stays_on_sockets_unless_asked() {
+    let Some(network) = network() else { return };
+    let [here, there] = network.nodes() else { unreachable!() };
+    let Cores::Pinned(cpus) = Cores::all() else { unreachable!() };
+    let listen = (there.ip(), PORT).into();
+    let pinned = Config { listen, cores: Cores::Pinned(cpus[..1].into()), ..config() };
+    let server = start(there, pinned, echo());
+    assert_echoes(&start(here, on(here, Datapath::Sockets), echo()), there).await;
+    assert_eq!((server.stats().direct_sends, server.stats().direct_reads), (0, 0));
+}
+
 /// A veth trusts its peer's checksums. The rig's detour is a device that does not.
 #[tokio::test]
 async fn frames_pass_the_kernels_checks_once_they_are_cut_up() {

@@ -88,6 +88,7 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
         pinned: true,
         shaped: true,
         encrypted: false,
+        datapath: "sockets".into(),
         grants: options.grants.to_string(),
         prefix: options.prefix.to_string(),
         lending: options.lending.to_string(),

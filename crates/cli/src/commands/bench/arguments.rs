@@ -77,7 +77,7 @@ pub(crate) struct Arguments {
     /// Runs each compute service as a process of its own.
     #[arg(long, conflicts_with_all = ["cluster", "system"])]
     pub(super) attached: bool,
-    /// How datagrams reach the cores: auto, direct, or plain sockets.
+    /// How datagrams reach the cores: sockets, or direct, which needs privileges.
     #[arg(long, default_value_t)]
     datapath: Datapath,
     /// Never start a slow read again beside its first attempt.
@@ -161,6 +161,10 @@ impl Arguments {
         ensure!(
             !self.attached,
             "the simulator has no processes; use --on slice, or drop --attached"
+        );
+        ensure!(
+            self.datapath == Datapath::Sockets,
+            "the simulator models only sockets; use --on slice, or drop --datapath"
         );
         ensure!(!self.no_hedging, "the simulator always hedges; use --on slice or --on cluster");
         Ok(oncue_sim::Options {
