@@ -337,7 +337,7 @@ the longest outcome took 40.7 ms.
     waiting for an etcd that had just started, and had made no folder. With a missing folder taken as empty, one run of that seed was clean.
 
 At 2.5 times the load of `peak`, the simulator reports wrong answers. They are reads of writes that are still open when it stops, and so not
-in its record. When it runs on for a second there are none.
+in its record. When it runs on for a second there are none. [The simulator's page](simulator.md#wrong-answers-that-were-not) has the cause and the cure.
 
 ### Changed tests
 

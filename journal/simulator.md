@@ -86,6 +86,30 @@ fleet. Responses now wait for that link in the server; see [shedding](shedding.m
 None reaches 99.9%, so none was kept. What worked was holding a page's requests back until there is room for
 their responses; see [the prefix](prefix.md).
 
+## Wrong answers that were not
+
+At 2.5 times `peak` on a slice, the checker reported reads of writes that nobody had sent. A write enters the record when it ends, and
+a run stopped 50 ms after its last call was due. So those writes seemed to have been open for over 50 ms, which would break a promise.
+
+They had not. We timed every call from its real start, in runs that went on for a second more. On slices at 2.5 and 5 times `peak`,
+no read was open for over 20.3 ms, and no write for over 22.1 ms. They had *started* late: the one host that plays all 2,000 builders
+had 13 cores, which were 99.9% busy, and it ran up to 105 ms behind. The run stopped while it was still starting calls.
+
+| `--servers 1 --scale 2.5 --seconds 0.3` | calls offered | wrong | no outcome | latest start | slowest outcome |
+|---|---|---|---|---|---|
+| as it was | 382,782 | 8 | 5,938 | 95 ms | 112 ms |
+| the run waits for its builders | 449,582 | 0 | 0 | 105 ms | 124 ms |
+| and their cores grow with the load | 449,582 | 0 | 0 | 0 | 22 ms |
+
+The checker of histories is unchanged. The audit gained a rule: a call that is still open 50 ms after its start is wrong, even one
+of the warm-up. The search also found three things that had been hidden:
+
+- The calls that were never started, 15% of the load, were missing from `offered`.
+- The simulator's copy of the cache's client gave a read a second deadline when a replica sent it elsewhere, so that in `colocated`
+  reads took up to 40 ms. The real client keeps the first deadline, and now so does the copy.
+- The slow builders had been shielding the server. Given all of 2.5 times `peak`, it answers 33% of the calls in a run of 0.3 s, and 54% in
+  one of 1 s. **At 5 times it answers none**: its cores spend all their time on the transport. Every call still ends in time. That is not cured.
+
 ## Where it stands
 
 | workload, 1,000 servers, 50 ms | within 2 ms | the worst service | packets dropped |

@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::books::Books;
+use crate::builder::Builder;
 use crate::hardware::{Packet, Wires};
 use crate::host::{Host, Surroundings};
 use crate::world::World;
@@ -153,6 +154,10 @@ impl Fleet {
 
     pub(crate) fn host(&self, host: usize) -> &Host {
         &self.racks[host % self.racks.len()].hosts[host / self.racks.len()]
+    }
+
+    pub(crate) fn running_builders(&self) -> impl Iterator<Item = &Builder> {
+        self.hosts().filter_map(Host::running_builder)
     }
 
     pub(crate) fn hosts(&self) -> impl Iterator<Item = &Host> {

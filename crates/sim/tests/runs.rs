@@ -87,6 +87,29 @@ fn an_overload_is_not_fed_by_retries_hedges_or_probes() {
 }
 
 #[test]
+fn far_beyond_capacity_every_call_starts_on_time_and_no_answer_is_wrong() {
+    let report = run(&workload("peak", 2.5, 0.2), &on(1));
+    assert!(report.calls.refusals > report.calls.offered / 10, "{report}");
+}
+
+#[test]
+fn builders_that_fall_behind_make_calls_late_and_neither_wrong_nor_missing() {
+    let (workload, mut slow) = (workload("peak", 0.1, 0.1), on(1));
+    slow.hardware.generate_ns = 500_000;
+    let late = measure(&workload, &slow, &mut |_| {}).unwrap().calls;
+    assert!(late.outcome_max_us > 100_000, "they kept up: {late:?}");
+    assert_eq!((late.wrong, late.unresolved), (0, 0), "{:?}", late.wrong_examples);
+    assert_eq!(late.offered, run(&workload, &on(1)).calls.offered);
+}
+
+#[test]
+fn a_read_that_goes_from_replica_to_replica_keeps_its_first_deadline() {
+    let report = run(&workload("colocated", 2.5, 0.1), &on(4));
+    // Writes have 22 ms, and reads less.
+    assert!(report.calls.timeouts > 0 && report.calls.outcome_max_us < 25_000, "{report}");
+}
+
+#[test]
 fn a_full_page_rate_overflows_no_builders_port() {
     let mut workload = workload("peak", 1.0, 0.01);
     // Half as many builders as there should be, so that their pages overlap often.

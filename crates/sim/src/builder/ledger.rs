@@ -2,7 +2,7 @@
 
 use oncue_bench::measure::{Ending as Verdict, Offer};
 use oncue_bench::payload::Pattern;
-use oncue_bench::plan::{Key, Plan};
+use oncue_bench::plan::{Key, OUTCOME_LIMIT_NS, Plan};
 use oncue_history::{Event, Record};
 
 use super::Builder;
@@ -56,6 +56,17 @@ impl Builder {
             context.books.tally.offer_page(due_ns);
             self.pages.insert(Page { calls_left: calls, has_hole: false })
         })
+    }
+
+    /// Whether it has a call still to start, or an open one that has not yet had all its time.
+    pub(crate) fn is_at_work(&self, now_ns: u64) -> bool {
+        self.source_due_ns.is_some()
+            || self.pending.iter().any(|(_, call)| now_ns < call.start_ns + OUTCOME_LIMIT_NS)
+    }
+
+    /// With those of the warm-up and the probes, which the tally does not follow.
+    pub(crate) fn open_calls(&self) -> usize {
+        self.pending.len()
     }
 
     /// Keeps a call's outcome for the checker.

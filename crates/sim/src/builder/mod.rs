@@ -170,8 +170,8 @@ impl Builder {
                 self.send_compute(key, call, payload, context);
             }
             Operation::Read(key, work_ns) => {
-                let key =
-                    self.pending.insert(pending(Expected::Value(reads::Read::new(key, work_ns))));
+                let read = reads::Read::new(key, work_ns, context.now());
+                let key = self.pending.insert(pending(Expected::Value(read)));
                 self.send_read(key, context);
             }
             Operation::Write(key) => {

@@ -33,13 +33,13 @@ pub(super) struct Read {
     calls: u8,
     /// Those that the next call may go to.
     ranks: u8,
-    /// Of the calls after the first.
+    /// Of all its calls together.
     deadline: Time,
 }
 
 impl Read {
-    pub(super) fn new(key: Key, work_ns: u32) -> Self {
-        Self { key, work_ns, calls: 1, ranks: ALL_RANKS, deadline: Time::NEVER }
+    pub(super) fn new(key: Key, work_ns: u32, now: Time) -> Self {
+        Self { key, work_ns, calls: 1, ranks: ALL_RANKS, deadline: now + TIMEOUT }
     }
 }
 
@@ -59,7 +59,7 @@ impl Builder {
         context: &mut Context,
     ) {
         let to = Destination { service: call.service, shard: call.shard, ranks: ALL_RANKS };
-        self.send(pending, to, (payload, Time::NEVER), context);
+        self.send(pending, to, (payload, context.now() + TIMEOUT), context);
     }
 
     pub(super) fn send_read(&mut self, pending: usize, context: &mut Context) {
@@ -112,7 +112,7 @@ impl Builder {
             priority: pending.priority,
             may_hedge: true,
             may_retry: true,
-            ..plain_call(replicas, method, payload, deadline.min(now + TIMEOUT))
+            ..plain_call(replicas, method, payload, deadline)
         };
         context.calls.push((call, Token::Builder(Errand::Read(key))));
     }
@@ -170,9 +170,8 @@ impl Builder {
         }
         let trusts_hint = read.calls > 1 && header.leader != header.rank;
         let ranks = if trusts_hint { 1 << header.leader } else { ALL_RANKS ^ 1 << header.rank };
-        let deadline = read.deadline.min(context.now() + TIMEOUT);
         self.pending[pending].expected =
-            Expected::Value(Read { calls: read.calls + 1, ranks, deadline, ..read });
+            Expected::Value(Read { calls: read.calls + 1, ranks, ..read });
         if read.calls < CALLS_WITHOUT_PAUSE {
             self.send_read(pending, context);
         } else {

@@ -21,14 +21,22 @@ use crate::world::World;
 
 const INCAST_SENDER_CORES: usize = 2;
 
-/// What the real slice leaves for its builders on a machine of 32.
+/// What the real slice leaves for its builders on a machine of 32, and the load that they carry.
 const CROWD_CORES: usize = 13;
+const CROWD_CALLS_PER_SECOND: f64 = 600_000.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
     Running,
     Paused,
     Dead,
+}
+
+/// A heavier load gets more cores, or the run would measure the builders and not the server.
+fn crowd_cores(world: &World) -> usize {
+    let calls_per_second = world.plan.pages_per_second() * world.plan.workload.calls_per_page();
+    let cores = CROWD_CORES as f64 * calls_per_second / CROWD_CALLS_PER_SECOND;
+    (cores.round() as usize).clamp(CROWD_CORES, Downlink::LANES_MAX)
 }
 
 impl Process {
@@ -58,7 +66,7 @@ impl Host {
         let mut random = SmallRng::seed_from_u64(seed);
         let (cores, links) = match index {
             // It stands for thousands of hosts, each with a link of its own.
-            _ if world.is_crowd(index) => (CROWD_CORES, 1000),
+            _ if world.is_crowd(index) => (crowd_cores(world), 1000),
             _ if index < world.builders.end => (fleet.cores, 1),
             _ => (INCAST_SENDER_CORES, 1),
         };
@@ -126,6 +134,11 @@ impl Host {
             builder.die(context);
         });
         self.calls.clear();
+    }
+
+    /// Its builder, unless the process is paused or dead.
+    pub(crate) fn running_builder(&self) -> Option<&Builder> {
+        self.builder.as_ref().filter(|_| self.state == State::Running)
     }
 
     /// Whether it runs, and all its replicas answer reads.

@@ -7,6 +7,7 @@ use oncue_bench::plan::Key;
 use oncue_history::{Event, Record, check, check_runs};
 
 use crate::books::Books;
+use crate::builder::Builder;
 use crate::fleet::Fleet;
 
 /// The tally of the whole run, in which every broken promise counts as a wrong answer.
@@ -14,6 +15,9 @@ pub(super) fn audit(fleet: &Fleet) -> Tally {
     let mut books = Books::new(&fleet.world);
     fleet.books().for_each(|rack| books.merge(rack));
     let Books { mut tally, mut history, write_calls, write_calls_run, .. } = books;
+    for open_calls in fleet.running_builders().map(Builder::open_calls).filter(|&count| count > 0) {
+        tally.count_wrong(&format!("{open_calls} calls had no outcome 50 ms after they started"));
+    }
 
     let writes = history.iter().filter(|record| matches!(record.event, Event::Write { .. }));
     let keys: BTreeSet<_> = writes.map(|record| record.key).collect();

@@ -106,6 +106,10 @@ impl Simulation {
     /// Runs until every call must have ended, and holds what happened against the promises.
     pub fn finish(mut self) -> Report {
         self.run_until(self.plan().end_ns() + OUTCOME_LIMIT_NS);
+        // A builder that has fallen behind starts its last calls after the plan's end.
+        while self.fleet.running_builders().any(|builder| builder.is_at_work(self.fleet.now_ns)) {
+            self.run_until(self.now_ns() + TICK_NS);
+        }
         let tally = audit::audit(&self.fleet);
         report::report(&self.fleet, &tally, &self.readings, self.faults)
     }
