@@ -35,6 +35,29 @@ We took the third. Eight clients that never pause do overload those servers, and
 **Held replies.** At first a connection sent its replies only when its input was used up. With the shards down, the
 first reply of a pipeline of seven came after 128 ms. Now replies go out before any wait.
 
+**A pipeline's time.** At first each phase had a timeout of its own, though the gateway had read 32 KiB of requests at once.
+With the servers frozen, 1,000 pipelined `set`s were eight phases of 128, and the last reply came after 323 ms. We had written that
+down as a limit, and the fault tests timed only lone requests. Timing all of them, the black box saw 563 ms. We weighed:
+
+1. One deadline for everything that is read. It keeps the promise, but 32 KiB can hold thousands of phases, so a healthy store
+   would refuse most of a long pipeline.
+2. Reading one phase at a time. The promise holds in name only: the client waits just as long, with its requests in the socket.
+3. Reading a fixed number of phases at a time. A long pipeline then fails on any disk that is too slow for that number.
+4. One deadline for what has arrived, but a long pipeline is put back as soon as the store has answered something.
+
+We took 4. The gateway looks at its input with `MSG_PEEK`, so what it puts back has never left the socket. A short pipeline is never
+put back, which gives clients a bound that they can check: 32 requests, 50 ms. Two runs each, on a busy machine:
+
+| | before | after |
+|---|---|---|
+| 1,000 `set`s, servers frozen | 323, 323 ms | 42, 42 ms |
+| the black box's longest outcome (`times`, seed 1, one run) | 563 ms | 47 ms |
+| 50,000 `set`s to one key, none failed | 918, 988 ms | 909, 1,048 ms |
+| 3,000 pairs of `set` and `get`, none failed | 2,370, 3,497 ms | 3,245, 3,428 ms |
+
+The price is more refusals under faults. In that run of the black box, 1,169 of 156,000 requests were `busy`, against 43 before,
+when they had waited instead. Each batch also takes up to two more system calls.
+
 **A rejected `set`.** Its value is skipped whenever its length can be read. Otherwise a value that holds `flush_all`
 would run as a command because its key was too long.
 

@@ -77,13 +77,14 @@ def inflict(faults, arguments):
 def report_times(calls, marks, is_overloaded):
     """For what followed each event: failures, when the last of them was sent, and the longest outcome."""
     singles = [call for call in calls if call.is_alone]
-    findings = [("an outcome took over 50 ms", call) for call in singles if call.ended - call.sent > OUTCOME_SECONDS]
+    findings = [("an outcome took over 50 ms", call) for call in calls if call.ended - call.sent > OUTCOME_SECONDS]
     for (at, text), (until, _) in zip(marks, marks[1:] + [(float("inf"), "")]):
-        window = [call for call in singles if at <= call.sent < until - OUTCOME_SECONDS]
+        sent_then = [call for call in calls if at <= call.sent < until - OUTCOME_SECONDS]
+        window = [call for call in sent_then if call.is_alone]
         failed = [call for call in window if call.outcome != "ok"]
         reads = sum(call.id is None for call in failed)
         last_ms = 1000 * (max((call.sent for call in failed), default=at) - at)
-        longest_ms = 1000 * max((call.ended - call.sent for call in window), default=0)
+        longest_ms = 1000 * max((call.ended - call.sent for call in sent_then), default=0)
         print(f"{text:40} of {len(window):5}: {reads:3} reads and {len(failed) - reads:3} writes failed,"
               f" the last at {last_ms:4.0f} ms; longest {longest_ms:4.1f} ms")
         if is_overloaded or re.match("g. is cut off", text):

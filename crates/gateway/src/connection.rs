@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use oncue::Outcome;
+use oncue::{Outcome, Time};
 use oncue_cache::{Reply, Session, Write};
 use tokio::net::TcpStream;
 
 use crate::Shared;
+use crate::batch::Batch;
+use crate::fan_out::ROUND_TIME_MIN;
 use crate::memory::{Account, Charge};
 use crate::parser::{Command, Parser, Request};
 use crate::read::{KEY_COST_BYTES, Read};
@@ -33,6 +35,7 @@ pub(crate) struct Connection<'a> {
     session: Session,
     shared: &'a Shared,
     account: Arc<Account>,
+    batch: Batch,
     window: Window,
     /// Oldest first, and bounded by the window.
     started: Vec<Started>,
@@ -49,49 +52,78 @@ impl Connection<'_> {
         let socket = Socket::new(stream, &account)?;
         shared.stats.add(Counter::OpenConnections, 1);
         shared.stats.add(Counter::TotalConnections, 1);
-        let (window, started) = Default::default();
-        Connection { socket, session, shared, account, window, started }.run().await
+        let (batch, window, started) = Default::default();
+        Connection { socket, session, shared, account, batch, window, started }.run().await
     }
 
     async fn run(&mut self) -> io::Result<()> {
         let mut parser = Parser::default();
         loop {
-            let mut leaving = false;
-            while !leaving && let Some(request) = parser.next(&mut self.socket.input, unix_time()) {
-                leaving = request.command == Command::Quit;
-                self.socket.request_at = Instant::now();
-                // Boxed, so that an idle connection does not hold room for all that this can do.
-                Box::pin(self.handle(request)).await?;
-            }
-            Box::pin(self.finish_started()).await?;
-            self.socket.send().await?;
+            self.batch = self.batch.next(oncue::now() + self.shared.timeout);
+            // Boxed, so that an idle connection does not hold room for all that this can do.
+            let leaving = Box::pin(self.serve_batch(&mut parser)).await?;
             if !leaving && !self.socket.trim_input() {
                 self.shared.stats.add(Counter::OutOfMemory, 1);
                 Box::pin(self.handle(parser.abandon(&self.socket.input))).await?;
-            } else if leaving || !self.socket.receive().await? {
+            } else if leaving || !self.socket.peek().await? {
                 return Ok(());
             }
         }
     }
 
-    async fn handle(&mut self, Request { command, noreply }: Request) -> io::Result<()> {
-        let command = match command {
-            Command::Get { keys, with_cas } => return self.get(keys, with_cas).await,
-            Command::Write(write) => return self.write(write, noreply).await,
-            other => other,
-        };
+    /// Answers as much of the input as makes one batch. Returns whether the client has quit.
+    async fn serve_batch(&mut self, parser: &mut Parser) -> io::Result<bool> {
+        let mut leaving = false;
+        while !leaving && let Some(request) = self.next_request(parser).await? {
+            leaving = request.command == Command::Quit;
+            self.handle(request).await?;
+        }
         self.finish_started().await?;
+        self.socket.send().await?;
+        self.socket.consume().await?;
+        Ok(leaving)
+    }
+
+    /// The batch's next request, once those that it must not overlap have ended.
+    async fn next_request(&mut self, parser: &mut Parser) -> io::Result<Option<Request>> {
+        let (parser_before, bytes_before) = (parser.clone(), self.socket.input.len());
+        let Some(request) = parser.next(&mut self.socket.input, unix_time()) else {
+            return Ok(None);
+        };
+        self.socket.request_at = Instant::now();
+        if !self.window.admits(&request.command) {
+            self.finish_started().await?;
+        }
+        if self.batch.try_add(|most| parser.count_requests(&self.socket.input, most)) {
+            return Ok(Some(request));
+        }
+        *parser = parser_before;
+        self.socket.leave_unread(bytes_before);
+        Ok(None)
+    }
+
+    /// The batch's deadline. A client that is slow to read its replies loses no time by that.
+    fn deadline(&self) -> Time {
+        self.batch.deadline + self.socket.blocked_for
+    }
+
+    async fn handle(&mut self, Request { command, noreply }: Request) -> io::Result<()> {
         let answer = match command {
+            Command::Get { keys, with_cas } => return self.get(keys, with_cas).await,
+            Command::Write(write) => {
+                self.start_write(write, noreply);
+                return Ok(());
+            }
             Command::FlushAll(delay) => {
                 self.shared.stats.add(Counter::Flushes, 1);
-                let call = Box::pin(self.session.flush_all(delay));
-                reply::answer(self.wait_for(call).await?).map(|()| "OK".into())
+                let call = Box::pin(self.session.with_deadline(self.deadline()).flush_all(delay));
+                self.wait_for_write(call).await?.map(|()| "OK".into())
             }
             Command::Stats => Ok(self.shared.stats.report(self.shared.pool.lent_bytes())),
             Command::Version => Ok(format!("VERSION {}", reply::VERSION)),
             Command::Verbosity => Ok("OK".into()),
             Command::Rejected(rejection) => Ok(reply::rejection(rejection).into()),
-            Command::Quit | Command::Get { .. } | Command::Write(_) => return Ok(()),
+            Command::Quit => return Ok(()),
         };
         self.end_reply(answer, noreply).await
     }
@@ -115,9 +147,6 @@ impl Connection<'_> {
         keys: &[Bytes],
         with_cas: bool,
     ) -> io::Result<Result<(), Failure>> {
-        if !self.window.admits_read(keys) {
-            self.finish_started().await?;
-        }
         let mut turns = keys.chunks(KEYS_MAX).peekable();
         while let Some(turn) = turns.next() {
             let read = match self.start_read(turn, with_cas).await? {
@@ -151,28 +180,26 @@ impl Connection<'_> {
         if !is_paid && !pay() {
             return Ok(Err(Failure::OutOfMemory));
         }
-        let (turn_at, timeout) = (Instant::now(), self.shared.read_timeout);
-        if pass.is_none() {
+        let time_left = self.deadline() - oncue::now();
+        let deadline = Instant::now() + time_left;
+        if time_left < ROUND_TIME_MIN {
+            pass = None;
+        } else if pass.is_none() {
             // With less than half of its time it would likely fail, and waste the servers' too.
-            pass = gate.enter_by(keys.len(), turn_at + timeout / 2).await;
+            pass = gate.enter_by(keys.len(), deadline - time_left / 2).await;
         }
         let Some(pass) = pass else {
             self.shared.stats.add(Counter::MissedTurns, 1);
             return Ok(Err(Failure::Busy));
         };
-        let deadline = turn_at + timeout;
         Ok(Ok(Read::start(self.session.clone(), keys, with_cas, pass, charge, deadline)))
     }
 
-    async fn write(&mut self, write: Write, noreply: bool) -> io::Result<()> {
+    fn start_write(&mut self, write: Write, noreply: bool) {
         self.shared.stats.add(Counter::Writes, 1);
-        let bytes = write.value_bytes();
-        if !self.window.admits_write(bytes) {
-            self.finish_started().await?;
-        }
-        self.window.add_write(bytes);
-        self.started.push(Started::Write { call: Box::pin(self.session.write(write)), noreply });
-        Ok(())
+        self.window.add_write(write.value_bytes());
+        let call = Box::pin(self.session.with_deadline(self.deadline()).write(write));
+        self.started.push(Started::Write { call, noreply });
     }
 
     async fn finish_started(&mut self) -> io::Result<()> {
@@ -181,7 +208,7 @@ impl Connection<'_> {
             let (answer, noreply) = match started {
                 Started::Read(read) => (self.put_values(read).await?.map(|()| "END".into()), false),
                 Started::Write { call, noreply } => {
-                    (reply::answer(self.wait_for(call).await?).map(reply::written), noreply)
+                    (self.wait_for_write(call).await?.map(reply::written), noreply)
                 }
             };
             self.end_reply(answer, noreply).await?;
@@ -192,6 +219,7 @@ impl Connection<'_> {
     /// All of a fan-out's values or none: the protocol can show one key's failure only as a miss.
     async fn put_values(&mut self, read: Read) -> io::Result<Result<(), Failure>> {
         let outcomes = self.wait_for(read.call).await?;
+        outcomes.iter().for_each(|outcome| self.batch.note(outcome));
         let items: Vec<_> = match outcomes.into_iter().map(reply::answer).collect() {
             Ok(items) => items,
             Err(_) if read.charge.was_refused() => return Ok(Err(Failure::OutOfMemory)),
@@ -230,6 +258,15 @@ impl Connection<'_> {
             Err(failure) => reply::put_line(output, reply::failure(&failure)),
         }
         self.socket.send_if_full().await
+    }
+
+    async fn wait_for_write<T>(
+        &mut self,
+        call: Call<Outcome<T>>,
+    ) -> io::Result<Result<T, Failure>> {
+        let outcome = self.wait_for(call).await?;
+        self.batch.note(&outcome);
+        Ok(reply::answer(outcome))
     }
 
     /// Replies that are ready go out first, so that none waits for a later request.

@@ -14,7 +14,7 @@ const FIRST_PAUSES_MS: [u64; 11] = [0, 1, 1, 1, 2, 2, 4, 4, 8, 16, 32];
 const LATER_PAUSES_MS: u64 = 64;
 
 /// A round with less time than this would turn a `busy` into a `timeout`.
-const ROUND_TIME_MIN: Duration = Duration::from_millis(2);
+pub(crate) const ROUND_TIME_MIN: Duration = Duration::from_millis(2);
 
 /// Starts `ask` on all the keys at once, and further rounds for as long as they can end by
 /// `deadline`.

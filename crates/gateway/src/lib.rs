@@ -4,6 +4,7 @@
 //! order that keeps the store's promises, and answers them in the order asked. `docs/gateway.md`
 //! says what a client can count on.
 
+mod batch;
 mod connection;
 mod fan_out;
 mod gate;
@@ -40,8 +41,9 @@ pub struct Limits {
     pub buffer_bytes: usize,
     /// Further keys of large `get`s wait their turn.
     pub keys_in_flight: usize,
-    /// How long a `get` may take in all: waiting its turn, and asking again for refused keys.
-    pub read_timeout: Duration,
+    /// How long a request may take from being read, with its wait for earlier ones. The session's
+    /// own timeouts still bound each call to the store.
+    pub timeout: Duration,
 }
 
 impl Default for Limits {
@@ -50,7 +52,7 @@ impl Default for Limits {
             connections: 16_384,
             buffer_bytes: 256 << 20,
             keys_in_flight: 2048,
-            read_timeout: Duration::from_millis(40),
+            timeout: Duration::from_millis(40),
         }
     }
 }
@@ -60,7 +62,7 @@ struct Shared {
     stats: Stats,
     pool: Arc<Pool>,
     gate: Gate,
-    read_timeout: Duration,
+    timeout: Duration,
 }
 
 /// Serves each client as a sibling of `session`.
@@ -69,7 +71,7 @@ pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> !
         stats: Stats::new(limits.connections),
         pool: Pool::new(limits.buffer_bytes),
         gate: Gate::new(limits.keys_in_flight),
-        read_timeout: limits.read_timeout,
+        timeout: limits.timeout,
     });
     let seats = Arc::new(Semaphore::new(limits.connections));
     loop {

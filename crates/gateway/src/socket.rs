@@ -1,4 +1,7 @@
 //! A client's socket and its two buffers, which take no memory while the client is idle.
+//!
+//! Input is first copied with `MSG_PEEK`, and leaves the socket only once it has been used. So
+//! requests that the connection is not ready for stay there, and TCP holds their client back.
 
 use std::future::poll_fn;
 use std::io;
@@ -9,6 +12,7 @@ use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use futures_lite::future::poll_once;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -34,8 +38,12 @@ pub(crate) struct Socket {
     output_charge: Charge,
     /// How much input there was after the last read.
     received_bytes: usize,
+    /// How much of that is also still in the socket.
+    peeked_bytes: usize,
     /// When a request was last whole, or still small. Bytes that trickle after that do not move it.
     pub(crate) request_at: Instant,
+    /// How long sends have waited for the client to read, since the last [`Socket::peek`].
+    pub(crate) blocked_for: Duration,
 }
 
 impl Socket {
@@ -49,17 +57,20 @@ impl Socket {
             input_charge: Charge::new(account),
             output_charge: Charge::new(account),
             received_bytes: 0,
+            peeked_bytes: 0,
             request_at: Instant::now(),
+            blocked_for: Duration::ZERO,
         })
     }
 
     /// Waits for more input. Returns false once the client has left.
-    pub(crate) async fn receive(&mut self) -> io::Result<bool> {
+    pub(crate) async fn peek(&mut self) -> io::Result<bool> {
+        assert_eq!(self.peeked_bytes, 0, "these bytes would be seen twice");
         let read = poll_fn(|context| {
             let mut space = [MaybeUninit::uninit(); BUFFER_BYTES];
             let size = if self.account.is_pool_low() { SMALL_READ_BYTES } else { BUFFER_BYTES };
             let mut buffer = ReadBuf::uninit(&mut space[..size]);
-            ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+            self.peeked_bytes = ready!(self.stream.poll_peek(context, &mut buffer))?;
             self.input.extend_from_slice(buffer.filled());
             Poll::Ready(Ok(!buffer.filled().is_empty()))
         });
@@ -67,9 +78,32 @@ impl Socket {
         if !self.account.is_borrowing() {
             self.request_at = Instant::now();
         }
-        self.received_bytes = self.input.len();
+        (self.received_bytes, self.blocked_for) = (self.input.len(), Duration::ZERO);
         self.input_charge.set(self.input.capacity());
         Ok(has_more)
+    }
+
+    /// Forgets the input, so that the next [`Socket::peek`] begins with the last `bytes` again.
+    pub(crate) fn leave_unread(&mut self, bytes: usize) {
+        self.peeked_bytes = self.peeked_bytes.checked_sub(bytes).expect("they are in the socket");
+        self.input.clear();
+    }
+
+    /// Takes the bytes that were peeked at out of the socket.
+    pub(crate) async fn consume(&mut self) -> io::Result<()> {
+        poll_fn(|context| {
+            let mut space = [MaybeUninit::uninit(); BUFFER_BYTES];
+            while self.peeked_bytes > 0 {
+                let mut buffer = ReadBuf::uninit(&mut space[..self.peeked_bytes]);
+                ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+                if buffer.filled().is_empty() {
+                    return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+                }
+                self.peeked_bytes -= buffer.filled().len();
+            }
+            Poll::Ready(Ok(()))
+        })
+        .await
     }
 
     /// Frees the input that has been used. Says whether there is room to keep the rest.
@@ -88,7 +122,13 @@ impl Socket {
     /// A client that does not read stops here, and so stops being read.
     pub(crate) async fn send(&mut self) -> io::Result<()> {
         let output = std::mem::take(&mut self.output);
-        unless_hoarding(self.stream.write_all(&output), &self.account, self.request_at).await?;
+        let mut rest = &output[..];
+        poll_once(self.stream.write_all_buf(&mut rest)).await.transpose()?;
+        if !rest.is_empty() {
+            let blocked_at = Instant::now();
+            unless_hoarding(self.stream.write_all(rest), &self.account, self.request_at).await?;
+            self.blocked_for += blocked_at.elapsed();
+        }
         self.output_charge.set(0);
         Ok(())
     }

@@ -9,11 +9,13 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 
+use crate::parser::Command;
+
 /// The most keys in flight, and so the most in one fan-out.
 pub(crate) const KEYS_MAX: usize = 1024;
 
-/// A write's deadline runs from its start, so more than a shard saves in a few milliseconds
-/// should wait in the socket instead.
+/// Writes in flight share a deadline, so more than a shard saves in a few milliseconds should
+/// wait in the socket instead.
 const WRITES_MAX: usize = 128;
 const WRITE_BYTES_MAX: usize = 1024 * 1024;
 
@@ -26,13 +28,22 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    pub(crate) fn admits_read(&self, keys: &[Bytes]) -> bool {
+    /// Whether the command may start without waiting for those that are in flight.
+    pub(crate) fn admits(&self, command: &Command) -> bool {
+        match command {
+            Command::Get { keys, .. } => self.admits_read(keys),
+            Command::Write(write) => self.admits_write(write.value_bytes()),
+            _ => false,
+        }
+    }
+
+    fn admits_read(&self, keys: &[Bytes]) -> bool {
         self.writes == 0
             && self.keys_read.len() + keys.len() <= KEYS_MAX
             && !keys.iter().any(|key| self.keys_read.contains(key))
     }
 
-    pub(crate) fn admits_write(&self, bytes: usize) -> bool {
+    fn admits_write(&self, bytes: usize) -> bool {
         self.keys_read.is_empty()
             && self.writes < WRITES_MAX
             && self.write_bytes + bytes <= WRITE_BYTES_MAX

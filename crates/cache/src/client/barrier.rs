@@ -29,9 +29,9 @@ pub(super) struct Barrier {
 }
 
 impl Barrier {
-    pub(super) fn start(routes: Arc<Routes>, key: &[u8], sink: Arc<dyn ReadSink>) {
-        let (shard, deadline) =
-            (routes.cache.shard_of(key), oncue::now() + routes.cache.write_timeout);
+    pub(super) fn start(routes: Arc<Routes>, key: &[u8], deadline: Time, sink: Arc<dyn ReadSink>) {
+        let shard = routes.cache.shard_of(key);
+        let deadline = deadline.min(oncue::now() + routes.cache.write_timeout);
         let leader = routes.place(shard).leader_hint.load(Relaxed);
         Self { routes, shard, key: key.into(), sink, deadline, attempts: 0, silences: 0 }
             .ask(leader);

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use oncue::{ErrorKind, Outcome};
+use oncue::{ErrorKind, Outcome, Time};
 use parking_lot::Mutex;
 
 use super::barrier::Barrier;
@@ -23,11 +23,23 @@ use crate::{Change, Error, ItemRef, Reply, Write};
 pub struct Session {
     routes: Arc<Routes>,
     writers: Arc<[OnceLock<Arc<ShardWriter>>]>,
+    deadline: Time,
 }
 
 impl Session {
     pub(super) fn new(routes: Arc<Routes>) -> Self {
-        Self { writers: routes.cache.shards.iter().map(|_| OnceLock::new()).collect(), routes }
+        let writers = routes.cache.shards.iter().map(|_| OnceLock::new()).collect();
+        Self { routes, writers, deadline: Time::NEVER }
+    }
+
+    /// The same session, but calls through the result end by `deadline` if that comes before their
+    /// usual timeout. A write that has too little time left to be sent is `Busy`.
+    ///
+    /// A write waits for the session's earlier writes to its shard, so it can keep its deadline
+    /// only if theirs are no later.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Time) -> Self {
+        Self { deadline: deadline.min(self.deadline), ..self.clone() }
     }
 
     /// A session whose writes do not wait for this one's, but that shares its position: each reads
@@ -50,7 +62,7 @@ impl Session {
         key: &[u8],
     ) -> impl Future<Output = Outcome<Option<Item>>> + Send + use<> {
         let (gather, outcomes) = Gather::new(1, |_| true);
-        Barrier::start(Arc::clone(&self.routes), key, gather);
+        Barrier::start(Arc::clone(&self.routes), key, self.deadline, gather);
         async { outcomes.await.remove(0) }
     }
 
@@ -76,7 +88,7 @@ impl Session {
 
     fn start_reads(&self, keys: &[impl AsRef<[u8]>], timeout: Duration, sink: Arc<dyn ReadSink>) {
         let cache = &self.routes.cache;
-        let deadline = oncue::now() + timeout.min(cache.read_timeout);
+        let deadline = self.deadline.min(oncue::now() + timeout.min(cache.read_timeout));
         let reader = Reader::new(Arc::clone(&self.routes), sink);
         let client = self.routes.client.with_deadline(deadline);
         let mut batch = client.batch();
@@ -120,7 +132,7 @@ impl Session {
         }
         let writer =
             self.writers[shard].get_or_init(|| ShardWriter::new(Arc::clone(&self.routes), shard));
-        writer.write(write, Box::new(done));
+        writer.write(write, self.deadline, Box::new(done));
     }
 
     /// Empties every shard after `delay`. Shards do so one by one, so it is `Busy` only if it runs

@@ -26,7 +26,7 @@ pub(super) struct ShardWriter {
 }
 
 enum Input {
-    Write(Write, Done),
+    Write(Write, Time, Done),
     Answer(Answer),
     /// The server declined the call itself, so asking again will not help.
     Error(CallError),
@@ -45,8 +45,8 @@ impl ShardWriter {
         Arc::new(Self { routes, shard, writer })
     }
 
-    pub(super) fn write(self: &Arc<Self>, write: Write, done: Done) {
-        self.handle(Input::Write(write, done));
+    pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, done: Done) {
+        self.handle(Input::Write(write, deadline, done));
     }
 
     fn handle(self: &Arc<Self>, input: Input) {
@@ -76,12 +76,13 @@ impl ShardWriter {
         let mut writer = self.writer.lock();
         let now = crate::now();
         match input {
-            Input::Write(write, done) => {
+            Input::Write(write, deadline, done) => {
                 writer.learn(place.hints());
                 if writer.is_full() {
                     self.routes.writes_turned_away.fetch_add(1, Relaxed);
                 }
-                writer.push(write, now + self.routes.cache.write_timeout, done);
+                let deadline = oncue_store::Time::from_nanos(deadline.as_nanos());
+                writer.push(write, deadline.min(now + self.routes.cache.write_timeout), done);
             }
             Input::Answer(answer) => {
                 writer

@@ -36,9 +36,9 @@ pub(crate) struct Arguments {
     /// How many threads serve the connections.
     #[arg(long, value_name = "N", default_value = "2")]
     connection_threads: NonZero<usize>,
-    /// How long a request may take. The default leaves some room under the promised 50.
+    /// How long a request may take once read. The default leaves some room under the promised 50.
     #[arg(long, value_name = "MS", value_parser = flags::milliseconds())]
-    #[arg(default_value_t = Limits::default().read_timeout.as_millis() as u64)]
+    #[arg(default_value_t = Limits::default().timeout.as_millis() as u64)]
     timeout_ms: u64,
     #[command(flatten)]
     daemon: DaemonFlags,
@@ -55,7 +55,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         connections: room_for_connections(arguments.connections_max.into())? as usize,
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
         keys_in_flight: arguments.keys_in_flight as usize,
-        read_timeout: Duration::from_millis(arguments.timeout_ms),
+        timeout: Duration::from_millis(arguments.timeout_ms),
     };
     runtime.block_on(oncue_gateway::serve(listener, session, limits))
 }

@@ -7,6 +7,7 @@ mod etcd;
 mod fleet;
 mod gateway;
 mod hostile;
+mod pipelines;
 mod readiness;
 mod restart;
 mod secret;

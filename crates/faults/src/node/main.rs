@@ -108,7 +108,7 @@ fn main() -> Result<()> {
             source.follow(move |map| follower.follow(map))?;
             let mut limits = oncue_gateway::Limits::default();
             if let Some(timeout) = timeout_ms.map(Duration::from_millis) {
-                limits.read_timeout = timeout;
+                limits.timeout = timeout;
                 cache = cache.with_timeouts(timeout, timeout);
             }
             let host = Host::bind(config((listen.ip(), 0).into()))?.start()?;

@@ -23,7 +23,7 @@ pub(super) enum Line {
 }
 
 /// A command that waits for its value.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Storage {
     verb: Verb,
     key: Vec<u8>,
@@ -33,7 +33,7 @@ pub(super) struct Storage {
     pub(super) noreply: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Verb {
     Set,
     Add,

@@ -93,14 +93,14 @@ impl From<Rejection> for Request {
 }
 
 /// The state of one connection's input.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Parser {
     expecting: Expecting,
     /// How much of the buffer is known to have no line end, so that no byte is searched twice.
     searched_bytes: usize,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 enum Expecting {
     #[default]
     Line,
@@ -132,6 +132,12 @@ impl Parser {
                 return request;
             }
         }
+    }
+
+    /// How many whole requests `input` holds, up to `most`. It takes none of them.
+    pub fn count_requests(&self, input: &[u8], most: usize) -> usize {
+        let (mut parser, mut input) = (self.clone(), BytesMut::from(input));
+        std::iter::from_fn(|| parser.next(&mut input, Duration::ZERO)).take(most).count()
     }
 
     /// Rejects the unfinished request in `input`, for want of memory. The rest of it is skipped.

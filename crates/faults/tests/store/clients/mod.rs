@@ -188,8 +188,8 @@ impl Client {
 
     fn exchange(&mut self, calls: &[Call]) -> Vec<Ended> {
         let endings = self.door.exchange(calls);
-        // A gateway starts a pipelined call only when its turn comes.
-        let is_timed = self.door.session().is_some() || calls.len() == 1;
+        // The rest of a longer pipeline may wait in the socket, where a gateway has not read it.
+        let is_timed = self.door.session().is_some() || calls.len() <= 32;
         if is_timed && self.has_default_timeouts {
             let longest_ns = &mut self.commons.journal.lock().longest_outcome_ns;
             *longest_ns = endings

@@ -1,0 +1,129 @@
+//! How long a gateway's pipelines take, with servers that are well, slow and frozen.
+//!
+//! The promise is 50 ms for a timeout of 40 ms. These tests hold a longer timeout to the same
+//! ratio, so that they do not depend on the machine being quiet.
+
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use oncue_rig::{Launch, Scratch};
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, Memcached, ONCUE, signal};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+const OUTCOME_LIMIT: Duration = Duration::from_millis(1250);
+
+fn with_client(test: impl FnOnce(&Cluster, &mut Memcached)) {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let launch = Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]);
+    let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);
+    let _gateway = launch.args(["--listen", &address.to_string()]).spawn().unwrap();
+    let mut client = Memcached::connect(address);
+    client.expect("set n 0 0 1\r\n0\r\n", "STORED\r\n");
+    test(&cluster, &mut client);
+}
+
+fn signal_servers(cluster: &Cluster, with: Signal) {
+    cluster.nodes.servers.iter().for_each(|server| signal(server.pid, with));
+}
+
+/// Sends `requests` at once. Returns their replies, of one line each, and how long all took.
+fn time_replies(client: &mut Memcached, requests: &str) -> (Vec<String>, Duration) {
+    let sent_at = Instant::now();
+    client.send(requests);
+    let mut replies = Vec::new();
+    for _ in requests.lines() {
+        replies.push(client.first_line("").trim().to_string());
+        assert!(sent_at.elapsed() < 10 * TIMEOUT, "only {} replies so far", replies.len());
+    }
+    (replies, sent_at.elapsed())
+}
+
+/// Holds the counter `n` to the replies that its increments got: no `busy` one may have run.
+fn assert_counter_agrees(client: &mut Memcached, replies: &[String]) {
+    let saved = replies.iter().filter(|reply| reply.parse::<usize>().is_ok()).count();
+    let unknown = replies.iter().filter(|reply| *reply == "SERVER_ERROR timeout").count();
+    let mut counter = None;
+    wait_until("the shard is back", || {
+        counter = client.first_line("incr n 0\r\n").trim().parse().ok();
+        counter.is_some()
+    });
+    assert!((saved..=saved + unknown).contains(&counter.unwrap()), "{counter:?}: {replies:?}");
+}
+
+#[test]
+fn a_whole_pipeline_fails_within_one_timeout_when_no_server_answers() {
+    with_client(|cluster, client| {
+        signal_servers(cluster, Signal::SIGSTOP);
+        let mut all_replies = Vec::new();
+        for requests in [
+            "incr n 1\r\nget missing\r\n".repeat(500),
+            "incr n 1\r\n".repeat(1000),
+            "get missing\r\n".repeat(1000),
+            format!("get{}\r\n", " missing".repeat(3000)),
+        ] {
+            let (replies, took) = time_replies(client, &requests);
+            assert!(took < OUTCOME_LIMIT, "{took:?} for {requests:.30}");
+            assert!(replies.iter().all(|reply| reply.starts_with("SERVER_ERROR ")), "{replies:?}");
+            all_replies.extend(replies);
+        }
+        signal_servers(cluster, Signal::SIGCONT);
+        assert_counter_agrees(client, &all_replies);
+    });
+}
+
+#[test]
+fn a_short_pipeline_ends_within_one_timeout_when_servers_keep_stalling() {
+    with_client(|cluster, client| {
+        let is_over = AtomicBool::new(false);
+        let stall_repeatedly = || {
+            while !is_over.load(Relaxed) {
+                signal_servers(cluster, Signal::SIGSTOP);
+                thread::sleep(TIMEOUT / 10);
+                signal_servers(cluster, Signal::SIGCONT);
+                thread::sleep(Duration::from_millis(1));
+            }
+        };
+        let requests = "incr n 1\r\nget missing\r\n".repeat(16);
+        let rounds = thread::scope(|scope| {
+            scope.spawn(stall_repeatedly);
+            let rounds = scope.spawn(|| [(); 5].map(|()| time_replies(client, &requests))).join();
+            is_over.store(true, Relaxed);
+            rounds.unwrap()
+        });
+        assert!(rounds.iter().all(|(_, took)| *took < OUTCOME_LIMIT), "{rounds:?}");
+        assert_counter_agrees(client, &rounds.map(|(replies, _)| replies).concat());
+    });
+}
+
+#[test]
+fn a_long_pipeline_is_held_back_and_none_of_it_fails() {
+    with_client(|_, client| {
+        client.expect(&"set k 0 0 1\r\nv\r\n".repeat(20_000), &"STORED\r\n".repeat(20_000));
+        client.fill(20_000);
+        // Each of these waits for the one before, so together they need several timeouts.
+        let counts = 1..=6000;
+        let reply = |count: usize| format!("{count}\r\nEND\r\n");
+        let requests = "incr n 1\r\nget m\r\n".repeat(counts.clone().count());
+        client.expect(&requests, &counts.map(reply).collect::<String>());
+    });
+}
+
+#[test]
+fn a_client_that_is_slow_to_read_its_replies_loses_no_request() {
+    with_client(|_, client| {
+        let (length, value) = (1 << 20, "v".repeat(1 << 20));
+        client.expect(&format!("set big 0 0 {length}\r\n{value}\r\n"), "STORED\r\n");
+        // These replies are more than the kernel's buffers hold.
+        client.send(&("get big\r\n".repeat(16) + "incr n 1\r\n"));
+        thread::sleep(2 * TIMEOUT);
+        let reply = format!("VALUE big 0 {length}\r\n{value}\r\nEND\r\n");
+        client.expect("", &(reply.repeat(16) + "1\r\n"));
+    });
+}
