@@ -19,6 +19,10 @@ groups:
         for: 10m
         annotations: { see: When things go wrong }
 
+      - alert: OncueDiskRots
+        expr: increase(oncue_scrub_damage_found_total[1d]) > 0
+        annotations: { see: A disk is slow or full }
+
       # The SLO allows 0.1% of calls to fail, and a refused call is usually tried on another replica.
       - alert: OncueRefusing
         expr: >

@@ -34,6 +34,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
+- [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
 - [etcd-client](etcd-client.md): TLS and logins, and building without `protoc`.
 
 ## Measuring and checking

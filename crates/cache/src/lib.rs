@@ -48,7 +48,7 @@ pub use oncue_store::{
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, snapshots};
-pub use server::{Preload, ReadHook, Server, ServerConfig, exit_on_panic};
+pub use server::{Preload, ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
 
 /// The host's clock, as the store's core takes it.
 fn now() -> oncue_store::Time {

@@ -66,6 +66,25 @@ impl Volume {
         fs::remove_file(self.link.join("filler")).unwrap();
     }
 
+    /// Flips a bit in the first block of a file, on the device alone. The page cache keeps its good
+    /// copy. Returns false if the file has gone.
+    pub fn rot_beneath_cache(&self, file: &Path) -> bool {
+        // Held open so that its block goes to no other file meanwhile.
+        let Ok(held) = File::open(file) else { return false };
+        held.sync_all().unwrap();
+        let extents = Command::new("filefrag").args(["-e", "-b1024"]).arg(file).output().unwrap();
+        let extents = String::from_utf8(extents.stdout).unwrap();
+        let first = extents.lines().find(|line| line.trim_start().starts_with("0:"));
+        let block =
+            first.and_then(|line| line.split([':', '.']).nth(4)?.trim().parse::<u64>().ok());
+        let Some(at) = block.map(|block| block * 1024 + 100) else { return false };
+        let image = File::options().read(true).write(true).open(self.link.with_extension("image"));
+        let (image, mut byte) = (image.unwrap(), [0]);
+        image.read_exact_at(&mut byte, at).unwrap();
+        image.write_all_at(&[byte[0] ^ 4], at).unwrap();
+        true
+    }
+
     /// Makes every read and write of its device fail. Writes still reach the page cache, so it is
     /// the next flush that fails.
     pub fn fail(&self) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::ShardMap;
 
@@ -28,6 +29,8 @@ pub struct ServerConfig {
     pub memory_limit_bytes: u64,
     /// With less free disk than this it counts as full. The rest is for elections and expiry.
     pub disk_reserve_bytes: u64,
+    /// The rest between two readings of the whole data folder, which find and mend damage.
+    pub scrub_interval: Duration,
     /// By service: each cache's name, and `store` for replication.
     pub guaranteed_cores: BTreeMap<String, f64>,
     /// Where its own threads may run; best not on the host's polling cores. Empty: wherever the
@@ -43,7 +46,7 @@ pub struct ServerConfig {
 }
 
 impl ServerConfig {
-    /// A memory limit of 4 GiB and a disk reserve of 64 MiB.
+    /// A memory limit of 4 GiB, a disk reserve of 64 MiB, and an hour between scrubs.
     pub fn new(map: ShardMap, name: &str, data_dir: impl Into<PathBuf>) -> Self {
         Self {
             map,
@@ -51,6 +54,7 @@ impl ServerConfig {
             data_dir: data_dir.into(),
             memory_limit_bytes: 4 << 30,
             disk_reserve_bytes: 64 << 20,
+            scrub_interval: Duration::from_secs(3600),
             guaranteed_cores: BTreeMap::new(),
             background_cpus: Vec::new(),
             calls_roll: false,

@@ -95,6 +95,9 @@ impl Engine {
                     let retired = resident.replica.take().map(|it| Retired::Replica(it.into()));
                     self.queues.retire(retired, &self.shared.turned_away);
                 }
+                Order::SaveSnapshot { slot } => {
+                    self.with_replica(slot, Replica::save_snapshot_soon)
+                }
                 Order::Heed(holdings) => {
                     for &Holding { slot, roster, wish, .. } in &holdings {
                         self.with_replica(slot, |replica| replica.handle_map(roster, wish));

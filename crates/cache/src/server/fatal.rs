@@ -22,7 +22,7 @@ pub(super) fn exit_if_disk_failed(error: &io::Error) {
     }
 }
 
-fn exit(reason: &str) -> ! {
+pub(super) fn exit(reason: &str) -> ! {
     let message = format!("{reason}, so this server exits; check its disk, and start it again");
     if tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!("{message}");

@@ -38,6 +38,10 @@ pub(super) enum Order {
         slot: usize,
         done: Sender<()>,
     },
+    /// Not from a map: the snapshot or the log on disk is damaged.
+    SaveSnapshot {
+        slot: usize,
+    },
     /// What the map says of each replica that stays.
     Heed(Vec<Holding>),
     /// The orders so far are all those of a map that came from where it lives.

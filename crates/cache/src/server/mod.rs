@@ -21,6 +21,7 @@
 //! | `engine`, `resident` | one turn of all the replicas, and of each |
 //! | `links` | replication, as calls to other servers |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
+//! | `scrubber` | finding and mending damage on the disk |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
 //! | `roll_call` | asking the other servers, after a start, whether its shards have moved |
@@ -37,6 +38,7 @@ mod interleavings;
 mod links;
 mod resident;
 mod roll_call;
+mod scrubber;
 mod services;
 mod shared;
 mod slot;
@@ -56,11 +58,13 @@ use nix::sched::{CpuSet, sched_setaffinity};
 use nix::unistd::Pid;
 use oncue::{Client, Service};
 use parking_lot::Mutex;
+pub use scrubber::ScrubStats;
 
 use self::disk::Disk;
 use self::engine::{Engine, Queues};
 use self::holdings::{Holding, Keeper, holdings, load};
 use self::links::Links;
+use self::scrubber::Scrubber;
 use self::shared::Shared;
 pub(crate) use self::status::STOPPED;
 use self::workers::Worker;
@@ -103,6 +107,7 @@ impl Server {
             disk.keep_map(&config.map)?;
         }
         disk.carry_out(change)?;
+        disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();
         thread::scope(|scope| {
             let load =
@@ -122,6 +127,12 @@ impl Server {
             (Links::new(&client, &shared), Queues { saves, snapshots, retired, finished, orders });
         let engine = Engine::new(Arc::clone(&shared), ends, &config);
         let (asker, orders) = (Arc::clone(&shared), order.clone());
+        let scrubber = Scrubber {
+            shared: Arc::clone(&shared),
+            disk: Arc::clone(&disk),
+            orders: order.clone(),
+        };
+        let scrub_interval = config.scrub_interval;
         let keeper =
             Keeper { shared: Arc::clone(&shared), disk: Arc::clone(&disk), orders: order, held };
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
@@ -138,6 +149,7 @@ impl Server {
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
+        server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
         if server.config.calls_roll {
             server.spawn("store-roll-call", move || roll_call::run(&asker, &client, &orders))?;
         }
@@ -222,6 +234,11 @@ impl Server {
     /// Each of its bounds by name, with how much that has turned away. `docs/store.md` lists them.
     pub fn turned_away(&self) -> impl Iterator<Item = (&'static str, u64)> {
         self.shared.turned_away.counts()
+    }
+
+    /// What the scrubbing of its disk has read, found and mended.
+    pub fn scrub_stats(&self) -> ScrubStats {
+        *self.shared.scrub.lock()
     }
 
     /// How each replica on it is doing.

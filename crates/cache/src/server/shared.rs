@@ -9,7 +9,9 @@ use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
 use oncue_store::{Answer, Roster, TrustError};
+use parking_lot::Mutex;
 
+use super::ScrubStats;
 use super::driver::Driver;
 use super::engine::Engine;
 use super::slot::{Directory, Slot, directory};
@@ -56,6 +58,7 @@ pub(super) struct Shared {
     /// From when the log counts as blocked, unless the write that is under way ends first.
     pub(super) log_blocked_from_ns: AtomicU64,
     pub(super) driver: Driver<Engine>,
+    pub(super) scrub: Mutex<ScrubStats>,
     pub(super) turned_away: TurnedAway,
     inbox: ArrayQueue<Input>,
     inbox_bytes: AtomicUsize,
@@ -78,6 +81,7 @@ impl Shared {
             disk_has_room: AtomicBool::new(true),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),
             driver: Driver::new(),
+            scrub: Mutex::default(),
             turned_away: TurnedAway::default(),
             inbox: ArrayQueue::new(INBOX_INPUTS_MAX),
             inbox_bytes: AtomicUsize::new(0),

@@ -1,6 +1,7 @@
 //! Servers that come back with folders that they must not believe.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -121,6 +122,56 @@ fn snapshots_that_have_changed_places_are_set_aside_and_replaced() {
         )
     };
     wait_until("each shard has its own keys again", || keys(0).len() == 3 && keys(0) == keys(1));
+    client.expect(&get_all, &values);
+}
+
+#[test]
+fn a_scrub_mends_a_snapshot_and_a_needed_entry_and_a_start_removes_drafts() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let (server, mut client) = (&cluster.nodes.servers[0], cluster.connect(0));
+    let large = format!("set large 0 0 1000000\r\n{}\r\n", "x".repeat(1_000_000));
+    wait_until("it has a snapshot", || {
+        client.first_line(&large);
+        !files(server, "snapshots").is_empty()
+    });
+    kill(server);
+    let draft = server.data_dir.join("snapshots/0123456789abcdef.new");
+    fs::write(&draft, "half").unwrap();
+    let mut scrubbing =
+        respawn(&[&server.command[..], &["--scrub-interval-seconds=1".into()]].concat());
+    wait_until("it is ready", || is_ready(&cluster, 0));
+    assert!(!draft.exists());
+
+    let count = |name: &str| -> f64 {
+        let (page, start) = (cluster.http(0, "/metrics"), format!("oncue_scrub_{name}_total "));
+        page.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok()).unwrap()
+    };
+    let strike = |part, word: &[u8]| {
+        let path = files(server, part).pop().unwrap();
+        let at = fs::read(&path).unwrap().windows(word.len()).position(|it| it == word);
+        let file = fs::File::options().write(true).open(path).unwrap();
+        at.is_some_and(|at| file.write_all_at(b"?", at as u64).is_ok())
+    };
+    assert!(strike("snapshots", b"xxxx"));
+    wait_until("the snapshot is mended", || count("damage_mended") == 1.0);
+    client.expect("set precious 0 0 1\r\nx\r\n", "STORED\r\n");
+    wait_until("the entry is struck", || strike("log", b"precious"));
+    wait_until("the log is mended", || count("damage_mended") == 2.0);
+    let ((get_all, values), passes) = (client.fill(30), count("passes"));
+    // A write is known on disk to be committed only once the next is saved.
+    client.fill(1);
+    wait_until("it is scrubbed again", || count("passes") > passes + 1.0);
+    assert!(count("damage_found") == 2.0 && count("read_bytes") > 1e6 && is_ready(&cluster, 0));
+
+    // Alone, it can have nothing but what its own disk holds.
+    cluster.nodes.servers[1..].iter().for_each(kill);
+    scrubbing.restart().unwrap();
+    wait_until("it has loaded", || cluster.http(0, "/ready").contains("32 keys"));
+    assert!(!cluster.http(0, "/ready").contains("damaged"));
+    assert_eq!(fs::read_dir(server.data_dir.join("damaged")).unwrap().count(), 2);
+    let _others = [1, 2].map(|other| respawn(&cluster.nodes.servers[other].command));
+    wait_until("all are ready", || (0..3).all(|server| is_ready(&cluster, server)));
     client.expect(&get_all, &values);
 }
 

@@ -91,7 +91,9 @@ fn main() -> Result<()> {
             let source = MapSource::open(&map, Some(&Server::kept_map(&data)))?;
             let map = ShardMap::clone(&source.latest());
             let binding = Host::bind(config(map.servers[map.server_index(&name)?].address))?;
-            let defaults = ServerConfig::new(map, &name, data);
+            // Scrubs then run through every fault, where they must do no harm.
+            let scrub_interval = Duration::from_secs(1);
+            let defaults = ServerConfig { scrub_interval, ..ServerConfig::new(map, &name, data) };
             let config =
                 ServerConfig { memory_limit_bytes, calls_roll: !skip_roll_call, ..defaults };
             let server = Server::start(config, binding.client())?;

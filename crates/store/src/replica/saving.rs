@@ -52,6 +52,8 @@ pub(super) struct Saving {
     pub(super) bytes_since_snapshot: u64,
     pub(super) snapshot_job: Option<SnapshotJob>,
     snapshot_after: Time,
+    /// The host has asked for a snapshot, or the last one failed.
+    is_snapshot_wanted: bool,
 }
 
 impl Saving {
@@ -89,13 +91,21 @@ impl Replica {
                 self.let_go(snapshot.state.table.clone());
                 self.install(saved.then_some(*snapshot));
             }
-            SnapshotJob::Own { .. } if !saved => self.saving.snapshot_after = now + SNAPSHOT_RETRY,
+            SnapshotJob::Own { .. } if !saved => {
+                self.saving.snapshot_after = now + SNAPSHOT_RETRY;
+                self.saving.is_snapshot_wanted = true;
+            }
             SnapshotJob::Own { index, log_bytes } => {
                 self.saving.bytes_since_snapshot -= log_bytes;
                 self.saving.compact_before = Some(index + 1);
                 self.saving.needed = true;
             }
         }
+    }
+
+    /// Has a snapshot saved however short the log is, as soon as the replica can.
+    pub fn save_snapshot_soon(&mut self) {
+        self.saving.is_snapshot_wanted = true;
     }
 
     /// Saves the promises as they are now, before any later vote or acknowledgement is sent.
@@ -229,11 +239,12 @@ impl Replica {
             self.settings.limits.log_on_disk_bytes.max(self.state.table.changed_bytes() / 2);
         // The replicas of a shard take turns, so that a majority's disks are seldom busy at once.
         let due = log_bytes > limit_bytes + limit_bytes / 8 * self.settings.rank as u64;
-        if due
+        if (due || self.saving.is_snapshot_wanted)
             && (self.restart.trusted || self.is_learner())
             && self.saving.snapshot_job.is_none()
             && self.now >= self.saving.snapshot_after
         {
+            self.saving.is_snapshot_wanted = false;
             self.saving.snapshot_job =
                 Some(SnapshotJob::Own { index: self.state.summary.index, log_bytes });
             self.outputs.push_back(Output::SaveSnapshot(Box::new(self.snapshot())));

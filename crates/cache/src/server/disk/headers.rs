@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
-const VERSION: Range<usize> = 53..61;
+pub(super) const VERSION: Range<usize> = 53..61;
 /// What batches are padded to. Only the second version has it, and ours are not padded.
-const ALIGNMENT: Range<usize> = 61..69;
+pub(super) const ALIGNMENT: Range<usize> = 61..69;
 const HEADER_BYTES: usize = ALIGNMENT.end;
 
 pub(super) fn prepare(folder: &Path) -> io::Result<()> {

@@ -1,17 +1,20 @@
 //! The log of all a server's shards, in `raft-engine`.
 
+use std::fs::File;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use arc_swap::ArcSwap;
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use oncue_store::{Entry, Promises, Save, decode, encode};
 use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::zeroing::ZeroingFileSystem;
-use crate::exit_on_panic;
+use crate::server::fatal::{exit, exit_on_panic};
 
 const PROMISES: &[u8] = b"promises";
 const FLUSHES: &[u8] = b"flushes";
@@ -31,10 +34,13 @@ impl MessageExt for Entries {
 
 /// The entries and promises of each shard.
 pub struct Log {
-    engine: Engine<ZeroingFileSystem>,
+    /// Only [`Log::rebuild`] replaces it.
+    engine: ArcSwap<Engine<ZeroingFileSystem>>,
     flushes: AtomicU64,
     /// Keeps the counts in the file in order.
     writing: Mutex<()>,
+    /// Purging writes too, to files of its own.
+    purging: Mutex<()>,
 }
 
 impl Log {
@@ -61,7 +67,8 @@ impl Log {
                 _ => error,
             })?;
         let flushes = engine.get(SERVER_GROUP, FLUSHES).and_then(|count| decode(&count).ok());
-        Ok(Self { engine, flushes: AtomicU64::new(flushes.unwrap_or(0)), writing: Mutex::new(()) })
+        let (engine, (writing, purging)) = (ArcSwap::from_pointee(engine), Default::default());
+        Ok(Self { engine, flushes: AtomicU64::new(flushes.unwrap_or(0)), writing, purging })
     }
 
     /// How many of its writes have been flushed, in all its lives.
@@ -72,7 +79,7 @@ impl Log {
     fn flush(&self, mut batch: LogBatch) -> io::Result<()> {
         let (_writing, flushes) = (self.writing.lock(), self.flushes() + 1);
         batch.put(SERVER_GROUP, FLUSHES.into(), encode(&flushes)).map_err(convert)?;
-        exit_on_panic("a flush of the log", || self.engine.write(&mut batch, true))
+        exit_on_panic("a flush of the log", || self.engine.load().write(&mut batch, true))
             .map_err(convert)?;
         self.flushes.store(flushes, Ordering::Release);
         Ok(())
@@ -81,7 +88,9 @@ impl Log {
     /// For all the shards at once, so that no crash leaves one of them unaware.
     pub(super) fn mark_damaged(&self) -> io::Result<()> {
         let mut batch = LogBatch::default();
-        for shard_id in self.engine.raft_groups().into_iter().filter(|&id| id != SERVER_GROUP) {
+        for shard_id in
+            self.engine.load().raft_groups().into_iter().filter(|&id| id != SERVER_GROUP)
+        {
             let promises = self.promises(shard_id).unwrap_or_default().damaged();
             batch.put(shard_id, PROMISES.into(), encode(&promises)).map_err(convert)?;
         }
@@ -89,7 +98,7 @@ impl Log {
     }
 
     pub(super) fn identity(&self) -> Option<Vec<u8>> {
-        self.engine.get(SERVER_GROUP, IDENTITY)
+        self.engine.load().get(SERVER_GROUP, IDENTITY)
     }
 
     pub(super) fn set_identity(&self, identity: Vec<u8>) -> io::Result<()> {
@@ -109,24 +118,25 @@ impl Log {
 
     /// What was last saved for a shard, besides its entries.
     pub fn promises(&self, shard_id: u64) -> Option<Promises> {
-        decode(&self.engine.get(shard_id, PROMISES)?).ok()
+        decode(&self.engine.load().get(shard_id, PROMISES)?).ok()
     }
 
     /// Hands over a shard's entries in order, up to the first that cannot be read.
     pub fn replay(&self, shard_id: u64, mut take: impl FnMut(Entry)) -> io::Result<()> {
         let Some((first, last)) =
-            self.engine.first_index(shard_id).zip(self.engine.last_index(shard_id))
+            self.engine.load().first_index(shard_id).zip(self.engine.load().last_index(shard_id))
         else {
             return Ok(());
         };
         for index in first..=last {
-            let entry = reading(|| match self.engine.get_entry::<Entries>(shard_id, index) {
-                // No checksum covers the byte that says whether a batch is compressed.
-                Err(raft_engine::Error::Other(error)) => {
-                    Err(raft_engine::Error::Corruption(error.to_string()))
-                }
-                result => result,
-            })?;
+            let entry =
+                reading(|| match self.engine.load().get_entry::<Entries>(shard_id, index) {
+                    // No checksum covers the byte that says whether a batch is compressed.
+                    Err(raft_engine::Error::Other(error)) => {
+                        Err(raft_engine::Error::Corruption(error.to_string()))
+                    }
+                    result => result,
+                })?;
             take(entry.ok_or(io::ErrorKind::InvalidData)?);
         }
         Ok(())
@@ -153,7 +163,48 @@ impl Log {
     }
 
     pub(in crate::server) fn purge(&self) -> io::Result<()> {
-        self.engine.purge_expired_files().map(drop).map_err(convert)
+        let _purging = self.purging.lock();
+        self.engine.load().purge_expired_files().map(drop).map_err(convert)
+    }
+
+    pub(in crate::server) fn first_index(&self, shard_id: u64) -> Option<u64> {
+        self.engine.load().first_index(shard_id)
+    }
+
+    /// Returns once the writes that had begun have ended.
+    pub(super) fn await_writes(&self) {
+        drop(self.writing.lock());
+        drop(self.purging.lock());
+    }
+
+    /// Copies all that is still needed to a new log in `draft`, and has that and `folder` change
+    /// places in one step. After an error nothing has changed.
+    pub(super) fn rebuild(&self, folder: &Path, draft: &Path) -> io::Result<()> {
+        let _still = (self.purging.lock(), self.writing.lock());
+        let (old, copy) = (self.engine.load_full(), Self::open(draft)?.engine.into_inner());
+        for group in old.raft_groups() {
+            let (mut batch, mut entries, mut pairs) = (LogBatch::default(), Vec::new(), Vec::new());
+            self.replay(group, |entry| entries.push(entry))?;
+            batch.add_entries::<Entries>(group, &entries).map_err(convert)?;
+            let take = |key: &[u8], value: &[u8]| {
+                pairs.push((key.to_vec(), value.to_vec()));
+                true
+            };
+            old.scan_raw_messages(group, None, None, false, take).map_err(convert)?;
+            pairs
+                .into_iter()
+                .try_for_each(|(key, value)| batch.put(group, key, value))
+                .map_err(convert)?;
+            copy.write(&mut batch, true).map_err(convert)?;
+        }
+        drop(copy);
+        renameat2(AT_FDCWD, folder, AT_FDCWD, draft, RenameFlags::RENAME_EXCHANGE)?;
+        // The library finds its files by their path, so there is no going on with the old log.
+        let flushed = File::open(folder.with_file_name(".")).and_then(|parent| parent.sync_all());
+        let new = flushed.and_then(|()| Self::open(folder));
+        let new = new.unwrap_or_else(|error| exit(&format!("cannot open the new log ({error})")));
+        self.engine.store(new.engine.into_inner());
+        Ok(())
     }
 }
 

@@ -11,9 +11,12 @@
 //! Corruption is never an error here. What cannot be read is set aside, and the replica is told, so
 //! that it is repaired from the others and does not count as a witness meanwhile.
 
+mod batches;
+mod device;
 mod headers;
 mod identity;
 mod log;
+mod scrub;
 pub mod snapshots;
 mod stamp;
 mod zeroing;

@@ -4,7 +4,7 @@
 //! sound only in its own place, in its own snapshot, of its own shard.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::iter::once;
 use std::path::Path;
 
@@ -61,6 +61,17 @@ pub fn read(path: &Path, shard_id: u64, preloaded: Table) -> io::Result<Option<S
         let chunk = read_chunk(&mut file, &mut checksum)?;
         if let Some(snapshot) = reader.push(&chunk).map_err(|_| io::ErrorKind::InvalidData)? {
             return Ok(Some(snapshot));
+        }
+    }
+}
+
+/// Checks every checksum, and keeps nothing.
+pub(super) fn check(file: impl Read, shard_id: u64) -> io::Result<()> {
+    let (mut file, mut checksum) = (BufReader::new(file), crc32fast::hash(&shard_id.to_le_bytes()));
+    loop {
+        read_chunk(&mut file, &mut checksum)?;
+        if file.fill_buf()?.is_empty() {
+            return Ok(());
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a server of the store adds to its host's figures.
 
-use oncue_cache::ReplicaStatus;
+use oncue_cache::{ReplicaStatus, ScrubStats};
 use oncue_metrics::Page;
 
 use super::Snapshot;
@@ -19,6 +19,15 @@ pub(super) fn render(snapshot: &Snapshot) -> String {
     for (bound, &count) in &snapshot.turned_away {
         let help = "What each of the store's bounds has turned away.";
         page.counter("store_turned_away", help, &[("bound", bound)], count as f64);
+    }
+    let ScrubStats { passes, read_bytes, found, mended } = snapshot.scrub;
+    for (name, help, count) in [
+        ("scrub_passes", "Readings of the whole log and every snapshot.", passes),
+        ("scrub_read_bytes", "What those have read from the device.", read_bytes),
+        ("scrub_damage_found", "Times that a snapshot or the log was found damaged.", found),
+        ("scrub_damage_mended", "Times that it was then written anew.", mended),
+    ] {
+        page.counter(name, help, &[], count as f64);
     }
     snapshot.replicas.iter().for_each(|replica| add_replica(&mut page, replica));
     page.to_string()

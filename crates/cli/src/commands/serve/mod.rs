@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::{Binding, Config, Cores, Host, Secret};
@@ -45,6 +46,9 @@ pub(crate) struct Arguments {
     /// Writes are refused beyond this much data [default: 4096].
     #[arg(long, value_name = "MIB")]
     memory_limit_mib: Option<u32>,
+    /// Rests this long between two readings of its data, which find and mend rot [default: 3600].
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    scrub_interval_seconds: Option<u32>,
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
     #[arg(long)]
     benchmarks: bool,
@@ -114,6 +118,9 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     (config.background_cpus, config.calls_roll) = (background_cpus, true);
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
+    }
+    if let Some(seconds) = arguments.scrub_interval_seconds {
+        config.scrub_interval = Duration::from_secs(seconds.into());
     }
     if arguments.benchmarks {
         config.read_hook = Some(Arc::new(guest_read_hook));

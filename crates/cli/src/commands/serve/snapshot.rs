@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use oncue::Stats;
-use oncue_cache::ReplicaStatus;
+use oncue_cache::{ReplicaStatus, ScrubStats};
 use oncue_rig::OwnUsage;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ pub(crate) struct Snapshot {
     pub(crate) host: Stats,
     /// By the name of the bound.
     pub(crate) turned_away: BTreeMap<String, u64>,
+    pub(crate) scrub: ScrubStats,
     pub(crate) replicas: Vec<ReplicaStatus>,
 }
 
@@ -37,6 +38,7 @@ impl Running {
             secret_keys: self.secret.fingerprints(),
             process: OwnUsage::now(),
             host: self.host.stats(),
+            scrub: self.server.scrub_stats(),
             replicas: self.server.status(),
         }
     }

@@ -9,7 +9,7 @@ use crate::cluster::{SERVERS, SHARDS, Setup, all_but};
 use crate::trial::Trial;
 
 /// Starts a trial, and waits until catching up from nothing takes snapshots as well as the log.
-fn start_with_snapshots(setup: Setup) -> Trial {
+pub(super) fn start_with_snapshots(setup: Setup) -> Trial {
     let mut trial = Trial::start(Setup { has_ballast: true, ..setup });
     for disk in &trial.cluster.disks {
         // A slow machine may need long for all of it, but not for the next megabyte.

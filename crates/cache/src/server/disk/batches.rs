@@ -1,0 +1,71 @@
+//! Checks a log file while the library has it open, which the library cannot do itself.
+//!
+//! After its header, a file is a row of batches. Each has two big-endian words: its length shifted
+//! by a byte, and where its index starts. Then come its entries, if any, and its index, each with a
+//! checksum after it. The index's is mixed with the file's number.
+
+use super::headers::{ALIGNMENT, VERSION};
+
+const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
+const BATCH_HEADER_BYTES: usize = 16;
+
+/// How much of the file, from its start, is a header and whole batches that pass their checksums.
+pub(super) fn sound_bytes(file: &[u8], file_number: u64) -> usize {
+    let version = file.get(VERSION).filter(|_| file.starts_with(MAGIC)).and_then(word);
+    let (mut end, signature) = match (version, file.get(ALIGNMENT).and_then(word)) {
+        (Some(1), _) => (VERSION.end, 0),
+        (Some(2), Some(0)) => (ALIGNMENT.end, file_number as u32),
+        _ => return 0,
+    };
+    while let Some(length) = sound_batch(&file[end..], signature) {
+        end += length;
+    }
+    end
+}
+
+/// The length of the batch that `bytes` start with, if it is sound.
+fn sound_batch(bytes: &[u8], signature: u32) -> Option<usize> {
+    // The low byte says how the batch is compressed, and ours are not.
+    let length = (word(bytes).filter(|word| word & 0xff == 0)? >> 8) as usize;
+    let index_at = word(bytes.get(8..)?)? as usize;
+    let (entries, index) = (bytes.get(BATCH_HEADER_BYTES..index_at)?, bytes.get(index_at..length)?);
+    ((entries.is_empty() || passes(entries, 0)) && passes(index, signature)).then_some(length)
+}
+
+fn passes(part: &[u8], signature: u32) -> bool {
+    part.split_last_chunk().is_some_and(|(content, &checksum)| {
+        crc32fast::hash(content) ^ signature == u32::from_le_bytes(checksum)
+    })
+}
+
+fn word(bytes: &[u8]) -> Option<u64> {
+    bytes.first_chunk().copied().map(u64::from_be_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue_store::{Entry, Promises, Save};
+
+    use super::super::Log;
+    use super::*;
+
+    /// This also fails if a new release of the library changes its format.
+    #[test]
+    fn what_the_library_writes_is_sound_until_any_bit_flips() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = Log::open(folder.path()).unwrap();
+        let entries = vec![Entry { index: 1, data: vec![7; 50].into(), ..Entry::default() }];
+        let promises = Promises::default();
+        let save = Save { number: 1, clear: false, entries, compact_before: None, promises };
+        log.write([(1, &save)].into_iter()).and_then(|()| log.sync()).unwrap();
+        drop(log);
+        let sound = std::fs::read(folder.path().join("0000000000000001.raftlog")).unwrap();
+        assert_eq!(sound_bytes(&sound, 1), sound.len());
+        assert_eq!(sound_bytes(&sound, 2), ALIGNMENT.end);
+        for bit in 0..8 * sound.len() {
+            let mut flipped = sound.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(sound_bytes(&flipped, 1) < sound.len(), "bit {bit} went unnoticed");
+        }
+    }
+}

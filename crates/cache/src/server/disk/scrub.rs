@@ -1,0 +1,122 @@
+//! Finding damage in a data folder that is in use, and setting it aside.
+
+use std::fs;
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use nix::errno::Errno;
+
+use super::device::{DeviceReader, Pace};
+use super::{Disk, batches, is_corruption, snapshots};
+use crate::Error;
+
+const LOG_DRAFT: &str = "log.new";
+
+impl Disk {
+    /// Removes what a crash left half written. Nothing may be writing a snapshot.
+    pub(in crate::server) fn remove_drafts(&self) -> Result<(), Error> {
+        let (folder, log) = (self.folder.join("snapshots"), self.folder.join(LOG_DRAFT));
+        for path in files(&folder, "new").map_err(Error::at(&folder))? {
+            fs::remove_file(&path).map_err(Error::at(&path))?;
+        }
+        if log.exists() { fs::remove_dir_all(&log).map_err(Error::at(&log)) } else { Ok(()) }
+    }
+
+    /// Tells a shard's snapshot file from the one that replaces it.
+    pub(in crate::server) fn snapshot_inode(&self, shard_id: u64) -> Option<u64> {
+        fs::metadata(self.snapshot_path(shard_id)).ok().map(|file| file.ino())
+    }
+
+    /// If the snapshot is damaged, gives it a second name in `damaged/`, and returns its inode.
+    pub(in crate::server) fn scrub_snapshot(
+        &self,
+        shard_id: u64,
+        pace: Pace,
+    ) -> io::Result<Option<u64>> {
+        let (path, inode) = (self.snapshot_path(shard_id), self.snapshot_inode(shard_id));
+        let check = || snapshots::check(DeviceReader::open(&path, pace)?, shard_id);
+        if !is_damaged(&path, check())? || inode != self.snapshot_inode(shard_id) {
+            return Ok(None);
+        }
+        match fs::hard_link(&path, self.place_aside(&path)?) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(inode),
+        }
+    }
+
+    /// Whether any of the log's files is damaged. Even one whose entries are no longer needed
+    /// would condemn the whole log at the next start.
+    pub(in crate::server) fn scrub_log(&self, pace: Pace) -> io::Result<bool> {
+        for kind in ["raftlog", "rewrite"] {
+            let paths = files(&self.folder.join("log"), kind)?;
+            // On a full disk the library can leave an empty file after the one that it writes to.
+            let open = paths.iter().rposition(|path| path.metadata().is_ok_and(|it| it.len() > 0));
+            for (index, path) in paths.iter().enumerate() {
+                if is_damaged(path, self.check_log_file(path, Some(index) >= open, pace))? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn check_log_file(&self, path: &Path, is_open: bool, pace: Pace) -> io::Result<()> {
+        let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()).unwrap_or(0);
+        let first_fault = || -> io::Result<Option<usize>> {
+            let mut bytes = Vec::new();
+            DeviceReader::open(path, pace)?.read_to_end(&mut bytes)?;
+            let end = batches::sound_bytes(&bytes, number);
+            let is_whole = end > 0 && end == bytes.len();
+            let has_only_room_left = is_open && bytes[end..].iter().all(|&byte| byte == 0);
+            Ok((!is_whole && !has_only_room_left).then_some(end))
+        };
+        let Some(offset) = first_fault()? else { return Ok(()) };
+        // A batch that was being written is whole by the second look.
+        self.log.await_writes();
+        if first_fault()?.is_none_or(|later| later > offset) {
+            return Ok(());
+        }
+        Err(io::Error::new(io::ErrorKind::InvalidData, format!("from byte {offset}")))
+    }
+
+    /// Replaces the log with a copy of what is still needed of it, and moves it to `damaged/`.
+    pub(in crate::server) fn rebuild_log(&self) -> io::Result<()> {
+        let (log, draft) = (self.folder.join("log"), self.folder.join(LOG_DRAFT));
+        let aside = self.place_aside(&log)?;
+        // An earlier try may have left one. If that stays, making the new one fails.
+        let _ = fs::remove_dir_all(&draft);
+        fs::create_dir(&draft)?;
+        self.log.rebuild(&log, &draft).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
+        fs::rename(draft, aside)
+    }
+
+    /// The inode is in the name, so that nothing that was set aside earlier is overwritten.
+    fn place_aside(&self, path: &Path) -> io::Result<PathBuf> {
+        let (folder, inode) = (self.folder.join("damaged"), path.metadata()?.ino());
+        fs::create_dir_all(&folder)?;
+        let name = path.file_name().expect("it is inside the folder");
+        Ok(folder.join(name).with_extension(inode.to_string()))
+    }
+}
+
+/// In the order of their names.
+fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+    let mut paths =
+        fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension() == Some(extension.as_ref()));
+    paths.sort();
+    Ok(paths)
+}
+
+/// A sector that cannot be read is damage too. A file that has gone was no longer needed.
+fn is_damaged(path: &Path, check: io::Result<()>) -> io::Result<bool> {
+    match check {
+        Err(cause) if is_corruption(&cause) || cause.raw_os_error() == Some(Errno::EIO as i32) => {
+            tracing::warn!("{} is damaged ({cause}), and is written anew", path.display());
+            Ok(true)
+        }
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(false),
+    }
+}

@@ -1,0 +1,109 @@
+//! The thread that reads the data folder now and then, and mends whatever has rotted.
+//!
+//! Nothing else reads the disk until the next start, which after a power cut is the start of all
+//! three replicas. A running replica has its whole state in memory, so it needs no peer for this.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::disk::Disk;
+use super::holdings::Order;
+use super::shared::Shared;
+
+const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What scrubbing has done since the server started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ScrubStats {
+    /// How many times it has read the whole log and every snapshot.
+    pub passes: u64,
+    /// How much it has read from the device.
+    pub read_bytes: u64,
+    /// How many times it has found a snapshot, or the log, damaged.
+    pub found: u64,
+    /// How many of those it has mended. It tries again for the others in its next pass.
+    pub mended: u64,
+}
+
+pub(super) struct Scrubber {
+    pub(super) shared: Arc<Shared>,
+    pub(super) disk: Arc<Disk>,
+    pub(super) orders: Sender<Order>,
+}
+
+impl Scrubber {
+    pub(super) fn run(self, interval: Duration) {
+        while self.sleep(interval).is_ok() {
+            match self.pass() {
+                Ok(()) => self.shared.scrub.lock().passes += 1,
+                Err(_) if self.shared.is_stopping() => {}
+                Err(error) => tracing::warn!("cannot scrub the disk, and will try again: {error}"),
+            }
+        }
+    }
+
+    fn pass(&self) -> io::Result<()> {
+        let pace = |bytes| {
+            self.shared.scrub.lock().read_bytes += bytes as u64;
+            self.sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND))
+        };
+        for (slot, shard_id) in self.held() {
+            if let Some(inode) = self.disk.scrub_snapshot(shard_id, &pace)? {
+                let is_replaced = || self.disk.snapshot_inode(shard_id) != Some(inode);
+                self.shared.scrub.lock().found += 1;
+                self.save_snapshot(slot, is_replaced)?;
+                self.shared.scrub.lock().mended += u64::from(is_replaced());
+            }
+        }
+        if self.disk.scrub_log(&pace)? {
+            self.shared.scrub.lock().found += 1;
+            self.mend_log()?;
+            self.shared.scrub.lock().mended += 1;
+        }
+        Ok(())
+    }
+
+    /// Snapshots take the place of the entries so far, so that the new log needs none of the
+    /// damaged ones, and so that it is small, since no flush is made while it is copied.
+    fn mend_log(&self) -> io::Result<()> {
+        for (slot, shard_id) in self.held() {
+            let applied = self.shared.slots[slot].status.load().as_ref().map_or(0, |it| it.applied);
+            let first = || self.disk.log.first_index(shard_id);
+            self.save_snapshot(slot, || first().is_none_or(|first| first > applied))?;
+        }
+        self.disk.rebuild_log()
+    }
+
+    /// Asks a replica for a snapshot, and waits for `is_done` for as long as the replica is ready.
+    fn save_snapshot(&self, slot: usize, is_done: impl Fn() -> bool) -> io::Result<()> {
+        // The engine is gone only when the server is stopping.
+        drop(self.orders.send(Order::SaveSnapshot { slot }));
+        self.shared.wake_engine();
+        while !is_done() && self.shared.slots[slot].is_readable() {
+            self.sleep(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Each replica's slot, and its shard's id.
+    fn held(&self) -> impl Iterator<Item = (usize, u64)> {
+        let slots = self.shared.slots.iter().enumerate();
+        slots.filter(|(_, slot)| slot.is_held()).map(|(index, slot)| (index, slot.id))
+    }
+
+    /// Fails if the server stops first. Not with `Interrupted`, which readers take as "try again".
+    fn sleep(&self, time: Duration) -> io::Result<()> {
+        let started_at = Instant::now();
+        while !self.shared.is_stopping() {
+            let Some(left) = time.checked_sub(started_at.elapsed()) else { return Ok(()) };
+            thread::park_timeout(left);
+        }
+        Err(io::Error::other("the server is stopping"))
+    }
+}
