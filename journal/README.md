@@ -15,6 +15,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [loss-and-patience](loss-and-patience.md): when to probe and hedge.
 - [at-most-once](at-most-once.md): running a write once, with bounded memory.
 - [encryption](encryption.md): one key, no handshake, and no repeated nonce.
+- [restored-images](restored-images.md): a virtual machine that goes back in time.
 - [page-latency](page-latency.md): sending a page's calls while the rest are being made, and what a burst of pages costs.
 
 ## A host

@@ -72,8 +72,7 @@ It asked of each datagram what a recording of it could do. None of these broke t
   a restart. Now only a `Reset` is.
 - **The direct path took sources that the kernel drops**, such as 127.0.0.1. It leaves those to the kernel now.
 
-A virtual machine that is resumed twice still repeats nonces. A cure needs fresh entropy in each datagram, or a check of the
-machine's generation before each send, and would not stop the copy from running recorded writes again. So it is a stated limit.
+A virtual machine that was resumed twice still repeated nonces. [A later page](restored-images.md) has the cure.
 
 ## Broken peers
 

@@ -31,6 +31,8 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/host/src/os/datagrams.rs",
     // Memory that the kernel writes datagrams to.
     "crates/host/src/os/ring.rs",
+    // The processor's random numbers.
+    "crates/host/src/os/salt.rs",
     // The hypervisor's page, which counts restores.
     "crates/host/src/os/vmclock.rs",
     // Child processes and TUN devices, for tests and benchmarks.

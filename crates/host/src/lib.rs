@@ -35,7 +35,7 @@ pub use dialer::{Dialer, Wakeups};
 pub use error::Error;
 pub use guest::{Guest, Order, Unfinished, this_core};
 pub use handler::{Handler, Hosted, Poller, Request, Started, panicked};
-pub use os::{now, pin_to};
+pub use os::{fresh_salt, now, pin_to};
 pub use outcome::{CallError, ErrorKind, Outcome, Sink, Unanswered};
 pub use restore::machine_generation;
 pub use runtime::Runtime;

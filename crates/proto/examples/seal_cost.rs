@@ -15,7 +15,7 @@ fn main() {
     println!("bytes  seal ns  open ns");
     for payload_bytes in [0, 480, 1280] {
         let (mut transmit, mut room) = (request(payload_bytes), Vec::new());
-        let seal_ns = median_ns(|| keys.seal(black_box(&mut transmit)));
+        let seal_ns = median_ns(|| keys.seal(black_box(&mut transmit), black_box(1)));
         let open_ns = median_ns(|| {
             let names = [transmit.remote].into_iter();
             assert!(keys.open(black_box(transmit.bytes()), names, &mut room).is_ok());

@@ -10,6 +10,7 @@ mod hostile;
 mod pipelines;
 mod readiness;
 mod restart;
+mod restore;
 mod secret;
 mod secure_etcd;
 mod services;

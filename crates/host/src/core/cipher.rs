@@ -6,6 +6,7 @@ use std::time::Duration;
 use oncue_proto::{Address, Arrival, Rejection, Time, Transmit, WIRE_VERSION};
 
 use super::Shared;
+use crate::os::fresh_salt;
 use crate::secret::KeysView;
 use crate::stats::CoreFigures;
 
@@ -28,7 +29,7 @@ impl Cipher {
     }
 
     pub(super) fn seal(&mut self, transmit: &mut Transmit) {
-        self.keys.load().seal(transmit);
+        self.keys.load().seal(transmit, fresh_salt());
     }
 
     /// Says who a datagram is for, and gives it in clear. One that fails is only counted.

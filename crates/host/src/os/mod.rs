@@ -6,6 +6,7 @@ mod calls;
 mod cpus;
 mod datagrams;
 pub(crate) mod ring;
+mod salt;
 mod socket;
 mod vmclock;
 
@@ -19,6 +20,7 @@ pub(crate) use self::calls::{frame_socket, unsent_bytes, wait_for_events};
 pub use self::cpus::pin_to;
 pub(crate) use self::cpus::{allowed_cpus, pinnable_cpus};
 pub(crate) use self::datagrams::{Inbox, send};
+pub use self::salt::fresh_salt;
 pub(crate) use self::socket::bind_lanes;
 pub(crate) use self::vmclock::map_restore_counter;
 

@@ -54,6 +54,24 @@ async fn a_recording_shows_nothing_and_runs_once_on_the_host_that_was_called_and
     assert_eq!(other.stats().sends, 0);
 }
 
+/// A copy of the process would send the same incarnation and numbers, and differ only in this.
+#[tokio::test]
+async fn each_send_of_one_session_has_a_new_salt() {
+    let ((tap, address), caller) = (tap(), start(config()));
+    let client = caller.client().with_timeout(Duration::from_millis(500));
+    let shard = client.shard(&[address]).unwrap();
+    for _ in 0..3 {
+        let _ = client.call(&shard, ECHO, VALUE.into()).await;
+    }
+    let [mut first, mut second] = [[0; 2000]; 2];
+    tap.recv(&mut first).unwrap();
+    // A hedge has a session of its own.
+    while first[12..24] != second[12..24] {
+        tap.recv(&mut second).unwrap();
+    }
+    assert!(first[24..28] != second[24..28] && first[40..44] != second[40..44]);
+}
+
 #[tokio::test]
 async fn another_secret_another_version_and_noise_are_counted_and_draw_nothing() {
     let (tap, alias) = tap();

@@ -15,7 +15,7 @@ use super::backoff::Backoff;
 use crate::Time;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
-use crate::wire::{Header, Incarnation};
+use crate::wire::{Header, Incarnation, new_incarnation};
 
 /// Shorter than a server keeps an idle session.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -83,7 +83,7 @@ impl Sessions {
     ) -> usize {
         *self.key_of_route.entry((Arc::as_ptr(route).addr(), detour)).or_insert_with(|| {
             let lane = route.server_lane.wrapping_add(detour);
-            let header = Header::first(random.random(), lane, reply_lane);
+            let header = Header::first(new_incarnation(random), lane, reply_lane);
             let key = self.slab.insert(Session {
                 header,
                 route: Arc::clone(route),

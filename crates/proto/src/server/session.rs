@@ -11,7 +11,7 @@ use slab::Slab;
 
 use super::peers::{Peer, Peers, is_within_share};
 use crate::support::{Rota, Seen, Timers, Window};
-use crate::wire::{Header, Incarnation, Reason};
+use crate::wire::{Header, Incarnation, Reason, new_incarnation};
 use crate::{Arrival, Time};
 
 const SESSIONS_MAX: usize = 1 << 16;
@@ -189,10 +189,6 @@ impl Sessions {
             }
         }
     }
-}
-
-fn new_incarnation(random: &mut impl Rng) -> Incarnation {
-    random.random_range(1..=Incarnation::MAX)
 }
 
 impl Index<usize> for Sessions {

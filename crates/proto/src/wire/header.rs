@@ -1,9 +1,13 @@
 //! The part of a datagram that says which session it belongs to.
 
+use std::ops::Range;
+
+use rand::Rng;
+
 use super::field::{Field, code, record};
 
 /// The version of the wire format. Hosts of different versions do not talk.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// Where the [`Direction`] is in a datagram. It is in clear.
 pub const DIRECTION_OFFSET: usize = 1;
@@ -11,8 +15,15 @@ pub const DIRECTION_OFFSET: usize = 1;
 /// Where the lane is in a datagram, so that the kernel can steer it to that lane's socket.
 pub const LANE_OFFSET: usize = 2;
 
-/// 128 random bits that name one end of one session. Zero stands for "not known yet".
+/// 96 random bits that name one end of one session. Zero stands for "not known yet".
 pub(crate) type Incarnation = u128;
+
+/// The high bytes of the two incarnations. Machines leave them zero, for the salt of sealing.
+pub(super) const SALT_PLACES: [Range<usize>; 2] = [24..28, 40..44];
+
+pub(crate) fn new_incarnation(random: &mut impl Rng) -> Incarnation {
+    (random.random::<Incarnation>() >> 32).max(1)
+}
 
 code! {
     /// Which half of a host a datagram is for.

@@ -11,7 +11,7 @@ pub use frame::{Status, frame_table};
 pub use header::{
     Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION as WIRE_VERSION, address_of,
 };
-pub(crate) use header::{Header, Incarnation};
+pub(crate) use header::{Header, Incarnation, new_incarnation};
 pub(crate) use packer::Packer;
 pub use packer::Transmit;
 pub use seal::{KEYS_MAX, Key, Keys, Rejection};

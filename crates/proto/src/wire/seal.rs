@@ -11,7 +11,7 @@ use aegis::aegis256::Aegis256;
 use arrayvec::ArrayVec;
 
 use super::field::Field;
-use super::header::VERSION;
+use super::header::{SALT_PLACES, VERSION};
 use super::{Address, Direction, Header, TRAILER_BYTES, Transmit};
 use crate::MTU_RANGE;
 
@@ -59,9 +59,13 @@ impl Keys {
     }
 
     /// Encrypts what a machine has packed, in place. Do it once for each fill of `transmit`.
-    pub fn seal(&self, transmit: &mut Transmit) {
+    ///
+    /// `salt` should be random, and drawn after the packing. Two copies of one process share their
+    /// incarnations and numbers, so only the salt keeps their nonces apart.
+    pub fn seal(&self, transmit: &mut Transmit, salt: u64) {
         let remote = transmit.remote;
         for datagram in transmit.datagrams_mut() {
+            write_salt(datagram, salt);
             let header = Header::parse(&mut &*datagram).expect("a machine packed it");
             let (head, body, tag) = split(datagram);
             let cipher = Aegis256::new(&self.0[0], &nonce(&header));
@@ -87,6 +91,7 @@ impl Keys {
                 let (head, body, tag) = split(room);
                 let cipher = Aegis256::new(key, &nonce(&header));
                 if cipher.decrypt_in_place(body, tag, &associated(head, &header, name)).is_ok() {
+                    write_salt(room, 0);
                     return Ok((header.address(), room));
                 }
             }
@@ -118,17 +123,25 @@ fn split(datagram: &mut [u8]) -> (&[u8], &mut [u8], &mut [u8; TRAILER_BYTES]) {
     (head, body, tag)
 }
 
-/// Only the end that drew an incarnation sends under it, and it counts what it sends.
+fn write_salt(datagram: &mut [u8], salt: u64) {
+    for (place, half) in SALT_PLACES.into_iter().zip([salt as u32, (salt >> 32) as u32]) {
+        datagram[place].copy_from_slice(&half.to_le_bytes());
+    }
+}
+
+/// Only the end that drew an incarnation sends under it, and it counts what it sends. `header` is
+/// as on the wire, with half of the salt above each incarnation.
 fn nonce(header: &Header) -> [u8; 32] {
-    let sender = match header.direction {
-        Direction::ToServer => header.caller,
-        Direction::ToCaller => header.server,
+    let (sender, receiver) = match header.direction {
+        Direction::ToServer => (header.caller, header.server),
+        Direction::ToCaller => (header.server, header.caller),
     };
     let mut nonce = [0; 32];
     let out = &mut &mut nonce[..];
     sender.write(out);
     header.number.write(out);
     header.direction.write(out);
+    ((receiver >> 96) as u32).write(out);
     nonce
 }
 
@@ -169,7 +182,7 @@ mod tests {
         packer.data(0, 0, BODY);
         packer.finish();
         let clear = transmit.bytes().to_vec();
-        Keys::new(keys).unwrap().seal(&mut transmit);
+        Keys::new(keys).unwrap().seal(&mut transmit, 0x0123_4567_89ab_cdef);
         (clear, transmit.bytes().to_vec())
     }
 
@@ -218,6 +231,18 @@ mod tests {
         ];
         let nonces: std::collections::BTreeSet<_> = headers.iter().map(nonce).collect();
         assert_eq!(nonces.len(), headers.len());
+    }
+
+    #[test]
+    fn every_bit_of_the_salt_changes_the_nonce() {
+        for header in [Header::first(9, 0, 0), Header::first(9, 0, 0).answer(5)] {
+            let salted = |salt| {
+                let (mut datagram, _) = sealed(&[NEW], header);
+                write_salt(&mut datagram, salt);
+                nonce(&header_of(&datagram).unwrap())
+            };
+            assert!((0..64).all(|bit| salted(1 << bit) != salted(0)));
+        }
     }
 
     #[test]

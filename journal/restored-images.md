@@ -1,0 +1,48 @@
+# A machine restored from an image of its memory
+
+**The problem.** A restored process does not know that it has gone back. It seals new messages under nonces that it has used,
+runs a recorded write again, and as a replica vouches for a log that lacks writes it acknowledged. We first stated this as a
+limit, believing that the kernel always tells too late. A review traced a path from it to a lost write.
+
+## Noticing
+
+| how Linux tells | in time? | seen by a later process? | |
+|---|---|---|---|
+| the generation counter in `/dev/vmclock0` | yes: the hypervisor writes it before any CPU runs | yes | **Used.** It is new, and few hypervisors have it. |
+| the disruption marker on that page | yes | yes | It changes on live migration too, which forgets nothing. |
+| the log record of the `vmgenid` driver | no: an interrupt and then a thread must run | until the log drops it | **Used** where there is no counter. |
+| that driver's `NEW_VMGENID` uevent | no | no | It was our first plan, but was added in Linux 6.8 and taken out again in 6.9. |
+| the generation of the vDSO's `getrandom` | no | no | It also changes at each ordinary reseed. |
+| `MADV_WIPEONFORK` | | | It acts on `fork`, and not on a restore. |
+
+Both sources come down to one word, which a core compares with its first value at each turn, and before each batch that it takes in, each
+handler and each send.
+
+**The process exits.** It could instead draw new incarnations and distrust its replicas, but every layer, and the user's own
+code, would need a second way to forget. A restart is the way that all of them have, and that the fault tests exercise.
+
+## Nonces
+
+The log tells late, and some hypervisors never tell. So nonces must be safe without being told.
+
+| a nonce also takes | for each send | |
+|---|---|---|
+| bits from `getrandom` | 310 to 400 ns | The kernel's generator is in the image too, and repeats until the same late interrupt. |
+| the clock | nothing | Two copies resume from the same reading, so only jitter would part them. |
+| a MAC of the datagram | not built; about a second seal, for each datagram | It needs no randomness at all. |
+| **bits from `RDRAND`** | **32 to 35 ns** | Nothing of it is in memory. `getrandom` stands in on other processors. |
+
+The salt is drawn after a batch is packed. An image taken between the draw and the send repeats the salt, but with the same
+plaintext, which is only a duplicate datagram.
+
+The salt takes no more bytes: each incarnation gave up 32 of its 128 bits. They needed that many only to keep nonces apart,
+and a nonce now has 160 random bits.
+
+Those figures are from `cargo run --release -p oncue-host --example salt_cost`, on a busy AMD EPYC, and were the same with 8 threads.
+In those runs, looking at the word took under 1 ns, and one small send on loopback 3,100 to 3,500 ns. Intel processors with the
+microcode against SRBDS are reported to be far slower at `RDRAND`. We had none to measure.
+
+## Not tested
+
+No real hypervisor restored anything. The tests give real processes plain files in the formats of the two devices, which we
+took from the kernel's source. A real `/dev/kmsg` was opened and followed, but held no restore while we watched. We had no `/dev/vmclock0`.
