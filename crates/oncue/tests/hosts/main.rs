@@ -8,7 +8,6 @@ mod calls;
 mod context;
 mod direct;
 mod drain;
-mod restore;
 mod runtime;
 mod secrets;
 

@@ -2,6 +2,9 @@
 //!
 //! Plain files stand in for the hypervisor's page and the kernel's log. To a process, a restore is
 //! a pause after which those have changed.
+//!
+//! These are apart from the tests in `hosts`, where attached workers share their host's process. A
+//! worker that is paused inside `malloc` would hold up a `fork`, and that would hold up the host.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Lines, Write};
@@ -16,13 +19,13 @@ use oncue_rig::{Launch, Process};
 use oncue_testing::wait_until;
 use tempfile::TempDir;
 
-use crate::{PATIENCE, config};
-
+const PATIENCE: Duration = Duration::from_secs(30);
 const WRITE: Method<(), ()> = Method::write("test", "write");
 const DEVICES: &str = "ONCUE_DEVICES";
 
 fn config_in(folder: &Path) -> Config {
-    Config { secret: Secret::follow(folder.join("secret")).unwrap(), ..config() }
+    let secret = Secret::follow(folder.join("secret")).unwrap();
+    Config { secret, core_wait_max: PATIENCE, ..Config::new("127.0.0.1:0".parse().unwrap()) }
 }
 
 /// It does nothing unless another test starts it as a process of its own.
@@ -65,7 +68,7 @@ impl Machine {
         let launch = Launch::new("env")
             .args([format!("{DEVICES}={}", self.0.path().display())])
             .args([std::env::current_exe().unwrap()])
-            .args(["--exact", "restore::child", "--nocapture"]);
+            .args(["--exact", "child", "--nocapture"]);
         let mut process = launch.piped().spawn().unwrap();
         let mut lines = BufReader::new(process.take_stdout().unwrap()).lines();
         let line = lines.by_ref().map(Result::unwrap).find(|line| line.starts_with("started"));
