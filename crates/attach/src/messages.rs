@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::seat::Garbled;
 
 /// Goes up with any change to these messages or to a seat. The first two of each kind never change.
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 
 /// Bounds what a core does for one turn, besides its answer. More go by the line.
 pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
@@ -84,6 +84,7 @@ pub(crate) struct Welcome {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Incoming<'a> {
     pub(crate) request: u64,
+    pub(crate) arrived_at_ns: u64,
     pub(crate) start_by_ns: u64,
     pub(crate) method: u32,
     #[serde(borrow)]

@@ -20,7 +20,11 @@ impl RunClock {
     }
 
     pub(crate) fn now_ns(&self) -> u64 {
-        self.epoch().map_or(0, |epoch| oncue::now().as_nanos().saturating_sub(epoch.as_nanos()))
+        self.ns_at(oncue::now())
+    }
+
+    pub(crate) fn ns_at(&self, time: Time) -> u64 {
+        self.epoch().map_or(0, |epoch| time.as_nanos().saturating_sub(epoch.as_nanos()))
     }
 
     /// How long it is until `at_ns`; for ever, while the start is not set.

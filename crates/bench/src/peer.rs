@@ -129,7 +129,9 @@ fn report(site: &Site, stats: &dyn Fn() -> Stats, generator: Option<&Generator>)
         receive().map(|Start { epoch_ns }| clock.start_at(Time::from_nanos(epoch_ns)))
     });
     let (plan, clock) = (&site.plan(), &site.clock);
-    Reporter { plan, clock, stats, is_ready: &|| true, generator }.report_until_finished(GRACE_NS)
+    let handler_waits = &|| Ok(<_>::default());
+    let reporter = Reporter { plan, clock, stats, handler_waits, is_ready: &|| true, generator };
+    reporter.report_until_finished(GRACE_NS)
 }
 
 /// What the builders' polling cores share.

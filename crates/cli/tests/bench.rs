@@ -70,6 +70,9 @@ fn measure(events: &[&str], flags: &str) -> Value {
     let count = |field: &str| report[field].as_u64().unwrap();
     assert!(count("responses") > 0 && count("wrong") == 0, "{report}");
     let outcomes = ["responses", "refusals", "timeouts", "unresolved"].map(count);
+    let longest_us = |field: &str| report[field]["max"].as_u64().unwrap();
+    assert!(longest_us("handler_wait_us") > 0, "{report}");
+    assert_eq!(longest_us("refusal_latency_us") > 0, count("refusals") > 0, "{report}");
     assert_eq!(count("offered"), outcomes.iter().sum::<u64>());
     report
 }
@@ -118,6 +121,8 @@ fn an_attached_service_is_granted_and_refused_by_its_queue() {
     // With under four cores the rig's processes share them, and it sets the limit to 10 ms.
     let limit_us = if report["pinned"] == false { 10_000 } else { 1000 };
     assert!(report["core_wait_max_us"].as_u64().unwrap() <= limit_us);
+    // Only the attached service's requests queue, behind handlers of 400 µs.
+    assert!(report["handler_wait_us"]["max"].as_u64() >= Some(400), "{report}");
 }
 
 #[test]
@@ -191,6 +196,7 @@ fn a_bad_request_says_what_to_change() {
         (&[], "--on cluster --system grpc", "use --on slice"),
         (&[], "--on slice --system memcached", "cannot do the work of `rank`"),
         (&[], "--on slice --balance least-loaded", "or --balance credit"),
+        (&[], "--on slice --rtt-us 300", "use --on sim"),
         (&[], "--on slice --scale 0", "give a number from"),
         (&[], "--on slice --grants fifo", "size-early"),
         (&[], "--on cluster --servers 2", "at least 3 servers"),

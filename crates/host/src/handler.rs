@@ -16,6 +16,8 @@ pub struct Request {
     pub payload: Buffer,
     /// Whether they end with a trace context.
     pub is_traced: bool,
+    /// When its last byte reached the host's kernel.
+    pub arrived_at: Time,
     /// When its caller stops waiting.
     pub deadline: Time,
     /// Its page's priority.

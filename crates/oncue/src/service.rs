@@ -31,12 +31,19 @@ impl From<Unanswered> for Failure {
 #[derive(Clone)]
 pub struct Context {
     client: Arc<Client>,
+    arrived_at: Time,
     deadline: Time,
     priority: u8,
     trace: Option<Arc<Trace>>,
 }
 
 impl Context {
+    /// When the request's last byte reached the host's kernel. The time from then until
+    /// [`now`](crate::now) is how long the request has waited in this machine.
+    pub fn arrived_at(&self) -> Time {
+        self.arrived_at
+    }
+
     /// When the caller stops waiting.
     pub fn deadline(&self) -> Time {
         self.deadline
@@ -147,17 +154,19 @@ impl Service {
         }
         let bind = |handler: Unbound| -> Handler {
             let client = client.clone();
-            Box::new(move |RawRequest { mut payload, is_traced, deadline, priority }| {
-                let trace = match is_traced.then(|| Trace::split_from(&mut payload)) {
-                    Some(None) => {
-                        return undecodable("the request's trace context is malformed".into());
-                    }
-                    trace => trace.flatten().map(Arc::new),
-                };
-                let client =
-                    CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
-                handler(Context { client, deadline, priority, trace }, payload)
-            })
+            Box::new(
+                move |RawRequest { mut payload, is_traced, arrived_at, deadline, priority }| {
+                    let trace = match is_traced.then(|| Trace::split_from(&mut payload)) {
+                        Some(None) => {
+                            return undecodable("the request's trace context is malformed".into());
+                        }
+                        trace => trace.flatten().map(Arc::new),
+                    };
+                    let client =
+                        CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
+                    handler(Context { client, arrived_at, deadline, priority, trace }, payload)
+                },
+            )
         };
         let handlers = self.handlers.into_iter().map(bind).collect();
         Ok(Hosted { spec: self.spec, handlers, guest: None })

@@ -1,6 +1,6 @@
 //! What is written down about a run, out of any fault's reach.
 
-use oncue_bench::measure::Tally;
+use oncue_bench::measure::{Latencies, Tally};
 use oncue_bench::run::Pulse;
 use oncue_history::Record;
 
@@ -10,6 +10,8 @@ use crate::world::World;
 pub(crate) struct Books {
     pub(crate) tally: Tally,
     pub(crate) pulse: Pulse,
+    /// From a request's arrival until its handler began, for reads and compute calls.
+    pub(crate) handler_waits: Latencies,
     /// Every write to a cache, and the reads that are sampled.
     pub(crate) history: Vec<Record>,
     /// Every call that the transport had to run at most once, as its caller saw it end.
@@ -20,13 +22,14 @@ pub(crate) struct Books {
 
 impl Books {
     pub(crate) fn new(world: &World) -> Self {
-        let (pulse, history, write_calls, write_calls_run) = Default::default();
+        let (pulse, handler_waits, history, write_calls, write_calls_run) = Default::default();
         let tally = Tally::new(&world.plan, world.options.slo);
-        Self { tally, pulse, history, write_calls, write_calls_run }
+        Self { tally, pulse, handler_waits, history, write_calls, write_calls_run }
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
         self.tally.merge(&other.tally);
+        self.handler_waits.merge(&other.handler_waits);
         self.history.extend(&other.history);
         self.write_calls.extend(&other.write_calls);
         self.write_calls_run.extend(&other.write_calls_run);

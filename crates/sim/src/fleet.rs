@@ -19,6 +19,10 @@ use crate::host::{Host, Surroundings};
 use crate::world::World;
 use crate::{Balance, NEVER};
 
+/// A window's packets enter their sockets as it begins, and take room there before they are due.
+/// Queues are also reported only between windows. So a slow network does not get longer windows.
+const WINDOW_NS_MAX: u64 = 25_000;
+
 /// With less to do in a window, another thread costs more than it saves.
 const CALLS_A_THREAD_MIN: f64 = 30.0;
 
@@ -116,7 +120,7 @@ impl Fleet {
                 self.publish_reports();
             }
             let world = &self.world;
-            let end_ns = until_ns.min(self.now_ns + world.options.hardware.one_way_ns);
+            let end_ns = until_ns.min(self.now_ns + window_ns(world));
             let run = |rack: &mut Rack| rack.run(world, end_ns);
             let due_ns = if self.racks.len() > 1 && self.last_packets >= SHARED_PACKETS_MIN {
                 self.racks.par_iter_mut().map(run).min()
@@ -194,9 +198,13 @@ impl Drop for Fleet {
     }
 }
 
+fn window_ns(world: &World) -> u64 {
+    world.options.hardware.one_way_ns.min(WINDOW_NS_MAX)
+}
+
 fn useful_threads(world: &World) -> usize {
     let calls_per_second = world.plan.pages_per_second() * world.plan.workload.calls_per_page();
-    let calls_a_window = calls_per_second * world.options.hardware.one_way_ns as f64 / 1e9;
+    let calls_a_window = calls_per_second * window_ns(world) as f64 / 1e9;
     let available = std::thread::available_parallelism().map_or(1, usize::from);
     ((calls_a_window / CALLS_A_THREAD_MIN) as usize).clamp(1, available)
 }

@@ -1,5 +1,7 @@
 //! What can be chosen about a simulated run.
 
+use std::time::Duration;
+
 use oncue_bench::measure::Slo;
 use oncue_proto::{Grants, Prefix};
 use oncue_sched::Lending;
@@ -25,6 +27,9 @@ pub struct Options {
     pub balance: Balance,
     /// Where the compute services' replicas are.
     pub compute_replicas: ComputeReplicas,
+    /// The network's round trip, in place of the one that `hardware` or a slice would have. No host
+    /// is told of it.
+    pub round_trip: Option<Duration>,
     /// What things cost.
     pub hardware: Hardware,
     /// The bounds on what each replica keeps.

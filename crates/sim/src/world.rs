@@ -12,6 +12,7 @@ use oncue_bench::workload::{Effect, Loss, ServiceKind, Workload};
 use oncue_proto::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
+use crate::hardware::flight_ns;
 use crate::{Balance, ComputeReplicas, NEVER, Options};
 
 /// The service that carries replication. It comes after the workload's own.
@@ -65,7 +66,10 @@ impl World {
             (true, 0) => 0..servers,
             (true, builders) => servers..servers + (builders * servers).div_ceil(fleet.servers),
         };
-        if !size.whole_pages {
+        if let Some(round_trip) = options.round_trip {
+            ensure!(round_trip.as_micros() >= 1, "ask for a round trip of at least 1 µs");
+            options.hardware.one_way_ns = round_trip.as_nanos() as u64 / 2;
+        } else if !size.whole_pages {
             options.hardware.one_way_ns = SLICE_ONE_WAY_NS;
         }
         let (mut incast_senders, mut losses) = (Vec::new(), Vec::new());
@@ -137,6 +141,11 @@ impl World {
     pub(crate) fn value(&self, key: Key, write_id: u32) -> Pattern {
         let value = self.plan.value(key, write_id);
         Pattern { bytes: value.bytes.min(VALUE_BYTES_MAX), ..value }
+    }
+
+    /// How long a packet that leaves at `at_ns` takes to cross the fabric between two hosts.
+    pub(crate) fn flight_ns(&self, at_ns: u64, ends: [usize; 2]) -> u64 {
+        flight_ns(self.options.hardware.one_way_ns, self.plan.workload.seed, ends, at_ns)
     }
 
     /// How packets between two hosts are being harmed.

@@ -1,5 +1,7 @@
 //! Whole runs of the shipped workloads, on a few servers.
 
+use std::time::Duration;
+
 use oncue_bench::measure::Report;
 use oncue_bench::workload::Workload;
 use oncue_proto::{Grants, Prefix};
@@ -40,6 +42,18 @@ fn a_seed_repeats_a_run_exactly_on_any_number_of_threads() {
     let first = text(1, 1);
     assert_eq!(first, text(1, 2));
     assert_ne!(first, text(2, 1).replace("\"seed\":2", "\"seed\":1"));
+}
+
+#[test]
+fn a_long_round_trip_is_felt_by_every_call_and_repeats_on_any_number_of_threads() {
+    let round_trip = Some(Duration::from_millis(2));
+    let [first, second] = [1, 2].map(|threads| {
+        let options = Options { round_trip, threads: Some(threads), ..on(16) };
+        run(&workload("cache-only", 0.1, 0.05), &options)
+    });
+    assert!((2000..2600).contains(&first.calls.latency_us.p50.unwrap()), "{first}");
+    assert!((1..=1003).contains(&first.servers.handler_wait_us.max.unwrap()), "{first}");
+    assert_eq!(first.to_json(), second.to_json());
 }
 
 #[test]

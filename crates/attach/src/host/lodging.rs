@@ -86,8 +86,9 @@ impl Guest for Lodging {
             priority: request.priority,
             payload: &request.payload,
         };
-        let start_by_ns = start_by.as_nanos();
-        let start = ToService::Start(Incoming { request: visit.id, start_by_ns, method, content });
+        let (arrived_at_ns, start_by_ns) = (request.arrived_at.as_nanos(), start_by.as_nanos());
+        let incoming = Incoming { request: visit.id, arrived_at_ns, start_by_ns, method, content };
+        let start = ToService::Start(incoming);
         let lent_at = now();
         loans.lend(&visit, |messages| append(messages, &start));
         let began_at = visit.tenancy().seats.seat(core).began_at();

@@ -67,8 +67,9 @@ impl Requests {
         else {
             return Some(self.unknown_method());
         };
-        let deadline = Time::from_nanos(deadline_ns);
-        let request = Request { payload: payload.into(), is_traced, deadline, priority };
+        let [arrived_at, deadline] = [incoming.arrived_at_ns, deadline_ns].map(Time::from_nanos);
+        let request =
+            Request { payload: payload.into(), is_traced, arrived_at, deadline, priority };
         // The host looked before it lent the core, but this process may have been stopped since.
         let now = now();
         if now.as_nanos() > incoming.start_by_ns {

@@ -9,20 +9,20 @@ use crossbeam_utils::CachePadded;
 const SPARE_LANES: usize = 2;
 
 /// A `T` for each thread. If more threads come than were planned for, some share one.
-pub(super) struct Lanes<T>(Vec<CachePadded<T>>);
+pub(crate) struct Lanes<T>(Vec<CachePadded<T>>);
 
 impl<T> Lanes<T> {
-    pub(super) fn new(cores: usize, make: impl Fn() -> T) -> Self {
+    pub(crate) fn new(cores: usize, make: impl Fn() -> T) -> Self {
         Self((0..cores + SPARE_LANES).map(|_| make().into()).collect())
     }
 
-    pub(super) fn own_index(&self) -> usize {
+    pub(crate) fn own_index(&self) -> usize {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         thread_local!(static THREAD: usize = THREADS.fetch_add(1, Relaxed));
         THREAD.with(|thread| thread % self.len())
     }
 
-    pub(super) fn own(&self) -> &T {
+    pub(crate) fn own(&self) -> &T {
         &self[self.own_index()]
     }
 }

@@ -16,6 +16,7 @@ mod recorder;
 mod tests;
 
 pub(crate) use generator::Generator;
+pub(crate) use lanes::Lanes;
 pub use ledger::Pulse;
 pub use peer::{Answer, PeerClient, Request, Ticket};
 pub(crate) use probes::probe_writes;

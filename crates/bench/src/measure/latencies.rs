@@ -1,5 +1,8 @@
 //! Histograms of latency, in which a miss is slower than any answer.
 
+use std::borrow::Borrow;
+use std::iter::Sum;
+
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +15,7 @@ const TAIL_STEPS_PER_DECADE: f64 = 10.0;
 pub struct Latencies(Histogram<u64>);
 
 /// In microseconds. `None` is a quantile that falls on a call with no right response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[expect(missing_docs, reason = "the names say it all")]
 pub struct Quantiles {
     pub p50: Option<u64>,
@@ -32,6 +35,13 @@ impl Latencies {
         self.0.add(&other.0).expect("all histograms have the same range");
     }
 
+    /// Leaves out those of `earlier`, which is an earlier copy of the same histogram. If it is not,
+    /// the histogram was begun again in between, and nothing is left out.
+    pub(crate) fn since(self, earlier: &Self) -> Self {
+        let mut grown = self.clone();
+        grown.0.subtract(&earlier.0).map_or(self, |()| grown)
+    }
+
     /// How many were recorded.
     pub fn count(&self) -> u64 {
         self.0.len()
@@ -41,6 +51,14 @@ impl Latencies {
     pub fn quantiles(&self, offered: u64) -> Quantiles {
         let at = |thousandths: u64| self.at_rank((offered * thousandths).div_ceil(1000));
         Quantiles { p50: at(500), p99: at(990), p999: at(999), max: at(1000) }
+    }
+
+    /// The quantiles among the recorded ones alone, or all 0 if there is none.
+    pub fn recorded_quantiles(&self) -> Quantiles {
+        match self.count() {
+            0 => Quantiles { p50: Some(0), p99: Some(0), p999: Some(0), max: Some(0) },
+            count => self.quantiles(count),
+        }
     }
 
     /// Pairs of a share of `offered` calls and the latency that all others kept to. The shares fall
@@ -65,6 +83,14 @@ impl Latencies {
 impl Default for Latencies {
     fn default() -> Self {
         Self(Histogram::new_with_max(LATENCY_US_MAX, 2).expect("the range is valid"))
+    }
+}
+
+impl<Part: Borrow<Self>> Sum<Part> for Latencies {
+    fn sum<Parts: Iterator<Item = Part>>(parts: Parts) -> Self {
+        let mut sum = Self::default();
+        parts.for_each(|part| sum.merge(part.borrow()));
+        sum
     }
 }
 

@@ -79,6 +79,7 @@ pub struct FaultRecord {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ServerFigures {
     pub core_wait_max_us: u64,
+    pub handler_wait_us: Quantiles,
     pub refused_after_admission: u64,
     pub write_gap_max_ms: Option<f64>,
     pub cpu: CpuShares,
@@ -136,6 +137,7 @@ pub struct CallFigures {
     pub latency_us: Quantiles,
     pub latency_tail_us: Vec<(f64, u64)>,
     pub write_latency_us: Quantiles,
+    pub refusal_latency_us: Quantiles,
     pub page_latency_us: Option<Quantiles>,
     pub generator_lateness_us: Quantiles,
     pub outcome_max_us: u64,
@@ -219,9 +221,9 @@ impl CallFigures {
         Self {
             offered: tally.offered,
             responses: tally.responses,
-            refusals: tally.refusals,
+            refusals: tally.refusals.count(),
             timeouts: tally.timeouts,
-            unresolved: tally.offered - tally.responses - tally.refusals - tally.timeouts,
+            unresolved: tally.offered - tally.responses - tally.refusals.count() - tally.timeouts,
             never_sent: tally.offered - tally.lateness.count(),
             wrong: tally.wrong,
             wrong_examples: tally.wrong_examples.clone(),
@@ -237,6 +239,7 @@ impl CallFigures {
             latency_us: all.quantiles(),
             latency_tail_us: all.latencies.tail(all.offered),
             write_latency_us: tally.writes.quantiles(),
+            refusal_latency_us: tally.refusals.recorded_quantiles(),
             page_latency_us: whole_pages.then(|| tally.pages.quantiles()),
             generator_lateness_us: tally.lateness.quantiles(tally.offered),
             outcome_max_us: tally.outcome_max_ns.div_ceil(1000),

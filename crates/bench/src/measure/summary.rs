@@ -70,6 +70,12 @@ impl Report {
         if let Some(pages) = calls.page_latency_us {
             write_row(out, "whole pages", pages)?;
         }
+        if calls.refusals > 0 {
+            write_row(out, "refusals", calls.refusal_latency_us)?;
+        }
+        if !self.servers.not_measured.contains(&"handler_wait_us") {
+            write_row(out, "wait for a handler", self.servers.handler_wait_us)?;
+        }
         write_row(out, "generator's lateness", calls.generator_lateness_us)
     }
 

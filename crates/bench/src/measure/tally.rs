@@ -51,7 +51,8 @@ pub struct Tally {
     measure_from_ns: u64,
     pub(super) offered: u64,
     pub(super) responses: u64,
-    pub(super) refusals: u64,
+    /// From a call's intended start until its caller had `Busy`; one for each refusal.
+    pub(super) refusals: Latencies,
     pub(super) timeouts: u64,
     pub(super) wrong: u64,
     pub(super) wrong_examples: Vec<String>,
@@ -126,7 +127,7 @@ impl Tally {
         self.outcome_max_ns = self.outcome_max_ns.max(latency_ns);
         match ending {
             Ending::Right | Ending::Wrong(_) => self.responses += 1,
-            Ending::Refused => self.refusals += 1,
+            Ending::Refused => self.refusals.record(latency_ns),
             Ending::TimedOut => self.timeouts += 1,
         }
         if is_right && let Some((group, limit_ns)) = self.group(offer.class) {
@@ -179,7 +180,7 @@ impl Tally {
     pub fn merge(&mut self, other: &Self) {
         self.offered += other.offered;
         self.responses += other.responses;
-        self.refusals += other.refusals;
+        self.refusals.merge(&other.refusals);
         self.timeouts += other.timeouts;
         self.wrong += other.wrong;
         self.history_checked += other.history_checked;

@@ -1,21 +1,38 @@
 //! A server's compute services, each as a process of its own.
 
+use std::io::{BufRead, BufReader, stdout};
 use std::path::PathBuf;
-use std::process::ChildStdin;
+use std::process::{ChildStdin, ChildStdout};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use oncue::{AttachConfig, Attachable, Attachment, Time};
 use oncue_rig::{Launch, Process};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::compute::{Worker, compute_service};
-use super::{NodeSpec, ServerSpec, Start, receive, send};
+use super::{NodeSpec, ServerSpec, Start, receive, send, waits};
 use crate::clock::RunClock;
+use crate::measure::Latencies;
 use crate::plan::Plan;
 
 /// The processes. They end with the server that started them.
 #[derive(Default)]
-pub(super) struct Attached(Mutex<Vec<(Process, ChildStdin)>>);
+pub(super) struct Attached(Mutex<Vec<Child>>);
+
+struct Child {
+    _process: Process,
+    orders: ChildStdin,
+    replies: BufReader<ChildStdout>,
+}
+
+/// What a process is told after its [`NodeSpec`].
+#[derive(Serialize, Deserialize)]
+enum Order {
+    Start(Start),
+    /// It replies with its handler's waits.
+    Report,
+}
 
 impl Attached {
     /// Starts this same command again, for the service numbered `service`.
@@ -25,23 +42,33 @@ impl Attached {
         let mut orders = process.take_stdin().expect("it is piped");
         let server = Some(ServerSpec { only_service: Some(service), ..*server });
         send(&mut orders, &NodeSpec { server, ..spec.clone() })?;
-        self.0.lock().push((process, orders));
+        let replies = BufReader::new(process.take_stdout().expect("it is piped"));
+        self.0.lock().push(Child { _process: process, orders, replies });
         Ok(())
     }
 
-    /// Waits until each has said that it is attached.
+    /// Waits until each is attached, which is when it begins to reply.
     pub(super) fn wait(&self) -> Result<()> {
-        for (process, _) in self.0.lock().iter_mut() {
-            let mut output = process.take_stdout().expect("it is piped");
-            let bytes = std::io::Read::read(&mut output, &mut [0])?;
-            ensure!(bytes > 0, "a service could not attach; any reason is above");
-        }
-        Ok(())
+        self.handler_waits().map(drop).context("a service could not attach")
+    }
+
+    /// Those of the measured time so far, in all the processes.
+    pub(super) fn handler_waits(&self) -> Result<Latencies> {
+        let ask = |child: &mut Child| -> Result<Latencies> {
+            send(&mut child.orders, &Order::Report)?;
+            let mut line = String::new();
+            child.replies.read_line(&mut line)?;
+            Ok(serde_json::from_str(&line)?)
+        };
+        let waits: Result<_> = self.0.lock().iter_mut().map(ask).sum();
+        waits.context("a service's process has ended; any reason is above")
     }
 
     pub(super) fn start_at(&self, start: Start) -> Result<()> {
         let mut processes = self.0.lock();
-        let started = processes.iter_mut().try_for_each(|(_, orders)| send(orders, &start));
+        let started = processes
+            .iter_mut()
+            .try_for_each(|child| send(&mut child.orders, &Order::Start(start)));
         started.context("start an attached service")
     }
 }
@@ -59,13 +86,18 @@ pub(super) fn serve(spec: &NodeSpec, server: &ServerSpec, service: usize) -> Res
     let (plan, clock) = (Plan::new(spec.workload.clone(), spec.size), RunClock::default());
     let worker = Worker::new(&plan, &clock, service, server.index);
     let attachment = Attachment::to(socket(spec));
-    let watched = attachment.clone();
-    std::thread::spawn(move || {
+    let (watched, spare_cores) = (attachment.clone(), spec.spare_cores.clone());
+    std::thread::spawn(move || -> Result<()> {
+        oncue_rig::keep_thread_to(&spare_cores)?;
         while !watched.is_attached() {
             std::thread::sleep(std::time::Duration::from_millis(5));
         }
-        println!();
-        receive().map(|Start { epoch_ns }| clock.start_at(Time::from_nanos(epoch_ns)))
+        loop {
+            match receive()? {
+                Order::Start(Start { epoch_ns }) => clock.start_at(Time::from_nanos(epoch_ns)),
+                Order::Report => send(&mut stdout(), &waits::recorded())?,
+            }
+        }
     });
     Ok(attachment.serve(compute_service(&plan.workload.services[service].name, worker))?)
 }

@@ -59,8 +59,11 @@ pub(super) fn start_store(
 
     let workers = (0..services.len()).map(|index| Worker::new(plan, clock, index, server.index));
     let workers: Vec<_> = workers.collect();
-    config.read_hook =
-        Some(Arc::new(move |order| _ = workers[(order >> 32) as usize].spin(order as u32)));
+    config.read_hook = Some(Arc::new(move |context, order| {
+        let worker = &workers[(order >> 32) as usize];
+        worker.begin(context);
+        worker.spin(order as u32);
+    }));
 
     let plan = plan.clone();
     config.preload = Some(Arc::new(move |cache, shard, store| {

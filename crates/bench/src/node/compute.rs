@@ -2,6 +2,7 @@
 
 use oncue::{Buffer, Context, Failure, Method, RawMethod, Service};
 
+use super::waits;
 use crate::clock::RunClock;
 use crate::payload::ComputeRequest;
 use crate::plan::{Plan, Window};
@@ -16,12 +17,16 @@ pub struct Worker {
     /// No call gets more, whatever it asks for.
     work_ns_max: u32,
     clock: RunClock,
+    /// The waits of requests that begin earlier are not recorded.
+    measure_from_ns: u64,
     slowdowns: Vec<(Window, f64)>,
 }
 
 impl Worker {
     pub(crate) fn new(plan: &Plan, clock: &RunClock, service: usize, server: usize) -> Self {
+        waits::prepare();
         Self {
+            measure_from_ns: plan.measure_from_ns(),
             work_ns_max: u32::MAX,
             clock: clock.clone(),
             slowdowns: plan.slowdowns(service, server),
@@ -30,7 +35,21 @@ impl Worker {
 
     /// For a server that the run does not own.
     pub(super) fn guest() -> Self {
-        Self { work_ns_max: GUEST_WORK_NS_MAX, clock: RunClock::default(), slowdowns: Vec::new() }
+        waits::prepare();
+        Self {
+            work_ns_max: GUEST_WORK_NS_MAX,
+            clock: RunClock::default(),
+            measure_from_ns: 0,
+            slowdowns: Vec::new(),
+        }
+    }
+
+    /// Records how long a request has waited. A handler does this first.
+    pub(super) fn begin(&self, context: &Context) {
+        let now = oncue::now();
+        if self.clock.ns_at(now) >= self.measure_from_ns {
+            waits::record(now - context.arrived_at());
+        }
     }
 
     /// Uses that much of a core. Time for which the core is taken away does not count as work.
@@ -59,7 +78,8 @@ pub(crate) fn compute_method(service: &str) -> RawMethod {
 }
 
 pub(super) fn compute_service(name: &str, worker: Worker) -> Service {
-    Service::new(lasting(name)).handle(compute_method(name), move |_: &Context, request: Buffer| {
+    Service::new(lasting(name)).handle(compute_method(name), move |context, request: Buffer| {
+        worker.begin(context);
         let (work_ns, answer) = ComputeRequest::answer(&request)
             .ok_or_else(|| Failure::Error("the request is shorter than its header".into()))?;
         worker.spin(work_ns);
@@ -68,4 +88,36 @@ pub(super) fn compute_service(name: &str, worker: Worker) -> Service {
         answer.write(&mut response);
         Ok(response)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use oncue::{Config, Host};
+
+    use super::*;
+
+    /// The pause stands for a core that stops after the host's last check. The host's own figure
+    /// is taken before it, and stays within the limit.
+    #[test]
+    fn a_handler_that_begins_late_shows_a_wait_beyond_the_limit() {
+        const LIMIT: Duration = Duration::from_millis(500);
+        let (method, worker) = (compute_method("late"), Worker::guest());
+        let service = Service::new("late").handle(method, move |context, request| {
+            std::thread::sleep(LIMIT + LIMIT / 10);
+            worker.begin(context);
+            Ok(request)
+        });
+        let config = Config { core_wait_max: LIMIT, ..Config::new("127.0.0.1:0".parse().unwrap()) };
+        let server = Host::bind(config.clone()).unwrap().service(service).start().unwrap();
+        let caller = Host::bind(config).unwrap().start().unwrap();
+        let client = caller.client().with_timeout(60 * LIMIT).with_hedging(false);
+        let shard = client.shard(&[server.address()]).unwrap();
+        pollster::block_on(client.call(&shard, method, Buffer::new())).into_result().unwrap();
+
+        let wait_us = waits::recorded().recorded_quantiles().max.unwrap();
+        assert!((LIMIT..60 * LIMIT).contains(&Duration::from_micros(wait_us)), "{wait_us} µs");
+        assert!(Duration::from_nanos(server.stats().core_wait_max_ns) <= LIMIT);
+    }
 }

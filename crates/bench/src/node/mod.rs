@@ -7,6 +7,7 @@ mod guest;
 mod messages;
 mod reporter;
 mod usage;
+mod waits;
 
 use std::io::{stdin, stdout};
 use std::sync::Arc;
@@ -62,6 +63,7 @@ pub fn main() -> Result<()> {
         plan: &node.plan,
         clock: &node.clock,
         stats: &|| node.host.stats(),
+        handler_waits: &|| Ok([waits::recorded(), node.attached.handler_waits()?].iter().sum()),
         is_ready: &|| node.store.as_ref().is_none_or(Server::is_ready),
         generator: node.generator.as_deref(),
     };

@@ -9,7 +9,7 @@ use oncue::{Stats, Time};
 use super::{Status, Usage, send};
 use crate::clock::RunClock;
 use crate::load::Generator;
-use crate::measure::ServerTimeline;
+use crate::measure::{Latencies, ServerTimeline};
 use crate::plan::Plan;
 
 const STATUS_PERIOD: Duration = Duration::from_millis(50);
@@ -18,6 +18,8 @@ pub(crate) struct Reporter<'a> {
     pub(crate) plan: &'a Plan,
     pub(crate) clock: &'a RunClock,
     pub(crate) stats: &'a dyn Fn() -> Stats,
+    /// Those of the measured time so far.
+    pub(crate) handler_waits: &'a dyn Fn() -> Result<Latencies>,
     pub(crate) is_ready: &'a dyn Fn() -> bool,
     pub(crate) generator: Option<&'a Generator>,
 }
@@ -48,7 +50,7 @@ impl Reporter<'_> {
         let after = (self.stats)();
         totals.core_wait_max_ns = after.core_wait_max_ns;
         totals.refused_after_admission = after.refused_after_admission;
-        let status = self.status(Usage::between(&first, &(end, totals)));
+        let status = self.status(Usage::between(&first, &(end, totals)))?;
         Ok(Status { is_finished: true, tally, timeline, ..status })
     }
 
@@ -59,19 +61,20 @@ impl Reporter<'_> {
 
     fn report_until(&self, end_ns: u64, mut usage: impl FnMut() -> Usage) -> Result<()> {
         while !self.clock.until(end_ns).is_zero() {
-            send(&mut stdout(), &self.status(usage()))?;
+            send(&mut stdout(), &self.status(usage())?)?;
             std::thread::sleep(self.clock.until(end_ns).min(STATUS_PERIOD));
         }
         Ok(())
     }
 
-    fn status(&self, usage: Usage) -> Status {
-        Status {
+    fn status(&self, mut usage: Usage) -> Result<Status> {
+        usage.handler_waits = (self.handler_waits)()?;
+        Ok(Status {
             at_ns: self.clock.now_ns(),
             is_ready: (self.is_ready)(),
             usage,
             pulse: self.generator.map(Generator::pulse).unwrap_or_default(),
             ..Status::default()
-        }
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use oncue::{Stats, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::measure::{CpuShares, ServerFigures};
+use crate::measure::{CpuShares, Latencies, ServerFigures};
 
 /// The numbers in [`Stats`] that are not running totals.
 const GAUGES: [&str; 3] = ["cores", "core_wait_max_ns", "granted_bytes"];
@@ -17,6 +17,8 @@ pub(crate) struct Usage {
     cores_ns: u64,
     /// A promise, so it covers the host's whole life.
     core_wait_max_ns: u64,
+    /// Not the host's figure, but that of the benchmark's handlers on it.
+    pub(crate) handler_waits: Latencies,
     /// By name, so that a counter that the host gains is reported without a change here.
     pub(crate) totals: BTreeMap<String, u64>,
 }
@@ -29,6 +31,7 @@ impl Usage {
             host_ns,
             cores_ns: host_ns * last.cores as u64,
             core_wait_max_ns: last.core_wait_max_ns,
+            handler_waits: Latencies::default(),
             totals: grown
                 .map(|((name, last), (_, first))| (name, last.saturating_sub(first)))
                 .collect(),
@@ -48,6 +51,7 @@ impl Usage {
     pub(crate) fn figures(self) -> ServerFigures {
         ServerFigures {
             core_wait_max_us: self.core_wait_max_ns.div_ceil(1000),
+            handler_wait_us: self.handler_waits.recorded_quantiles(),
             refused_after_admission: self.totals["refused_after_admission"],
             cpu: self.cpu(),
             socket_drops: self.totals["socket_drops"],
@@ -79,6 +83,7 @@ impl std::iter::Sum for Usage {
             sum.host_ns += usage.host_ns;
             sum.cores_ns += usage.cores_ns;
             sum.core_wait_max_ns = sum.core_wait_max_ns.max(usage.core_wait_max_ns);
+            sum.handler_waits.merge(&usage.handler_waits);
             for (name, total) in usage.totals {
                 *sum.totals.entry(name).or_default() += total;
             }

@@ -22,6 +22,7 @@ const NOT_MEASURED_OF_PEERS: &[&str] = &[
     "prefix",
     "lending",
     "core_wait_max_us",
+    "handler_wait_us",
     "refused_after_admission",
     "calls_per_send",
     "core_moves_per_second",

@@ -14,6 +14,7 @@ use oncue_rig::{ClusterFile, OwnUsage};
 
 use super::{Observer, Progress, muster};
 use crate::clock::RunClock;
+use crate::measure::Latencies;
 use crate::node::{GUEST_SERVICE, STATS, Usage, Visit};
 use crate::plan::{Key, PRELOADED, Placement, Plan, REPLICAS};
 
@@ -42,6 +43,7 @@ pub(super) struct Visited {
 struct Reading {
     host: (Time, Stats),
     process: OwnUsage,
+    handler_waits: Latencies,
 }
 
 impl RunningCluster {
@@ -127,8 +129,13 @@ impl RunningCluster {
             let services = reading.host.1.services.iter();
             services.filter(|it| called.contains(&&*it.name)).map(|it| it.answered).sum()
         });
+        let usages = zip(&first, &last).map(|(from, to)| {
+            let mut usage = Usage::between(&from.host, &to.host);
+            usage.handler_waits = to.handler_waits.clone().since(&from.handler_waits);
+            usage
+        });
         Ok(Visited {
-            usage: zip(&first, &last).map(|(from, to)| Usage::between(&from.host, &to.host)).sum(),
+            usage: usages.sum(),
             cpu_us_per_call: grown(&|it| it.process.cpu_ns) as f64 / 1e3 / calls.max(1) as f64,
             rss_bytes_max: last.iter().map(|it| it.process.resident_bytes_max).max().unwrap_or(0),
         })
@@ -146,8 +153,8 @@ impl RunningCluster {
                 .unwrap_or(Outcome::Busy)
                 .into_result()
                 .map_err(|error| anyhow!("{error}"))?;
-            let (stats, process) = serde_json::from_slice(&json)?;
-            anyhow::Ok(Reading { host: (oncue::now(), stats), process })
+            let (stats, process, handler_waits) = serde_json::from_slice(&json)?;
+            anyhow::Ok(Reading { host: (oncue::now(), stats), process, handler_waits })
         };
         let servers = self.map.servers.iter().map(|server| {
             read(server.address).with_context(|| {

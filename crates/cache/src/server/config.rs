@@ -14,7 +14,7 @@ use crate::ShardMap;
 pub type Preload = Arc<dyn Fn(&str, usize, &mut dyn FnMut(&[u8], &[u8])) + Send + Sync>;
 
 /// Runs in the handler of each read that is answered, with the request's `work`.
-pub type ReadHook = Arc<dyn Fn(u64) + Send + Sync>;
+pub type ReadHook = Arc<dyn Fn(&oncue::Context, u64) + Send + Sync>;
 
 /// What a [`Server`](crate::Server) is told. [`ServerConfig::new`] gives the shipped defaults.
 #[derive(Clone)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
-use oncue::{Buffer, Failure, Service};
+use oncue::{Buffer, Context, Failure, Service};
 use oncue_store::{Answer, Malformed, Refusal, Roster, decode, encode};
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
@@ -24,7 +24,9 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
     let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
     let first_slot = shared.slots.iter().take_while(|slot| slot.cache != cache).count();
     Service::new(methods.service)
-        .handle(methods.get, move |_, request| get(&for_get, first_slot, hook.as_ref(), &request))
+        .handle(methods.get, move |context, request| {
+            get(&for_get, first_slot, hook.as_ref(), context, &request)
+        })
         .handle_async(methods.write, move |_, payload| {
             ask_engine(&for_write, payload, |slot, payload, answer| Input::Write {
                 slot,
@@ -60,6 +62,7 @@ fn get(
     shared: &Shared,
     first_slot: usize,
     hook: Option<&ReadHook>,
+    context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let (request, key) = GetRequest::read_from_prefix(request).map_err(malformed)?;
@@ -87,7 +90,7 @@ fn get(
         );
     };
     if let Some(hook) = hook {
-        hook(request.work.get());
+        hook(context, request.work.get());
     }
     header.position = view.position().into();
     let Some(item) = view.get(key) else {

@@ -118,7 +118,8 @@ impl ReadSink for Forward {
 #[test]
 fn a_read_of_two_calls_has_one_deadline() {
     let cluster = Cluster::configured(1, 1, |config| {
-        config.read_hook = Some(Arc::new(|work| std::thread::sleep(Duration::from_millis(work))));
+        config.read_hook =
+            Some(Arc::new(|_, work| std::thread::sleep(Duration::from_millis(work))));
     });
     let (session, (sender, receiver)) = (cluster.session(), mpsc::channel());
     write(&session, Write::set("k", vec![0; VALUE_BYTES_MAX]));
@@ -134,7 +135,7 @@ fn a_reader_gets_preloaded_keys_and_runs_the_hook() {
     let cluster = Cluster::configured(3, 2, |config| {
         config.preload =
             Some(Arc::new(|cache, shard, put| put(b"k", format!("{cache}{shard}").as_bytes())));
-        config.read_hook = Some(Arc::new(|work| WORK.store(work, Ordering::Relaxed)));
+        config.read_hook = Some(Arc::new(|_, work| WORK.store(work, Ordering::Relaxed)));
     });
     let (sender, receiver) = mpsc::channel();
     let (client, reader) = (cluster.client(), cluster.session().reader(Arc::new(Forward(sender))));

@@ -114,7 +114,7 @@ impl Core<'_> {
             return (claim, false);
         }
         let Target { service, is_write, .. } = claim.target;
-        let request = Request { payload, is_traced, deadline, priority };
+        let request = Request { payload, is_traced, arrived_at, deadline, priority };
         let started = if let Some(guest) = &shared.guests[service] {
             let start_by = deadline.min(arrived_at + shared.config.core_wait_max);
             let (started, at) =

@@ -8,12 +8,12 @@ mod network;
 pub(crate) use clock::Clock;
 pub(crate) use cpu::Cpu;
 pub(crate) use disk::{Disk, Files};
-pub(crate) use network::{Packet, Port, Wires, address_of_host, host_of_address};
+pub(crate) use network::{Packet, Port, Wires, address_of_host, flight_ns, host_of_address};
 
 /// What things cost. `docs/simulator.md` says where each default comes from.
 #[derive(Clone, Debug)]
 pub struct Hardware {
-    /// From one host's link to the switch port that faces another.
+    /// From one host's link to the switch port that faces another. Jitter adds up to a tenth.
     pub one_way_ns: u64,
     /// Core time for a send of one datagram.
     pub send_ns: u64,

@@ -1,4 +1,4 @@
-//! Links and switch ports. The fabric between them has a fixed delay and never queues.
+//! Links and switch ports. The fabric between them has a delay with jitter, and drops nothing.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -6,7 +6,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use oncue_bench::workload::Loss;
 use oncue_proto::Buffer;
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::NEVER;
 
@@ -25,6 +26,21 @@ pub(crate) fn address_of_host(host: usize) -> SocketAddr {
 pub(crate) fn host_of_address(address: SocketAddr) -> usize {
     let IpAddr::V4(ip) = address.ip() else { unreachable!("simulated hosts use IPv4") };
     (ip.to_bits() - FIRST_ADDRESS) as usize
+}
+
+/// The time to cross the fabric for a packet that leaves at `at_ns`: `one_way_ns`, and up to a
+/// tenth more.
+///
+/// Jitter stands for queues in the fabric, so the packets between two hosts keep their order. The
+/// delay of each path is drawn anew at regular times and changes in a straight line between them,
+/// never falling faster than time passes.
+pub(crate) fn flight_ns(one_way_ns: u64, seed: u64, [from, to]: [usize; 2], at_ns: u64) -> u64 {
+    let jitter_ns = one_way_ns / 10;
+    let period_ns = jitter_ns + 1;
+    let path = seed.rotate_left(16) ^ (from as u64) << 48 ^ (to as u64) << 32;
+    let draw = |period: u64| SmallRng::seed_from_u64(path ^ period).random_range(0..=jitter_ns);
+    let (period, past_ns) = (at_ns / period_ns, at_ns % period_ns);
+    one_way_ns + (draw(period) * (period_ns - past_ns) + draw(period + 1) * past_ns) / period_ns
 }
 
 /// The datagrams of one send, which cross the network together.
@@ -213,6 +229,17 @@ impl Port {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn jitter_spans_a_tenth_of_the_delay_and_keeps_a_path_in_order() {
+        let times_ns = (0..100_000_000).step_by(1200);
+        let flights: Vec<_> =
+            times_ns.map(|at| (at, flight_ns(1_000_000, 1, [3, 4], at))).collect();
+        assert!(flights.is_sorted_by_key(|(at_ns, flight_ns)| at_ns + flight_ns));
+        let delays_ns = || flights.iter().map(|&(_, flight_ns)| flight_ns);
+        assert!((1_000_000..1_005_000).contains(&delays_ns().min().unwrap()));
+        assert!((1_095_000..=1_100_000).contains(&delays_ns().max().unwrap()));
+    }
 
     #[test]
     fn a_burst_leaves_at_the_rate_of_the_link_and_what_does_not_fit_is_dropped() {

@@ -232,7 +232,8 @@ impl Host {
         };
         let work_ns =
             hardware.step_ns + hardware.send_ns + hardware.segment_ns * further_datagrams(&packet);
-        packet.at_ns = self.cpus[core].foresee(self.now_ns, work_ns) + hardware.one_way_ns;
+        let sent_ns = self.cpus[core].foresee(self.now_ns, work_ns);
+        packet.at_ns = sent_ns + world.flight_ns(sent_ns, [packet.from, packet.to]);
         let loss = world.loss(self.now_ns, [packet.from, packet.to]);
         self.port.send(self.now_ns, packet, loss.map(|loss| (loss, &mut self.random)), wires);
         self.figures.sends += 1;

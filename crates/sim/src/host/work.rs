@@ -135,7 +135,7 @@ impl Host {
                     let longest_ns = &mut self.figures.core_wait_max_ns;
                     *longest_ns = (waited.as_nanos() as u64).max(*longest_ns);
                     let handled = self.with_server(surroundings, |server, context| {
-                        server.handle(ticket, job.payload, context)
+                        server.handle(ticket, job.payload, job.arrived_at, context)
                     });
                     (ticket, job.claim, true, handled)
                 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use oncue_bench::measure::{CpuShares, LinkShares, Report, ServerFigures, Setting, Tally};
+use oncue_bench::measure::{
+    CpuShares, Latencies, LinkShares, Report, ServerFigures, Setting, Tally,
+};
 use oncue_bench::workload::Effect;
 
 use super::faults::Faults;
@@ -43,9 +45,11 @@ pub(super) fn report(fleet: &Fleet, tally: &Tally, readings: &[Reading], faults:
     let gaps_ns = fleet.hosts().filter_map(|host| host.builder.as_ref()?.write_gap_max_ns(end_ns));
     // A promise, so it covers the warm-up too.
     let core_wait_max_ns = fleet.hosts().map(|host| host.core_wait_max_ns()).max();
+    let handler_waits: Latencies = fleet.books().map(|books| &books.handler_waits).sum();
     let other_drops = |name| if world.builders.start > 0 { builders[name] } else { 0 };
     let figures = ServerFigures {
         core_wait_max_us: core_wait_max_ns.unwrap_or(0).div_ceil(1000),
+        handler_wait_us: handler_waits.recorded_quantiles(),
         refused_after_admission: servers["refused_after_admission"],
         write_gap_max_ms: gaps_ns.max().map(|gap_ns| gap_ns as f64 / 1e6),
         cpu: cpu_shares(&servers),
@@ -98,6 +102,10 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
         notes: vec![
             "every figure is simulated, and memory is not measured".into(),
             format!("a step of the protocol costs {} ns", options.hardware.step_ns),
+            format!(
+                "the round trip is {} µs, and jitter adds up to a tenth",
+                options.hardware.one_way_ns / 500
+            ),
             format!("callers balance by {}", options.balance),
             format!("compute replicas: {}", options.compute_replicas),
         ],

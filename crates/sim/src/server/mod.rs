@@ -60,6 +60,7 @@ impl Server {
         &mut self,
         ticket: Ticket,
         request: Buffer,
+        arrived_at: Time,
         context: &mut Context,
     ) -> (u64, Option<Answer>) {
         let (world, service) = (context.world, ticket.target.service);
@@ -81,6 +82,10 @@ impl Server {
                 ServiceKind::Compute(_) => (0, compute(&request)),
             },
         };
+        if service != world.store_service() && context.plan_ns() >= world.plan.measure_from_ns() {
+            let wait = context.now() - arrived_at;
+            context.books.handler_waits.record(wait.as_nanos() as u64);
+        }
         let slowdowns = self.slowdowns[service].iter();
         let on = slowdowns.filter(|(window, _)| window.contains(context.plan_ns()));
         let work_ns = f64::from(work_ns) * on.map(|(_, factor)| factor).product::<f64>();

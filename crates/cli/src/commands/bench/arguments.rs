@@ -59,6 +59,10 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", default_value_t = Slo::default().call_us)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=60_000_000))]
     slo_us: u64,
+    /// The simulated round trip, to which jitter adds up to a tenth. No host is told of it.
+    /// [default: 50, or 4 with --servers 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    rtt_us: Option<u64>,
     /// Searches over the page rate to within 3%, and reports the last run that held.
     #[arg(long)]
     pub(super) find_capacity: bool,
@@ -130,6 +134,10 @@ impl Arguments {
             self.compute_replicas == ComputeReplicas::Ring,
             "scattered exists only in the simulator; use --on sim, or --compute-replicas ring"
         );
+        ensure!(
+            self.rtt_us.is_none(),
+            "only the simulator's round trip can be set; use --on sim, or drop --rtt-us"
+        );
         let rig = match (self.on, self.servers) {
             (On::Sim, _) => unreachable!("the simulator has options of its own"),
             (On::Slice, _) if self.cluster.is_some() => bail!("--cluster needs --on cluster"),
@@ -175,6 +183,7 @@ impl Arguments {
             lending: self.cores,
             balance: self.balance,
             compute_replicas: self.compute_replicas,
+            round_trip: self.rtt_us.map(Duration::from_micros),
             ..oncue_sim::Options::default()
         })
     }
