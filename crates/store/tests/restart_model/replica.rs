@@ -1,173 +1,252 @@
-//! One replica in the model: Raft at its barest, the restart rule, and the rule for moves.
+//! One replica in the model: Raft at its barest, with admissions, recovery elections, moves and
+//! epochs.
+//!
+//! A replica has no applied index. Where the rule needs one, it is given `committed`, everything
+//! that any leader of its epoch has committed, and takes as much of that as its log holds. No real
+//! replica knows more, and knowing less only makes it count fewer peers.
 
-use arrayvec::ArrayVec;
-
-use crate::Rule;
-
-/// It takes the leaver's place. In the model it has a rank of its own.
-pub(crate) const NEWCOMER: u8 = 3;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Entry {
-    pub(crate) term: u8,
-    pub(crate) deed: Deed,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Deed {
-    Write,
-    /// A rank and an incarnation.
-    Admit((u8, u8)),
-    /// The newcomer replaces this rank.
-    Replace(u8),
-}
-
-pub(crate) type Log = ArrayVec<Entry, 4>;
-
-/// The last term and the length. The greater is the more advanced.
-pub(crate) type LogEnd = (u8, u8);
-
-/// What a leader knows of one incarnation of a follower.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Peer {
-    pub(crate) incarnation: u8,
-    pub(crate) trusted: bool,
-    pub(crate) voted_for_reform: bool,
-}
+use crate::log::{
+    Body, Command, DiskName, Disks, Entry, Epoch, Log, LogEnd, Map, Message, Roster, last_admitted,
+    prefix,
+};
+use crate::rule::Rule;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Role {
     Follower,
-    Candidate { reform: bool },
+    Candidate,
+    /// A candidate in a recovery election, with the disks that it asks.
+    Recovering(Disks),
     Leader,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Body {
-    Hello,
-    AskVote { log_end: LogEnd, reform: bool },
-    Vote,
-    Append { log: Log, commit: u8 },
-    Acknowledge { length: u8 },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Message {
-    /// Each a rank and an incarnation.
-    pub(crate) from: (u8, u8),
-    pub(crate) to: (u8, u8),
-    pub(crate) trusted: bool,
-    pub(crate) replaced: Option<u8>,
-    pub(crate) term: u8,
-    pub(crate) body: Body,
+/// What an operator's call allows the chosen replica, until it is admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Chosen {
+    /// It had no data, and needs every vote.
+    ToFound,
+    /// It had data, and needs only a majority.
+    ToForce,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Replica {
+    pub(crate) rank: usize,
     // On disk.
+    pub(crate) disk: DiskName,
+    pub(crate) trusted: bool,
+    /// Admissions of earlier terms do not make it trusted.
+    pub(crate) admission_term_min: u8,
+    /// False from when the disk is known to be empty until it is admitted.
+    pub(crate) whole: bool,
+    pub(crate) epoch: Epoch,
+    pub(crate) epoch_in_map: Epoch,
+    pub(crate) roster: Roster,
     pub(crate) term: u8,
     pub(crate) vote: Option<u8>,
     pub(crate) log: Log,
-    /// Its roster: the rank that it knows to be replaced.
-    pub(crate) replaced: Option<u8>,
     // In memory.
-    pub(crate) rank: u8,
-    pub(crate) incarnation: u8,
-    pub(crate) trusted: bool,
     pub(crate) role: Role,
-    /// Only a leader's matters.
+    pub(crate) chosen: Option<Chosen>,
+    /// The peers that voted for its recovery election in this term.
+    pub(crate) recovery_voters: Disks,
+    /// Only a leader has one.
     pub(crate) commit: u8,
-    pub(crate) peers: [Peer; 4],
 }
 
 impl Replica {
+    /// A replica on an empty disk.
+    pub(crate) fn new(rank: usize, disk: DiskName) -> Self {
+        Self {
+            rank,
+            disk,
+            trusted: false,
+            admission_term_min: 0,
+            whole: false,
+            epoch: Epoch::NONE,
+            epoch_in_map: Epoch::FIRST,
+            roster: Roster::default(),
+            term: 0,
+            vote: None,
+            log: Log::new(),
+            role: Role::Follower,
+            chosen: None,
+            recovery_voters: Disks::default(),
+            commit: 0,
+        }
+    }
+
     pub(crate) fn log_end(&self) -> LogEnd {
         (self.log.last().map_or(0, |entry| entry.term), self.log.len() as u8)
     }
 
-    pub(crate) fn message(&self, to: (u8, u8), body: Body) -> Message {
-        Message {
-            from: (self.rank, self.incarnation),
-            to,
-            trusted: self.trusted,
-            replaced: self.replaced,
-            term: self.term,
-            body,
-        }
+    pub(crate) fn message(&self, to: DiskName, body: Body) -> Message {
+        let Self { disk: from, rank, trusted, whole, epoch, roster, term, .. } = *self;
+        Message { to, body, from, rank, trusted, whole, epoch, roster, term }
+    }
+
+    pub(crate) fn is_member(&self) -> bool {
+        self.roster.lists(self.rank, self.disk)
+    }
+
+    pub(crate) fn takes_part(&self, rule: Rule) -> bool {
+        self.is_member() && self.epoch != Epoch::NONE && !self.is_overruled(rule)
+    }
+
+    fn is_overruled(&self, rule: Rule) -> bool {
+        self.epoch < self.epoch_in_map && rule != Rule::OverruledReplicasGoOn
+            || self.epoch < self.roster.epoch && rule != Rule::RosterCrossesEpochs
     }
 
     pub(crate) fn become_follower(&mut self) {
-        (self.role, self.commit, self.peers) = (Role::Follower, 0, Default::default());
+        (self.role, self.commit, self.recovery_voters) = (Role::Follower, 0, Disks::default());
     }
 
-    fn has_admitted(&self, replica: (u8, u8), commit: u8) -> bool {
-        self.log[..commit.into()].iter().any(|entry| entry.deed == Deed::Admit(replica))
+    /// It is a suspect until it is admitted in this term or a later one.
+    fn become_suspect(&mut self, admission_term_min: u8) {
+        self.become_follower();
+        (self.trusted, self.admission_term_min) = (false, admission_term_min);
     }
 
-    pub(crate) fn lists(&self, rank: u8) -> bool {
-        rank != self.replaced.unwrap_or(NEWCOMER)
+    fn applied(&self, committed: &[Entry]) -> &[Entry] {
+        &self.log[..self.log.iter().zip(committed).take_while(|(own, it)| own == it).count()]
     }
 
-    fn is_leaving(&self, rank: u8) -> bool {
-        self.log.iter().any(|entry| entry.deed == Deed::Replace(rank))
-    }
-
-    pub(crate) fn adopt(&mut self, replaced: Option<u8>) {
-        let Some(leaver) = replaced.filter(|_| self.replaced.is_none()) else { return };
-        (self.replaced, self.peers[usize::from(leaver)]) = (replaced, Peer::default());
-        self.trusted &= self.rank != leaver;
-        if self.role != Role::Leader || self.rank == leaver {
-            self.become_follower();
+    /// A suspect becomes trusted on applying an admission of its disk.
+    pub(crate) fn notice_admission(&mut self, committed: &[Entry], rule: Rule) {
+        let admits = |entry: &Entry| {
+            entry.admits(self.rank) == Some(self.disk)
+                && (entry.term >= self.admission_term_min || rule == Rule::EarlierAdmissionsCount)
+        };
+        if self.takes_part(rule) && self.applied(committed).iter().any(admits) {
+            (self.trusted, self.admission_term_min, self.whole, self.chosen) =
+                (true, 0, true, None);
         }
     }
 
-    /// Whether a leader sends to this follower and counts its acknowledgements.
-    pub(crate) fn counts(&self, rank: u8, rule: Rule) -> bool {
-        let peer = self.peers[usize::from(rank)];
-        let is_trusted = peer.trusted
-            || peer.voted_for_reform
-            || self.has_admitted((rank, peer.incarnation), self.commit)
+    /// The fence: whether the log names this disk for its rank, with no successor pending.
+    pub(crate) fn is_admitted(&self, peer: &Message, committed: &[Entry], rule: Rule) -> bool {
+        let applied = self.applied(committed);
+        let mut pending = self.log[applied.len()..].iter().filter_map(|it| it.admits(peer.rank));
+        peer.trusted && rule == Rule::NoFence
+            || last_admitted(applied, peer.rank) == peer.from
+                && (pending.all(|disk| disk == peer.from) || rule == Rule::FenceIgnoresUnapplied)
+    }
+
+    fn is_leaving(&self, rank: usize) -> bool {
+        self.roster.version == 0
+            && self.log.iter().any(|entry| entry.command == Command::Replace(rank as u8))
+    }
+
+    /// Whether a leader sends to the sender of this message and counts its acknowledgements.
+    pub(crate) fn counts(&self, peer: &Message, committed: &[Entry], rule: Rule) -> bool {
+        let is_voter = self.is_admitted(peer, committed, rule)
+            || self.recovery_voters[peer.rank] == Some(peer.from)
             || rule == Rule::SuspectsAcknowledge;
-        is_trusted
-            && self.lists(rank)
-            && (!self.is_leaving(rank) || rule == Rule::LeaverAcknowledges)
+        is_voter && (!self.is_leaving(peer.rank) || rule == Rule::LeaverAcknowledges)
+    }
+
+    /// The admission that the winner of a recovery election must propose before any other.
+    pub(crate) fn first_admission(&self) -> Option<Disks> {
+        let mut disks = self.recovery_voters;
+        disks[self.rank] = Some(self.disk);
+        let is_admission = |it: &Entry| it.term == self.term && it.admits(self.rank).is_some();
+        let has_won = self.recovery_voters != Disks::default();
+        (has_won && !self.log.iter().any(is_admission)).then_some(disks)
+    }
+
+    pub(crate) fn propose(&mut self, command: Command, rule: Rule) {
+        let entry = Entry { term: self.term, command };
+        self.log.push(entry);
+        // On hearing another disk of a rank, the code forgets all that it knew of the last one.
+        for (rank, voter) in self.recovery_voters.iter_mut().enumerate() {
+            let is_succeeded = entry.admits(rank).is_some_and(|disk| Some(disk) != *voter);
+            voter.take_if(|_| is_succeeded && rule != Rule::RecoveryVotersAlwaysCount);
+        }
+        if let (Command::Replace(leaver), Rule::RosterNeedsNoCommit) = (command, rule) {
+            self.adopt(Roster::replacing(leaver));
+        }
+    }
+
+    pub(crate) fn adopt(&mut self, roster: Roster) {
+        if roster.version > self.roster.version {
+            self.roster = roster;
+            self.trusted &= self.is_member();
+            if self.role != Role::Leader || !self.is_member() {
+                self.become_follower();
+            }
+        }
+    }
+
+    pub(crate) fn read_map(&mut self, map: Map, rule: Rule) {
+        self.epoch_in_map = map.epoch;
+        self.adopt(map.roster);
+        if self.is_overruled(rule) && (self.trusted || self.role != Role::Follower) {
+            self.become_suspect(self.term + 1);
+        }
+    }
+
+    /// Takes the operator's call, unless it knows of something later. Returns whether it did.
+    pub(crate) fn begin_epoch(&mut self, map: Map) -> bool {
+        let is_new = map.epoch > self.epoch && map.epoch >= self.epoch_in_map && self.is_member();
+        if is_new {
+            self.adopt(map.roster);
+            self.become_suspect(self.term + 1);
+            (self.epoch, self.whole) = (map.epoch, true);
+            self.chosen = Some(if self.log.is_empty() { Chosen::ToFound } else { Chosen::ToForce });
+        }
+        is_new
+    }
+
+    fn join_epoch_of(&mut self, peer: &Message, rule: Rule) {
+        let is_allowed = if self.log.is_empty() {
+            peer.epoch >= self.epoch_in_map
+        } else {
+            (peer.epoch == self.epoch_in_map || rule == Rule::AnyLaterEpochIsBelieved)
+                && (peer.whole || rule == Rule::EmptyPeersAreBelieved)
+        };
+        if peer.epoch > self.epoch && is_allowed {
+            let Self { rank, disk, epoch_in_map, roster, term, vote, .. } = *self;
+            let epoch = peer.epoch;
+            *self =
+                Self { epoch, epoch_in_map, roster, term, vote, ..Self::new(rank, disk.next()) };
+        }
     }
 
     /// Whether a delayed message could still do more than a `Hello`, now or later.
     pub(crate) fn could_use(&self, message: &Message) -> bool {
-        message.to.1 == self.incarnation
-            && message.replaced >= self.replaced
+        (message.to, message.epoch) == (self.disk, self.epoch)
+            && message.roster >= self.roster
             && message.term >= self.term
             && match message.body {
-                Body::Vote => matches!(self.role, Role::Candidate { .. }),
+                Body::Vote => matches!(self.role, Role::Candidate | Role::Recovering(_)),
                 Body::Acknowledge { length } => self.role == Role::Leader && length > self.commit,
                 _ => true,
             }
     }
 
     /// Returns the reply, if there is one.
-    pub(crate) fn receive(&mut self, message: &Message, rule: Rule) -> Option<Message> {
-        let (from, incarnation) = message.from;
-        self.adopt(message.replaced);
-        if message.replaced != self.replaced || !self.lists(from) || !self.lists(self.rank) {
+    pub(crate) fn receive(
+        &mut self,
+        message: &Message,
+        committed: &[Entry],
+        rule: Rule,
+    ) -> Option<Message> {
+        self.adopt(message.roster);
+        let is_listed = self.roster.lists(message.rank, message.from);
+        if message.roster != self.roster || !is_listed || !self.is_member() {
             return None;
         }
-        if self.role == Role::Leader || message.body == Body::Vote && self.could_use(message) {
-            let peer = &mut self.peers[usize::from(from)];
-            if peer.incarnation != incarnation {
-                *peer = Peer { incarnation, ..Peer::default() };
-            }
-            peer.trusted |= message.trusted;
-        }
-        if message.to.1 != self.incarnation || message.term < self.term {
+        self.join_epoch_of(message, rule);
+        if !self.could_use(message) || !self.takes_part(rule) {
             return None;
         }
         let reply = match message.body {
             Body::Hello => None,
-            Body::AskVote { log_end, reform } => self.consider(message, log_end, reform, rule),
-            Body::Append { ref log, commit } => Some(self.append(message.term, log, commit, rule)),
-            Body::Vote => self.count_vote(message, rule),
-            Body::Acknowledge { length } => self.count_acknowledgement(message, length, rule),
+            Body::AskVote { log_end, recovery } => self.consider(message, log_end, recovery, rule),
+            Body::Vote => self.count_vote(message, committed, rule),
+            Body::Append(ref log) => Some(self.append(message.term, log, rule)),
+            Body::Acknowledge { length } => self.count_copy(message, length, committed, rule),
         };
         reply.map(|body| self.message(message.from, body))
     }
@@ -179,60 +258,84 @@ impl Replica {
         self.become_follower();
     }
 
-    fn consider(
-        &mut self,
-        ask: &Message,
-        log_end: LogEnd,
-        reform: bool,
-        rule: Rule,
-    ) -> Option<Body> {
-        let repeat = self.vote == Some(ask.from.0);
-        let may_vote = match reform {
-            true => ask.term > self.term || repeat && rule == Rule::ReformVotesRepeat,
-            false => self.trusted && (ask.term > self.term || repeat || self.vote.is_none()),
-        };
-        (may_vote && log_end >= self.log_end()).then(|| {
-            self.follow(ask.term);
-            self.vote = Some(ask.from.0);
-            Body::Vote
-        })
+    pub(crate) fn vote_for(&mut self, rank: usize, term: u8) {
+        self.follow(term);
+        self.vote = Some(rank as u8);
     }
 
-    fn count_vote(&mut self, vote: &Message, rule: Rule) -> Option<Body> {
-        let Role::Candidate { reform } = self.role else { return None };
-        let is_spurned = !reform && self.is_leaving(vote.from.0) && rule != Rule::LeaverVotes;
-        if vote.term == self.term && !is_spurned {
-            self.peers[usize::from(vote.from.0)].voted_for_reform = reform;
-            let all = self.peers.iter().filter(|peer| peer.voted_for_reform).count() == 2;
-            if !reform || all || rule == Rule::MajorityReforms {
-                self.role = Role::Leader;
-            }
+    /// Comes before a vote in a recovery election, whose candidate's log ends at `best`.
+    pub(crate) fn demote(&mut self, term: u8, best: LogEnd, rule: Rule) {
+        if !self.trusted || rule != Rule::VotersStayTrusted {
+            self.become_suspect(term);
+        }
+        // If the best log is empty, an empty disk lacks nothing.
+        self.whole |= best.1 == 0;
+    }
+
+    fn consider(&mut self, ask: &Message, end: LogEnd, recovery: bool, rule: Rule) -> Option<Body> {
+        let (is_new, is_repeat) = (ask.term > self.term, self.vote == Some(ask.rank as u8));
+        let may_vote = if recovery {
+            is_new || is_repeat && rule == Rule::RecoveryVotesRepeat
+        } else {
+            self.trusted && (is_new || is_repeat || self.vote.is_none())
+        };
+        if !may_vote || end < self.log_end() {
+            return None;
+        }
+        if recovery {
+            self.demote(ask.term, end, rule);
+            self.chosen.take_if(|_| rule != Rule::ChosenOutlastsVote);
+        }
+        self.vote_for(ask.rank, ask.term);
+        Some(Body::Vote)
+    }
+
+    pub(crate) fn recovery_votes_needed(&self, rule: Rule) -> usize {
+        let has_grown = rule == Rule::FounderNeedsOnlyMajority && !self.log.is_empty();
+        let is_forced = self.chosen.is_some_and(|chosen| chosen == Chosen::ToForce || has_grown);
+        if is_forced || rule == Rule::MajorityRecovers { 2 } else { 3 }
+    }
+
+    fn count_vote(&mut self, vote: &Message, committed: &[Entry], rule: Rule) -> Option<Body> {
+        let has_won = if self.role == Role::Candidate {
+            self.is_admitted(vote, committed, rule)
+                && (!self.is_leaving(vote.rank) || rule == Rule::LeaverVotes)
+        } else {
+            self.recovery_voters[vote.rank] = Some(vote.from);
+            1 + self.recovery_voters.iter().flatten().count() >= self.recovery_votes_needed(rule)
+        };
+        if has_won {
+            self.role = Role::Leader;
         }
         None
     }
 
-    fn append(&mut self, term: u8, log: &Log, commit: u8, rule: Rule) -> Body {
+    fn append(&mut self, term: u8, log: &Log, rule: Rule) -> Body {
         self.follow(term);
         if !self.log.starts_with(log) {
             self.log = log.clone();
         }
-        self.trusted |= self.has_admitted((self.rank, self.incarnation), commit)
-            || rule == Rule::TrustOnceCaughtUp;
+        self.trusted |= rule == Rule::TrustOnceCaughtUp;
         Body::Acknowledge { length: log.len() as u8 }
     }
 
-    fn count_acknowledgement(&mut self, message: &Message, length: u8, rule: Rule) -> Option<Body> {
-        let counted = self.role == Role::Leader
-            && message.term == self.term
-            && self.counts(message.from.0, rule);
-        // With its own copy, one acknowledgement makes a majority.
-        if counted && length > self.commit && self.log[usize::from(length) - 1].term == self.term {
+    /// With the leader's own copy, one acknowledgement makes a majority.
+    fn count_copy(
+        &mut self,
+        message: &Message,
+        length: u8,
+        committed: &[Entry],
+        rule: Rule,
+    ) -> Option<Body> {
+        let log = prefix(&self.log, length);
+        if self.counts(message, committed, rule) && log.last()?.term == self.term {
             self.commit = length;
-            self.trusted |= self.has_admitted((self.rank, self.incarnation), length);
-            let replaces = |&rank: &u8| {
-                self.log[..length.into()].iter().any(|entry| entry.deed == Deed::Replace(rank))
-            };
-            self.adopt((0..NEWCOMER).find(replaces));
+            self.notice_admission(&log, rule);
+            for entry in log {
+                if let Command::Replace(leaver) = entry.command {
+                    self.adopt(Roster::replacing(leaver));
+                }
+            }
         }
         None
     }

@@ -1,307 +1,302 @@
-//! Three replicas and a newcomer, a network, and everything that can happen to them.
+//! What can happen to a shard within some bounds, and what must hold whatever does.
 
-use arrayvec::ArrayVec;
 use stateright::{Model, Property};
 
-use crate::replica::{Body, Deed, Entry, Log, Message, NEWCOMER, Peer, Replica, Role};
-use crate::{Bounds, Rule};
+use crate::log::{Body, Command, DiskName, Disks, Entry, Epoch, Map, Message, Roster};
+use crate::log::{NEWCOMER, TWIN, last_admitted, prefix};
+use crate::replica::{Replica, Role};
+use crate::rule::Rule;
+use crate::state::{Action, Fate, Found, Record, State};
 
-pub(crate) const SAFETY: &str = "one leader a term, and no committed entry lost";
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct State {
-    replicas: [Replica; 4],
-    /// Messages that may arrive at any later time, any number of times. Others arrive at once.
-    delayed: ArrayVec<Message, 2>,
-    bad_disk: Option<u8>,
-    // What follows is only for the properties.
-    committed: Log,
-    /// A bit for each term that has had a leader.
-    terms_led: u8,
-    broken: bool,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Action {
-    /// With `entries` of its log, and no later term or vote than those imply; or else with all its
-    /// disk. A bad disk also has the first roster.
-    Restart {
-        rank: u8,
-        entries: Option<u8>,
-    },
-    Campaign {
-        rank: u8,
-        term: u8,
-        reform: bool,
-    },
-    Propose {
-        rank: u8,
-        deed: Deed,
-    },
-    Send(Message, Fate),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Fate {
-    Delayed,
-    ReplyDelayed,
-    ReplyLost,
-    Answered,
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bounds {
+    pub(crate) terms: u8,
+    pub(crate) entries: usize,
+    /// Restarts without a proof. Proven ones are unlimited.
+    pub(crate) restarts: u8,
+    /// Ordinary elections that are begun.
+    pub(crate) elections: u8,
+    /// Recovery elections that are begun.
+    pub(crate) recoveries: u8,
+    pub(crate) delayed: usize,
+    /// The rank that may get a twin.
+    pub(crate) twin: Option<usize>,
+    /// The rank that the map wants moved.
+    pub(crate) leaver: Option<u8>,
+    /// The machines to which the operator may hand an epoch, one after the other.
+    pub(crate) chosen: &'static [usize],
+    /// The shard starts with three empty disks. Otherwise rank 0 has just won the first term.
+    pub(crate) starts_empty: bool,
 }
 
 pub(crate) struct Shard {
     pub(crate) rule: Rule,
     pub(crate) bounds: Bounds,
-    /// The rank that may be replaced.
-    pub(crate) leaver: Option<u8>,
-}
-
-impl State {
-    /// Such a replica's disk is no longer one of the shard's three.
-    fn is_replaced(&self, rank: u8) -> bool {
-        self.committed.iter().any(|entry| entry.deed == Deed::Replace(rank))
-    }
 }
 
 impl Shard {
-    fn faults(&self, state: &State, replica: &Replica, actions: &mut Vec<Action>) {
-        let rank = replica.rank;
-        if state.replicas.iter().map(|replica| replica.incarnation).sum::<u8>()
-            < self.bounds.restarts
-        {
-            actions.push(Action::Restart { rank, entries: None });
-            if state.bad_disk.is_none_or(|bad| bad == rank)
-                || state.is_replaced(rank)
-                || self.rule == Rule::TwoBadDisks
-            {
-                let lengths = 0..=replica.log.len() as u8;
-                actions.extend(
-                    lengths.map(|entries| Action::Restart { rank, entries: Some(entries) }),
-                );
+    fn faults(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
+        // Any other replica would lose nothing by it that it could not just leave unused.
+        let may_stand_again =
+            replica.role == Role::Leader && state.elections < self.bounds.elections;
+        if may_stand_again || replica.chosen.is_some() {
+            add(Action::ProvenRestart);
+        }
+        // The disk of a chosen replica has never held the new epoch without the whole of its log.
+        let is_only_copy =
+            replica.whole && !state.latest().has_own_commit && state.epochs.len() > 1;
+        let lengths = (0..=replica.log.len() as u8).filter(|_| !is_only_copy);
+        let other_epochs = [Found::FirstEpoch, Found::Nothing];
+        let other_epochs = other_epochs.into_iter().filter(|&found| {
+            !self.bounds.chosen.is_empty() && (found == Found::Nothing || !self.bounds.starts_empty)
+        });
+        for found in lengths.map(Found::Entries).chain(other_epochs).chain([Found::Everything]) {
+            if state.restarts < self.bounds.restarts {
+                add(Action::UnprovenRestart(found));
+            }
+            if self.bounds.twin == Some(replica.disk.machine()) && state.machines[TWIN].is_none() {
+                add(Action::StartTwin(found));
             }
         }
     }
 
-    fn initiatives(&self, replica: &Replica, actions: &mut Vec<Action>) {
-        let rank = replica.rank;
-        if !replica.lists(rank) {
+    /// The code holds a recovery election only when it must. The model may at any time, which asks
+    /// more of the rule.
+    fn elections(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
+        let is_allowed =
+            state.elections < self.bounds.elections && replica.term < self.bounds.terms;
+        if is_allowed && replica.trusted && replica.role != Role::Leader {
+            add(Action::Campaign);
+        }
+        let mut stand = |peers: &[&Replica]| {
+            let empty = peers.iter().chain([&replica]).filter(|it| !it.whole).count();
+            let is_excused =
+                replica.chosen.is_some() || self.rule == Rule::RecoveryIgnoresEmptyDisks;
+            let mut disks = Disks::default();
+            for peer in peers.iter().filter(|_| self.rule != Rule::RecoveryAsksLatecomers) {
+                disks[peer.rank] = Some(peer.disk);
+            }
+            let is_best = peers.iter().all(|peer| peer.log_end() <= replica.log_end());
+            if is_best && (empty < 2 || is_excused) {
+                // Its news of the others' terms may be late.
+                let highest = peers.iter().map(|peer| peer.term).fold(replica.term, u8::max);
+                let terms = replica.term + 1..=self.bounds.terms.min(highest + 1);
+                terms.for_each(|term| add(Action::Recover { term, peers: disks }));
+            }
+        };
+        for one in peers_of(state, replica).filter(|_| state.recoveries < self.bounds.recoveries) {
+            if replica.recovery_votes_needed(self.rule) == 2 {
+                stand(&[one]);
+            }
+            peers_of(state, replica)
+                .filter(|it| it.rank > one.rank)
+                .for_each(|it| stand(&[one, it]));
+        }
+    }
+
+    fn proposals(&self, state: &State, leader: &Replica, add: &mut impl FnMut(Action)) {
+        let twin = self.bounds.twin.filter(|_| state.machines[TWIN].is_some());
+        twin.into_iter().map(Action::Forget).for_each(&mut *add);
+        // A second write in a row would show nothing new.
+        if leader.log.last() != Some(&Entry { term: leader.term, command: Command::Write }) {
+            add(Action::Propose(Command::Write));
+        }
+        if let Some(disks) =
+            leader.first_admission().filter(|_| self.rule != Rule::SeparateAdmissions)
+        {
+            return add(Action::Propose(Command::Admit(disks)));
+        }
+        for replica in peers_of(state, leader).chain([leader]) {
+            let is_asking =
+                |it: &Entry| it.term == leader.term && it.admits(replica.rank).is_some();
+            let is_named = last_admitted(&leader.log, replica.rank) == replica.disk;
+            if !is_named || !replica.trusted && !leader.log.iter().any(is_asking) {
+                let mut disks = Disks::default();
+                disks[replica.rank] = Some(replica.disk);
+                add(Action::Propose(Command::Admit(disks)));
+            }
+        }
+        // The code also waits until the move would go smoothly.
+        let is_wanted = leader.epoch == Epoch::FIRST;
+        if let Some(leaver) = self.bounds.leaver.filter(|&it| usize::from(it) != leader.rank) {
+            let entry = Entry { term: leader.term, command: Command::Replace(leaver) };
+            if is_wanted
+                && leader.trusted
+                && leader.roster.version == 0
+                && !leader.log.contains(&entry)
+            {
+                add(Action::Propose(entry.command));
+            }
+        }
+    }
+
+    fn operator(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
+        let current = state.epochs.last().expect("the map always has an epoch").map;
+        for (serial, record) in state.epochs.iter().enumerate() {
+            if record.call.is_some_and(|(to, _)| usize::from(to) == replica.disk.machine()) {
+                add(Action::Call(serial));
+            }
+            let is_abandoned =
+                state.epochs[serial..].iter().any(|it| it.map.epoch < record.map.epoch);
+            // Any other copy would tell it nothing that makes a difference.
+            let is_news = record.map.epoch > replica.epoch || record.map.roster > replica.roster;
+            let is_overruled = replica.epoch < replica.epoch_in_map;
+            if (is_news || is_overruled)
+                && (!is_abandoned || self.rule == Rule::AbandonedMapReturns)
+            {
+                add(Action::ReadMap(record.map));
+            }
+        }
+        if self.bounds.chosen.get(state.epochs.len() - 1) != Some(&replica.disk.machine()) {
             return;
         }
-        // The code reforms only when it must. The model may at any time, which asks more of the
-        // rule.
-        for term in replica.term + 1..=self.bounds.terms {
-            actions.push(Action::Campaign { rank, term, reform: true });
-            if replica.trusted && term == replica.term + 1 {
-                actions.push(Action::Campaign { rank, term, reform: false });
-            }
-        }
-        if replica.role == Role::Leader && replica.log.len() < self.bounds.entries {
-            let own = Peer {
-                incarnation: replica.incarnation,
-                trusted: replica.trusted,
-                ..Peer::default()
-            };
-            let peers = (0..)
-                .zip(replica.peers)
-                .map(|(other, peer)| (other, if other == rank { own } else { peer }));
-            let suspects = peers.filter(|&(other, peer)| {
-                replica.lists(other) && !peer.trusted && (peer.incarnation > 0 || other == NEWCOMER)
-            });
-            let admissions = suspects.map(|(other, peer)| Deed::Admit((other, peer.incarnation)));
-            // The code also waits until the move would go smoothly.
-            let may_go = |&leaver: &u8| leaver != rank && replica.replaced.is_none();
-            let replacement = self.leaver.filter(may_go).map(Deed::Replace);
-            // A second entry just like one before it would show nothing new.
-            let is_new = |&deed: &_| !replica.log.contains(&Entry { term: replica.term, deed });
-            let deeds = admissions.chain([Deed::Write]).chain(replacement).filter(is_new);
-            actions.extend(deeds.map(|deed| Action::Propose { rank, deed }));
+        let is_bumped = self.bounds.leaver.is_some() && self.rule != Rule::NoRosterBump;
+        // The map may have been set back to its first epoch, with no replica in reach that knows
+        // better than the chosen one.
+        for known in [current.epoch, Epoch::FIRST] {
+            let number = known.max(replica.epoch).number + 1;
+            let epoch = Epoch { number, nonce: current.epoch.nonce - 1 };
+            let bumped = Roster { version: 2, epoch, ..replica.roster };
+            let roster = if is_bumped { bumped } else { replica.roster };
+            add(Action::SwapMap(Map { epoch, roster }));
         }
     }
 
-    fn message(&self, from: &Replica, to: &Replica) -> Option<Message> {
-        let known = (to.rank, from.peers[usize::from(to.rank)].incarnation);
+    /// What `from` may have to say to `to`.
+    fn messages(
+        &self,
+        state: &State,
+        from: &Replica,
+        to: &Replica,
+        send: &mut impl FnMut(Message),
+    ) {
+        if from.roster > to.roster || from.epoch > to.epoch {
+            send(from.message(to.disk, Body::Hello));
+        }
+        let is_heeded = from.epoch == to.epoch && from.term >= to.term;
+        if !from.takes_part(self.rule) || !is_heeded || !from.roster.lists(to.rank, to.disk) {
+            return;
+        }
+        let ask =
+            |recovery| from.message(to.disk, Body::AskVote { log_end: from.log_end(), recovery });
+        let append = |length| from.message(to.disk, Body::Append(prefix(&from.log, length)));
         match from.role {
-            Role::Leader
-                if from.counts(to.rank, self.rule) || self.rule == Rule::TrustOnceCaughtUp =>
-            {
-                let append = Body::Append { log: from.log.clone(), commit: from.commit };
-                // Catching up to the commit index is all that this weaker rule asks of a suspect.
-                let committed = from.log[..from.commit.into()].iter().copied().collect();
-                let catch_up = Body::Append { log: committed, commit: from.commit };
-                Some(from.message(
-                    known,
-                    if from.counts(to.rank, self.rule) { append } else { catch_up },
-                ))
+            Role::Follower => {}
+            Role::Candidate => send(ask(false)),
+            Role::Recovering(asked) => {
+                if asked[to.rank] == Some(to.disk) || self.rule == Rule::RecoveryAsksLatecomers {
+                    send(ask(true));
+                }
             }
-            Role::Candidate { reform } => {
-                let ask = Body::AskVote { log_end: from.log_end(), reform };
-                let roll_is_fixed = reform && self.rule != Rule::ReformAsksLatecomers;
-                Some(
-                    from.message(
-                        if roll_is_fixed { known } else { (to.rank, to.incarnation) },
-                        ask,
-                    ),
-                )
+            Role::Leader => {
+                let peer = to.message(from.disk, Body::Hello);
+                if from.counts(&peer, state.committed(from.epoch), self.rule)
+                    || self.rule == Rule::LeaderSendsToAnyone
+                {
+                    let is_news = |&length: &u8| {
+                        length > from.commit
+                            || to.term < from.term
+                            || to.role != Role::Follower
+                            || !to.log.starts_with(&from.log[..length.into()])
+                    };
+                    // A batch or a snapshot may stop short of the end of the log.
+                    (0..=from.log.len() as u8).filter(is_news).map(append).for_each(send);
+                } else if self.rule == Rule::TrustOnceCaughtUp {
+                    send(append(from.commit));
+                }
             }
-            _ => None,
         }
     }
+}
 
-    /// Delivers a message, and checks what its receiver does against what has been committed.
-    fn deliver(&self, state: &mut State, message: &Message) -> Option<Message> {
-        let replica = &mut state.replicas[usize::from(message.to.0)];
-        let led = replica.role == Role::Leader;
-        let reply = replica.receive(message, self.rule);
-        if replica.role == Role::Leader && !led {
-            state.broken |= state.terms_led >> replica.term & 1 == 1;
-            state.terms_led |= 1 << replica.term;
-        }
-        let committed = &replica.log[..replica.commit.into()];
-        if committed.starts_with(&state.committed) {
-            state.committed = committed.iter().copied().collect();
-        }
-        state.broken |= !state.committed.starts_with(committed);
-        state.bad_disk.take_if(|bad| *bad == replica.rank && replica.trusted);
-        state.bad_disk = state.bad_disk.filter(|&bad| !state.is_replaced(bad));
-        reply
-    }
-
-    fn restart(&self, state: &mut State, rank: u8, entries: Option<u8>) {
-        let is_replaced = state.is_replaced(rank);
-        let replica = &mut state.replicas[usize::from(rank)];
-        replica.become_follower();
-        replica.incarnation += 1;
-        replica.trusted = self.rule == Rule::TrustAtOnce;
-        if let Some(entries) = entries {
-            replica.log.truncate(entries.into());
-            (replica.term, replica.vote) = (replica.log_end().0, None);
-            state.bad_disk = if is_replaced { state.bad_disk } else { Some(rank) };
-        }
-        if entries.is_some() || self.rule == Rule::RosterIsNotSaved {
-            replica.replaced = None;
-        }
-    }
+/// The replicas that this one could take for the other members of its shard.
+fn peers_of<'a>(state: &'a State, replica: &'a Replica) -> impl Iterator<Item = &'a Replica> {
+    state.replicas().filter(|peer| {
+        (peer.epoch, peer.roster) == (replica.epoch, replica.roster)
+            && peer.rank != replica.rank
+            && peer.is_member()
+    })
 }
 
 impl Model for Shard {
     type State = State;
-    type Action = Action;
+    /// A machine, and what happens there.
+    type Action = (usize, Action);
 
-    /// A healthy shard, in which replica 0 has just won the first term.
     fn init_states(&self) -> Vec<State> {
-        let mut replicas = [0, 1, 2, NEWCOMER].map(|rank| Replica {
-            term: 1,
-            vote: None,
-            log: Log::new(),
-            replaced: None,
-            rank,
-            incarnation: 0,
-            trusted: rank != NEWCOMER,
-            role: Role::Follower,
-            commit: 0,
-            peers: Default::default(),
-        });
-        replicas[0].role = Role::Leader;
-        replicas[0].peers[1..3].fill(Peer { trusted: true, ..Peer::default() });
-        let (delayed, committed) = Default::default();
+        let Bounds { leaver, starts_empty, .. } = self.bounds;
+        let replica = |rank, machine| {
+            let empty = Replica::new(rank, DiskName::first_of(machine));
+            let has_epoch = !starts_empty || self.rule == Rule::EmptyDisksFound;
+            let epoch = if has_epoch { Epoch::FIRST } else { Epoch::NONE };
+            let trusted = !starts_empty && machine != NEWCOMER;
+            let role = if trusted && rank == 0 { Role::Leader } else { Role::Follower };
+            let whole = has_epoch && machine != NEWCOMER;
+            Replica { epoch, whole, trusted, role, term: trusted.into(), ..empty }
+        };
+        let [first, second, third] = [0, 1, 2].map(|rank| Some(replica(rank, rank)));
+        let newcomer = leaver.map(|rank| replica(rank.into(), NEWCOMER));
+        let mut record = Record::new(Map { epoch: Epoch::FIRST, roster: Roster::default() }, None);
+        (record.is_founded, record.terms_led) = (!starts_empty, u8::from(!starts_empty) << 1);
         vec![State {
-            replicas,
-            delayed,
+            machines: [first, second, third, None, newcomer],
+            delayed: Default::default(),
+            epochs: [record].into_iter().collect(),
             bad_disk: None,
-            committed,
-            terms_led: 1 << 1,
-            broken: false,
+            restarts: 0,
+            elections: 0,
+            recoveries: 0,
+            is_broken: false,
         }]
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let mut messages = state.delayed.to_vec();
-        // Until it hears of its roster, the newcomer has nothing to lose and nothing to say.
-        let is_awake = |it: &&Replica| it.rank != NEWCOMER || it.lists(NEWCOMER);
-        for from in state.replicas.iter().filter(is_awake) {
-            self.faults(state, from, actions);
-            self.initiatives(from, actions);
-            for to in state.replicas.iter().filter(|to| to.rank != from.rank) {
-                messages.extend(self.message(from, to).filter(|_| from.lists(to.rank)));
-                let hello = from.message((to.rank, to.incarnation), Body::Hello);
-                let is_news = to.role == Role::Leader || from.replaced > to.replaced;
-                actions.extend(is_news.then_some(Action::Send(hello, Fate::ReplyLost)));
-            }
-        }
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         let fates = [Fate::Answered, Fate::ReplyLost, Fate::Delayed, Fate::ReplyDelayed];
         let fates = &fates[..if state.delayed.len() < self.bounds.delayed { 4 } else { 2 }];
-        for message in messages {
-            actions.extend(fates.iter().map(|&fate| Action::Send(message.clone(), fate)));
+        for replica in state.replicas() {
+            let machine = replica.disk.machine();
+            let add = &mut |action| actions.push((machine, action));
+            let mut receive = |message: Message| {
+                fates.iter().for_each(|&fate| add(Action::Receive(message.clone(), fate)));
+            };
+            state.delayed.iter().filter(|it| it.to == replica.disk).cloned().for_each(&mut receive);
+            for from in state.replicas().filter(|from| from.rank != replica.rank) {
+                self.messages(state, from, replica, &mut receive);
+            }
+            // Until it hears of its move, the newcomer has nothing to lose and nothing to do.
+            if machine == NEWCOMER && !replica.is_member() {
+                continue;
+            }
+            self.faults(state, replica, add);
+            self.operator(state, replica, add);
+            if !replica.takes_part(self.rule) {
+                continue;
+            }
+            self.elections(state, replica, add);
+            if !replica.trusted {
+                add(Action::Apply);
+            }
+            if replica.role == Role::Leader && replica.log.len() < self.bounds.entries {
+                self.proposals(state, replica, add);
+            }
+            // An operator's commands add so many states that those searches do without learners.
+            let is_learner = |it: &Replica| !it.is_member() && it.log.is_empty();
+            if replica.role == Role::Leader
+                && self.bounds.chosen.is_empty()
+                && state.machines[NEWCOMER].as_ref().is_some_and(is_learner)
+            {
+                (1..=replica.log.len() as u8).map(Action::FillNewcomer).for_each(add);
+            }
         }
     }
 
-    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+    fn next_state(&self, before: &State, (machine, action): Self::Action) -> Option<State> {
         let mut state = before.clone();
-        match action {
-            Action::Restart { rank, entries } => self.restart(&mut state, rank, entries),
-            Action::Campaign { rank, term, reform } => {
-                let replica = &mut state.replicas[usize::from(rank)];
-                replica.become_follower();
-                for other in before.replicas.iter().filter(|other| reform && other.rank != rank) {
-                    replica.peers[usize::from(other.rank)].incarnation = other.incarnation;
-                }
-                (replica.term, replica.vote, replica.role) =
-                    (term, Some(rank), Role::Candidate { reform });
-            }
-            Action::Propose { rank, deed } => {
-                let leader = &mut state.replicas[usize::from(rank)];
-                leader.log.push(Entry { term: leader.term, deed });
-                if let (Deed::Replace(leaver), Rule::RosterNeedsNoCommit) = (deed, self.rule) {
-                    leader.adopt(Some(leaver));
-                }
-            }
-            Action::Send(message, Fate::Delayed) => state.delayed.push(message),
-            Action::Send(message, fate) => match (self.deliver(&mut state, &message), fate) {
-                (Some(reply), Fate::Answered) => drop(self.deliver(&mut state, &reply)),
-                (Some(reply), Fate::ReplyDelayed) => state.delayed.push(reply),
-                _ => {}
-            },
-        }
-        // One that can no longer have any effect is as good as lost, and another may take its
-        // place.
-        let replicas = &state.replicas;
-        state.delayed.retain(|message| replicas[usize::from(message.to.0)].could_use(message));
+        state.act(machine, action, self.rule)?;
         (state != *before).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        fn is_back(replica: &Replica) -> bool {
-            replica.incarnation > 0 && replica.trusted
-        }
-        let safety = Property::always(SAFETY, |_, state: &State| {
-            // The latest leader holds everything that any leader has committed.
-            let latest = |replica: &&Replica| {
-                replica.role == Role::Leader && state.terms_led >> replica.term == 1
-            };
-            !state.broken
-                && state
-                    .replicas
-                    .iter()
-                    .filter(latest)
-                    .all(|leader| leader.log.starts_with(&state.committed))
-        });
-        let admission = Property::sometimes("a replica is admitted", |_, state: &State| {
-            state.terms_led == 1 << 1 && state.replicas.iter().any(is_back)
-        });
-        let reform = Property::sometimes("a reform brings two back", |_, state: &State| {
-            state.replicas.iter().filter(|replica| is_back(replica)).count() == 2
-                && state.terms_led > 1 << 1
-                && state.committed.iter().all(|entry| entry.term > 1)
-        });
-        let moved = Property::sometimes("the newcomer leads", |_, state: &State| {
-            let newcomer = &state.replicas[usize::from(NEWCOMER)];
-            newcomer.trusted && newcomer.role == Role::Leader
-        });
-        // A weaker rule's search may stop at its first counterexample.
-        match (self.rule, self.leaver) {
-            (Rule::Shipped, None) => vec![safety, admission, reform],
-            (Rule::Shipped, Some(_)) => vec![safety, moved],
-            _ => vec![safety],
-        }
+        crate::properties::of(self)
     }
 }

@@ -1,0 +1,76 @@
+//! The rule that ships, and the rules that differ from it in one clause.
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Rule {
+    Shipped,
+
+    // Admission.
+    /// Plain Raft: a restarted replica believes its disk without a proof.
+    TrustAtOnce,
+    /// A suspect is trusted once it has reached the leader's commit index.
+    TrustOnceCaughtUp,
+    /// A suspect helps to commit its own admission.
+    SuspectsAcknowledge,
+    /// A peer counts if it says that it is trusted, whichever disk the log names.
+    NoFence,
+    /// A disk counts until its successor's admission is applied.
+    FenceIgnoresUnapplied,
+    /// A leader counts only voters, but sends its log to anyone.
+    LeaderSendsToAnyone,
+
+    // Recovery elections.
+    /// Two replicas may hold one without the third.
+    MajorityRecovers,
+    /// A replica that has voted does so again when asked again, as in an ordinary election.
+    RecoveryVotesRepeat,
+    /// The candidate also asks replicas that restarted after it began.
+    RecoveryAsksLatecomers,
+    /// A replica stays trusted when it votes.
+    VotersStayTrusted,
+    /// A voter is trusted again by an admission from before its vote.
+    EarlierAdmissionsCount,
+    /// The winner admits its voters one by one.
+    SeparateAdmissions,
+    /// A voter counts for the whole term, even once the winner has proposed its successor.
+    RecoveryVotersAlwaysCount,
+    /// One starts although two disks are known to be empty.
+    RecoveryIgnoresEmptyDisks,
+
+    // Moves.
+    /// A move is committed by any two, as a write is.
+    LeaverAcknowledges,
+    /// The leaver helps to elect a replica whose log would replace it.
+    LeaverVotes,
+    /// A new roster holds from the moment that it is proposed, as it would if the map decided.
+    RosterNeedsNoCommit,
+    /// A restart goes back to the first roster, as it would if only the map held it.
+    RosterIsNotSaved,
+
+    // Epochs.
+    /// A replica joins any later epoch on a peer's word.
+    AnyLaterEpochIsBelieved,
+    /// A replica gives up its data on the word of a peer that is itself still empty.
+    EmptyPeersAreBelieved,
+    /// Empty disks take the epoch in their map, and count as whole.
+    EmptyDisksFound,
+    /// A replica goes on in its epoch although its map names a later one.
+    OverruledReplicasGoOn,
+    /// A founder needs only a majority once it has appended an entry.
+    FounderNeedsOnlyMajority,
+    /// A chosen replica stays so after it has voted for another.
+    ChosenOutlastsVote,
+    /// The operator's call can take effect a second time.
+    CallRepeats,
+    /// The operator's call is obeyed although the replica has changed epochs since it was chosen.
+    LateCallIsObeyed,
+    /// A replica goes on in its epoch under a roster that was made for a later one.
+    RosterCrossesEpochs,
+    /// A new epoch leaves a pending move, and the roster's version, as they were.
+    NoRosterBump,
+
+    // The shipped rule, beyond what it promises.
+    /// Two ranks have bad disks at once.
+    TwoBadDisks,
+    /// A map is set back, and a replica later reads a copy from before that.
+    AbandonedMapReturns,
+}
