@@ -13,7 +13,7 @@ mod state;
 
 use properties::{SAFETY, broken_promise};
 use rule::Rule;
-use shard::{Bounds, Shard};
+use shard::{Bounds, Shard, Start};
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
 /// All the bounds cannot be large at once, so each search widens a few of these.
@@ -27,12 +27,12 @@ const BASE: Bounds = Bounds {
     twin: None,
     leaver: None,
     chosen: &[],
-    starts_empty: false,
+    start: Start::Elected,
 };
 const TWIN: Bounds = Bounds { twin: Some(2), ..BASE };
 const MOVE: Bounds = Bounds { leaver: Some(1), restarts: 1, ..BASE };
 const FORCE: Bounds = Bounds { chosen: &[0], elections: 0, ..BASE };
-const FOUND: Bounds = Bounds { starts_empty: true, entries: 1, ..FORCE };
+const FOUND: Bounds = Bounds { start: Start::EmptyDisks, entries: 1, ..FORCE };
 
 // The shipped rule is checked within the very bounds in which a weaker one fails.
 const TWO_RESTARTS: Bounds = Bounds { restarts: 2, elections: 2, recoveries: 2, ..BASE };
@@ -40,7 +40,8 @@ const TWIN_AND_RESTART: Bounds = Bounds { restarts: 1, ..TWIN };
 const TWIN_IN_THREE_TERMS: Bounds = Bounds { terms: 3, ..TWIN };
 const MOVE_AND_TWO_RESTARTS: Bounds = Bounds { restarts: 2, ..MOVE };
 const FORCE_AND_RESTART: Bounds = Bounds { entries: 1, restarts: 1, recoveries: 2, ..FORCE };
-const FORCE_TWICE: Bounds = Bounds { entries: 1, chosen: &[2, 0], ..FORCE };
+/// Machine 2 stays away in its own epoch while the others begin another, and then returns.
+const FORCE_TWICE: Bounds = Bounds { chosen: &[2, 0], start: Start::Written, ..FORCE };
 const FORCE_THE_LEAVER: Bounds = Bounds { chosen: &[1], leaver: Some(1), ..FORCE };
 const FOUND_AND_RESTART: Bounds = Bounds { restarts: 1, recoveries: 2, ..FOUND };
 const FOUND_WITH_TWIN: Bounds = Bounds { terms: 3, recoveries: 3, twin: Some(0), ..FOUND };
@@ -167,7 +168,7 @@ fn an_operators_commands_are_safe_within_wider_bounds() {
 #[test]
 #[ignore = "takes minutes on eight cores"]
 fn a_late_call_from_an_abandoned_map_is_refused() {
-    let bounds = Bounds { restarts: 1, ..FORCE_TWICE };
+    let bounds = Bounds { entries: 1, restarts: 1, chosen: &[2, 0], ..FORCE };
     assert_safe(Rule::Shipped, &[bounds]);
     assert_unsafe(&[Rule::LateCallIsObeyed], bounds);
 }

@@ -5,7 +5,7 @@ use stateright::Property;
 use crate::log::{Command, DiskName, Entry, Epoch, NEWCOMER, TWIN};
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
-use crate::shard::Shard;
+use crate::shard::{Shard, Start};
 use crate::state::State;
 
 pub(crate) const SAFETY: &str = "no promise is broken";
@@ -57,7 +57,7 @@ pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
         }
     };
     let bounds = shard.bounds;
-    let is_running = !bounds.starts_empty;
+    let is_running = bounds.start != Start::EmptyDisks;
     possible(is_running && bounds.restarts > 0, "a suspect is admitted", |_, state: &State| {
         state.epochs[0].terms_led == 1 << 1 && state.replicas().any(is_back)
     });

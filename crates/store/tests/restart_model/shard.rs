@@ -2,7 +2,7 @@
 
 use stateright::{Model, Property};
 
-use crate::log::{Body, Command, DiskName, Disks, Entry, Epoch, Map, Message, Roster};
+use crate::log::{Body, Command, DiskName, Disks, Entry, Epoch, Log, Map, Message, Roster};
 use crate::log::{NEWCOMER, TWIN, last_admitted, prefix};
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
@@ -25,8 +25,16 @@ pub(crate) struct Bounds {
     pub(crate) leaver: Option<u8>,
     /// The machines to which the operator may hand an epoch, one after the other.
     pub(crate) chosen: &'static [usize],
-    /// The shard starts with three empty disks. Otherwise rank 0 has just won the first term.
-    pub(crate) starts_empty: bool,
+    pub(crate) start: Start,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Start {
+    EmptyDisks,
+    /// Rank 0 has just won the first term.
+    Elected,
+    /// It has also committed a write, which all three hold.
+    Written,
 }
 
 pub(crate) struct Shard {
@@ -36,21 +44,23 @@ pub(crate) struct Shard {
 
 impl Shard {
     fn faults(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
-        // Any other replica would lose nothing by it that it could not just leave unused.
+        // A proven restart opens nothing new to any other replica, so the search leaves it out.
         let may_stand_again =
             replica.role == Role::Leader && state.elections < self.bounds.elections;
         if may_stand_again || replica.chosen.is_some() {
             add(Action::ProvenRestart);
         }
-        // The disk of a chosen replica has never held the new epoch without the whole of its log.
+        // No copy of a chosen replica's disk has the new epoch and only a part of its log.
         let is_only_copy =
             replica.whole && !state.latest().has_own_commit && state.epochs.len() > 1;
         let lengths = (0..=replica.log.len() as u8).filter(|_| !is_only_copy);
-        let other_epochs = [Found::FirstEpoch, Found::Nothing];
-        let other_epochs = other_epochs.into_iter().filter(|&found| {
-            !self.bounds.chosen.is_empty() && (found == Found::Nothing || !self.bounds.starts_empty)
-        });
-        for found in lengths.map(Found::Entries).chain(other_epochs).chain([Found::Everything]) {
+        let other_epochs: &[Found] = match self.bounds.start {
+            _ if self.bounds.chosen.is_empty() => &[],
+            Start::EmptyDisks => &[Found::Nothing],
+            Start::Elected | Start::Written => &[Found::FirstEpoch, Found::Nothing],
+        };
+        let old = lengths.map(Found::Entries).chain(other_epochs.iter().copied());
+        for found in old.chain([Found::Everything]) {
             if state.restarts < self.bounds.restarts {
                 add(Action::UnprovenRestart(found));
             }
@@ -107,27 +117,21 @@ impl Shard {
             return add(Action::Propose(Command::Admit(disks)));
         }
         for replica in peers_of(state, leader).chain([leader]) {
-            let is_asking =
+            let is_proposed =
                 |it: &Entry| it.term == leader.term && it.admits(replica.rank).is_some();
             let is_named = last_admitted(&leader.log, replica.rank) == replica.disk;
-            if !is_named || !replica.trusted && !leader.log.iter().any(is_asking) {
+            if !is_named || !replica.trusted && !leader.log.iter().any(is_proposed) {
                 let mut disks = Disks::default();
                 disks[replica.rank] = Some(replica.disk);
                 add(Action::Propose(Command::Admit(disks)));
             }
         }
         // The code also waits until the move would go smoothly.
-        let is_wanted = leader.epoch == Epoch::FIRST;
-        if let Some(leaver) = self.bounds.leaver.filter(|&it| usize::from(it) != leader.rank) {
-            let entry = Entry { term: leader.term, command: Command::Replace(leaver) };
-            if is_wanted
-                && leader.trusted
-                && leader.roster.version == 0
-                && !leader.log.contains(&entry)
-            {
-                add(Action::Propose(entry.command));
-            }
-        }
+        let is_pending = leader.epoch == Epoch::FIRST && leader.roster.version == 0;
+        let may_go = |&rank: &u8| is_pending && leader.trusted && usize::from(rank) != leader.rank;
+        let replacement = self.bounds.leaver.filter(may_go).map(Command::Replace);
+        let is_new = |&command: &_| !leader.log.contains(&Entry { term: leader.term, command });
+        replacement.filter(is_new).into_iter().map(Action::Propose).for_each(add);
     }
 
     fn operator(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
@@ -138,7 +142,7 @@ impl Shard {
             }
             let is_abandoned =
                 state.epochs[serial..].iter().any(|it| it.map.epoch < record.map.epoch);
-            // Any other copy would tell it nothing that makes a difference.
+            // The search leaves out the copies of the map that would change nothing.
             let is_news = record.map.epoch > replica.epoch || record.map.roster > replica.roster;
             let is_overruled = replica.epoch < replica.epoch_in_map;
             if (is_news || is_overruled)
@@ -224,7 +228,10 @@ impl Model for Shard {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        let Bounds { leaver, starts_empty, .. } = self.bounds;
+        let Bounds { leaver, start, .. } = self.bounds;
+        let starts_empty = start == Start::EmptyDisks;
+        let write = Entry { term: 1, command: Command::Write };
+        let log = prefix(&[write], (start == Start::Written).into());
         let replica = |rank, machine| {
             let empty = Replica::new(rank, DiskName::first_of(machine));
             let has_epoch = !starts_empty || self.rule == Rule::EmptyDisksFound;
@@ -232,12 +239,14 @@ impl Model for Shard {
             let trusted = !starts_empty && machine != NEWCOMER;
             let role = if trusted && rank == 0 { Role::Leader } else { Role::Follower };
             let whole = has_epoch && machine != NEWCOMER;
-            Replica { epoch, whole, trusted, role, term: trusted.into(), ..empty }
+            let log = if trusted { log.clone() } else { Log::new() };
+            Replica { epoch, whole, trusted, role, term: trusted.into(), log, ..empty }
         };
         let [first, second, third] = [0, 1, 2].map(|rank| Some(replica(rank, rank)));
         let newcomer = leaver.map(|rank| replica(rank.into(), NEWCOMER));
         let mut record = Record::new(Map { epoch: Epoch::FIRST, roster: Roster::default() }, None);
         (record.is_founded, record.terms_led) = (!starts_empty, u8::from(!starts_empty) << 1);
+        record.committed = log;
         vec![State {
             machines: [first, second, third, None, newcomer],
             delayed: Default::default(),
