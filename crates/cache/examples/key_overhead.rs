@@ -25,6 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (map, folder) = (ShardMap::spread(vec![entry], &["keys"], 3), tempfile::tempdir()?);
     let server =
         Server::start(ServerConfig::new(map.clone(), "s0", folder.path()), binding.client())?;
+    server.found();
     let host = server.services().into_iter().fold(binding, Binding::service).start()?;
     let session =
         Cache::new(&map, "keys")?.with_timeouts(PATIENCE, PATIENCE).session(host.client());

@@ -4,10 +4,10 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
-use oncue_store::{Disk, Roster, decode, encode};
+use oncue_store::{Disk, Epoch, NewEpoch, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{COMPARE, STATUS, TRUST, call_error, undecodable};
+use crate::wire::{BEGIN_EPOCH, STATUS, TELL_ROSTERS, call_error, undecodable};
 
 /// How one replica is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,11 @@ pub struct ReplicaStatus {
     pub leads: bool,
     /// What its disk is known to be.
     pub disk: Disk,
-    /// The term and index of its last entry. The greatest marks the most advanced log.
+    /// The epoch of its log. The default means that it has never been part of a shard.
+    pub epoch: Epoch,
+    /// It is stopped, and stays so unless a server or a disk comes back, or an operator acts.
+    pub needs_operator: bool,
+    /// The term and index of its last entry. Within an epoch, the greatest is the most advanced.
     pub log_end: (u64, u64),
     /// The index of the last entry that it applied.
     pub applied: u64,
@@ -49,6 +53,11 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// The epoch, term and index of its last entry. The greatest marks the most advanced log.
+    pub fn last_entry(&self) -> (Epoch, u64, u64) {
+        (self.epoch, self.log_end.0, self.log_end.1)
+    }
+
     /// Whether it has hit an internal error, and does nothing until its server is restarted.
     pub fn has_stopped(&self) -> bool {
         self.problem.as_deref() == Some(crate::server::STOPPED)
@@ -66,10 +75,14 @@ impl fmt::Display for ReplicaStatus {
         let disk = match self.disk {
             Disk::Whole => "",
             Disk::Empty => ", disk was empty",
-            Disk::Damaged => ", disk was damaged",
+            Disk::Damaged => ", disk was damaged or old",
         };
         write!(formatter, "{cache}/{shard} on {server}: {role}, {keys} keys")?;
-        write!(formatter, ", log ends at term {term} index {index}{disk}")?;
+        write!(
+            formatter,
+            ", log ends at epoch {} term {term} index {index}{disk}",
+            self.epoch.number
+        )?;
         self.problem.iter().try_for_each(|problem| write!(formatter, "; {problem}"))
     }
 }
@@ -99,36 +112,26 @@ pub async fn report(
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-/// Shows a server some rosters, each with its [shard's id](crate::CacheEntry::shard_id). Its
-/// replicas adopt those that are later than their own, and it answers with those of its own that
-/// are later.
-pub async fn compare_rosters(
+/// Shows a server some rosters, each with its [shard's id](crate::ShardMap::shard_id). Its replicas
+/// adopt those that are later than their own.
+pub async fn tell_rosters(
     client: &Client,
     server: SocketAddr,
     rosters: &[(u64, Roster)],
-) -> Outcome<Vec<(u64, Roster)>> {
-    let outcome = call(client, server, COMPARE, &encode(&rosters)).await;
-    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+) -> Outcome<()> {
+    call(client, server, TELL_ROSTERS, &encode(&rosters)).await.and_then(|_| Ok(()))
 }
 
-/// Makes a server's replica the truth for a shard that cannot go on. The shard's other replicas
-/// discard their data, now or when they return, so **writes that only they had are lost**.
-///
-/// It is declined if the shard can go on without it, or if its servers have not confirmed their
-/// map.
-pub async fn trust(client: &Client, server: SocketAddr, cache: &str, shard: usize) -> Outcome<()> {
-    call(client, server, TRUST, &encode(&(cache, shard, false))).await.and_then(|_| Ok(()))
-}
-
-/// Like [`trust`], even if the shard may have moved away. If it has, this makes a second one, and
-/// **every write that is saved there is lost**.
-pub async fn trust_despite_map(
+/// Makes a server's replica the start of a new epoch of its shard, so **writes that only the other
+/// replicas had are lost to the shard**. The epoch must have been taken from the map first, as
+/// `oncue_fleet::epochs` does.
+pub async fn begin_epoch(
     client: &Client,
     server: SocketAddr,
-    cache: &str,
-    shard: usize,
+    shard_id: u64,
+    order: NewEpoch,
 ) -> Outcome<()> {
-    call(client, server, TRUST, &encode(&(cache, shard, true))).await.and_then(|_| Ok(()))
+    call(client, server, BEGIN_EPOCH, &encode(&(shard_id, order))).await.and_then(|_| Ok(()))
 }
 
 async fn call(

@@ -16,6 +16,7 @@
 //! let map = ShardMap::spread(vec![ServerEntry::new("s0", binding.address())], &["profiles"], 1);
 //! let config = ServerConfig::new(map.clone(), "s0", folder.path());
 //! let server = Server::start(config, binding.client())?;
+//! server.found(); // Only when the cluster is new.
 //! let host = server.services().into_iter().fold(binding, Binding::service).start()?;
 //! # oncue_testing::wait_until("it is ready", || server.is_ready());
 //!
@@ -42,9 +43,10 @@ pub use client::{Cache, Item, Position, ReadSink, Reader, Session};
 pub use error::Error;
 pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 pub use oncue_store::{
-    Change, Disk, ItemRef, KEY_BYTES_MAX, REPLICAS_MAX, Reply, Roster, VALUE_BYTES_MAX, Value,
-    Write, shard_of,
+    Change, Disk, Epoch, ItemRef, KEY_BYTES_MAX, NewEpoch, REPLICAS_MAX, Reply, Roster,
+    VALUE_BYTES_MAX, Value, Write, shard_of,
 };
+pub use server::disk::read_set_aside;
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, snapshots};

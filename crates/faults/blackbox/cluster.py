@@ -36,6 +36,10 @@ def is_gone(pid):
         return True
 
 
+def memory_folder(folder):
+    return f"/dev/shm/{os.path.basename(folder)}"
+
+
 class Node:
     """Every start is given the cluster's first map, as on a machine whose /etc is read-only."""
 
@@ -47,9 +51,15 @@ class Node:
         if "--map" in command:
             command[command.index("--map") + 1] = self.map
             command += ["--secret-file", f"{folder}/secret"]
-        self.command = command + list(flags)
+        self.memory, self.starts = f"{memory_folder(folder)}/{self.name}", 0
+        self.command = command + list(flags) + ["--memory-dir", self.memory] * ("serve" in command)
 
-    def start(self, map=None):
+    def start(self, map=None, is_reboot=None):
+        """A reboot loses the server's proof of its disk. Unless the fault says which, it is every other start."""
+        self.starts += 1
+        if self.starts % 2 if is_reboot is None else is_reboot:
+            shutil.rmtree(self.memory, ignore_errors=True)
+        os.makedirs(self.memory, exist_ok=True)
         shutil.copy(map or self.first_map, self.map)
         with open(self.log, "a") as log:
             self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
@@ -89,11 +99,11 @@ class Node:
         if disk == "old":
             subprocess.run(["cp", "-a", f"{self.data_dir}.old", self.data_dir], check=True)
 
-    def restart(self, disk="own", away_seconds=0):
+    def restart(self, disk="own", away_seconds=0, is_reboot=None):
         self.kill()
         self.change_disk(disk)
         time.sleep(away_seconds)
-        self.start()
+        self.start(is_reboot=is_reboot)
 
 
 class Cluster:
@@ -177,3 +187,4 @@ class Cluster:
         if self.up:
             self.up.terminate()
             self.up.wait()
+        shutil.rmtree(memory_folder(self.folder), ignore_errors=True)

@@ -94,7 +94,7 @@ class Faults:
             node.kill()
         loser.change_disk(disk)
         for node in servers:
-            node.start()
+            node.start(is_reboot=True)
             self.linger(0, 0.2)
 
     def kill_gateway(self, node=None, map=None):
@@ -191,7 +191,7 @@ class Faults:
         self.mark(f"etcd is killed, and the drained servers start with {disk} disks")
         self.cluster.etcd.kill()
         for node in founders:
-            node.restart(disk)
+            node.restart(disk, is_reboot=True)
         self.kill_gateway(self.cluster.gateways[1])
         time.sleep(3)
         connection, keys = Connection(self.cluster.gateways[1]), [f"{time.time()}-{number}" for number in range(40)]

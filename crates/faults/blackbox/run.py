@@ -18,7 +18,7 @@ SCENARIOS = {
     " start_alone bounce_interface",
     "moves": "move repair",
     "stale-maps": "forget_founders forget_replicas",
-    "bad-disks": "spoil_two_disks spoil_two_disks power_cut interrupt_reform",
+    "bad-disks": "spoil_two_disks spoil_two_disks power_cut interrupt_recovery",
     "old-homes": "believe_old_file believe_alone believe_during_repair believe_old_etcd trust_founders",
     # For a quiet machine: it also holds the record against the promised times.
     "times": "kill pause cut deafen cut_gateway terminate terminate rotate",

@@ -5,8 +5,8 @@ import contextlib, os, re, shutil, signal, time, tomllib
 from cluster import wait_for
 from faults import Faults
 
-ROLL_CALL_SECONDS = 5
-SHORTEST_ROLL_CALL_SECONDS = 2
+RECOVERY_SECONDS = 5
+STEWARD_WAIT_SECONDS = 2
 
 
 class Setbacks(Faults):
@@ -16,10 +16,10 @@ class Setbacks(Faults):
     def require(self, is_kept, promise, evidence):
         self.findings += [] if is_kept else [(promise, evidence)]
 
-    def interrupt_reform(self):
-        """A second power cut, about when the roll call ends. Any sooner, and it would find nothing under way."""
+    def interrupt_recovery(self):
+        """A second power cut, about when the wait for the stewards ends. Any sooner, and it would find nothing under way."""
         self.kill_all(loser := self.victim())
-        self.linger(SHORTEST_ROLL_CALL_SECONDS - 0.15, SHORTEST_ROLL_CALL_SECONDS + 0.1)
+        self.linger(STEWARD_WAIT_SECONDS - 0.15, STEWARD_WAIT_SECONDS + 0.1)
         self.power_cut(loser)
 
     def power_cut(self, loser=None):
@@ -35,7 +35,7 @@ class Setbacks(Faults):
 
         wait_for("the shards go on", goes_on)
         self.mark(f"the shards go on after {(seconds := time.monotonic() - back_at):.1f} s")
-        self.require(seconds < ROLL_CALL_SECONDS, "a power cut cost over five seconds, with no server silent", seconds)
+        self.require(seconds < RECOVERY_SECONDS, "a power cut cost over five seconds, with no server silent", seconds)
 
     def spoil_two_disks(self):
         """The third misses the last writes. The shard must stop, and go on once a disk is put back."""
@@ -51,7 +51,7 @@ class Setbacks(Faults):
         first.kill(), second.kill()
         shutil.copytree(first.data_dir, aside := f"{first.data_dir}.aside")
         first.change_disk("old"), second.change_disk(disk)
-        first.start(), second.start()
+        first.start(is_reboot=True), second.start(is_reboot=True)
         {"killed": third.start, "paused": lambda: third.send(signal.SIGCONT), "cut off": self.cluster.filter}[absence]()
 
         def have_stopped():
@@ -59,13 +59,13 @@ class Setbacks(Faults):
 
         wait_for("shard 0 says that two disks are bad", have_stopped, 15)
         self.mark(f"{third.name} restarts, and must not forget why the shard stopped")
-        third.restart()
+        third.restart(is_reboot=True)
         wait_for("shard 0 says so again", have_stopped, 15)
         self.mark(f"{first.name} gets its own disk back")
         first.kill()
         shutil.rmtree(first.data_dir)
         os.rename(aside, first.data_dir)
-        first.start()
+        first.start(is_reboot=True)
 
     def leave_founders(self):
         founders, holders = self.cluster.servers[:3], self.cluster.servers[3:]
@@ -96,27 +96,27 @@ class Setbacks(Faults):
         for node in frozen:
             node.send(signal.SIGSTOP)
         for node in founders:
-            node.start(map)
+            node.start(map, is_reboot=True)
         self.kill_gateway(gateway, map)
         time.sleep(frozen_seconds)
         for node in frozen:
             node.send(signal.SIGCONT)
-        time.sleep(max(1, ROLL_CALL_SECONDS + 1 - frozen_seconds))
+        time.sleep(max(1, RECOVERY_SECONDS + 1 - frozen_seconds))
 
     def restore_maps(self, founders):
         for node in founders:
             node.restart()
         self.kill_gateway(self.cluster.gateways[1])
 
-    def believe_old_file(self, frozen_seconds=3.5):
-        """The witnesses answer late, but in time."""
+    def believe_old_file(self, frozen_seconds=STEWARD_WAIT_SECONDS - 1.5):
+        """The stewards call late, but in time."""
         founders, holders = self.leave_founders()
         self.haunt(founders, self.old_file(), holders, frozen_seconds)
         self.restore_maps(founders)
 
     def believe_unwitnessed(self):
         """Beyond the promises. It must lose writes, or the faults beside it show nothing."""
-        self.believe_old_file(ROLL_CALL_SECONDS + 2)
+        self.believe_old_file(RECOVERY_SECONDS + 2)
 
     def believe_alone(self):
         """They can ask nobody, so a steward must tell them, although etcd hangs."""
@@ -127,7 +127,7 @@ class Setbacks(Faults):
         self.restore_maps(founders)
 
     def await_calls_to_etcd(self, stewards):
-        """Returns when all have just begun a call, which will hang for longer than a roll call; or when that takes too long."""
+        """Returns when all have just begun a call, which will hang for longer than servers wait for them; or when that takes too long."""
         def sockets(node):
             return {line.split()[1] for line in open(f"/proc/{node.pid}/net/tcp") if f":{port:04X} 01 " in line}
 
@@ -165,7 +165,7 @@ class Setbacks(Faults):
             node.kill()
         self.cluster.has_etcd_lost_its_disk = True
         self.kill(self.cluster.etcd, "old")
-        self.haunt(founders, None, holders, 3.5)
+        self.haunt(founders, None, holders, STEWARD_WAIT_SECONDS - 1.5)
 
     def trust_founders(self):
         """An operator with an old map follows the status's advice, while the true shard is silent and then while it is not."""
@@ -179,10 +179,10 @@ class Setbacks(Faults):
                     node.send(signal_number)
                 if signal_number == signal.SIGSTOP:
                     for node in founders[:2]:
-                        node.kill(), node.change_disk("old"), node.start(map)
-                    time.sleep(ROLL_CALL_SECONDS + 0.5 if map.endswith("old.toml") else 1)
+                        node.kill(), node.change_disk("old"), node.start(map, is_reboot=True)
+                    time.sleep(RECOVERY_SECONDS + 0.5 if map.endswith("old.toml") else 1)
                 copy = shutil.copy(map, f"{self.cluster.folder}/operator.toml")
-                is_done, text = self.cluster.oncue("shard trust default/0 --server s0 --timeout-ms 300", copy)
+                is_done, text = self.cluster.oncue("shard trust default/0 --server s0 --force --timeout-ms 300", copy)
                 self.require(not is_done and re.search("etcd|silent|has moved|has left", text), "a former server was trusted", text)
         self.cluster.etcd.start()
         self.restore_maps(founders)

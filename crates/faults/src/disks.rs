@@ -151,11 +151,11 @@ impl Rot {
     }
 }
 
-/// The files that hold something, in a fixed order, except those that were set aside as damaged.
+/// The files that hold something, in a fixed order, except those that were set aside.
 pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     let mut files = Vec::new();
     for path in fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path()) {
-        if path.is_dir() && !path.ends_with("damaged") {
+        if path.is_dir() && !path.ends_with("damaged") && !path.ends_with("set-aside") {
             files.extend(files_in(&path));
         } else if path.metadata().is_ok_and(|file| file.is_file() && file.len() > 0) {
             files.push(path);

@@ -17,6 +17,7 @@
 //! A map in etcd needs the `etcd` feature. `docs/fleet.md` has that, and is for operators too.
 
 pub mod edits;
+pub mod epochs;
 mod source;
 pub mod steward;
 

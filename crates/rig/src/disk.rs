@@ -15,8 +15,16 @@ pub struct Scratch(PathBuf);
 impl Scratch {
     /// Makes one under `TMPDIR`, and removes any that a killed owner left there.
     pub fn new() -> Result<Scratch> {
-        let parent = std::env::temp_dir();
-        for orphan in orphans(&parent) {
+        Self::under(&std::env::temp_dir())
+    }
+
+    /// Makes one in a tmpfs, for what a machine forgets when it reboots.
+    pub fn in_memory() -> Result<Scratch> {
+        Self::under(Path::new("/dev/shm"))
+    }
+
+    fn under(parent: &Path) -> Result<Scratch> {
+        for orphan in orphans(parent) {
             let _ = fs::remove_dir_all(parent.join(orphan));
         }
         let path = parent.join(owned_name());

@@ -8,6 +8,7 @@
 //! `docs/store.md` states the promises and the restart rule.
 
 mod codec;
+mod epoch;
 pub mod link;
 mod replica;
 mod request;
@@ -18,10 +19,11 @@ mod write;
 mod writer;
 
 pub use codec::{Malformed, decode, encode};
+pub use epoch::Epoch;
 pub use raft::eraftpb::Entry;
 pub use replica::{
-    Disk, Envelope, Limits, Output, Problem, Promises, Recovery, Replica, Room, Save, Settings,
-    Status, TrustError, Urgency,
+    Disk, Envelope, Limits, NewEpoch, Output, Problem, Promises, Recovery, Replica, ReplicaChanged,
+    Room, Save, Settings, Status, Urgency,
 };
 pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Member, Move, Roster};

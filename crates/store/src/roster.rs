@@ -15,8 +15,8 @@ pub struct Member {
 
 /// A shard's members, by rank.
 ///
-/// Each version after the first is committed in the shard's log before anyone hears of it. So a
-/// roster is a fact: it may be out of date, but never wrong, and of any two the later wins.
+/// Each version after the first is committed in the shard's log, or comes with a new epoch, before
+/// anyone hears of it. So a roster may be out of date but never wrong: of any two the later wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     /// How many moves have been made or called off.
@@ -59,6 +59,14 @@ impl Roster {
             *self.members.get_mut(wish.rank)? = wish.to;
         }
         (self.version == wish.to.since).then_some(self)
+    }
+
+    /// The same members, at a version that outranks whatever may have come of `wish`. A shard that
+    /// is forced into a new epoch during a move takes this, since a replica that is away may have
+    /// seen the move committed.
+    #[must_use]
+    pub fn cancelling(self, wish: Move) -> Self {
+        Self { version: wish.to.since + 1, ..self }
     }
 
     /// Keeps the later of the two.

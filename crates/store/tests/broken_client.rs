@@ -14,7 +14,8 @@ impl Shard {
         let (roster, preloaded) = (Roster::default(), TableBuilder::new(0).build());
         let member = roster.members[0];
         let settings = Settings { rank: 0, replicas: 1, member, roster, preloaded, limits };
-        let replica = Replica::new(Recovery::new(settings, None, None), 1, Time::ZERO);
+        let mut replica = Replica::new(Recovery::new(settings, None, None), 1, Time::ZERO);
+        replica.begin_epoch(oncue_store::NewEpoch::FIRST, Time::ZERO).unwrap();
         let mut shard = Self { replica, now: Time::ZERO };
         shard.run_for_ms(2000);
         shard

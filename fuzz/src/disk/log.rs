@@ -90,5 +90,12 @@ fn apply(write: &Write, number: u8, shard: &mut Shard) -> Save {
     let mut promises = encode(&Promises::default());
     promises[0] = number;
     let promises = *shard.promises.insert(decode(&promises).unwrap());
-    Save { number: number.into(), clear: write.clear, entries, compact_before, promises }
+    Save {
+        number: number.into(),
+        sets_aside: false,
+        clear: write.clear,
+        entries,
+        compact_before,
+        promises,
+    }
 }

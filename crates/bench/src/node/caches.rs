@@ -19,11 +19,10 @@ pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
         |(index, &address): (usize, &SocketAddr)| ServerEntry::new(format!("s{index}"), address);
     let services = &node.workload.services;
     let names: Vec<_> = node.workload.caches().map(|(index, _)| &*services[index].name).collect();
-    ShardMap::spread(
-        node.servers.iter().enumerate().map(entry).collect(),
-        &names,
-        node.size.servers,
-    )
+    let servers = node.servers.iter().enumerate().map(entry).collect();
+    // Every node makes the map for itself, and they share the secret's path with no other run.
+    let cluster = node.secret_file.display().to_string();
+    ShardMap { cluster, ..ShardMap::spread(servers, &names, node.size.servers) }
 }
 
 /// The word that a read carries to its handler.
@@ -75,5 +74,11 @@ pub(super) fn start_store(
             store(&key.name(), &bytes);
         }
     }));
-    Ok(Some(Server::start(config, client)?))
+    let store = Server::start(config, client)?;
+    // The marker is outside the server's folder, which a fault may empty.
+    if std::fs::File::create_new(node.secret_file.with_extension(format!("{name}-founded"))).is_ok()
+    {
+        store.found();
+    }
+    Ok(Some(store))
 }

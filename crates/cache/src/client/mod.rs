@@ -51,7 +51,11 @@ impl Cache {
         let cache = map.cache(name)?;
         let read_server = read_server.and_then(|server| Some(map.servers.get(server)?.address));
         let place = |shard| {
-            ShardPlace::new(cache.shard_id(shard), Whereabouts::of(map, cache, shard), read_server)
+            ShardPlace::new(
+                map.shard_id(cache, shard),
+                Whereabouts::of(map, cache, shard),
+                read_server,
+            )
         };
         pause::start();
         Ok(Self {
@@ -68,9 +72,10 @@ impl Cache {
         map.check()?;
         let (name, count) = (self.methods.service, self.shards.len());
         let cache = map.cache(name)?;
-        if cache.shards.len() != count {
+        if cache.shards.len() != count || map.shard_id(cache, 0) != self.shards[0].id {
+            let advice = "the map must keep both";
             return Err(Error::Invalid(format!(
-                "{name} has {count} shards; the map must keep that"
+                "{name} has its cluster and {count} shards; {advice}"
             )));
         }
         for (shard, place) in self.shards.iter().enumerate() {

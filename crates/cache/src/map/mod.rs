@@ -9,7 +9,7 @@ use std::fs;
 use std::io::Write;
 use std::path::Path;
 
-use oncue_store::{REPLICAS_MAX, encode};
+use oncue_store::{Epoch, REPLICAS_MAX, encode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +26,9 @@ use crate::wire::STORE_SERVICE;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShardMap {
+    /// The cluster's identity, which is drawn at random with its first map. It is on every disk and
+    /// in every shard's id, so the disks, servers and clients of two clusters never mix.
+    pub cluster: String,
     /// Raise it with every change. A server refuses a map older than one that it has used.
     pub version: u64,
     /// A server that is silent for this long has its shards copied again. `None` is for never.
@@ -49,6 +52,10 @@ pub struct CacheEntry {
     /// For each shard, its replicas as indices into `servers`. The first leads whenever it is
     /// healthy. With fewer than three, a shard stops when any of them does.
     pub shards: Vec<Vec<usize>>,
+    /// For each shard, the latest epoch that it was given, as a number and a nonce. It is empty
+    /// until the cache is founded. Never write one by hand: servers give up data on its word.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub epochs: Vec<Epoch>,
     /// For each shard that has ever been asked to move.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rosters: BTreeMap<usize, RosterEntry>,
@@ -58,7 +65,9 @@ pub struct CacheEntry {
 }
 
 impl ShardMap {
-    /// Puts shard *s* of every cache on servers *s*, *s* + 1 and *s* + 2, in a ring. So a server
+    /// A new cluster's map.
+    ///
+    /// It puts shard *s* of every cache on servers *s*, *s* + 1 and *s* + 2, in a ring. So a server
     /// exchanges heartbeats with four others, however many there are. Failure domains are kept
     /// apart.
     pub fn spread(servers: Vec<ServerEntry>, caches: &[&str], shards_per_cache: usize) -> Self {
@@ -66,11 +75,13 @@ impl ShardMap {
         let cache = |name: &&str| CacheEntry {
             name: name.to_string(),
             shards: shards.clone(),
+            epochs: Vec::new(),
             rosters: BTreeMap::new(),
             moves: BTreeMap::new(),
         };
         let caches = caches.iter().map(cache).collect();
-        Self { version: 1, repair_after_seconds: None, etcd: None, servers, caches }
+        let cluster = format!("{:032x}", rand::random::<u128>());
+        Self { cluster, version: 1, repair_after_seconds: None, etcd: None, servers, caches }
     }
 
     /// Reads and checks TOML. `origin` names it in an error.
@@ -108,6 +119,12 @@ impl ShardMap {
         find("server", name, self.servers.iter().map(|server| &server.name))
     }
 
+    /// A shard's identity, in calls and on disk. Parties of different clusters, or that split the
+    /// keys differently, get errors instead of wrong answers.
+    pub fn shard_id(&self, cache: &CacheEntry, shard: usize) -> u64 {
+        xxh3_64(&encode(&(&self.cluster, &cache.name, shard, cache.shards.len())))
+    }
+
     pub(crate) fn check(&self) -> Result<(), Error> {
         let check = || {
             distinct("server name", self.servers.iter().map(|server| &server.name))?;
@@ -120,7 +137,7 @@ impl ShardMap {
     }
 
     fn check_cache(&self, cache: &CacheEntry) -> Result<(), String> {
-        let CacheEntry { name, shards, rosters, moves } = cache;
+        let CacheEntry { name, shards, rosters, moves, .. } = cache;
         if name.is_empty() || name == STORE_SERVICE {
             return Err(format!("a cache cannot be called {name:?}; rename it"));
         }
@@ -151,10 +168,9 @@ impl ShardMap {
 }
 
 impl CacheEntry {
-    /// A shard's identity, in calls and on disk. Parties that split the keys differently get errors
-    /// instead of wrong answers.
-    pub fn shard_id(&self, shard: usize) -> u64 {
-        xxh3_64(&encode(&(&self.name, shard, self.shards.len())))
+    /// The latest epoch that the shard was given. The default means that it was never founded.
+    pub fn epoch(&self, shard: usize) -> Epoch {
+        self.epochs.get(shard).copied().unwrap_or_default()
     }
 }
 

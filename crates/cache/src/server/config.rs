@@ -36,9 +36,13 @@ pub struct ServerConfig {
     /// Where its own threads may run; best not on the host's polling cores. Empty: wherever the
     /// thread that starts it may.
     pub background_cpus: Vec<usize>,
-    /// Whether it asks the other servers if its shards have moved before it helps to found or
-    /// reform one, which takes two to five seconds. Set it wherever shards may move.
-    pub calls_roll: bool,
+    /// A tmpfs that outlives the process. The server keeps a count of its flushes there, by which
+    /// the next start can prove that the disk is current. In a container, mount one of the host's.
+    pub memory_dir: PathBuf,
+    /// How long after its map is confirmed the server stays out of recovery elections. Even etcd
+    /// may have been restored from a backup, and in this time the stewards tell a shard's former
+    /// servers that it has left them. Zero is safe only where shards never move.
+    pub steward_wait: Duration,
     /// The keys that each shard starts with.
     pub preload: Option<Preload>,
     /// Extra work for each read.
@@ -57,7 +61,8 @@ impl ServerConfig {
             scrub_interval: Duration::from_secs(3600),
             guaranteed_cores: BTreeMap::new(),
             background_cpus: Vec::new(),
-            calls_roll: false,
+            memory_dir: "/dev/shm".into(),
+            steward_wait: Duration::from_secs(2),
             preload: None,
             read_hook: None,
         }

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use futures_channel::oneshot;
 use oncue::Buffer;
 use oncue_store::{
-    Answer, Output, Refusal, Replica, Room, Save, Snapshot, Time, WriteRequest, decode,
+    Answer, NewEpoch, Output, Refusal, Replica, Room, Save, Snapshot, Time, WriteRequest, decode,
 };
 use zerocopy::FromBytes;
 
@@ -50,7 +50,9 @@ pub(super) struct Engine {
     links: Links,
     queues: Queues,
     memory_limit_bytes: u64,
-    awaits_roll_call: bool,
+    steward_wait: Time,
+    /// The replicas hold no recovery election before this time.
+    map_in_doubt_until: Time,
     /// The ends of requests whose writes are about to come.
     staged: VecDeque<Buffer>,
 }
@@ -67,11 +69,21 @@ impl Engine {
     pub(super) fn new(
         shared: Arc<Shared>,
         (links, queues): (Links, Queues),
-        &ServerConfig { memory_limit_bytes, calls_roll: awaits_roll_call, .. }: &ServerConfig,
+        &ServerConfig { memory_limit_bytes, steward_wait, .. }: &ServerConfig,
     ) -> Self {
         let (residents, staged) = Default::default();
-        let mut engine =
-            Self { shared, residents, links, queues, memory_limit_bytes, awaits_roll_call, staged };
+        let is_in_doubt = shared.is_map_in_doubt.load(Ordering::Relaxed);
+        let map_in_doubt_until = if is_in_doubt { Time::MAX } else { crate::now() + steward_wait };
+        let mut engine = Self {
+            shared,
+            residents,
+            links,
+            queues,
+            memory_limit_bytes,
+            steward_wait,
+            map_in_doubt_until,
+            staged,
+        };
         engine.take_orders(crate::now());
         engine
     }
@@ -79,9 +91,9 @@ impl Engine {
     fn take_orders(&mut self, now: Time) {
         while let Ok(order) = self.queues.orders.try_recv() {
             match order {
-                Order::Join(Holding { slot, rank, roster, wish, .. }, mut replica) => {
-                    replica.handle_map(roster, wish);
-                    replica.set_map_in_doubt(self.is_in_doubt());
+                Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
+                    holding.inform(&mut replica);
+                    replica.doubt_map_until(self.map_in_doubt_until);
                     let mut resident = Resident::new(*replica, rank);
                     resident.publish(&self.shared.slots[slot], now);
                     self.shared.slots[slot].rank.store(rank as u8, Ordering::Relaxed);
@@ -99,35 +111,24 @@ impl Engine {
                     self.with_replica(slot, Replica::save_snapshot_soon)
                 }
                 Order::Heed(holdings) => {
-                    for &Holding { slot, roster, wish, .. } in &holdings {
-                        self.with_replica(slot, |replica| replica.handle_map(roster, wish));
+                    for holding in &holdings {
+                        self.with_replica(holding.slot, |replica| holding.inform(replica));
                     }
                     self.links.prune(|server| holdings.iter().any(|it| it.involves(server)));
                 }
                 Order::EndDoubt => {
                     self.shared.is_map_in_doubt.store(false, Ordering::Release);
-                    self.spread_doubt();
-                }
-                Order::EndRollCall(rosters) => {
-                    for (shard_id, roster) in rosters {
-                        let Some(slot) = self.shared.find(shard_id) else { continue };
-                        self.with_replica(slot, |replica| replica.adopt(roster));
+                    let until = self.map_in_doubt_until.min(now + self.steward_wait);
+                    self.map_in_doubt_until = until;
+                    for resident in self.residents.values_mut() {
+                        resident.run(|replica| replica.doubt_map_until(until));
                     }
-                    self.awaits_roll_call = false;
-                    self.spread_doubt();
+                }
+                // A replica that has an epoch declines.
+                Order::Found(slot) => {
+                    self.with_replica(slot, |it| it.begin_epoch(NewEpoch::FIRST, now))
                 }
             }
-        }
-    }
-
-    fn is_in_doubt(&self) -> bool {
-        self.awaits_roll_call || self.shared.is_map_in_doubt.load(Ordering::Relaxed)
-    }
-
-    fn spread_doubt(&mut self) {
-        let is_in_doubt = self.is_in_doubt();
-        for resident in self.residents.values_mut() {
-            resident.run(|replica| replica.set_map_in_doubt(is_in_doubt));
         }
     }
 
@@ -188,9 +189,8 @@ impl Engine {
             Input::Roster { slot, roster } => {
                 self.with_replica(slot, |replica| replica.adopt(roster));
             }
-            Input::Trust { slot, despite_map, answer } => {
-                let trust = if despite_map { Replica::trust_despite_map } else { Replica::trust };
-                self.with_replica(slot, |replica| answer.send(trust(replica, now)));
+            Input::BeginEpoch { slot, order, answer } => {
+                self.with_replica(slot, |replica| answer.send(replica.begin_epoch(order, now)));
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 
-use oncue_store::{Limits, Member, Move, Replica, Roster, Settings, TableBuilder};
+use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, Settings, TableBuilder};
 
 use super::ServerConfig;
 use super::disk::Disk;
@@ -20,9 +20,16 @@ pub(super) struct Holding {
     replicas: usize,
     pub(super) roster: Roster,
     pub(super) wish: Option<Move>,
+    pub(super) epoch: Epoch,
 }
 
 impl Holding {
+    /// Tells a replica what the map says of it.
+    pub(super) fn inform(&self, replica: &mut Replica) {
+        replica.handle_epoch(self.epoch);
+        replica.handle_map(self.roster, self.wish);
+    }
+
     /// Whether the server has a part in the shard, or is about to.
     pub(super) fn involves(&self, server: u32) -> bool {
         let newcomer = self.wish.map(|wish| wish.to);
@@ -46,8 +53,8 @@ pub(super) enum Order {
     Heed(Vec<Holding>),
     /// The orders so far are all those of a map that came from where it lives.
     EndDoubt,
-    /// With the later rosters that other servers knew, by the shard's id.
-    EndRollCall(Vec<(u64, Roster)>),
+    /// Begins the first epoch of the shard in this slot.
+    Found(usize),
 }
 
 /// A cache that was added since the server started has no slots, and is left out.
@@ -59,10 +66,11 @@ pub(super) fn holdings(map: &ShardMap, server: &str, shared: &Shared) -> Vec<Hol
             let coming = cache.moves.get(&shard).filter(|entry| entry.to == index);
             let held = servers.iter().position(|&other| other == index);
             let Some(rank) = held.or(coming.map(|entry| entry.rank)) else { continue };
-            let Some(slot) = shared.find(cache.shard_id(shard)) else { continue };
+            let Some(slot) = shared.find(map.shard_id(cache, shard)) else { continue };
             let (roster, wish) = (map.roster(cache, shard), map.wish(cache, shard));
             let member = wish.filter(|_| held.is_none()).map_or(roster.members[rank], |it| it.to);
-            holdings.push(Holding { slot, rank, member, replicas: servers.len(), roster, wish });
+            let (replicas, epoch) = (servers.len(), cache.epoch(shard));
+            holdings.push(Holding { slot, rank, member, replicas, roster, wish, epoch });
         }
     }
     holdings
@@ -107,7 +115,7 @@ impl Keeper {
         shared.directory.store(Arc::new(slot::directory(map)));
         for cache in &map.caches {
             for &shard in cache.rosters.keys() {
-                if let Some(slot) = shared.find(cache.shard_id(shard)) {
+                if let Some(slot) = shared.find(map.shard_id(cache, shard)) {
                     shared.slots[slot].roster_in_map.store(Arc::new(map.roster(cache, shard)));
                 }
             }
@@ -133,6 +141,11 @@ impl Keeper {
         }
         self.order(Order::EndDoubt);
         Ok(())
+    }
+
+    pub(super) fn found(&self) {
+        let first_replicas = self.held.iter().filter(|holding| holding.rank == 0);
+        first_replicas.for_each(|holding| self.order(Order::Found(holding.slot)));
     }
 
     fn order(&self, order: Order) {

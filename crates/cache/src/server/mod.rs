@@ -24,7 +24,6 @@
 //! | `scrubber` | finding and mending damage on the disk |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
-//! | `roll_call` | asking the other servers, after a start, whether its shards have moved |
 //! | `status`, `turned_away` | what an operator is told |
 
 mod config;
@@ -37,7 +36,6 @@ mod holdings;
 mod interleavings;
 mod links;
 mod resident;
-mod roll_call;
 mod scrubber;
 mod services;
 mod shared;
@@ -126,7 +124,6 @@ impl Server {
         let ends =
             (Links::new(&client, &shared), Queues { saves, snapshots, retired, finished, orders });
         let engine = Engine::new(Arc::clone(&shared), ends, &config);
-        let (asker, orders) = (Arc::clone(&shared), order.clone());
         let scrubber = Scrubber {
             shared: Arc::clone(&shared),
             disk: Arc::clone(&disk),
@@ -150,9 +147,6 @@ impl Server {
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
-        if server.config.calls_roll {
-            server.spawn("store-roll-call", move || roll_call::run(&asker, &client, &orders))?;
-        }
         Ok(server)
     }
 
@@ -174,13 +168,22 @@ impl Server {
         })
     }
 
+    /// Founds the shards that this server is the first replica of, unless they have an epoch. It is
+    /// for programs whose map does not change; `oncue cluster found` does it for any other.
+    ///
+    /// **Call it once in a cluster's life**, on each server. Called at every start, it would take
+    /// three lost disks for a new cluster, and answer "not found" for every key that was saved.
+    pub fn found(&self) {
+        self.keeper.lock().found();
+    }
+
     /// Takes a later map: takes up the replicas that are moving here, and deletes those that have
     /// moved away. It blocks while it uses the disk. A new cache, or a new address of its own,
     /// needs a restart. After an error it goes on as it was, and may be called again.
     ///
     /// If the map lives in etcd, `map` must be one that etcd has confirmed in this life of the
-    /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server helps
-    /// to found or reform no shard.
+    /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server takes
+    /// part in no recovery election.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
         map.check()?;
         exit_on_panic("following the map", || self.keeper.lock().follow(&self.config, map))

@@ -12,8 +12,9 @@ use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::{ReadHook, status};
 use crate::wire::{
-    Addressed, Again, COMPARE, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest, GetResponse,
-    MISSING, Methods, PART_BYTES_MAX, REPLICATE, STATUS, STORE_SERVICE, TRUST, join,
+    Addressed, Again, BEGIN_EPOCH, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest,
+    GetResponse, MISSING, Methods, PART_BYTES_MAX, REPLICATE, STATUS, STORE_SERVICE, TELL_ROSTERS,
+    join,
 };
 
 /// More than the end of the largest request.
@@ -44,7 +45,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
 }
 
 pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Service {
-    let [for_frames, for_status, for_compare, for_trust] = [(); 4].map(|()| Arc::clone(shared));
+    let [for_frames, for_status, for_rosters, for_epochs] = [(); 4].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |_, frame| {
             for_frames.submit(Input::Frame(frame)).map(|()| Buffer::new())
@@ -53,8 +54,8 @@ pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Se
             let capacity = status::capacity(&for_status, memory_limit_bytes);
             Ok(encode(&(status::describe_all(&for_status), capacity)).into())
         })
-        .handle(COMPARE, move |_, request| compare_rosters(&for_compare, &request))
-        .handle_async(TRUST, move |_, request| trust(Arc::clone(&for_trust), request))
+        .handle(TELL_ROSTERS, move |_, request| take_rosters(&for_rosters, &request))
+        .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
 }
 
 /// The read path: no lock, no allocation, and no write to memory that another core reads.
@@ -136,27 +137,21 @@ fn ask_engine(
     }
 }
 
-fn compare_rosters(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
-    let mut later = Vec::new();
+fn take_rosters(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
     for (shard_id, roster) in decode::<Vec<(u64, Roster)>>(request).map_err(malformed)? {
-        let Some(slot) = shared.find(shard_id) else { continue };
-        let own = shared.slots[slot].roster();
-        if own.version > roster.version {
-            later.push((shard_id, own));
-        } else if own.version < roster.version {
+        if let Some(slot) = shared.find(shard_id) {
             // If the engine has no room, a steward says it again.
             drop(shared.submit(Input::Roster { slot, roster }));
         }
     }
-    Ok(encode(&later).into())
+    Ok(Buffer::new())
 }
 
-async fn trust(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {
-    let (cache, shard, despite_map): (&str, usize, bool) = decode(&request).map_err(malformed)?;
-    let is_it = |slot: &Slot| slot.cache == cache && slot.shard == shard && slot.is_held();
-    let slot = shared.slots.iter().position(is_it);
+async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {
+    let (shard_id, order) = decode(&request).map_err(malformed)?;
+    let slot = shared.find(shard_id).filter(|&slot| shared.slots[slot].is_held());
     let (answer, receiver) = oneshot::channel();
-    shared.submit(Input::Trust { slot: slot.ok_or_else(not_here)?, despite_map, answer })?;
+    shared.submit(Input::BeginEpoch { slot: slot.ok_or_else(not_here)?, order, answer })?;
     let result = receiver.await.map_err(|_| Failure::Error(status::STOPPED.into()))?;
     result.map(|()| Buffer::new()).map_err(|error| Failure::Error(error.to_string()))
 }
@@ -167,6 +162,6 @@ fn malformed<Cause>(_: Cause) -> Failure {
 
 fn not_here() -> Failure {
     Failure::Error(
-        "the server holds no such shard; give it and the caller the same shard map".into(),
+        "the server holds no such shard; give it and the caller the same cluster's map".into(),
     )
 }

@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
-use oncue_store::{Answer, Roster, TrustError};
+use oncue_store::{Answer, NewEpoch, ReplicaChanged, Roster};
 use parking_lot::Mutex;
 
 use super::ScrubStats;
@@ -30,7 +30,7 @@ pub(super) enum Input {
     Write { slot: usize, payload: Buffer, answer: oneshot::Sender<Answer> },
     Barrier { slot: usize, answer: oneshot::Sender<Answer> },
     Roster { slot: usize, roster: Roster },
-    Trust { slot: usize, despite_map: bool, answer: oneshot::Sender<Result<(), TrustError>> },
+    BeginEpoch { slot: usize, order: NewEpoch, answer: oneshot::Sender<Result<(), ReplicaChanged>> },
 }
 
 impl Input {
@@ -39,7 +39,7 @@ impl Input {
             Self::Frame(payload) | Self::Stage(payload) | Self::Write { payload, .. } => {
                 payload.len()
             }
-            Self::Barrier { .. } | Self::Roster { .. } | Self::Trust { .. } => 0,
+            Self::Barrier { .. } | Self::Roster { .. } | Self::BeginEpoch { .. } => 0,
         }
     }
 }

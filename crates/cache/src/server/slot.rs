@@ -41,7 +41,7 @@ impl Slot {
         let mut holders = cache.shards[shard].iter().chain(newcomer);
         Self {
             is_foreign: map.etcd.is_none() && holders.all(|&it| map.servers[it].name != server),
-            id: cache.shard_id(shard),
+            id: map.shard_id(cache, shard),
             cache: Methods::of(&cache.name).service,
             shard,
             roster_in_map: ArcSwap::from_pointee(map.roster(cache, shard)),

@@ -63,6 +63,8 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         ready: is_ready(shared, slot),
         leads: status.leads,
         disk: status.disk,
+        epoch: status.epoch,
+        needs_operator: status.problem.as_ref().is_some_and(Problem::needs_operator),
         log_end: (status.last_term, status.last_index),
         applied: status.applied,
         lag: status.lag,
@@ -88,27 +90,40 @@ fn explain(
         names.sort_unstable();
         names.join(" and ")
     };
-    let trust =
-        format!("`oncue shard trust {}/{} --server NAME --map FILE`", slot.cache, slot.shard);
+    let trust = format!(
+        "`oncue shard trust {}/{} --server NAME --force --map FILE`",
+        slot.cache, slot.shard
+    );
     match problem {
         Problem::Joining => "it is moving here, and is filled before it takes over".into(),
         Problem::RuledOut => {
             "it has moved away, and is deleted once this server gets a map that says so".into()
         }
         Problem::CatchingUp => "it is catching up".into(),
+        // No operator's command works without etcd either.
+        _ if shared.is_map_in_doubt.load(Ordering::Relaxed)
+            && (problem.needs_operator() || *problem == Problem::WaitingForMap) =>
+        {
+            "the shard may have moved away, and only etcd can tell; bring etcd back, and if it has \
+             lost the map, run `oncue cluster use-etcd` on the latest copy"
+                .into()
+        }
+        Problem::WaitingForMap => "its servers are making sure that the shard has not moved away; \
+            if that takes over two seconds, see what the others wait for"
+            .into(),
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \
              bring that back, or accept the loss with {trust}",
             names(ranks)
         ),
-        Problem::WaitingForMap if !shared.is_map_in_doubt.load(Ordering::Relaxed) => {
-            "its servers are making sure that the shard has not moved away; \
-             if that takes over five seconds, see what the others wait for"
+        Problem::WaitingForEpoch => {
+            "it has none of the shard's current data, and hears no replica \
+            that does; check that the servers' disks are mounted, or for a new cluster run \
+            `oncue cluster found --map FILE`"
                 .into()
         }
-        Problem::WaitingForMap => "the shard may have moved away, and only etcd can tell; \
-            bring etcd back, and if it has lost the map, run `oncue cluster use-etcd` on the \
-            latest copy"
+        Problem::MapLacksEpoch => "another replica is in a later epoch, which this server's map \
+            does not name; give this server the latest map"
             .into(),
         Problem::DisksLost(ranks) => format!(
             "the disks of {} were empty or damaged, or are old copies, so saved writes may be \

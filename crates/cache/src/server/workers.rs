@@ -64,7 +64,11 @@ impl Worker {
                 bytes += entry_bytes(&more);
                 saves.extend(more);
             }
-            if !self.write_until_flushed(&saves) {
+            let by_id = saves.iter().map(|(slot, save)| (self.shared.slots[*slot].id, save));
+            let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
+            if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id)))
+                || !self.insist(|| self.disk.log.write(by_id.clone()))
+            {
                 return;
             }
             self.report(
@@ -77,12 +81,11 @@ impl Worker {
 
     /// A save cannot be skipped, so a full disk is waited out. The replicas notice the wait, and
     /// refuse writes or hand over the lead. Returns false if the server stops first.
-    fn write_until_flushed(&self, saves: &[(usize, Save)]) -> bool {
+    fn insist(&self, write: impl Fn() -> std::io::Result<()>) -> bool {
         let blocked_from_ns = &self.shared.log_blocked_from_ns;
         blocked_from_ns.store((oncue::now() + WRITE_TIME_MAX).as_nanos(), Ordering::Relaxed);
         loop {
-            let by_id = saves.iter().map(|(slot, save)| (self.shared.slots[*slot].id, save));
-            let Err(error) = self.disk.log.write(by_id) else {
+            let Err(error) = write() else {
                 blocked_from_ns.store(u64::MAX, Ordering::Relaxed);
                 return true;
             };

@@ -83,14 +83,14 @@ fn mistakes_get_errors_that_say_what_to_change() {
             .into_result()
             .unwrap_err()
             .to_string()
-            .contains("same shard map")
+            .contains("same cluster's map")
     );
     assert!(
         block_on(misled.write(Write::delete("k")))
             .into_result()
             .unwrap_err()
             .to_string()
-            .contains("same shard map")
+            .contains("same cluster's map")
     );
 }
 

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use futures_lite::future::block_on;
 use oncue::Outcome;
-use oncue_cache::{Session, Write, admin};
+use oncue_cache::{Epoch, NewEpoch, Session, Write, admin};
 use oncue_testing::{Need, require, wait_until};
 
 use crate::harness::{Cluster, get, insist, write};
@@ -103,20 +103,41 @@ fn two_empty_disks_wait_for_an_operator() {
     check_round(&cluster, &session, 1);
     (0..2).for_each(|server| cluster.empty(server));
     cluster.await_problem(2, "without s0 and s1");
-    assert!(block_on(admin::trust(&client, address, "test", 0)).into_result().is_err());
     cluster.start_stopped();
     cluster.await_problem(2, "the disks of s0 and s1");
     assert_eq!(block_on(cluster.session_at(0, &cluster.session()).get(b"k0")), Outcome::Busy);
-    for cache in ["test", "other"] {
-        wait_until("it is trusted", || {
-            block_on(admin::trust(&client, address, cache, 0)).into_result().is_ok()
-        });
+    let epoch = Epoch::FIRST.next(7).unwrap();
+    cluster.map.caches.iter_mut().for_each(|cache| cache.epochs = vec![epoch]);
+    cluster.publish();
+    for replica in cluster.server(2).status() {
+        let shard_id = cluster.map.shard_id(cluster.map.cache(&replica.cache).unwrap(), 0);
+        let begin = |server: usize, epoch| {
+            let order = NewEpoch { epoch, roster: None, seen: replica.last_entry() };
+            let address = cluster.map.servers[server].address;
+            block_on(admin::begin_epoch(&client, address, shard_id, order)).into_result().is_ok()
+        };
+        assert!(!begin(2, Epoch::FIRST), "an epoch was begun twice");
+        assert!(!begin(0, epoch), "an empty replica passed for the one that was chosen");
+        wait_until("it is trusted", || begin(2, epoch));
     }
     cluster.await_ready();
     check_round(&cluster, &session, 1);
     assert!(
         insist(|| admin::status(&client, address)).iter().any(|status| status.keys == KEYS.into())
     );
+}
+
+#[test]
+fn servers_that_can_prove_their_disks_need_only_a_majority() {
+    let mut cluster = Cluster::new(3, 1);
+    let session = cluster.session();
+    write_round(&session, 1, 10);
+    (0..3).for_each(|server| cluster.stop_process(server));
+    (1..3).for_each(|server| cluster.try_start(server).unwrap());
+    cluster.await_ready();
+    write_round(&session, 2, 10);
+    cluster.start_all();
+    check_round(&cluster, &session, 2);
 }
 
 #[test]

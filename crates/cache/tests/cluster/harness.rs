@@ -20,6 +20,13 @@ pub(crate) struct Cluster {
     nodes: Vec<Option<(Host, Server)>>,
     caller: Host,
     folder: TempDir,
+    /// By server, what outlives its process but not a reboot.
+    memories: Vec<TempDir>,
+    is_founded: bool,
+}
+
+fn new_memory() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
 }
 
 /// On an address of its own, so that no other test can take its port while it is down.
@@ -56,7 +63,9 @@ impl Cluster {
         );
         let caller = bind(([127, 0, 0, 1], 0).into()).start().unwrap();
         let nodes = (0..servers).map(|_| None).collect();
-        Self { map, configure, nodes, caller, folder: tempfile::tempdir().unwrap() }
+        let memories = (0..servers).map(|_| new_memory()).collect();
+        let folder = tempfile::tempdir().unwrap();
+        Self { map, configure, nodes, caller, folder, memories, is_founded: false }
     }
 
     pub(crate) fn folder(&self, server: usize) -> PathBuf {
@@ -66,6 +75,7 @@ impl Cluster {
     pub(crate) fn try_start(&mut self, server: usize) -> Result<(), Error> {
         let ServerEntry { name, address, .. } = &self.map.servers[server];
         let mut config = ServerConfig::new(self.map.clone(), name, self.folder(server));
+        config.memory_dir = self.memories[server].path().into();
         (self.configure)(&mut config);
         let binding = bind(*address);
         let started = Server::start(config, binding.client())?;
@@ -84,6 +94,9 @@ impl Cluster {
 
     pub(crate) fn start_all(&mut self) {
         self.start_stopped();
+        if !std::mem::replace(&mut self.is_founded, true) {
+            self.nodes.iter().flatten().for_each(|(_, server)| server.found());
+        }
         self.await_ready();
     }
 
@@ -93,12 +106,18 @@ impl Cluster {
         });
     }
 
+    /// Stops a server and its machine, so that it comes back with no proof of its disk.
     pub(crate) fn stop(&mut self, server: usize) {
+        self.stop_process(server);
+        self.memories[server] = new_memory();
+    }
+
+    pub(crate) fn stop_process(&mut self, server: usize) {
         self.nodes[server] = None;
     }
 
     pub(crate) fn stop_all(&mut self) {
-        self.nodes.fill_with(|| None);
+        (0..self.nodes.len()).for_each(|server| self.stop(server));
     }
 
     pub(crate) fn empty(&mut self, server: usize) {

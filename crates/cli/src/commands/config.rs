@@ -44,7 +44,12 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 file.display()
             );
             let shards = shards.map_or(servers.len(), usize::from);
-            Ok(ShardMap::spread(servers, &[DEFAULT_CACHE], shards).save(&file)?)
+            ShardMap::spread(servers, &[DEFAULT_CACHE], shards).save(&file)?;
+            let found = format!("oncue cluster found --map {}", file.display());
+            Ok(writeln!(
+                std::io::stdout(),
+                "start the servers with this map, and then run `{found}`"
+            )?)
         }
     }
 }

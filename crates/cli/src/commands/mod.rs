@@ -7,6 +7,7 @@ pub(crate) mod compare;
 pub(crate) mod config;
 pub(crate) mod demo;
 pub(crate) mod doctor;
+mod export;
 pub(crate) mod gateway;
 pub(crate) mod host;
 pub(crate) mod keys;

@@ -1,11 +1,14 @@
-//! `oncue shard status` and `oncue shard trust`.
+//! `oncue shard`.
 
 use std::io::Write;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use oncue::{Client, Config, Outcome};
+use anyhow::{Context, Result, ensure};
+use oncue::{Client, Config, Host, Outcome};
 use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
+use oncue_fleet::steward::Survey;
+use oncue_fleet::{MapSource, epochs};
 use tokio::task::JoinSet;
 
 use crate::flags::{self, MapFlag};
@@ -14,33 +17,34 @@ use crate::node;
 /// A busy server refuses at once, so a call is repeated this often until its time is up.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-const RISK: &str = "Nothing was changed. If the shard has moved, trusting a former server makes a \
-    second one, and every write that is saved there is lost. If you know that it has not moved, \
-    add --risk-losing-all-new-writes";
-
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Prints a line for each replica, and fails if any has a problem.
     Status(Cluster),
-    /// Lets a stopped shard go on from one server's replica. The other replicas discard their
-    /// data, so writes that only they had are lost.
+    /// Lets a stopped shard go on from one server's replica. The other replicas set their data
+    /// aside, so writes that only they had are lost to the shard. Without --force, it says which.
     Trust {
         /// The shard, as `status` names it.
         #[arg(value_name = "CACHE/NUMBER", value_parser = parse_shard)]
         shard: (String, usize),
-        /// The server to trust: usually the one whose log ends at the highest term, then index.
+        /// The server to trust: the one whose log ends at the highest epoch, term and index.
         #[arg(long, value_name = "NAME")]
         server: String,
-        /// Goes on although the map cannot be shown to be current. If the shard has moved, this
-        /// makes a second one, and every write that is saved there is lost.
+        /// Accepts the loss.
         #[arg(long)]
-        risk_losing_all_new_writes: bool,
+        force: bool,
         #[command(flatten)]
         cluster: Cluster,
     },
+    /// Prints the keys of a replica that was set aside, as memcached `set` commands. Sent to a
+    /// gateway, they overwrite whatever those keys hold now, so pick the ones that you want.
+    Export {
+        /// One of the folders in a server's set-aside/.
+        folder: PathBuf,
+    },
 }
 
-/// The flags that both commands take.
+/// The flags of the commands that call servers.
 #[derive(clap::Args)]
 pub(crate) struct Cluster {
     #[command(flatten)]
@@ -58,43 +62,50 @@ fn parse_shard(text: &str) -> Result<(String, usize), &'static str> {
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
-    let (Command::Status(cluster) | Command::Trust { cluster, .. }) = &command;
-    let source = cluster.map.open(None)?;
-    if let Some(advice) = source.etcd_lag() {
-        writeln!(std::io::stdout(), "{advice}")?;
-    }
-    let (map, timeout) = (source.latest(), Duration::from_millis(cluster.timeout_ms));
-    let host = node::calling_host(&map, cluster.map.secret()?, Config::new)?;
-    let caller = Caller::new(host.client(), timeout);
-    node::runtime(1)?.block_on(async {
-        match &command {
-            Command::Status(_) => status(&map, &caller).await,
-            Command::Trust { shard, server, risk_losing_all_new_writes: despite_map, .. } => {
-                ensure!(
-                    source.is_confirmed() || *despite_map,
-                    "etcd has not confirmed this map; bring it back, with the latest map. {RISK}"
-                );
-                trust(&map, &caller, shard, server, *despite_map).await
-            }
+    match command {
+        Command::Status(cluster) => {
+            let (source, host, timeout) = cluster.reach()?;
+            let caller = Caller::new(host.client(), timeout);
+            node::runtime(1)?.block_on(status(&source.latest(), &caller))
         }
-    })
+        Command::Trust { shard: (cache, shard), server, force, cluster } => {
+            let (source, host, timeout) = cluster.reach()?;
+            ensure!(
+                source.is_confirmed(),
+                "etcd has not confirmed this map; bring it back, with the latest map"
+            );
+            let map = source.latest();
+            map.server_index(&server).context("give --server a name from the map")?;
+            let survey = Survey::take_within(&host.client(), &map, timeout / 2);
+            let choice = epochs::choose(&map, &survey, (&cache, shard), &server)?;
+            trust(&source, &host.client(), choice, force)
+        }
+        Command::Export { folder } => super::export::run(&folder),
+    }
+}
+
+impl Cluster {
+    /// The map, a host to call its servers from, and how long to wait for them.
+    fn reach(&self) -> Result<(MapSource, Host, Duration)> {
+        let source = self.map.open(None)?;
+        if let Some(advice) = source.etcd_lag() {
+            writeln!(std::io::stdout(), "{advice}")?;
+        }
+        let host = node::calling_host(&source.latest(), self.map.secret()?, Config::new)?;
+        Ok((source, host, Duration::from_millis(self.timeout_ms)))
+    }
 }
 
 /// A client that asks again while a server is busy, until its time is up.
 #[derive(Clone)]
 struct Caller {
     client: Client,
-    timeout: Duration,
     give_up_at: Instant,
 }
 
 impl Caller {
     fn new(client: Client, timeout: Duration) -> Self {
-        Self { client: client.with_timeout(timeout), timeout, give_up_at: Instant::now() + timeout }
-    }
-
-    fn afresh(&self) -> Self {
-        Self::new(self.client.clone(), self.timeout)
+        Self { client: client.with_timeout(timeout), give_up_at: Instant::now() + timeout }
     }
 
     async fn insist<T, Call: Future<Output = Outcome<T>>>(
@@ -153,61 +164,21 @@ async fn status(map: &ShardMap, caller: &Caller) -> Result<()> {
     Ok(())
 }
 
-async fn trust(
-    map: &ShardMap,
-    caller: &Caller,
-    (cache, shard): &(String, usize),
-    server: &str,
-    despite_map: bool,
-) -> Result<()> {
-    let index = map.server_index(server).context("change --server")?;
-    let shards = &map.cache(cache)?.shards;
-    let holders = shards
-        .get(*shard)
-        .with_context(|| format!("{cache} has shards 0 to {}", shards.len() - 1))?;
-    let names: Vec<_> = holders.iter().map(|&holder| map.servers[holder].name.as_str()).collect();
-    ensure!(
-        holders.contains(&index),
-        "{cache}/{shard} is on {}; change --server",
-        names.join(", ")
+fn trust(source: &MapSource, client: &Client, choice: epochs::Choice, force: bool) -> Result<()> {
+    let ReplicaStatus { cache, shard, server, keys, log_end: (term, index), .. } = &choice.replica;
+    let holders = String::from_iter(choice.silent.iter().map(|name| format!("{name} or on ")));
+    let loss = format!(
+        "{server} has {keys} keys of {cache}/{shard}, and a log that ends at term {term} index \
+         {index}. Any write that was saved after that, on {holders}a disk that was lost, is given up"
     );
-    // To trust a former holder would make a second shard, whose writes are later deleted.
-    let (replicas, silent) = survey(map, caller).await;
-    let is_elsewhere = |it: &&ReplicaStatus| {
-        (&it.cache, it.shard) == (cache, *shard) && it.ready && !names.contains(&&*it.server)
-    };
-    if let Some(ReplicaStatus { server, .. }) = replicas.iter().find(is_elsewhere) {
-        bail!(
-            "{cache}/{shard} has moved, and is running on {server}; this map is old, \
-             so get the latest"
-        );
+    ensure!(force, "{loss}. Nothing was changed; add --force to accept that");
+    let done = format!("{cache}/{shard} goes on from the replica on {server}");
+    let map = source.latest();
+    epochs::begin(source, client, &[choice])?;
+    let mut output = std::io::stdout().lock();
+    writeln!(output, "{loss}.\n{done}")?;
+    if map.etcd.is_none() {
+        writeln!(output, "if the servers read copies of the map, give them the changed file now")?;
     }
-    let version = map.roster(map.cache(cache)?, *shard).version;
-    let has_left = |it: &&ReplicaStatus| {
-        (&it.cache, it.shard) == (cache, *shard)
-            && it.roster.version > version
-            && it.roster.members.iter().all(|member| member.server != map.servers[index].id())
-    };
-    if let Some(ReplicaStatus { server: witness, .. }) = replicas.iter().find(has_left) {
-        bail!("{witness} knows that {cache}/{shard} has left {server}; get the latest map");
-    }
-    // A file cannot say that it is the latest, so every server that the shard may be on must.
-    let stranger = silent.iter().find(|(name, _)| !names.contains(&&**name));
-    if let Some((name, _)) = stranger.filter(|_| map.etcd.is_none() && !despite_map) {
-        bail!("{name} is silent, and {cache}/{shard} may have moved there; bring it back. {RISK}");
-    }
-    let (address, Caller { client, .. }) = (map.servers[index].address, caller);
-    let call = async || match despite_map {
-        true => admin::trust_despite_map(client, address, cache, *shard).await,
-        false => admin::trust(client, address, cache, *shard).await,
-    };
-    match caller.afresh().insist(call).await {
-        Outcome::Response(Ok(())) => {}
-        Outcome::Response(Err(error)) => bail!("{error}"),
-        Outcome::Busy => bail!("{server} is busy or down, so nothing was done; try again"),
-        Outcome::Timeout => {
-            bail!("{server} did not answer; see `oncue shard status` before you try again")
-        }
-    }
-    Ok(writeln!(std::io::stdout(), "{cache}/{shard} goes on from the replica on {server}")?)
+    Ok(())
 }

@@ -35,6 +35,7 @@ fn the_example_serves_logs_json_and_drains() {
         let mut lines = whole.map(|line| serde_json::from_str::<Value>(line).unwrap());
         lines.find(|line| line["message"] == message)
     };
+    printed(oncue(&["cluster", "found", "--map", map.to_str().unwrap()]));
     wait_until("it is ready", || logged("a replica is ready").is_some());
     assert_eq!(logged("starting").unwrap()["cores"], format!("Pinned([{}])", usable_cores()[0]));
     printed(oncue(&["set", "greeting", "hello", "--map", map.to_str().unwrap()]));

@@ -70,7 +70,7 @@ fn assert_loss_stops_the_shards(harms: [Harm; 2]) {
         fs::write(path, bytes).unwrap();
     }
 
-    let mut servers = [first, second, behind].map(|server| respawn(&server.command));
+    let mut servers = [first, second, behind].map(|server| cluster.reboot(server));
     wait_until("all its shards say why they have stopped", || {
         assert!(!is_ready(&cluster, 2), "it serves what is left");
         cluster.http(2, "/ready").matches("s0 and s1 were empty or damaged").count() == 3
@@ -81,7 +81,7 @@ fn assert_loss_stops_the_shards(harms: [Harm; 2]) {
     servers[0].kill();
     fs::remove_dir_all(&first.data_dir).unwrap();
     fs::rename(backup, &first.data_dir).unwrap();
-    servers[0] = respawn(&first.command);
+    servers[0] = cluster.reboot(first);
     wait_until("they are repaired", || (0..3).all(|server| is_ready(&cluster, server)));
     stranger.expect("get precious\r\n", "VALUE precious 0 1\r\nx\r\nEND\r\n");
     stranger.expect(&get_all, &values);
@@ -170,7 +170,7 @@ fn a_scrub_mends_a_snapshot_and_a_needed_entry_and_a_start_removes_drafts() {
     wait_until("it has loaded", || cluster.http(0, "/ready").contains("32 keys"));
     assert!(!cluster.http(0, "/ready").contains("damaged"));
     assert_eq!(fs::read_dir(server.data_dir.join("damaged")).unwrap().count(), 2);
-    let _others = [1, 2].map(|other| respawn(&cluster.nodes.servers[other].command));
+    let _others = [1, 2].map(|other| cluster.reboot(&cluster.nodes.servers[other]));
     wait_until("all are ready", || (0..3).all(|server| is_ready(&cluster, server)));
     client.expect(&get_all, &values);
 }

@@ -11,7 +11,7 @@ use oncue_fleet::{Error, MapSource};
 use oncue_testing::wait_until;
 
 use crate::secure_etcd::{BY_CERTIFICATE, BY_PASSWORD, PASSWORD, SecureEtcd, write_secret};
-use crate::support::{Cluster, printed, respawn};
+use crate::support::{Cluster, printed};
 
 fn open(etcd: &SecureEtcd, flags: &str) -> MapSource {
     printed(etcd.use_etcd(&format!("{} {flags}", etcd.url)));
@@ -35,7 +35,7 @@ fn servers_follow_the_map_through_tls_and_a_login_and_no_secret_is_stored() {
     printed(
         etcd.oncue(&format!("cluster use-etcd {} {BY_PASSWORD} --map {}", etcd.url, cluster.map)),
     );
-    let _servers = Vec::from_iter(cluster.nodes.servers.iter().map(|it| respawn(&it.command)));
+    let _servers = Vec::from_iter(cluster.nodes.servers.iter().map(|it| cluster.reboot(it)));
     let status = format!("cluster status --map {}", cluster.map);
     wait_until("the shards are whole", || etcd.oncue(&status).status.success());
 

@@ -145,33 +145,49 @@ fn a_shard_that_runs_elsewhere_is_not_trusted_by_an_old_map() {
 
     let trust = |shard| {
         let map = early_map.to_str().unwrap();
-        oncue(&["shard", "trust", shard, "--server", "s0", "--map", map]).stderr
+        oncue(&["shard", "trust", shard, "--server", "s0", "--force", "--map", map]).stderr
     };
     wait_until("the old map is found out", || {
         let errors = ["default/0", "default/1", "default/2"].map(trust).concat();
-        String::from_utf8_lossy(&errors).contains("has moved, and is running on s3")
+        String::from_utf8_lossy(&errors).contains("get the latest map")
     });
 }
 
 #[test]
-fn trust_takes_a_flag_unless_the_map_is_shown_to_be_current() {
-    for (flags, reason) in [(&[][..], "s3 is silent"), (&["--etcd"], "etcd has not confirmed")] {
+fn trust_takes_force_and_the_maps_home() {
+    for flags in [&[][..], &["--etcd"]] {
         if !flags.is_empty() && !require(Need::Etcd) {
             return;
         }
         let folder = tempfile::tempdir().unwrap();
         let cluster = Cluster::start(folder.path(), flags);
+        let (request, reply) = cluster.connect(0).fill(50);
         printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
         cluster.nodes.etcd.iter().for_each(|etcd| kill(etcd.pid));
         cluster.nodes.servers[..2].iter().for_each(|server| kill(server.pid));
-        let _restarted = respawn(&cluster.nodes.servers[1].command);
+        let _restarted = cluster.reboot(&cluster.nodes.servers[1]);
         let trust = |flags: &[&str]| {
-            let words = ["shard", "trust", "default/0", "--server=s2", "--map", &cluster.map];
-            oncue(&[&words[..], &["--timeout-ms=500"], flags].concat())
+            ["--server=s1", "--server=s2"].map(|server| {
+                let words = ["shard", "trust", "default/0", server, "--map", &cluster.map];
+                oncue(&[&words[..], &["--timeout-ms=500"], flags].concat())
+            })
         };
-        let error = String::from_utf8(trust(&[]).stderr).unwrap();
-        assert!(error.contains(reason), "{error}");
-        wait_until("it is trusted", || trust(&["--risk-losing-all-new-writes"]).status.success());
+        let is_declined = |flags: &[&str], reason: &str| {
+            let outputs = trust(flags);
+            assert!(outputs.iter().all(|it| !it.status.success()), "it was trusted");
+            outputs.iter().any(|it| String::from_utf8_lossy(&it.stderr).contains(reason))
+        };
+        let _etcd = cluster.nodes.etcd.as_ref().map(|etcd| {
+            assert!(is_declined(&["--force"], "etcd has not confirmed"));
+            respawn(&etcd.command)
+        });
+        wait_until("it says what would be lost", || is_declined(&[], "on s0 or on a disk"));
+        wait_until("it is trusted", || trust(&["--force"]).iter().any(|it| it.status.success()));
+        let _returned = cluster.reboot(&cluster.nodes.servers[0]);
+        wait_until("all are ready", || {
+            (0..3).all(|server| cluster.http(server, "/ready").starts_with("HTTP/1.0 200"))
+        });
+        cluster.connect(0).expect(&request, &reply);
     }
 }
 
@@ -219,7 +235,7 @@ fn a_power_cut_that_empties_etcd_stops_the_shards_until_it_is_given_the_map() {
     servers.iter().map(|server| server.pid).chain([etcd.pid]).for_each(kill);
     std::fs::remove_dir_all(folder.path().join("etcd")).unwrap();
     let _etcd = respawn(&etcd.command);
-    let _servers: Vec<_> = servers.iter().map(|server| respawn(&server.command)).collect();
+    let _servers: Vec<_> = servers.iter().map(|server| cluster.reboot(server)).collect();
     wait_until("they say what to do", || cluster.http(0, "/ready").contains("cluster use-etcd"));
 
     for command in ["cluster", "shard"] {

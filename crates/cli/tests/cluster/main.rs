@@ -2,6 +2,7 @@
 
 mod config;
 mod damage;
+mod epochs;
 mod errors;
 mod etcd;
 mod fleet;

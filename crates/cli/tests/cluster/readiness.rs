@@ -5,7 +5,7 @@ use oncue_faults::Volume;
 use oncue_rig::Scratch;
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
+use crate::support::{Cluster, is_gone, oncue, printed, signal};
 
 fn is_ok(page: &str) -> bool {
     page.starts_with("HTTP/1.0 200")
@@ -36,7 +36,7 @@ fn a_server_whose_log_is_blocked_is_not_ready_and_loses_nothing() {
     let restarted = &cluster.nodes.servers[1];
     signal(restarted.pid, SIGTERM);
     wait_until("it has drained", || is_gone(restarted.pid));
-    let _restarted = respawn(&restarted.command);
+    let _restarted = cluster.reboot(restarted);
     assert!(!is_ok(&cluster.http(2, "/ready")));
 
     volume.free();

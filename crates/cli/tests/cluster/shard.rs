@@ -38,6 +38,11 @@ fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
         signal(server.pid, Signal::SIGKILL);
         wait_until("it is gone", || is_gone(server.pid));
     }
+    wait_until("one replica is too few to trust", || {
+        let (is_done, text) = shard(&["trust", "default/0", "--server", "s2", "--force"]);
+        assert!(!is_done, "{text}");
+        text.contains("too few replicas")
+    });
     std::fs::remove_dir_all(&cluster.nodes.servers[1].data_dir).unwrap();
     let _restarted = respawn(&cluster.nodes.servers[1].command);
     wait_until("it says why", || {
@@ -48,7 +53,7 @@ fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
     });
 
     for name in ["default/0", "default/1", "default/2"] {
-        wait_until("it is trusted", || shard(&["trust", name, "--server", "s2"]).0);
+        wait_until("it is trusted", || shard(&["trust", name, "--server", "s2", "--force"]).0);
     }
     wait_until("both are ready", || {
         (1..3).all(|server| cluster.http(server, "/ready").contains(" 200 "))

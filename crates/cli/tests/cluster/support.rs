@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use oncue_rig::{ClusterFile, Launch, Process};
+use oncue_rig::{ClusterFile, Launch, Process, Scratch, ServerEntry};
 
 pub(crate) const ONCUE: &str = env!("CARGO_BIN_EXE_oncue");
 
@@ -44,20 +44,29 @@ pub(crate) struct Cluster {
     up: Process,
     pub(crate) nodes: ClusterFile,
     pub(crate) map: String,
+    memory: Scratch,
 }
 
 impl Cluster {
-    /// Three servers, with the patience that a loaded machine needs.
+    /// Three servers unless `flags` say otherwise, with the patience that a loaded machine needs.
     pub(crate) fn start(folder: &Path, flags: &[&str]) -> Cluster {
+        let servers = (!flags.contains(&"--servers")).then_some("--servers=3");
         let launch =
-            Launch::new(ONCUE).args(["up", "--servers", "3", "--timeout-ms", "5000", "--dir"]);
+            Launch::new(ONCUE).args(["up"]).args(servers).args(["--timeout-ms", "5000", "--dir"]);
         let mut up = launch.args([folder]).args(flags).piped().spawn().unwrap();
         let mut lines = BufReader::new(up.take_stdout().unwrap()).lines();
         let (report, ready) = std::sync::mpsc::sync_channel(1);
         std::thread::spawn(move || report.send(lines.any(|line| line.unwrap() == "ready")));
         assert_eq!(ready.recv_timeout(Duration::from_secs(120)), Ok(true), "it never said ready");
         let nodes = ClusterFile::read(folder.join("cluster.json")).unwrap();
-        Cluster { up, nodes, map: folder.join("map.toml").display().to_string() }
+        let map = folder.join("map.toml").display().to_string();
+        Cluster { up, nodes, map, memory: Scratch::in_memory().unwrap() }
+    }
+
+    /// Starts a dead server as if its machine had rebooted: with no proof of its disk in memory.
+    pub(crate) fn reboot(&self, server: &ServerEntry) -> Process {
+        let memory = tempfile::tempdir_in(self.memory.path()).unwrap().keep();
+        respawn(&[&server.command[..], &[format!("--memory-dir={}", memory.display())]].concat())
     }
 
     pub(crate) fn pids(&self) -> Vec<u32> {

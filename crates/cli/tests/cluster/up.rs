@@ -81,8 +81,8 @@ fn the_recorded_commands_bring_back_a_killed_cluster_with_one_empty_disk() {
     wait_until("it listens", || !cluster.http(0, "/ready").is_empty());
     assert!(cluster.http(0, "/ready").starts_with("HTTP/1.0 503"), "it cannot catch up alone");
 
-    let _others = [&servers[1].command, &servers[2].command, &cluster.nodes.gateways[1].command]
-        .map(|command| respawn(command));
+    let _others = [&servers[1], &servers[2]].map(|server| cluster.reboot(server));
+    let _gateway = respawn(&cluster.nodes.gateways[1].command);
     wait_until("all are ready", || {
         (0..3).all(|server| cluster.http(server, "/ready").starts_with("HTTP/1.0 200"))
     });

@@ -43,8 +43,9 @@ enum Role {
         name: String,
         data: PathBuf,
         memory_limit_bytes: u64,
+        memory_dir: PathBuf,
         #[arg(long)]
-        skip_roll_call: bool,
+        skip_steward_wait: bool,
     },
     /// A gateway to the map's first cache.
     Gateway { map: PathBuf, listen: SocketAddr, timeout_ms: Option<u64> },
@@ -87,15 +88,16 @@ fn main() -> Result<()> {
                 tenant::service(tenant::LINKED, "/dev/null".as_ref(), (binding.client(), listen))?;
             run(binding.service(linked).start()?)
         }
-        Role::Store { map, name, data, memory_limit_bytes, skip_roll_call } => {
+        Role::Store { map, name, data, memory_limit_bytes, memory_dir, skip_steward_wait } => {
             let source = MapSource::open(&map, Some(&Server::kept_map(&data)))?;
             let map = ShardMap::clone(&source.latest());
             let binding = Host::bind(config(map.servers[map.server_index(&name)?].address))?;
             // Scrubs then run through every fault, where they must do no harm.
             let scrub_interval = Duration::from_secs(1);
             let defaults = ServerConfig { scrub_interval, ..ServerConfig::new(map, &name, data) };
-            let config =
-                ServerConfig { memory_limit_bytes, calls_roll: !skip_roll_call, ..defaults };
+            let steward_wait =
+                if skip_steward_wait { Duration::ZERO } else { defaults.steward_wait };
+            let config = ServerConfig { memory_limit_bytes, memory_dir, steward_wait, ..defaults };
             let server = Server::start(config, binding.client())?;
             let host = server.services().into_iter().fold(binding, Binding::service).start()?;
             source.follow(move |map| server.follow(map))?;

@@ -2,6 +2,7 @@
 
 use std::io::BufReader;
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,7 +12,11 @@ use futures_lite::future::block_on;
 use oncue::{Config, Host};
 use oncue_cache::{Cache, ReplicaStatus, ShardMap, admin};
 use oncue_faults::{Nodes, Volume, now_ns};
-use oncue_rig::{Disk, DiskState, Launch, Link, Network, Node, Role};
+use oncue_fleet::steward::Survey;
+use oncue_fleet::{MapSource, epochs};
+use oncue_rig::{Disk, DiskState, Launch, Link, Network, Node, Role, Scratch};
+use rand::Rng;
+use rand::rngs::SmallRng;
 
 use crate::doors::Door;
 use crate::fleet::{self, Fleet, Home};
@@ -36,7 +41,7 @@ pub(crate) struct Setup {
     /// If set, there are spare servers too, and the map lives there.
     pub(crate) fleet: Option<Home>,
     pub(crate) has_ballast: bool,
-    pub(crate) skips_roll_call: bool,
+    pub(crate) skips_steward_wait: bool,
     pub(crate) memory_limit_bytes: Option<u64>,
     pub(crate) volume: Option<fn(std::path::PathBuf) -> Volume>,
 }
@@ -49,6 +54,10 @@ pub(crate) struct Cluster {
     pub(crate) nodes: Nodes,
     pub(crate) network: Network,
     pub(crate) disks: Vec<Disk>,
+    /// By server, what outlives its process but not a reboot.
+    memories: Vec<Scratch>,
+    /// Chooses between a restart and a reboot.
+    coin: SmallRng,
     /// A time before each server's present life, and after its last.
     pub(crate) started_ns: Arc<[AtomicU64]>,
     /// As it was when the shards last came to rest.
@@ -56,7 +65,7 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub(crate) fn start(setup: &Setup) -> Self {
+    pub(crate) fn start(setup: &Setup, coin: SmallRng) -> Self {
         let count = setup.fleet.map_or(SERVERS, |_| fleet::SERVERS);
         let roles = vec![Role::Host; count + 1];
         let network = if setup.is_shaped {
@@ -76,6 +85,7 @@ impl Cluster {
         };
 
         let (mut volumes, mut disks) = (Vec::new(), Vec::new());
+        let memories = Vec::from_iter(places.iter().map(|_| Scratch::in_memory().unwrap()));
         for (index, place) in places.iter().enumerate() {
             let folder = nodes.path(&format!("disk{index}"));
             volumes.extend(setup.volume.map(|mount| mount(folder.clone())));
@@ -83,8 +93,10 @@ impl Cluster {
             let memory_limit = setup.memory_limit_bytes.unwrap_or(u64::MAX).to_string();
             let server =
                 launch("store", index).args([format!("s{index}")]).args([disks[index].path()]);
-            let flag = setup.skips_roll_call.then_some("--skip-roll-call");
-            nodes.add(server.args([memory_limit]).args(flag).on(place));
+            let flag = setup.skips_steward_wait.then_some("--skip-steward-wait");
+            nodes.add(
+                server.args([memory_limit]).args([memories[index].path()]).args(flag).on(place),
+            );
         }
         for (port, timeout) in GATEWAY_PORTS.into_iter().zip([None, Some(PATIENT_TIMEOUT)]) {
             let gateway =
@@ -95,9 +107,27 @@ impl Cluster {
         let binding = home.enter(|| Host::bind(Config::new((home.ip(), 0).into()))).unwrap();
         let host = binding.unwrap().start().unwrap();
         let started_ns = places.iter().map(|_| AtomicU64::default()).collect();
-        let mut cluster = Self { host, volumes, fleet, nodes, network, disks, started_ns, map };
+        let mut cluster =
+            Self { host, volumes, fleet, nodes, network, disks, memories, coin, started_ns, map };
+        cluster.found(&map_path);
         cluster.await_ready();
         cluster
+    }
+
+    /// Does what `oncue cluster found` does.
+    fn found(&mut self, map_path: &Path) {
+        let (client, mut choices) = (self.host.client(), Vec::new());
+        self.nodes.wait_until("the servers are up", || {
+            (choices, _) = epochs::empty_shards(&self.map, &Survey::take(&client, &self.map));
+            choices.len() == SHARDS
+        });
+        let found = || {
+            let source = MapSource::open(map_path, None)?;
+            epochs::begin(&source, &client, &choices).map(|()| source.latest())
+        };
+        let map = self.home().enter(found).unwrap().unwrap();
+        self.map = ShardMap::clone(&map);
+        self.fleet.iter_mut().for_each(|fleet| fleet.first = map.clone());
     }
 
     /// Where the clients and the gateways are.
@@ -183,11 +213,23 @@ impl Cluster {
         );
     }
 
+    /// Starts a killed server on a machine that has stayed up, so it can prove what its disk is.
     pub(crate) fn restart(&mut self, server: usize, disk: DiskState) {
         println!("s{server} restarts, with its disk {disk:?}");
         self.disks[server].restore(disk).unwrap();
         self.started_ns[server].store(now_ns(), SeqCst);
         self.nodes.restart(server);
+    }
+
+    /// Starts a killed server on a machine that has lost its memory, so it comes back a suspect.
+    pub(crate) fn reboot(&mut self, server: usize, disk: DiskState) {
+        println!("s{server}'s machine reboots");
+        Disk::create(self.memories[server].path()).unwrap().restore(DiskState::Empty).unwrap();
+        self.restart(server, disk);
+    }
+
+    pub(crate) fn restart_or_reboot(&mut self, server: usize, disk: DiskState) {
+        if self.coin.random() { self.restart(server, disk) } else { self.reboot(server, disk) }
     }
 
     /// Freezes all first, so that none outlives the others.

@@ -26,8 +26,9 @@ pub(crate) enum Home {
 
 /// The operator's side of the map.
 pub(crate) struct Fleet {
-    source: MapSource,
+    pub(crate) source: MapSource,
     path: PathBuf,
+    /// As it was once the shards were founded.
     pub(crate) first: Arc<ShardMap>,
     etcd: Option<Process>,
 }

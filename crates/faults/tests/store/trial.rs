@@ -29,7 +29,8 @@ pub(crate) struct Trial {
 
 impl Trial {
     pub(crate) fn start(setup: Setup) -> Self {
-        let (random, cluster) = (oncue_faults::random(), Cluster::start(&setup));
+        let random = oncue_faults::random();
+        let cluster = Cluster::start(&setup, SmallRng::from_rng(&mut random.clone()));
         let mut trial = Self { crew: Crew::default(), commons: Arc::default(), cluster, random };
         trial.create_lists();
         for is_patient in [false, true] {

@@ -39,7 +39,8 @@ impl MapSource {
         let source = Self::of(path, ShardMap::load(path)?)?;
         if let Some(etcd) = &source.0.etcd {
             if let Some(map) = other_copy.and_then(|path| ShardMap::load(path).ok()) {
-                source.learn(map);
+                // The server names the folder that it came from, if that is another cluster's.
+                drop(source.learn(map));
             }
             if let Err(error) = etcd.get().and_then(|stored| source.learn_stored(&stored)) {
                 tracing::warn!("going on with version {} of the map: {error}", source.version());
@@ -61,16 +62,10 @@ impl MapSource {
     }
 
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
-    /// must share a server with this one, and the later of the two is kept.
+    /// must be this cluster's, and the later of the two is kept.
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
         let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
-        let source = Self::of(path, own.clone())?;
-        if let Some(text) = source.0.etcd.as_ref().expect("it was just set").get()?.text {
-            let theirs = ShardMap::parse(&text, "etcd's key")?;
-            if !theirs.servers.iter().any(|server| own.servers.contains(server)) {
-                return Err(invalid("etcd's key holds another cluster's map; use another".into()));
-            }
-        }
+        let source = Self::of(path, own)?;
         let _lock = source.lock()?;
         source.edit_in_etcd(|_| Ok(()))?.save(path)?;
         Ok(source)
@@ -100,18 +95,23 @@ impl MapSource {
     pub fn refresh(&self) -> Result<Arc<ShardMap>, Error> {
         match &self.0.etcd {
             Some(etcd) => drop(self.learn_stored(&etcd.get()?)?),
-            None => self.learn(ShardMap::load(&self.0.path)?),
+            None => self.learn(ShardMap::load(&self.0.path)?)?,
         }
         Ok(self.latest())
     }
 
     /// The way to etcd is each machine's own, and is not part of what is stored there.
-    fn learn(&self, map: ShardMap) {
+    fn learn(&self, map: ShardMap) -> Result<(), Error> {
         let mut latest = self.0.latest.lock();
+        if map.cluster != latest.cluster {
+            let advice = "give each cluster a file and a key in etcd of its own";
+            return Err(invalid(format!("the map's place holds another cluster's map; {advice}")));
+        }
         if map.version > latest.version {
             let etcd = self.0.etcd.as_ref().map(|etcd| etcd.entry.clone());
             *latest = Arc::new(ShardMap { etcd, ..map });
         }
+        Ok(())
     }
 
     /// Returns the version in etcd.
@@ -119,7 +119,7 @@ impl MapSource {
         let map =
             stored.text.as_ref().map(|text| ShardMap::parse(text, "etcd's key")).transpose()?;
         let version = map.as_ref().map(|map| map.version);
-        map.into_iter().for_each(|map| self.learn(map));
+        map.into_iter().try_for_each(|map| self.learn(map))?;
         let own = self.version();
         self.0.is_confirmed.fetch_or(version == Some(own), Ordering::Release);
         *self.0.lag.lock() = (version != Some(own)).then(|| describe_lag(version, own));
@@ -144,7 +144,7 @@ impl MapSource {
             if after != before {
                 after.save(&self.0.path)?;
             }
-            self.learn(after);
+            self.learn(after)?;
         }
         Ok(self.latest())
     }
@@ -160,7 +160,7 @@ impl MapSource {
             let version = self.learn_stored(&stored)?;
             let after = ShardMap { etcd: None, ..changed(&self.latest(), &mut change)? };
             if version == Some(after.version) || etcd.swap(&stored, &after.to_toml()?)? {
-                self.learn(after);
+                self.learn(after)?;
                 return Ok(self.latest());
             }
         }

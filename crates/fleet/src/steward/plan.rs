@@ -7,8 +7,7 @@ use oncue_cache::{ServerState, ShardMap};
 use super::survey::{Ages, Survey};
 use super::{health, placing};
 
-/// A shard agrees to a move within a second of filling the newcomer, unless that or another replica
-/// is away.
+/// A shard agrees to a move within a second of filling the newcomer, unless the newcomer is away.
 pub(super) const MOVE_PATIENCE: Duration = Duration::from_secs(10);
 /// If more than one server in this many is silent, the network is more likely at fault than they
 /// are.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
 use oncue::Client;
-use oncue_cache::{Capacity, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin};
+use oncue_cache::{CacheEntry, Capacity, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin};
 
 use super::health::CatchUps;
 
@@ -55,7 +55,7 @@ impl Survey {
         let later = |replica: &ReplicaStatus| {
             let cache = map.cache(&replica.cache).ok()?;
             cache.rosters.get(&replica.shard).filter(|it| it.version > replica.roster.version)?;
-            Some((cache.shard_id(replica.shard), map.roster(cache, replica.shard)))
+            Some((map.shard_id(cache, replica.shard), map.roster(cache, replica.shard)))
         };
         let client = client.with_timeout(CALL_TIME);
         let tell = async |server: &ServerEntry| {
@@ -63,7 +63,7 @@ impl Survey {
             let rosters: Vec<_> = replicas.filter_map(later).collect();
             if !rosters.is_empty() {
                 // If it is lost, the next survey shows that.
-                drop(admin::compare_rosters(&client, server.address, &rosters).await);
+                drop(admin::tell_rosters(&client, server.address, &rosters).await);
             }
         };
         block_on(join_all(map.servers.iter().map(tell)));
@@ -127,21 +127,28 @@ impl Ages {
         let stalled = awaited.filter(|server| self.catch_ups.is_stalled(map, survey, &server.name));
         self.stalls = aged(&self.stalls, stalled.map(|server| server.name.clone()), step);
         let leaders = survey.leaders();
-        let is_filling = |(cache, shard, _): &MoveKey| {
-            leaders.get(&(cache.as_str(), *shard)).is_some_and(|leader| leader.is_filling)
+        // A filled newcomer waits for a replica that is away. To call its move off would only
+        // throw the copy away, and a repair of that replica does so if it comes to one.
+        let is_sound = |cache: &CacheEntry, shard: usize, newcomer: usize| {
+            leaders.get(&(cache.name.as_str(), shard)).is_some_and(|leader| {
+                let has_agreed = leader.roster.version > map.roster(cache, shard).version;
+                let waits_for_member = !has_agreed && !leader.unheard.is_empty();
+                leader.is_filling || waits_for_member && survey.hears(&map.servers[newcomer].name)
+            })
         };
-        let moves = map.caches.iter().flat_map(|cache| {
-            let key = |&shard| (cache.name.clone(), shard, map.roster(cache, shard).version);
-            cache.moves.keys().map(key)
+        let stuck = map.caches.iter().flat_map(|cache| {
+            let stuck = cache.moves.iter().filter(|(shard, it)| !is_sound(cache, **shard, it.to));
+            stuck.map(|(&shard, _)| (cache.name.clone(), shard, map.roster(cache, shard).version))
         });
-        self.moves = aged(&self.moves, moves.filter(|key| !is_filling(key)), step);
+        self.moves = aged(&self.moves, stuck, step);
     }
 
     pub(super) fn of_stall(&self, server: &str) -> Option<Duration> {
         self.stalls.get(server).copied()
     }
 
-    /// The time since a move was asked for, or since its newcomer was last being filled.
+    /// The time since a move was asked for, or since its newcomer was last being filled or waiting
+    /// for another replica.
     pub(super) fn of_move(&self, cache: &str, shard: usize, version: u32) -> Duration {
         self.moves.get(&(cache.into(), shard, version)).copied().unwrap_or_default()
     }

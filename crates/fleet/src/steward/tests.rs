@@ -84,6 +84,8 @@ impl Fleet {
                         leads: Some(&server)
                             == up.iter().find(|it| !self.unready.contains_key(&name(**it))),
                         disk: Disk::Whole,
+                        epoch: oncue_cache::Epoch::FIRST,
+                        needs_operator: false,
                         log_end: (1, 1),
                         applied: 1,
                         lag: 0,
@@ -214,6 +216,25 @@ fn a_move_whose_newcomer_dies_is_called_off_and_made_to_another() {
     fleet.down.clear();
     fleet.run(30);
     assert_eq!((fleet.held_by("s0"), fleet.moves().count()), (0, 0));
+}
+
+#[test]
+fn a_filled_newcomer_outwaits_a_stayer_that_is_away() {
+    let mut fleet = Fleet::new(12, 4);
+    fleet.are_fills_slow = true;
+    edits::drain(&mut fleet.map, "s0").unwrap();
+    fleet.run(1);
+    let cache = fleet.map.caches[0].clone();
+    let (&shard, entry) = cache.moves.first_key_value().unwrap();
+    fleet.down.insert(fleet.map.servers[cache.shards[shard][(entry.rank + 1) % 3]].name.clone());
+    let mut survey = fleet.survey();
+    survey.servers.values_mut().flatten().for_each(|replica| replica.is_filling = false);
+    for _ in 0..2 * MOVE_PATIENCE.as_secs() {
+        fleet.now += Duration::from_secs(1);
+        fleet.ages.update(&fleet.map, &survey, fleet.now);
+        plan::step(&mut fleet.map, &survey, &fleet.ages);
+    }
+    assert_eq!(fleet.map.caches[0].moves.get(&shard), Some(entry));
 }
 
 #[test]

@@ -40,7 +40,8 @@ impl Files {
         let mut reader = SnapshotReader::new(settings.preloaded.clone());
         let read = |chunk: &Vec<u8>| reader.push(chunk).expect("these disks do not corrupt");
         let snapshot = self.snapshot_chunks.iter().find_map(read);
-        let mut recovery = Recovery::new(settings, self.promises, snapshot);
+        // A host dies only with its power here, which takes the proof that its disk is current.
+        let mut recovery = Recovery::new(settings, self.promises.map(Promises::unproved), snapshot);
         self.log.iter().for_each(|entry| recovery.push(entry.clone()));
         recovery
     }

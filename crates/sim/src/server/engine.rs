@@ -73,7 +73,12 @@ pub(super) struct Engine {
 }
 
 impl Engine {
-    pub(super) fn start(server: usize, disk: &Disk, context: &mut Context) -> Self {
+    pub(super) fn start(
+        server: usize,
+        disk: &Disk,
+        is_founding: bool,
+        context: &mut Context,
+    ) -> Self {
         let (world, mut peers) = (context.world, Vec::<Peer>::new());
         let mut routes = Routes::new(world, Arc::clone(context.link), context.random);
         let mut members = Vec::new();
@@ -101,7 +106,12 @@ impl Engine {
                 let (replicas, member) = (REPLICAS, roster.members[rank]);
                 let settings = Settings { rank, replicas, member, roster, preloaded, limits };
                 let files = disk.files.get(&members.len()).cloned().unwrap_or_default();
-                let (incarnation, now) = (context.random.random(), context.store_now());
+                // Drawing fewer bits would shift every later draw, and so what each seed means.
+                let (start_id, now) = (context.random.random::<u128>() as u64, context.store_now());
+                let mut replica = Box::new(Replica::new(files.recover(settings), start_id, now));
+                if is_founding && rank == 0 {
+                    replica.begin_epoch(oncue_store::NewEpoch::FIRST, now).expect("it is new");
+                }
                 members.push(Member {
                     shard_id: world.shard_id(Key::new(service, shard, 0)),
                     rank,
@@ -111,7 +121,7 @@ impl Engine {
                     is_stirred: true,
                     links,
                     waiting: BTreeMap::new(),
-                    replica: Box::new(Replica::new(files.recover(settings), incarnation, now)),
+                    replica,
                 });
             }
         }

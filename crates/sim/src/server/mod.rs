@@ -26,6 +26,8 @@ pub(crate) struct Server {
     /// `None` until the process has started.
     engine: Option<Engine>,
     disk: Disk,
+    /// It has never started, and founds its shards when it does.
+    is_new: bool,
     /// What a restore from an old copy would find.
     backup: BTreeMap<usize, Files>,
     /// For each service.
@@ -36,7 +38,14 @@ impl Server {
     pub(crate) fn new(index: usize, world: &World) -> Self {
         let services = 0..world.services.len();
         let slowdowns = services.map(|service| world.plan.slowdowns(service, index)).collect();
-        Self { index, engine: None, disk: Disk::default(), backup: BTreeMap::new(), slowdowns }
+        Self {
+            index,
+            engine: None,
+            is_new: true,
+            disk: Disk::default(),
+            backup: BTreeMap::new(),
+            slowdowns,
+        }
     }
 
     /// When the store's thread next runs.
@@ -46,7 +55,8 @@ impl Server {
 
     /// Gives the store's thread a turn, and returns the answers to the writes that have ended.
     pub(crate) fn run_replicas(&mut self, context: &mut Context) -> Vec<(Ticket, Answer)> {
-        let start = || Engine::start(self.index, &self.disk, context);
+        let start =
+            || Engine::start(self.index, &self.disk, std::mem::take(&mut self.is_new), context);
         self.engine.get_or_insert_with(start).run(&mut self.disk, context)
     }
 

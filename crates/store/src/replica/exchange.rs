@@ -3,17 +3,18 @@
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
+use super::admission::Incarnation;
 use super::message::{Body, Kind, LogEnd, RaftMessage, Standing};
 use super::peer::Peer;
 use super::settings::{LOYALTY, PRESENCE};
-use super::{Disk, Envelope, Output, Replica, raft_id};
+use super::{Envelope, Output, Replica, raft_id};
 use crate::{Member, Time};
 
 /// A body, bound to the incarnation that it was made for.
 #[derive(Clone)]
 pub(super) struct Letter {
     to: usize,
-    addressee: Option<u128>,
+    addressee: Option<Incarnation>,
     body: Body,
 }
 
@@ -30,21 +31,22 @@ impl Replica {
             return;
         }
         let Some(from) = self.compare_rosters(from, &sender, &body) else { return };
-        if sender.history > self.promises.history && sender.disk == Disk::Whole {
-            self.discard_for(sender.history);
-        }
+        self.join_epoch_of(&sender);
         self.note_standing(from, sender);
         self.merge_marks(&sender);
-        if addressee != Some(self.restart.incarnation) || sender.history != self.promises.history {
+        let is_same_epoch = sender.epoch == self.promises.epoch && self.is_in_current_epoch();
+        if addressee != Some(self.life.incarnation) || !is_same_epoch {
             self.peers[from].needs_greeting = true;
             return;
         }
         match body {
             Body::Hello => {}
             Body::Raft(message) => self.handle_raft(from, message, &sender),
-            Body::Reform { is_chosen: false, .. } if self.doubts_roster() => {}
-            Body::Reform { term, log_end, .. } => self.handle_reform(from, term, log_end),
-            Body::ReformVote { term } => self.handle_reform_vote(from, term),
+            Body::RecoveryVoteRequest { is_forced: false, .. } if self.doubts_roster() => {}
+            Body::RecoveryVoteRequest { term, log_end, .. } => {
+                self.handle_recovery_vote_request(from, term, log_end)
+            }
+            Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
             Body::Chunk(chunk) => self.handle_chunk(from, chunk),
             Body::ChunkTaken { transfer, next } => self.handle_chunk_taken(from, transfer, next),
         }
@@ -83,8 +85,8 @@ impl Replica {
             Kind::Heartbeat => true,
             Kind::Append => self.can_queue_flushes(),
             Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
-            Kind::PreVote => self.restart.trusted && !self.is_led_within(LOYALTY),
-            Kind::Vote => self.restart.trusted,
+            Kind::PreVote => self.life.trusted && !self.is_led_within(LOYALTY),
+            Kind::Vote => self.life.trusted,
             Kind::PreVoteResponse | Kind::VoteResponse => self.may_take_vote_of(from),
             Kind::TimeoutNow => self.may_campaign(),
         };
@@ -173,10 +175,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn post_to(&mut self, to: Member, addressee: Option<u128>, body: Body) {
-        // Others discard their data when they hear of a new history, so it must be on our disk
-        // first.
-        if self.restart.history_is_saved {
+    pub(super) fn post_to(&mut self, to: Member, addressee: Option<Incarnation>, body: Body) {
+        if self.is_epoch_saved {
             self.envelopes_sent += 1;
             self.outputs
                 .push_back(Output::Send(to, Envelope { sender: self.standing(), addressee, body }));
@@ -186,7 +186,7 @@ impl Replica {
     /// While all is well, heartbeats and their answers say everything, and two followers say
     /// nothing to each other.
     pub(super) fn greet_peers(&mut self) {
-        let unsettled = !self.restart.trusted || !self.is_led_within(LOYALTY);
+        let unsettled = !self.life.trusted || !self.is_led_within(LOYALTY);
         for rank in self.peer_ranks() {
             let suspect =
                 self.peers[rank].present(self.now).is_some_and(|standing| !standing.trusted);
@@ -205,12 +205,12 @@ impl Replica {
         Standing {
             member: self.settings.member,
             roster: self.roster(),
-            incarnation: self.restart.incarnation,
+            incarnation: self.life.incarnation,
             number: self.envelopes_sent,
-            history: self.promises.history,
-            trusted: self.restart.trusted,
+            epoch: self.promises.epoch,
+            trusted: self.life.trusted,
             led: self.is_led_within(PRESENCE),
-            spurns: self.peer_ranks().find(|&rank| self.is_leaving(rank)),
+            spurns: std::array::from_fn(|rank| self.spurns(rank)),
             doubts_roster: self.doubts_roster(),
             disk: self.promises.disk,
             room: self.own_room(),
@@ -220,6 +220,12 @@ impl Replica {
             commit: self.node.raft.raft_log.committed,
             marks: self.promises.marks,
         }
+    }
+
+    /// Only a replica that leads or could campaign has a say.
+    fn spurns(&self, rank: usize) -> bool {
+        let has_say = self.life.trusted && !self.is_following();
+        has_say && self.peers[rank].standing.is_some() && !self.counts(rank)
     }
 
     pub(super) fn progress_of(&mut self, rank: usize) -> &mut raft::Progress {

@@ -37,11 +37,22 @@ pub(super) struct Leading {
     target: Option<(u64, Time)>,
 }
 
+impl Leading {
+    /// A replica that resumes waits like any follower, so that it does not unseat a leader.
+    pub(super) fn new(now: Time) -> Self {
+        Self { quiet_since: now, handover_at: now, ..Self::default() }
+    }
+}
+
 impl Replica {
     /// Whether it leads, or heard from a leader within `span`.
     pub(super) fn is_led_within(&self, span: Duration) -> bool {
         self.leads()
             || self.leading.leader_heard_at.is_some_and(|heard_at| self.now <= heard_at + span)
+    }
+
+    pub(super) fn is_following(&self) -> bool {
+        !self.leads() && self.is_led_within(PRESENCE)
     }
 
     /// The rank of the leader, if it was heard from just now.
@@ -52,6 +63,7 @@ impl Replica {
     pub(super) fn hear_leader(&mut self, commit: u64) {
         self.leading.leader_heard_at = Some(self.now);
         self.leading.elections_lost = 0;
+        self.recovery_election.forced_quorum = None;
         self.postpone_election();
         if self.leading.target.is_none_or(|(_, heard_at)| heard_at + FRESHNESS < self.now) {
             self.leading.target = Some((commit, self.now));
@@ -73,7 +85,7 @@ impl Replica {
     pub(super) fn may_campaign(&self) -> bool {
         // The library looks through its unapplied entries first, and panics if a snapshot is
         // replacing them.
-        self.restart.trusted
+        self.life.trusted
             && !self.leads()
             && self.node.raft.raft_log.applied == self.state.summary.index
     }
@@ -84,7 +96,7 @@ impl Replica {
             StateRole::PreCandidate => BEAT / 2,
             _ => ELECTION,
         } + ELECTION_STAGGER * self.settings.rank as u32;
-        let able = self.may_campaign() && self.is_flushed() && !self.is_reforming();
+        let able = self.may_campaign() && self.is_flushed();
         able.then_some(self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
     }
 
@@ -116,15 +128,10 @@ impl Replica {
         let term = self.leads().then(|| self.term());
         if term != self.leading.tenure.map(|(term, _)| term) {
             let tenure = term.map(|term| (term, self.now));
-            self.leading = Leading {
-                tenure,
-                quiet_since: self.now,
-                handover_at: self.now,
-                ..Leading::default()
-            };
+            self.leading = Leading { tenure, ..Leading::new(self.now) };
             self.abandon_waiting();
             if self.leads() {
-                self.look_for_move();
+                self.look_through_log();
             }
             for peer in &mut self.peers {
                 (peer.followed_at, peer.transfer, peer.catch_up) = (None, None, None);
@@ -201,7 +208,7 @@ impl Replica {
             let followed = self.majority_with(|peer| peer.followed_within(PRESENCE, self.now));
             (followed && applied.term == self.term()).then_some(self.now)
         };
-        if let Some(current_at) = current_at.filter(|_| self.restart.trusted) {
+        if let Some(current_at) = current_at.filter(|_| self.life.caught_up) {
             self.serving.allow_reads_until(current_at + FRESHNESS);
         }
     }

@@ -70,8 +70,6 @@ impl Replica {
                 self.progress_of(rank).become_snapshot(held);
             }
             self.peers[rank] = Peer { standing, heard_at, transfer, catch_up, ..Peer::default() };
-            // Whatever is in flight has the old roster, and will be ignored.
-            self.send_chunk(rank);
         }
         self.forget(LEARNER);
     }

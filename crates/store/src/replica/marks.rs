@@ -6,10 +6,11 @@
 //! this: it only stops a shard that has had two bad disks at once.
 
 use super::message::Standing;
+use super::recovery_election::Attendance;
 use super::{Disk, Replica};
 use crate::REPLICAS_MAX;
 
-/// By rank, the highest committed index that it is known to have flushed, in this history.
+/// By rank, the highest committed index that it is known to have flushed, in this epoch.
 pub(super) type Marks = [u64; REPLICAS_MAX];
 
 impl Replica {
@@ -24,14 +25,19 @@ impl Replica {
     }
 
     pub(super) fn merge_marks(&mut self, sender: &Standing) {
-        if sender.history == self.promises.history {
+        if sender.epoch == self.promises.epoch {
             let marks = self.promises.marks.iter_mut().zip(sender.marks);
             marks.for_each(|(own, theirs)| *own = theirs.max(*own));
         }
     }
 
+    /// Whether a saved write may have been only on disks that are known to be lost.
+    pub(super) fn has_lost_majority(&self, attendance: &Attendance) -> bool {
+        self.lost_disks(attendance).len() >= self.majority()
+    }
+
     /// The ranks whose disks are known to be empty, damaged or old.
-    pub(super) fn lost_disks(&self, attendance: &[(usize, Standing)]) -> Vec<usize> {
+    pub(super) fn lost_disks(&self, attendance: &Attendance) -> Vec<usize> {
         let is_lost = |(rank, standing): &&(usize, Standing)| {
             standing.disk != Disk::Whole || standing.log_end.index < self.promises.marks[*rank]
         };

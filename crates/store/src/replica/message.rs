@@ -4,16 +4,17 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::admission::Incarnation;
 use super::marks::Marks;
 use super::{Disk, Room};
-use crate::{Member, Roster};
+use crate::{Epoch, Member, REPLICAS_MAX, Roster};
 
 /// A message between two replicas of a shard. It may be lost, repeated or late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub(super) sender: Standing,
     /// The incarnation that the body is meant for. Any other ignores it.
-    pub(super) addressee: Option<u128>,
+    pub(super) addressee: Option<Incarnation>,
     pub(super) body: Body,
 }
 
@@ -50,15 +51,15 @@ impl Envelope {
 pub(super) struct Standing {
     pub(super) member: Member,
     pub(super) roster: Roster,
-    pub(super) incarnation: u128,
+    pub(super) incarnation: Incarnation,
     /// Orders the standings of one incarnation.
     pub(super) number: u64,
-    pub(super) history: u64,
+    pub(super) epoch: Epoch,
     pub(super) trusted: bool,
     /// It leads, or has just heard from a leader.
     pub(super) led: bool,
-    /// The rank whose votes it does not take, because its log would replace that member.
-    pub(super) spurns: Option<usize>,
+    /// By rank, whether it would not count that peer, because its log names or brings in another.
+    pub(super) spurns: [bool; REPLICAS_MAX],
     /// It cannot tell yet that the shard has not moved away.
     pub(super) doubts_roster: bool,
     pub(super) disk: Disk,
@@ -84,13 +85,13 @@ pub(super) enum Body {
     /// Nothing but the standing.
     Hello,
     Raft(RaftMessage),
-    Reform {
+    RecoveryVoteRequest {
         term: u64,
         log_end: LogEnd,
-        /// An operator has chosen the sender, and its roster was confirmed or vouched for then.
-        is_chosen: bool,
+        /// An operator began this epoch with the sender, and so has vouched for its roster.
+        is_forced: bool,
     },
-    ReformVote {
+    RecoveryVote {
         term: u64,
     },
     Chunk(Chunk),

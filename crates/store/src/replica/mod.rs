@@ -3,7 +3,9 @@
 //! | module | its job |
 //! |---|---|
 //! | `exchange` | which messages are believed, and who is sent what |
-//! | `restart` | every start is suspect: admission, reform, and the operator's choice |
+//! | `admission` | which disks may vote, and how a restarted replica gets back in |
+//! | `recovery_election` | the election by all three, when no two are trusted |
+//! | `epoch` | founding a shard, and forcing a stopped one to go on |
 //! | `marks` | telling an old disk by what the others remember of it |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
@@ -13,8 +15,11 @@
 //! | `transfer` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
 
+mod admission;
 mod catch_up;
+mod epoch;
 mod exchange;
+mod export;
 mod leading;
 mod learner;
 mod log;
@@ -23,7 +28,7 @@ mod message;
 mod moving;
 mod peer;
 mod recovery;
-mod restart;
+mod recovery_election;
 mod saving;
 mod serving;
 mod settings;
@@ -32,19 +37,22 @@ mod transfer;
 
 use std::collections::VecDeque;
 
+pub(crate) use admission::Admissions;
+pub use epoch::{NewEpoch, ReplicaChanged};
 pub use message::{Envelope, Urgency};
-use raft::{RawNode, StateRole};
+use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};
-pub use restart::TrustError;
 pub use settings::{Limits, Room, Settings};
 pub use status::{Problem, Status};
 
+use self::admission::{Incarnation, Life, LoggedAdmissions};
 use self::log::Log;
 use self::message::LogEnd;
 use self::peer::Peer;
+use self::recovery_election::RecoveryElection;
 use self::settings::{BEAT, next_multiple};
-use crate::state::State;
-use crate::{Answer, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
+use crate::state::{Action, Command, State};
+use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View, decode};
 
 const GARBAGE_MAX: usize = 4;
 
@@ -79,7 +87,12 @@ pub struct Replica {
     /// By rank, and then the learner. Our own slot stays empty.
     peers: [Peer; REPLICAS_MAX + 1],
     envelopes_sent: u64,
-    restart: restart::Restart,
+    life: Life,
+    /// Exact while it leads. Otherwise it is as of the last beat.
+    logged_admissions: LoggedAdmissions,
+    recovery_election: RecoveryElection,
+    epoch_in_map: Epoch,
+    is_epoch_saved: bool,
     moving: moving::Moving,
     leading: leading::Leading,
     serving: serving::Serving,
@@ -90,12 +103,15 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Starts a replica, as a suspect. `incarnation` must be random, and drawn anew at every start.
-    pub fn new(recovery: Recovery, incarnation: u128, now: Time) -> Self {
+    /// Starts a replica. `start_id` must be random, and drawn anew at every start.
+    pub fn new(recovery: Recovery, start_id: u64, now: Time) -> Self {
         let mut recovery = recovery.finish();
+        let disk_id = *recovery.promises.disk_id.get_or_insert(start_id);
         let outputs = recovery.repair().into_iter().map(Output::Save).collect();
-        let Recovery { settings, promises, state, log, bytes_since_snapshot, log_is_void, .. } =
-            recovery;
+        let saving = saving::Saving::new(&recovery);
+        let Recovery { settings, promises, state, log, .. } = recovery;
+        let is_member = promises.roster.members[settings.rank] == settings.member;
+        let admitted = promises.admitted(&state, settings.rank).filter(|_| is_member);
         assert!(settings.rank < settings.replicas && settings.replicas <= REPLICAS_MAX);
         Self {
             node: start_library(&settings, log),
@@ -109,10 +125,14 @@ impl Replica {
             next_beat: now,
             peers: Default::default(),
             envelopes_sent: 0,
-            restart: restart::Restart::new(incarnation),
+            life: Life::new(Incarnation { disk_id, start_id }, admitted),
+            logged_admissions: LoggedAdmissions::default(),
+            recovery_election: RecoveryElection::default(),
+            epoch_in_map: Epoch::default(),
+            is_epoch_saved: true,
             moving: moving::Moving::default(),
-            leading: leading::Leading::default(),
-            saving: saving::Saving::new(log_is_void, bytes_since_snapshot),
+            leading: leading::Leading::new(now),
+            saving,
             transfers: transfer::Transfers::default(),
             outputs,
             garbage: Vec::new(),
@@ -138,7 +158,7 @@ impl Replica {
             self.beat();
         }
         self.campaign_if_due();
-        self.admit_suspects();
+        self.admit_newcomers();
         self.drain_library();
         self.refresh();
     }
@@ -149,11 +169,11 @@ impl Replica {
             self.move_if_due();
             self.tick_if_due();
         } else {
-            self.look_for_move();
+            self.look_through_log();
         }
         self.ask_again_for_votes();
         self.greet_peers();
-        self.reform_if_needed();
+        self.hold_recovery_election_if_needed();
         self.tend_transfers();
         self.snapshot_if_due();
     }
@@ -180,17 +200,14 @@ impl Replica {
         self.election_due_at().map_or(self.next_beat, |due_at| due_at.min(self.next_beat))
     }
 
-    /// The keys as of the last applied entry, unless the replica is suspect.
+    /// The keys as of the last applied entry, once the replica has caught up.
     pub fn view(&self) -> Option<View> {
-        self.restart.trusted.then(|| self.state.view(self.progress().position))
+        self.life.caught_up.then(|| self.state.view(self.progress().position))
     }
 
     /// The position and log time of the last applied entry.
     pub fn progress(&self) -> Progress {
-        // Any position of a later history is past all those of an earlier one, so that clients can
-        // go on.
-        let position =
-            restart::history_number(self.promises.history) << 48 | self.state.summary.index;
+        let position = self.promises.epoch.position(self.state.summary.index);
         Progress { position, time_ms: self.state.summary.time_ms }
     }
 
@@ -205,6 +222,24 @@ impl Replica {
     fn log_end(&self) -> LogEnd {
         let log = &self.node.raft.raft_log;
         LogEnd { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// The entries that are in the log and not yet applied, with their indices.
+    fn unapplied_actions(&self) -> impl Iterator<Item = (u64, Action)> {
+        let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
+        let entries = self.node.raft.raft_log.entries(first, None, context);
+        let entries = entries.expect("entries are kept until they are applied").into_iter();
+        entries.filter_map(|entry| Some((entry.index, decode::<Command>(&entry.data).ok()?.action)))
+    }
+
+    /// Finds the moves and admissions that are not yet applied. A leader does so before it sends
+    /// anything, and then notes its own proposals. Any other replica does so at each beat, unless
+    /// it follows a leader and so has no use for them.
+    fn look_through_log(&mut self) {
+        if !self.is_following() {
+            self.look_for_move();
+            self.logged_admissions = self.admissions_in_log();
+        }
     }
 
     fn majority(&self) -> usize {

@@ -6,26 +6,26 @@
 //!    so **the two that stay commit it between themselves**. Everything that the leaver ever helped
 //!    to save is then on both their disks.
 //! 2. Every envelope carries its sender's roster, and a later one is saved before anything is
-//!    acknowledged under it. Nothing else is believed from a sender whose roster is older.
+//!    acknowledged under it. Only a snapshot goes on with a sender whose roster is older.
 //! 3. To the others, the newcomer is that rank restarted with an old disk, and the restart rule
 //!    lets it in.
-//! 4. Nobody joins a reform on the word of a map that may be old. Three former members that have
-//!    forgotten their moves would otherwise make a second shard beside the real one.
+//! 4. A replica takes no part in a recovery election until its host has checked that its map is the
+//!    latest. Three former members with old disks would otherwise make a second shard.
 
-use raft::{GetEntriesContext, StateRole};
+use raft::StateRole;
 
 use super::Replica;
 use super::learner::{LEARNER, concerns_learners};
 use super::message::{Body, Standing};
-use super::settings::{GIVE_UP_AFTER, PRESENCE};
-use crate::state::{Action, Command};
-use crate::{Move, REPLICAS_MAX, Roster, decode};
+use super::settings::GIVE_UP_AFTER;
+use crate::state::Action;
+use crate::{Move, REPLICAS_MAX, Roster, Time};
 
 /// What a replica knows of a move that is not yet committed.
 #[derive(Default)]
 pub(super) struct Moving {
     wish: Option<Move>,
-    is_map_in_doubt: bool,
+    map_in_doubt_until: Time,
     /// A roster that was in the log, and not known to be committed, when it last looked or proposed
     /// one.
     proposed: Option<Roster>,
@@ -41,16 +41,15 @@ impl Replica {
         }
     }
 
-    /// Tells the replica whether its map has yet to be checked since its start, and so may be as
-    /// old as its disk.
-    pub fn set_map_in_doubt(&mut self, is_in_doubt: bool) {
-        self.moving.is_map_in_doubt = is_in_doubt;
+    /// Tells the replica until when its map may be as old as its disk.
+    pub fn doubt_map_until(&mut self, until: Time) {
+        self.moving.map_in_doubt_until = until;
     }
 
     /// Whether the shard may have moved on without a trace here. One with fewer replicas never
     /// moves.
     pub(super) fn doubts_roster(&self) -> bool {
-        self.moving.is_map_in_doubt && self.settings.replicas == REPLICAS_MAX
+        self.now < self.moving.map_in_doubt_until && self.settings.replicas == REPLICAS_MAX
     }
 
     /// The latest roster that it knows.
@@ -76,7 +75,7 @@ impl Replica {
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         }
         if !self.is_member() {
-            self.restart.trusted = false;
+            (self.life.trusted, self.life.caught_up) = (false, false);
             return self.serving.stop_reads();
         }
         for rank in self.peer_ranks().filter(|&rank| roster.members[rank] != before.members[rank]) {
@@ -100,7 +99,10 @@ impl Replica {
         if sender.roster.version < roster.version {
             self.post_to(sender.member, None, Body::Hello);
         }
-        if sender.roster != roster {
+        // A snapshot holds only what is committed, and taking a chunk acknowledges no entry. So a
+        // fill need not stumble when its newcomer is listed.
+        let is_fill = matches!(body, Body::Chunk(_) | Body::ChunkTaken { .. });
+        if sender.roster != roster && !(is_fill && roster.members[from] == sender.member) {
             None
         } else if roster.members[from] == sender.member {
             (self.is_member() || self.is_learner() && concerns_learners(body)).then_some(from)
@@ -114,22 +116,10 @@ impl Replica {
     /// A roster in the log that is not known to be committed. There is at most one, since a leader
     /// proposes the next only under the last.
     fn roster_in_log(&self) -> Option<Roster> {
-        let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
-        let entries = self.node.raft.raft_log.entries(first, None, context);
-        let entries = entries.expect("entries are kept until they are applied");
-        entries.iter().find_map(|entry| match decode::<Command>(&entry.data).ok()?.action {
+        self.unapplied_actions().find_map(|(_, action)| match action {
             Action::Seat(roster) if roster.version > self.roster().version => Some(roster),
             _ => None,
         })
-    }
-
-    /// Once an operator has made this log the truth, so is a move in it. Only the two that stay
-    /// could commit that, and one of them may be the very server that is lost.
-    pub(super) fn adopt_move_in_log(&mut self) {
-        let own = self.settings.rank;
-        if let Some(next) = self.roster_in_log().filter(|&next| !self.replaces(Some(next), own)) {
-            self.adopt(next);
-        }
     }
 
     fn replaces(&self, next: Option<Roster>, rank: usize) -> bool {
@@ -139,21 +129,20 @@ impl Replica {
         })
     }
 
-    /// Called on taking the lead, before anything is sent, and at each beat of a replica that does
-    /// not lead.
     pub(super) fn look_for_move(&mut self) {
-        let is_following = !self.leads() && self.is_led_within(PRESENCE);
-        self.moving.proposed = if is_following { None } else { self.roster_in_log() };
+        self.moving.proposed = self.roster_in_log();
     }
 
-    /// Unless it follows a leader, whether its log would replace this peer.
+    /// Whether its log would replace this peer, as of when it last looked.
     pub(super) fn is_leaving(&self, rank: usize) -> bool {
         self.replaces(self.moving.proposed, rank)
     }
 
     /// As candidate, whether it may count this peer's vote.
     pub(super) fn may_take_vote_of(&self, rank: usize) -> bool {
-        self.restart.trusted && !self.replaces(self.roster_in_log(), rank)
+        self.life.trusted
+            && self.is_admitted(rank, &self.admissions_in_log())
+            && !self.replaces(self.roster_in_log(), rank)
     }
 
     /// Whether the map wants this rank moved, so that it should not lead.
@@ -167,7 +156,7 @@ impl Replica {
     pub(super) fn move_if_due(&mut self) {
         let Some(wish) = self.moving.wish else { return };
         let Some(next) = self.roster().after(wish) else { return };
-        let settled = self.restart.trusted
+        let settled = self.life.trusted
             && self.state.summary.term == self.term()
             && self.moving.proposed.is_none_or(|last| last.version <= self.roster().version);
         if self.leads()
@@ -180,7 +169,7 @@ impl Replica {
     }
 
     /// No promise rests on this. It only keeps a move from stopping the shard. A dead leaver goes
-    /// at once, because a shard that still lists it cannot hold a reform.
+    /// at once, because a shard that still lists it cannot hold a recovery election.
     fn can_spare(&mut self, leaver: usize) -> bool {
         let learner = &self.peers[LEARNER];
         self.settings.replicas == REPLICAS_MAX

@@ -1,5 +1,6 @@
 //! What a replica knows of another.
 
+use super::admission::Incarnation;
 use super::catch_up::CatchUp;
 use super::exchange::Letter;
 use super::message::{LogEnd, Standing};
@@ -20,10 +21,10 @@ pub(super) struct Peer {
     pub(super) acknowledged: Option<LogEnd>,
     /// Our last request for its vote, with the term.
     pub(super) vote_request: Option<(u64, Letter)>,
-    /// The term in which we proposed to admit it.
+    /// The term in which we last proposed to admit it.
     pub(super) admission_term: Option<u64>,
-    /// The term in which it voted for our reform.
-    pub(super) reform_term: Option<u64>,
+    /// The term in which it voted for us in a recovery election.
+    pub(super) recovery_vote_term: Option<u64>,
     pub(super) transfer: Option<Outgoing>,
     pub(super) catch_up: Option<CatchUp>,
     /// Where our log ended, and when, as it began its present round of catching up.
@@ -33,7 +34,7 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn incarnation(&self) -> Option<u128> {
+    pub(super) fn incarnation(&self) -> Option<Incarnation> {
         self.standing.map(|standing| standing.incarnation)
     }
 

@@ -4,19 +4,20 @@ use raft::eraftpb::{Entry, HardState};
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
+use super::admission::Incarnation;
 use super::log::{Log, entry_bytes};
 use super::marks::Marks;
 use super::message::LogEnd;
 use crate::state::State;
-use crate::{Roster, Snapshot};
+use crate::{Epoch, Roster, Snapshot};
 
-/// What a disk is known to be. An old copy takes itself for `Whole`.
+/// What a disk is known to be. An old copy that its host cannot tell takes itself for `Whole`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disk {
     /// It was found empty, and has not caught up since.
     #[default]
     Empty,
-    /// It was found corrupt, and has not caught up since.
+    /// It was found corrupt or old, and has not caught up since.
     Damaged,
     /// Nothing is known to be missing.
     Whole,
@@ -28,12 +29,15 @@ pub struct Promises {
     pub(super) term: u64,
     pub(super) vote: u64,
     pub(super) commit: u64,
-    /// Rises when an operator chooses a replica to trust. Logs of different histories are never
-    /// compared.
-    pub(super) history: u64,
-    /// The history for which this replica last discarded its data. Snapshots from before then are
-    /// void.
-    pub(super) discarded_for: u64,
+    /// Where the log ended, so that the loss of its end is noticed.
+    pub(super) last_index: u64,
+    /// The name under which the disk votes, for as long as it is known to have forgotten nothing.
+    pub(super) disk_id: Option<u64>,
+    /// Admissions of earlier terms no longer make this replica trusted.
+    pub(super) admission_term_min: u64,
+    pub(super) epoch: Epoch,
+    /// The epoch for which this replica last gave up its data. Snapshots from before it are void.
+    pub(super) emptied_for: Epoch,
     pub(super) disk: Disk,
     /// The latest that it has heard of.
     pub(super) roster: Roster,
@@ -41,10 +45,28 @@ pub struct Promises {
 }
 
 impl Promises {
+    /// The incarnation that `state` admits for this replica's rank, unless that is void.
+    pub(super) fn admitted(&self, state: &State, rank: usize) -> Option<Incarnation> {
+        let is_valid = state.summary.admission_terms[rank] >= self.admission_term_min;
+        state.summary.admitted[rank].filter(|_| is_valid)
+    }
+
+    /// The same, for a disk that may have forgotten something. **A host must apply this at every
+    /// start at which it cannot prove otherwise**, and flush it before it relies on a new proof.
+    #[must_use]
+    pub fn unproved(self) -> Self {
+        Self { disk_id: None, ..self }
+    }
+
     /// The same, for a disk that is known to have lost something.
     #[must_use]
     pub fn damaged(self) -> Self {
-        Self { disk: Disk::Damaged, ..self }
+        Self { disk: Disk::Damaged, ..self.unproved() }
+    }
+
+    /// The epoch that the log belongs to.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 }
 
@@ -53,7 +75,9 @@ impl Promises {
 pub struct Save {
     /// For [`Replica::handle_saved`](crate::Replica::handle_saved).
     pub number: u64,
-    /// First, remove every entry.
+    /// First, keep a copy of the snapshot and the log, which may hold the last copy of a write.
+    pub sets_aside: bool,
+    /// Then remove every entry.
     pub clear: bool,
     /// Then add these, in place of any at or after the index of the first.
     pub entries: Vec<Entry>,
@@ -84,12 +108,11 @@ impl Recovery {
     /// Starts from what the disk holds, if anything. The log follows, through [`Recovery::push`].
     pub fn new(settings: Settings, promises: Option<Promises>, snapshot: Option<Snapshot>) -> Self {
         let mut promises = promises.unwrap_or_default();
-        let snapshot = snapshot.filter(|snapshot| snapshot.history >= promises.discarded_for);
-        let history = snapshot.as_ref().map_or(0, |snapshot| snapshot.history);
-        let log_is_void = history > promises.history;
+        let snapshot = snapshot.filter(|snapshot| snapshot.epoch >= promises.emptied_for);
+        let epoch = snapshot.as_ref().map(|snapshot| snapshot.epoch).unwrap_or_default();
+        let log_is_void = epoch > promises.epoch;
         if log_is_void {
-            let marks = Marks::default();
-            promises = Promises { history, commit: 0, disk: Disk::Damaged, marks, ..promises };
+            promises = Promises { epoch, commit: 0, marks: Marks::default(), ..promises.damaged() };
         }
         let state = snapshot
             .map_or_else(|| State::new(settings.preloaded.clone()), |snapshot| snapshot.state);
@@ -109,13 +132,18 @@ impl Recovery {
 
     /// Records that something on the disk could not be read.
     pub fn mark_damaged(&mut self) {
-        self.promises.disk = Disk::Damaged;
+        self.promises = self.promises.damaged();
     }
 
     /// Records that the next entry could not be read, which makes the rest useless.
     pub fn push_unreadable(&mut self) {
         self.broken = true;
         self.mark_damaged();
+    }
+
+    /// Whether entries were left out, because they or an earlier one could not be used.
+    pub fn is_broken(&self) -> bool {
+        self.broken
     }
 
     /// Takes the next entry of the log on disk.
@@ -151,11 +179,13 @@ impl Recovery {
     /// Settles any disagreement between the promises, the snapshot and the log.
     pub(super) fn finish(mut self) -> Self {
         self.log_is_void |= !self.joined || self.broken && self.last.is_none();
-        if self.promises.commit > self.log.last() {
+        // A snapshot from the leader takes the place of a log that differs from it.
+        let last_index = if self.joined { self.promises.last_index } else { 0 };
+        if last_index.max(self.promises.commit) > self.log.last() {
             self.mark_damaged();
         }
         let applied = self.log.applied;
-        self.promises.commit = applied.index;
+        (self.promises.commit, self.promises.last_index) = (applied.index, self.log.last());
         let saved = std::mem::replace(&mut self.promises.roster, self.settings.roster);
         self.promises.roster.catch_up(saved);
         self.promises.roster.catch_up(self.state.summary.roster);
@@ -172,6 +202,7 @@ impl Recovery {
         let entries = vec![self.last.take().filter(|_| self.broken)?];
         Some(Save {
             number: 0,
+            sets_aside: true,
             clear: false,
             entries,
             compact_before: None,

@@ -8,8 +8,8 @@ use raft::eraftpb::{Entry, MessageType};
 use super::exchange::Letter;
 use super::log::entry_bytes;
 use super::settings::FLUSH_STALL;
-use super::{Output, Replica, Room, Save};
-use crate::{Snapshot, Time};
+use super::{Output, Recovery, Replica, Room, Save};
+use crate::{Epoch, Snapshot, Time};
 
 /// Once a flush has taken this long, no more entries are accepted, which bounds what waits for the
 /// disk.
@@ -22,7 +22,7 @@ pub(super) enum AfterFlush {
     /// The library's `Ready` of this number.
     Persisted(u64),
     OwnVote(u64),
-    AnnounceHistory,
+    EpochSaved(Epoch),
     BecomeTrusted,
 }
 
@@ -46,6 +46,7 @@ pub(super) struct Saving {
     flushes: VecDeque<Flush>,
     /// A save is needed even if the library has nothing to save.
     needed: bool,
+    sets_aside: bool,
     pub(super) clear: bool,
     compact_before: Option<u64>,
     then: Vec<AfterFlush>,
@@ -58,14 +59,18 @@ pub(super) struct Saving {
 
 impl Saving {
     /// The first save records what recovery concluded.
-    pub(super) fn new(clear: bool, bytes_since_snapshot: u64) -> Self {
-        Self { needed: true, clear, bytes_since_snapshot, ..Self::default() }
+    pub(super) fn new(recovery: &Recovery) -> Self {
+        let &Recovery { log_is_void: clear, bytes_since_snapshot, .. } = recovery;
+        let sets_aside = clear && recovery.promises.disk == super::Disk::Damaged;
+        Self { needed: true, sets_aside, clear, bytes_since_snapshot, ..Self::default() }
     }
 
-    /// Clears the log, and makes sure that nothing comes of the work that the host is still doing.
-    pub(super) fn start_over(self) -> Self {
+    /// Sets aside any data, and makes sure that nothing comes of the host's work that is under way.
+    pub(super) fn start_over(self, has_data: bool) -> Self {
+        let Self { last_number, sets_aside, clear, .. } = self;
+        let (sets_aside, clear) = (sets_aside || has_data, clear || has_data);
         let snapshot_job = self.snapshot_job.map(|_| SnapshotJob::Void);
-        Self { last_number: self.last_number, snapshot_job, ..Self::new(true, 0) }
+        Self { last_number, snapshot_job, sets_aside, clear, ..Self::default() }
     }
 }
 
@@ -158,6 +163,7 @@ impl Replica {
     fn save(&mut self, entries: Vec<Entry>) {
         entries.iter().for_each(|entry| self.node.mut_store().append(entry.clone()));
         let hard_state = self.node.raft.hard_state();
+        self.promises.last_index = self.node.store().last();
         let promises = &mut self.promises;
         (promises.term, promises.vote, promises.commit) =
             (hard_state.term, hard_state.vote, hard_state.commit);
@@ -170,6 +176,7 @@ impl Replica {
             (std::mem::take(&mut saving.clear), saving.compact_before.take());
         self.outputs.push_back(Output::Save(Save {
             number,
+            sets_aside: std::mem::take(&mut saving.sets_aside),
             clear,
             entries,
             compact_before,
@@ -184,8 +191,8 @@ impl Replica {
                 self.node.on_persist_ready(number);
                 self.report_applied();
             }
-            AfterFlush::OwnVote(term) => self.handle_reform_vote(self.settings.rank, term),
-            AfterFlush::AnnounceHistory => self.restart.history_is_saved = true,
+            AfterFlush::OwnVote(term) => self.handle_recovery_vote(self.settings.rank, term),
+            AfterFlush::EpochSaved(epoch) => self.is_epoch_saved = epoch == self.promises.epoch,
             AfterFlush::BecomeTrusted => self.become_trusted(),
         }
     }
@@ -195,7 +202,7 @@ impl Replica {
     fn apply_committed(&mut self, flushed: &[Entry]) {
         let applied = self.state.summary.index;
         self.apply(&flushed[flushed.partition_point(|entry| entry.index <= applied)..]);
-        if self.restart.trusted {
+        if self.life.trusted {
             let unflushed = self.state.summary.index + 1..=self.node.raft.raft_log.committed;
             let entries: Vec<_> = unflushed.map(|index| self.node.store().entry(index)).collect();
             self.apply(&entries);
@@ -240,7 +247,7 @@ impl Replica {
         // The replicas of a shard take turns, so that a majority's disks are seldom busy at once.
         let due = log_bytes > limit_bytes + limit_bytes / 8 * self.settings.rank as u64;
         if (due || self.saving.is_snapshot_wanted)
-            && (self.restart.trusted || self.is_learner())
+            && (self.life.trusted || self.is_learner())
             && self.saving.snapshot_job.is_none()
             && self.now >= self.saving.snapshot_after
         {
@@ -252,7 +259,7 @@ impl Replica {
     }
 
     pub(super) fn snapshot(&self) -> Snapshot {
-        Snapshot { state: self.state.clone(), history: self.promises.history }
+        Snapshot { state: self.state.clone(), epoch: self.promises.epoch }
     }
 }
 

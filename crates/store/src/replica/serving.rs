@@ -59,8 +59,8 @@ impl Serving {
 }
 
 impl Replica {
-    /// The [`Replica::view`] may answer reads before this time. It is zero while the replica is
-    /// suspect.
+    /// The [`Replica::view`] may answer reads before this time. It is zero until the replica has
+    /// caught up.
     pub fn readable_until(&self) -> Time {
         self.serving.readable_until
     }
@@ -70,7 +70,7 @@ impl Replica {
         self.now = now;
         self.notice_role();
         let id = (request.client, request.sequence);
-        if let Some(result) = self.state.settled(&request).filter(|_| self.restart.trusted) {
+        if let Some(result) = self.state.settled(&request).filter(|_| self.life.trusted) {
             return self.answer(ticket, result);
         }
         if let Err(refusal) = self.check_leading() {
@@ -117,7 +117,7 @@ impl Replica {
             Err(Refusal::NotLeader(self.leader()))
         } else if !self.is_followed_within(PRESENCE) {
             Err(Refusal::NotLeader(None))
-        } else if !self.restart.trusted
+        } else if !self.life.trusted
             || self.serving.write_tickets + self.serving.barriers.len()
                 >= self.settings.limits.waiting
         {

@@ -1,8 +1,8 @@
 //! How a replica is doing, and what stands in its way.
 
-use super::restart::is_in_doubt;
+use super::recovery_election::is_in_doubt;
 use super::{Disk, Replica};
-use crate::{Roster, Time};
+use crate::{Epoch, Roster, Time};
 
 /// How a replica is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -13,8 +13,9 @@ pub struct Status {
     pub leads: bool,
     /// What its disk is known to be.
     pub disk: Disk,
-    /// The term of its last entry. With `last_index`, it tells an operator which log is the most
-    /// advanced.
+    /// The epoch of its log.
+    pub epoch: Epoch,
+    /// The term of its last entry.
     pub last_term: u64,
     /// The index of its last entry.
     pub last_index: u64,
@@ -38,6 +39,13 @@ pub struct Status {
     pub problem: Option<Problem>,
 }
 
+impl Status {
+    /// The epoch, term and index of its last entry. The greatest marks the most advanced log.
+    pub fn log_end(&self) -> (Epoch, u64, u64) {
+        (self.epoch, self.last_term, self.last_index)
+    }
+}
+
 /// What keeps a replica from reads or writes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Problem {
@@ -45,6 +53,10 @@ pub enum Problem {
     Joining,
     /// Its rank has moved to another server, or the move to it was called off.
     RuledOut,
+    /// It has no epoch, or an earlier one than its map's, and hears no replica that has the map's.
+    WaitingForEpoch,
+    /// A peer is in a later epoch, which this replica's map does not name.
+    MapLacksEpoch,
     /// It has what it needs, and will soon be ready.
     CatchingUp,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
@@ -61,6 +73,14 @@ pub enum Problem {
     MemoryFull,
 }
 
+impl Problem {
+    /// Whether it lasts until a server or a disk comes back, or an operator acts.
+    pub fn needs_operator(&self) -> bool {
+        use Problem::{DisksLost, MapLacksEpoch, WaitingFor, WaitingForEpoch};
+        matches!(self, WaitingFor(_) | DisksLost(_) | WaitingForEpoch | MapLacksEpoch)
+    }
+}
+
 impl Replica {
     /// What its keys and values take, overhead included.
     pub fn memory_bytes(&self) -> u64 {
@@ -75,6 +95,7 @@ impl Replica {
             ready,
             leads: self.leads(),
             disk: self.promises.disk,
+            epoch: self.promises.epoch,
             last_term: self.log_end().term,
             last_index: self.log_end().index,
             applied: self.state.summary.index,
@@ -91,29 +112,32 @@ impl Replica {
 
     fn highest_commit(&self) -> u64 {
         let standings = self.peers.iter().filter_map(|peer| peer.standing);
-        let commits =
-            standings.filter(|it| it.history == self.promises.history).map(|it| it.commit);
+        let commits = standings.filter(|it| it.epoch == self.promises.epoch).map(|it| it.commit);
         commits.fold(self.node.raft.raft_log.committed, u64::max)
     }
 
     fn problem(&self, ready: bool) -> Option<Problem> {
         let attendance = self.attendance();
         let healthy = self.has_healthy_majority(&attendance);
+        let mut peers = self.peers.iter().filter_map(|peer| peer.present(self.now));
         if self.roster().rules_out(self.settings.member) {
             Some(Problem::RuledOut)
         } else if !self.is_member() {
             Some(Problem::Joining)
         } else if !self.own_room().disk {
             Some(Problem::DiskFull)
-        } else if !healthy && is_in_doubt(&attendance) {
-            // Before the two that an operator's choice gets past, since none is safe yet.
-            Some(Problem::WaitingForMap)
+        } else if !self.is_in_current_epoch() {
+            Some(Problem::WaitingForEpoch)
+        } else if !healthy && peers.any(|peer| peer.epoch > self.promises.epoch) {
+            Some(Problem::MapLacksEpoch)
         } else if !healthy && self.has_lost_majority(&attendance) {
             Some(Problem::DisksLost(self.lost_disks(&attendance)))
         } else if !healthy && attendance.len() < self.settings.replicas {
             let absent =
                 self.peer_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));
             Some(Problem::WaitingFor(absent.collect()))
+        } else if !healthy && is_in_doubt(&attendance) {
+            Some(Problem::WaitingForMap)
         } else if !ready {
             Some(Problem::CatchingUp)
         } else if self.leads() && !self.has_disk_room() {

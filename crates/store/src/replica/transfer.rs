@@ -111,7 +111,7 @@ impl Replica {
     }
 
     /// Sends the chunk that a peer is to take next, if it is being sent a snapshot.
-    pub(super) fn send_chunk(&mut self, to: usize) {
+    fn send_chunk(&mut self, to: usize) {
         let Some(outgoing) = &mut self.peers[to].transfer else { return };
         outgoing.sent_at = self.now;
         let chunk = outgoing.current.clone();
@@ -207,7 +207,7 @@ impl Replica {
         let incoming =
             self.transfers.incoming.take_if(|incoming| matches!(incoming.stage, Stage::Saving));
         let (Some(incoming), Some(snapshot)) = (incoming, snapshot) else { return };
-        if incoming.id.term != self.term() || snapshot.history != self.promises.history {
+        if incoming.id.term != self.term() || snapshot.epoch != self.promises.epoch {
             return;
         }
         self.drain_library();

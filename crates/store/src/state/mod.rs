@@ -11,6 +11,7 @@ use results::{Record, Results};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{Snapshot, SnapshotReader};
 
+use crate::replica::Admissions;
 use crate::table::{NEVER_MS, PRELOADED_CAS};
 use crate::{
     ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
@@ -32,11 +33,8 @@ pub(crate) struct Command {
 pub(crate) enum Action {
     /// Only moves the log time on.
     Tick,
-    /// Lets a restarted replica back in; see `replica::restart`.
-    Admit {
-        replica: usize,
-        incarnation: u128,
-    },
+    /// Lets restarted replicas back in; see `replica::admission`.
+    Admit(Admissions),
     Write(WriteRequest),
     /// Changes who holds a rank; see `replica::moving`.
     Seat(Roster),
@@ -55,7 +53,9 @@ pub(crate) struct Summary {
     pub(crate) index: u64,
     pub(crate) term: u64,
     pub(crate) time_ms: u64,
-    pub(crate) admitted: [Option<u128>; REPLICAS_MAX],
+    pub(crate) admitted: Admissions,
+    /// By rank, the term of the entry that last admitted it.
+    pub(crate) admission_terms: [u64; REPLICAS_MAX],
     /// The latest in the log, or the default.
     pub(crate) roster: Roster,
     last_cas: u64,
@@ -98,6 +98,7 @@ impl State {
             term: 0,
             time_ms: 0,
             admitted,
+            admission_terms: [0; REPLICAS_MAX],
             roster: Roster::default(),
             last_cas: PRELOADED_CAS,
             flush_ms: NEVER_MS,
@@ -128,8 +129,11 @@ impl State {
         self.table.sweep(self.summary.time_ms, SWEPT_PER_ENTRY_MAX);
         match action {
             Action::Tick => {}
-            Action::Admit { replica, incarnation } => {
-                *self.summary.admitted.get_mut(replica).ok_or(Malformed)? = Some(incarnation);
+            Action::Admit(admissions) => {
+                for (rank, next) in admissions.into_iter().enumerate().filter(|it| it.1.is_some()) {
+                    (self.summary.admitted[rank], self.summary.admission_terms[rank]) =
+                        (next, entry.term);
+                }
             }
             Action::Seat(roster) => self.summary.roster.catch_up(roster),
             Action::Write(request) => {

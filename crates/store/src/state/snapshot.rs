@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::results::Record;
 use super::{State, Summary};
 use crate::table::{Header, Item};
-use crate::{Malformed, Table, encode};
+use crate::{Epoch, Malformed, Table, encode};
 
 /// A chunk ends with the piece that takes it past this.
 const CHUNK_BYTES: usize = 48 << 10;
@@ -14,13 +14,13 @@ const CHUNK_BYTES: usize = 48 << 10;
 #[derive(Clone)]
 pub struct Snapshot {
     pub(crate) state: State,
-    /// The history in which it was taken; see [`Promises`](crate::Promises).
-    pub(crate) history: u64,
+    /// The epoch in which it was taken.
+    pub(crate) epoch: Epoch,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Piece<'a> {
-    Start { summary: Summary, history: u64, flushed: bool },
+    Start { summary: Summary, epoch: Epoch, flushed: bool },
     Record(Record),
     Item(Header, #[serde(with = "serde_bytes")] &'a [u8]),
     End { pieces: u64 },
@@ -36,7 +36,7 @@ impl Snapshot {
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
         let State { summary, results, table } = self.state;
         let start =
-            encode(&Piece::Start { summary, history: self.history, flushed: table.is_flushed() });
+            encode(&Piece::Start { summary, epoch: self.epoch, flushed: table.is_flushed() });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let items = table.changes().map(|item| encode(&Piece::Item(*item.header(), item.body())));
         let mut rest = Some(std::iter::once(start).chain(records).chain(items));
@@ -66,7 +66,10 @@ pub struct SnapshotReader {
 impl SnapshotReader {
     /// `preloaded` is the table that the shard started with.
     pub fn new(preloaded: Table) -> Self {
-        Self { snapshot: Snapshot { state: State::new(preloaded), history: 0 }, pieces: 0 }
+        Self {
+            snapshot: Snapshot { state: State::new(preloaded), epoch: Epoch::default() },
+            pieces: 0,
+        }
     }
 
     pub(crate) fn into_table(self) -> Table {
@@ -80,8 +83,8 @@ impl SnapshotReader {
             (piece, chunk) = postcard::take_from_bytes(chunk).map_err(|_| Malformed)?;
             let state = &mut self.snapshot.state;
             match (piece, self.pieces) {
-                (Piece::Start { summary, history, flushed }, 0) => {
-                    (state.summary, self.snapshot.history) = (summary, history);
+                (Piece::Start { summary, epoch, flushed }, 0) => {
+                    (state.summary, self.snapshot.epoch) = (summary, epoch);
                     if flushed {
                         state.table.flush();
                     }

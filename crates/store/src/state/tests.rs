@@ -111,14 +111,14 @@ fn a_snapshot_keeps_changes_tombstones_and_results_and_notices_a_missing_chunk()
     for number in 0..3_000 {
         run(&mut state, &format!("k{number}"), Change::Set(value(&"v".repeat(50), None)));
     }
-    let chunks: Vec<_> = Snapshot { state, history: 3 }.into_chunks().collect();
+    let chunks: Vec<_> = Snapshot { state, epoch: crate::Epoch::FIRST }.into_chunks().collect();
     let read = |skipped| {
         let mut reader = SnapshotReader::new(preloaded());
         let mut kept = chunks.iter().enumerate().filter(|(number, _)| Some(*number) != skipped);
         kept.try_fold(None, |_, (_, chunk)| reader.push(chunk))
     };
-    let Snapshot { state, history } = read(None).unwrap().unwrap();
-    assert_eq!((history, state.table.keys(), state.results.len()), (3, 3_001, 1));
+    let Snapshot { state, epoch } = read(None).unwrap().unwrap();
+    assert_eq!((epoch, state.table.keys(), state.results.len()), (crate::Epoch::FIRST, 3_001, 1));
     assert_eq!((get(&state, "old"), get(&state, "other")), (None, Some("x".into())));
     assert!(read(Some(1)).is_err());
 }

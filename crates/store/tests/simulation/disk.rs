@@ -10,12 +10,15 @@ pub(crate) struct Disk {
     promises: Option<Promises>,
     pub(crate) entries: BTreeMap<u64, Entry>,
     pub(crate) snapshot: Option<Vec<Vec<u8>>>,
+    /// How many times its log and snapshot were set aside.
+    pub(crate) set_aside: usize,
     /// The host would notice the harm.
     visibly_damaged: bool,
 }
 
 impl Disk {
     pub(crate) fn flush(&mut self, save: Save) {
+        self.set_aside += usize::from(save.sets_aside);
         if save.clear {
             self.entries.clear();
         }
@@ -30,6 +33,11 @@ impl Disk {
         }
         self.promises = Some(save.promises);
         self.visibly_damaged = false;
+    }
+
+    /// What a host does when it cannot prove that the disk is as its last process left it.
+    pub(crate) fn lose_proof(&mut self) {
+        self.promises = self.promises.map(Promises::unproved);
     }
 
     /// Harms one part, in a way that a checksum catches or in one that it cannot.

@@ -47,12 +47,13 @@ impl Faults {
 
     fn harm_disk(&mut self, world: &mut World, rank: usize) {
         world.crash(rank);
-        let (disk, random) = (&mut world.servers[rank].disk, &mut world.random);
+        let (mut disk, random) = (world.servers[rank].disk.clone(), &mut world.random);
         match random.random_range(0..4) {
-            0 => *disk = Disk::default(),
+            0 => disk = Disk::default(),
             1 => disk.corrupt(random),
-            _ => *disk = self.backups[rank].choose(random).unwrap().clone(),
+            _ => disk = self.backups[rank].choose(random).unwrap().clone(),
         }
+        world.swap_disk(rank, disk);
         self.bad_disk = Some(rank);
         self.disks_harmed += 1;
         // At once, so that the messages of its last life are still in flight.
@@ -65,11 +66,13 @@ pub(crate) fn heal(world: &mut World) {
     (0..world.servers.len()).for_each(|rank| world.start(rank));
 }
 
-/// A damaged disk in a shard that never formed looks just like the loss of all three, so the shard
-/// rightly stops. The replicas may take a moment to agree on that, so the operator looks more than
-/// once.
+/// A shard whose founder crashed before it formed looks just like one that has lost its disks, so
+/// it rightly stops. The replicas may take a moment to agree on that, so the operator looks more
+/// than once.
 pub(crate) fn operate_if_never_formed(world: &mut World) {
-    let is_stopped = |status: &Status| matches!(status.problem, Some(Problem::DisksLost(_)));
+    let is_stopped = |status: &Status| {
+        matches!(status.problem, Some(Problem::DisksLost(_) | Problem::WaitingForEpoch))
+    };
     for _ in 0..10 {
         let statuses: Vec<_> =
             (0..world.servers.len()).filter_map(|rank| world.status(rank)).collect();
@@ -77,8 +80,7 @@ pub(crate) fn operate_if_never_formed(world: &mut World) {
             return;
         }
         if statuses.iter().all(is_stopped) {
-            let clock = world.clock(0);
-            return world.replica(0).trust(clock).unwrap();
+            return world.force(0);
         }
         world.run_ms(100);
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use oncue_store::TrustError;
+use oncue_store::Time;
 use rand::prelude::*;
 
 use crate::disk::Disk;
@@ -38,19 +38,13 @@ fn haunts(seed: u64, doubts: bool) -> bool {
         server.map = first_map;
         if world.random.random_bool(0.8) {
             world.start(index);
-            world.replica(index).set_map_in_doubt(doubts);
+            world.replica(index).doubt_map_until(if doubts { Time::MAX } else { Time::ZERO });
         }
         for _ in 0..world.random.random_range(1..500) {
             world.run_ms(1);
             if (0..3).filter_map(|index| world.status(index)).any(|status| status.leads) {
                 return true;
             }
-        }
-        let chosen = world.random.random_range(0..3);
-        if doubts && world.status(chosen).is_some() {
-            let clock = world.clock(chosen);
-            let answer = world.replica(chosen).trust(clock);
-            assert!(matches!(answer, Err(TrustError::MapInDoubt | TrustError::Alone)), "{seed}");
         }
     }
     (0..3).for_each(|index| world.crash(index));

@@ -6,11 +6,13 @@
 mod catch_up;
 mod clients;
 mod disk;
+mod epochs;
 mod faults;
 mod ghosts;
 mod learner;
 mod moves;
 mod network;
+mod proofs;
 mod scenarios;
 mod server;
 mod world;
@@ -25,7 +27,12 @@ use world::World;
 type Totals = [u64; 6];
 
 fn run(seed: u64) -> Totals {
+    run_with_proofs(seed, 0.0)
+}
+
+fn run_with_proofs(seed: u64, proof_odds: f64) -> Totals {
     let mut world = World::unformed(seed, [3, 3, 3, 3, 3, 3, 2, 1][seed as usize % 8]);
+    world.proof_odds = proof_odds;
     let mut faults = Faults::default();
     let gap_ms_max = [20, 100, 400][seed as usize % 3];
     while world.now.as_secs() < 10 {
@@ -85,6 +92,17 @@ fn random_faults_break_no_promise_and_progress_resumes() {
 #[test]
 fn random_moves_under_faults_break_no_promise_and_are_settled() {
     search("moves made, moves called off, saved", moves::run);
+}
+
+#[test]
+fn random_faults_break_no_promise_when_most_restarts_prove_their_disks() {
+    let run = |seed| run_with_proofs(seed, 0.7);
+    search("saved, reads, linearizable reads, snapshots, bad disks, packets", run);
+}
+
+#[test]
+fn random_moves_break_no_promise_when_most_restarts_prove_their_disks() {
+    search("moves made, moves called off, saved", |seed| moves::run_with_proofs(seed, 0.7));
 }
 
 #[test]

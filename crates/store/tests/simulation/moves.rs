@@ -43,7 +43,8 @@ impl Mover {
         let (roster, index) = (self.map().0, world.servers.len());
         let to = Member { server: index as u32, since: roster.version + 1 };
         self.maps.push((roster, Some(Move { rank, to, is_called_off: false })));
-        world.servers.push(Server::newcomer(rank, self.map()));
+        let epoch = world.servers[0].epoch;
+        world.servers.push(Server { epoch, ..Server::newcomer(rank, self.map()) });
         world.start(index);
         index
     }
@@ -121,6 +122,7 @@ impl Mover {
             1 => server.disk.corrupt(random),
             _ => server.disk = self.backups[&index].choose(random).unwrap().clone(),
         }
+        server.has_proof = false;
         server.map = *self.maps.choose(random).unwrap();
         self.bad_disk = Some(index);
         world.start(index);
@@ -132,8 +134,17 @@ impl Mover {
         self.running(world).into_iter().for_each(|index| world.start(index));
         self.tell_all(world);
         world.run_ms(3_000);
-        operate_if_stopped(world);
+        if let Some(index) = best_if_stopped(world) {
+            self.force(world, index);
+        }
         self.await_settled(world);
+    }
+
+    pub(crate) fn force(&mut self, world: &mut World, index: usize) {
+        self.record(world, index);
+        self.tell_all(world);
+        world.force(index);
+        self.maps.push(world.servers[index].map);
     }
 
     /// Also stops every server that is not a member.
@@ -160,7 +171,7 @@ impl Mover {
 /// A newcomer cannot tell that its disk was always empty, so one lost disk beside it stops the
 /// shard. The operator then trusts the most advanced log, and the checks that follow demand that
 /// this loses nothing.
-fn operate_if_stopped(world: &mut World) {
+fn best_if_stopped(world: &World) -> Option<usize> {
     let stopped = |index| {
         let status = world.status(index)?;
         matches!(status.problem, Some(Problem::DisksLost(_))).then_some((
@@ -170,15 +181,17 @@ fn operate_if_stopped(world: &mut World) {
         ))
     };
     let stopped: Vec<_> = (0..world.servers.len()).filter_map(stopped).collect();
-    if let Some(&(.., index)) = stopped.iter().max().filter(|_| stopped.len() == 3) {
-        let clock = world.clock(index);
-        world.replica(index).trust(clock).unwrap();
-    }
+    stopped.iter().max().filter(|_| stopped.len() == 3).map(|&(.., index)| index)
 }
 
 /// Moves made, moves called off, and writes saved.
 pub(crate) fn run(seed: u64) -> [u64; 3] {
+    run_with_proofs(seed, 0.0)
+}
+
+pub(crate) fn run_with_proofs(seed: u64, proof_odds: f64) -> [u64; 3] {
     let mut world = World::new(seed, 3);
+    world.proof_odds = proof_odds;
     let mut mover = Mover::new(&world);
     let gap_ms_max = [10, 40, 150][seed as usize % 3];
     while world.now.as_secs() < 12 {
@@ -267,8 +280,7 @@ fn trusting_the_longest_log_gets_past_a_stayer_that_dies_at_any_moment_of_a_move
             });
             let (.., best) =
                 members.map(|(it, at)| (it.last_term, it.last_index, *at)).max().unwrap();
-            let clock = world.clock(best);
-            world.replica(best).trust(clock).unwrap();
+            mover.force(&mut world, best);
             stops += 1;
         }
         world.await_write();

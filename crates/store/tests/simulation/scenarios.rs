@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use oncue_store::{Ending, Problem, Room, TrustError};
+use oncue_store::{Ending, Problem, Room};
 use rand::Rng;
 
 use crate::clients::Clients;
 use crate::disk::Disk;
 use crate::world::World;
 
-fn problem(world: &World, rank: usize) -> Option<Problem> {
+pub(crate) fn problem(world: &World, rank: usize) -> Option<Problem> {
     world.status(rank).unwrap().problem
 }
 
@@ -17,13 +17,8 @@ fn leader(world: &World) -> Option<usize> {
     (0..3).find(|&rank| world.status(rank).is_some_and(|status| status.leads))
 }
 
-fn trust(world: &mut World, rank: usize) -> Result<(), TrustError> {
-    let clock = world.clock(rank);
-    world.replica(rank).trust(clock)
-}
-
 /// Runs for a while, and checks that every write sent is refused.
-fn expect_busy(world: &mut World) {
+pub(crate) fn expect_busy(world: &mut World) {
     world.run_ms(1_000);
     let first = world.clients.sent.len();
     world.run_ms(300);
@@ -107,7 +102,6 @@ fn a_restart_beside_a_dead_replica_waits_for_it_and_says_so() {
 #[test]
 fn two_empty_disks_wait_for_an_operator() {
     let mut world = World::new(1, 3);
-    assert_eq!(trust(&mut world, 2), Err(TrustError::NotStuck));
     world.clients.writing = false;
     world.run_ms(200);
     for rank in [0, 1] {
@@ -118,7 +112,7 @@ fn two_empty_disks_wait_for_an_operator() {
     world.clients.writing = true;
     expect_busy(&mut world);
     assert_eq!(problem(&world, 2), Some(Problem::DisksLost(vec![0, 1])));
-    assert_eq!(trust(&mut world, 2), Ok(()));
+    world.force(2);
     world.check();
 }
 
@@ -173,11 +167,10 @@ fn a_replica_that_was_away_during_the_choice_gives_up_its_own_history() {
             world.crash(0);
         }
         world.run_ms(1_000);
-        assert_eq!(trust(&mut world, 2), Err(TrustError::Alone));
         world.servers[1].disk = Disk::default();
         world.start(1);
         world.run_ms(500);
-        assert_eq!(trust(&mut world, 2), Ok(()));
+        world.force(2);
         // Saved writes are lost, as the operator was warned. Check only what is written from here
         // on.
         world.clients = Clients::new(3, &mut world.random);

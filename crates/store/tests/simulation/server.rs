@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use oncue_store::{
-    Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, TableBuilder, Time,
-    View, decode, encode,
+    Epoch, Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, TableBuilder,
+    Time, View, decode, encode,
 };
 use rand::prelude::*;
 
@@ -34,10 +34,14 @@ pub(crate) struct Process {
 
 pub(crate) struct Server {
     pub(crate) rank: usize,
-    replicas: usize,
+    pub(crate) replicas: usize,
     /// Its `server` is the index in the world.
     pub(crate) member: Member,
     pub(crate) map: Map,
+    /// The one that its map names.
+    pub(crate) epoch: Epoch,
+    /// The next start can prove that the disk is as the last process left it.
+    pub(crate) has_proof: bool,
     pub(crate) process: Option<Process>,
     pub(crate) disk: Disk,
     pub(crate) clock_offset: Duration,
@@ -55,6 +59,8 @@ impl Server {
             replicas,
             member: roster.members[rank],
             map: (roster, None),
+            epoch: Epoch::default(),
+            has_proof: false,
             process: None,
             disk,
             clock_offset,
@@ -71,7 +77,10 @@ impl Server {
 
     pub(crate) fn take_map(&mut self, map: Map) {
         self.map = map;
-        self.process.iter_mut().for_each(|process| process.replica.handle_map(map.0, map.1));
+        if let Some(Process { replica, .. }) = &mut self.process {
+            replica.handle_map(map.0, map.1);
+            replica.handle_epoch(self.epoch);
+        }
     }
 
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
@@ -86,6 +95,9 @@ impl Server {
             preloaded: table.build(),
             limits: LIMITS,
         };
+        if !std::mem::take(&mut self.has_proof) {
+            self.disk.lose_proof();
+        }
         let replica =
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
         let (inbox, unflushed) = Default::default();

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use oncue_store::{Ending, Replica, Roster, Status, Time};
+use oncue_store::{Ending, NewEpoch, Replica, Roster, Status, Time};
 use rand::prelude::*;
 
 use crate::clients::Clients;
+use crate::disk::Disk;
 use crate::network::{Network, Packet};
 use crate::server::Server;
 
@@ -17,6 +18,8 @@ pub(crate) struct World {
     pub(crate) clients: Clients,
     /// The one in the map.
     pub(crate) roster: Roster,
+    /// The share of crashes that end only the process, so that the next can prove its disk current.
+    pub(crate) proof_odds: f64,
 }
 
 impl World {
@@ -33,8 +36,10 @@ impl World {
         let servers = (0..replicas).map(|rank| Server::new(rank, replicas)).collect();
         let clients = Clients::new(replicas, &mut random);
         let (network, roster) = (Network::default(), Roster::founding(0..replicas as u32));
-        let mut world = Self { now: Time::ZERO, random, network, servers, clients, roster };
+        let mut world =
+            Self { now: Time::ZERO, random, network, servers, clients, roster, proof_odds: 0.0 };
         (0..replicas).for_each(|rank| world.start(rank));
+        world.force(0);
         world
     }
 
@@ -45,7 +50,38 @@ impl World {
     }
 
     pub(crate) fn crash(&mut self, rank: usize) {
-        self.servers[rank].crash(&mut self.random);
+        let has_proof = self.proof_odds > 0.0 && self.random.random_bool(self.proof_odds);
+        let server = &mut self.servers[rank];
+        server.has_proof = if server.process.is_some() { has_proof } else { server.has_proof };
+        server.crash(&mut self.random);
+    }
+
+    /// Ends the process alone, as `kill -9` does.
+    pub(crate) fn kill(&mut self, rank: usize) {
+        self.crash(rank);
+        self.servers[rank].has_proof = true;
+    }
+
+    /// Crashes a server, and gives it another disk.
+    pub(crate) fn swap_disk(&mut self, rank: usize, disk: Disk) {
+        self.crash(rank);
+        (self.servers[rank].disk, self.servers[rank].has_proof) = (disk, false);
+    }
+
+    /// What an operator does to found the shard, or to force it to go on from this server's log.
+    pub(crate) fn force(&mut self, index: usize) {
+        let latest = self.servers.iter().map(|server| server.epoch).max().unwrap();
+        let (epoch, status) = (latest.next(0).unwrap(), self.status(index).unwrap());
+        let (recorded, wish) = self.servers[index].map;
+        let map = (wish.map_or(recorded, |wish| status.roster.cancelling(wish)), None);
+        let (clock, seen) = (self.clock(index), status.log_end());
+        let order = NewEpoch { epoch, roster: Some(map.0), seen };
+        self.replica(index).begin_epoch(order, clock).unwrap();
+        self.roster = map.0;
+        for server in &mut self.servers {
+            server.epoch = epoch;
+            server.take_map(map);
+        }
     }
 
     pub(crate) fn replica(&mut self, rank: usize) -> &mut Replica {

@@ -56,7 +56,14 @@ mod tests {
         let log = Log::open(folder.path()).unwrap();
         let entries = vec![Entry { index: 1, data: vec![7; 50].into(), ..Entry::default() }];
         let promises = Promises::default();
-        let save = Save { number: 1, clear: false, entries, compact_before: None, promises };
+        let save = Save {
+            number: 1,
+            sets_aside: false,
+            clear: false,
+            entries,
+            compact_before: None,
+            promises,
+        };
         log.write([(1, &save)].into_iter()).and_then(|()| log.sync()).unwrap();
         drop(log);
         let sound = std::fs::read(folder.path().join("0000000000000001.raftlog")).unwrap();

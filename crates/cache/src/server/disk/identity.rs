@@ -3,17 +3,31 @@
 
 use std::path::Path;
 
-use oncue_store::{Member, decode, encode};
+use oncue_store::{Epoch, Member, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::stamp::{FORMAT, other_format};
 use crate::server::holdings::Holding;
 use crate::server::slot::Slot;
-use crate::{Error, ShardMap};
+use crate::{Error, ServerConfig, ShardMap};
 
-pub(super) fn check_format(saved: Option<&[u8]>, folder: &Path) -> Result<(), Error> {
-    let format = saved.and_then(|saved| decode(saved).ok()).unwrap_or(FORMAT);
-    if format == FORMAT { Ok(()) } else { Err(other_format(folder, format)) }
+/// Checks that a folder is this server's, before anything in it is changed.
+pub(super) fn check_owner(saved: Option<&[u8]>, config: &ServerConfig) -> Result<(), Error> {
+    let (Some(saved), folder) = (saved, &config.data_dir) else { return Ok(()) };
+    let problem = match (decode(saved), decode::<Identity>(saved)) {
+        (Ok(format), _) if format != FORMAT => return Err(other_format(folder, format)),
+        (_, Err(_)) => "was written by another release; run that one".into(),
+        (_, Ok(Identity { cluster, .. })) if cluster != config.map.cluster => format!(
+            "belongs to the cluster {cluster}, and the map is of {}; check both, or give this \
+             server an empty folder",
+            config.map.cluster
+        ),
+        (_, Ok(Identity { server, .. })) if server != config.name => {
+            format!("belongs to the server {server}; give {} its own folder", config.name)
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::Invalid(format!("{} {problem}", folder.display())))
 }
 
 /// The server and the replicas that a folder was last used for. It is kept in the log.
@@ -21,6 +35,7 @@ pub(super) fn check_format(saved: Option<&[u8]>, folder: &Path) -> Result<(), Er
 pub(super) struct Identity {
     /// First in every format. It speaks for a folder whose stamp is missing or damaged.
     format: u32,
+    cluster: String,
     server: String,
     map_version: u64,
     replicas: Vec<ReplicaIdentity>,
@@ -45,21 +60,22 @@ impl Identity {
             ReplicaIdentity { shard_id, cache: cache.into(), shard, rank, member, founders }
         };
         let replicas = holdings.iter().map(identify).collect();
-        Self { format: FORMAT, server: server.into(), map_version: map.version, replicas }
+        let (cluster, server) = (map.cluster.clone(), server.into());
+        Self { format: FORMAT, cluster, server, map_version: map.version, replicas }
     }
 
     pub(super) fn to_bytes(&self) -> Vec<u8> {
         encode(self)
     }
 
-    /// Checks that a folder with the identity `saved` may be used under this one. Returns the ids
-    /// of the shards whose data must go.
+    /// Checks that a folder with the identity `saved` may be used under this one. Returns the
+    /// shards whose data must go, each with the epoch that the map gives it.
     pub(super) fn check(
         &self,
         saved: Option<&[u8]>,
         map: &ShardMap,
         folder: &Path,
-    ) -> Result<Vec<u64>, Error> {
+    ) -> Result<Vec<(u64, Epoch)>, Error> {
         let Some(saved) = saved else { return Ok(Vec::new()) };
         let departures = match decode::<Self>(saved) {
             Ok(saved) => self.departures_since(&saved, map),
@@ -68,13 +84,10 @@ impl Identity {
         departures.map_err(|problem| Error::Invalid(format!("{} {problem}", folder.display())))
     }
 
-    fn departures_since(&self, saved: &Self, map: &ShardMap) -> Result<Vec<u64>, String> {
-        let Self { server, map_version, .. } = saved;
-        if *server != self.server {
-            return Err(format!(
-                "belongs to the server {server}; give {} its own folder",
-                self.server
-            ));
+    fn departures_since(&self, saved: &Self, map: &ShardMap) -> Result<Vec<(u64, Epoch)>, String> {
+        let Self { cluster, map_version, .. } = saved;
+        if *cluster != self.cluster {
+            return Err(format!("belongs to the cluster {cluster}; use that cluster's map"));
         }
         if *map_version > self.map_version {
             return Err(format!(
@@ -83,7 +96,7 @@ impl Identity {
         }
         let departed =
             saved.replicas.iter().filter(|old| !self.replicas.iter().any(|new| new.continues(old)));
-        departed.map(|old| old.check_ruled_out(map).map(|()| old.shard_id)).collect()
+        departed.map(|old| old.check_ruled_out(map).map(|epoch| (old.shard_id, epoch))).collect()
     }
 }
 
@@ -93,11 +106,11 @@ impl ReplicaIdentity {
             && (self.founders.is_none() || self.founders == old.founders)
     }
 
-    fn check_ruled_out(&self, map: &ShardMap) -> Result<(), String> {
+    fn check_ruled_out(&self, map: &ShardMap) -> Result<Epoch, String> {
         let Self { shard_id, cache, shard, member, .. } = self;
-        let entry = map.cache(cache).ok().filter(|entry| entry.shard_id(*shard) == *shard_id);
-        if entry.is_some_and(|entry| map.roster(entry, *shard).rules_out(*member)) {
-            return Ok(());
+        let entry = map.cache(cache).ok().filter(|entry| map.shard_id(entry, *shard) == *shard_id);
+        if let Some(entry) = entry.filter(|entry| map.roster(entry, *shard).rules_out(*member)) {
+            return Ok(entry.epoch(*shard));
         }
         Err(format!(
             "holds shard {shard} of {cache}, which this map places differently; use the map that \

@@ -1,18 +1,20 @@
 //! The log of all a server's shards, in `raft-engine`.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use oncue_store::{Entry, Promises, Save, decode, encode};
 use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::proof::{FlushCount, Proof};
 use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::{exit, exit_on_panic};
 
@@ -21,6 +23,9 @@ const FLUSHES: &[u8] = b"flushes";
 const IDENTITY: &[u8] = b"identity";
 /// The group that holds what is not about one shard. A shard's id is a hash, and is never this.
 const SERVER_GROUP: u64 = 0;
+
+/// Keeps a batch of the largest entries well within what the library takes.
+const COPIED_ENTRIES_MAX: usize = 256;
 
 struct Entries;
 
@@ -36,11 +41,23 @@ impl MessageExt for Entries {
 pub struct Log {
     /// Only [`Log::rebuild`] replaces it.
     engine: ArcSwap<Engine<ZeroingFileSystem>>,
-    flushes: AtomicU64,
-    /// Keeps the counts in the file in order.
-    writing: Mutex<()>,
     /// Purging writes too, to files of its own.
     purging: Mutex<()>,
+    /// Held for each write, which keeps the counts in order.
+    written: Mutex<Written>,
+    /// The library has dropped a file that held a shard's latest promises.
+    pub(super) has_a_hole: bool,
+}
+
+/// What each flush records about the log as a whole.
+#[derive(Default)]
+struct Written {
+    count: FlushCount,
+    /// By shard, a hash of its promises.
+    hashes: BTreeMap<u64, u64>,
+    /// All those hashes, combined by exclusive or.
+    digest: u64,
+    proof: Option<Proof>,
 }
 
 impl Log {
@@ -66,35 +83,71 @@ impl Log {
                 io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
                 _ => error,
             })?;
-        let flushes = engine.get(SERVER_GROUP, FLUSHES).and_then(|count| decode(&count).ok());
-        let (engine, (writing, purging)) = (ArcSwap::from_pointee(engine), Default::default());
-        Ok(Self { engine, flushes: AtomicU64::new(flushes.unwrap_or(0)), writing, purging })
+        let saved = engine.get(SERVER_GROUP, FLUSHES).and_then(|saved| decode(&saved).ok());
+        let (series, flushes, saved_digest): (u64, u64, u64) = saved.unwrap_or_default();
+        let hash = |id| Some((id, xxh3_64_with_seed(&engine.get(id, PROMISES)?, id)));
+        let hashes: BTreeMap<_, _> = engine.raft_groups().into_iter().filter_map(hash).collect();
+        let digest = hashes.values().fold(0, |digest, hash| digest ^ hash);
+        let written =
+            Written { count: FlushCount { series, flushes }, hashes, digest, proof: None };
+        let (engine, purging) = (ArcSwap::from_pointee(engine), Mutex::default());
+        Ok(Self {
+            engine,
+            purging,
+            written: Mutex::new(written),
+            has_a_hole: digest != saved_digest,
+        })
     }
 
     /// How many of its writes have been flushed, in all its lives.
     pub fn flushes(&self) -> u64 {
-        self.flushes.load(Ordering::Acquire)
+        self.count().flushes
     }
 
-    fn flush(&self, mut batch: LogBatch) -> io::Result<()> {
-        let (_writing, flushes) = (self.writing.lock(), self.flushes() + 1);
-        batch.put(SERVER_GROUP, FLUSHES.into(), encode(&flushes)).map_err(convert)?;
+    pub(super) fn count(&self) -> FlushCount {
+        self.written.lock().count
+    }
+
+    /// Flushes `batch` together with new promises for some shards. `None` is for a shard whose
+    /// promises the batch erases.
+    fn flush(
+        &self,
+        mut batch: LogBatch,
+        promises: BTreeMap<u64, Option<Promises>>,
+    ) -> io::Result<()> {
+        let mut written = self.written.lock();
+        let (mut digest, mut hashes) = (written.digest, Vec::new());
+        for (shard_id, promises) in promises {
+            let bytes = promises.as_ref().map(encode);
+            let hash = bytes.as_ref().map_or(0, |bytes| xxh3_64_with_seed(bytes, shard_id));
+            digest ^= hash ^ written.hashes.get(&shard_id).unwrap_or(&0);
+            hashes.push((shard_id, hash));
+            if let Some(bytes) = bytes {
+                batch.put(shard_id, PROMISES.into(), bytes).map_err(convert)?;
+            }
+        }
+        let count = FlushCount { flushes: written.count.flushes + 1, ..written.count };
+        let summary = encode(&(count.series, count.flushes, digest));
+        batch.put(SERVER_GROUP, FLUSHES.into(), summary).map_err(convert)?;
         exit_on_panic("a flush of the log", || self.engine.load().write(&mut batch, true))
             .map_err(convert)?;
-        self.flushes.store(flushes, Ordering::Release);
-        Ok(())
+        (written.count, written.digest) = (count, digest);
+        written.hashes.extend(hashes);
+        written.proof.as_ref().map_or(Ok(()), |proof| proof.write(count))
     }
 
-    /// For all the shards at once, so that no crash leaves one of them unaware.
-    pub(super) fn mark_damaged(&self) -> io::Result<()> {
-        let mut batch = LogBatch::default();
-        for shard_id in
-            self.engine.load().raft_groups().into_iter().filter(|&id| id != SERVER_GROUP)
-        {
-            let promises = self.promises(shard_id).unwrap_or_default().damaged();
-            batch.put(shard_id, PROMISES.into(), encode(&promises)).map_err(convert)?;
-        }
-        self.flush(batch)
+    /// Begins a new series of flushes, and applies `mark` to the promises of all the shards at
+    /// once, so that no crash leaves one of them unaware.
+    pub(super) fn begin_series(&self, mark: fn(Promises) -> Promises) -> io::Result<()> {
+        self.written.lock().count.series = rand::random();
+        let marked = |id| Some((id, Some(mark(self.promises(id)?))));
+        let promises = self.engine.load().raft_groups().into_iter().filter_map(marked).collect();
+        self.flush(LogBatch::default(), promises)
+    }
+
+    /// From now on, each flush is recorded there before it is reported.
+    pub(super) fn record_flushes_in(&self, proof: Proof) {
+        self.written.lock().proof = Some(proof);
     }
 
     pub(super) fn identity(&self) -> Option<Vec<u8>> {
@@ -107,13 +160,17 @@ impl Log {
         }
         let mut batch = LogBatch::default();
         batch.put(SERVER_GROUP, IDENTITY.into(), identity).map_err(convert)?;
-        self.flush(batch)
+        self.flush(batch, BTreeMap::new())
     }
 
     pub(super) fn erase(&self, shard_id: u64) -> io::Result<()> {
         let mut batch = LogBatch::default();
         batch.add_command(shard_id, Command::Clean);
-        self.flush(batch)
+        self.flush(batch, [(shard_id, None)].into())
+    }
+
+    pub(super) fn shard_ids(&self) -> Vec<u64> {
+        self.engine.load().raft_groups().into_iter().filter(|&id| id != SERVER_GROUP).collect()
     }
 
     /// What was last saved for a shard, besides its entries.
@@ -142,9 +199,25 @@ impl Log {
         Ok(())
     }
 
+    /// Copies what can be read of a shard to another log.
+    pub(super) fn copy_to(&self, other: &Self, shard_id: u64) -> io::Result<()> {
+        let mut entries = Vec::new();
+        match self.replay(shard_id, |entry| entries.push(entry)) {
+            Err(error) if !super::is_corruption(&error) => return Err(error),
+            _ => {}
+        }
+        let promises = self.promises(shard_id).unwrap_or_default();
+        for entries in entries.chunks(COPIED_ENTRIES_MAX) {
+            let mut batch = LogBatch::default();
+            batch.add_entries::<Entries>(shard_id, entries).map_err(convert)?;
+            other.engine.load().write(&mut batch, false).map_err(convert)?;
+        }
+        other.flush(LogBatch::default(), [(shard_id, Some(promises))].into())
+    }
+
     /// Writes the saves as one atomic batch, and flushes it. If it fails, it may be tried again.
     pub fn write<'a>(&self, saves: impl Iterator<Item = (u64, &'a Save)>) -> io::Result<()> {
-        let mut batch = LogBatch::default();
+        let (mut batch, mut promises) = (LogBatch::default(), BTreeMap::new());
         for (shard_id, save) in saves {
             if save.clear {
                 batch.add_command(shard_id, Command::Clean);
@@ -153,13 +226,13 @@ impl Log {
             if let Some(index) = save.compact_before {
                 batch.add_command(shard_id, Command::Compact { index });
             }
-            batch.put(shard_id, PROMISES.into(), encode(&save.promises)).map_err(convert)?;
+            promises.insert(shard_id, Some(save.promises));
         }
-        self.flush(batch)
+        self.flush(batch, promises)
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
-        self.flush(LogBatch::default())
+        self.flush(LogBatch::default(), BTreeMap::new())
     }
 
     pub(in crate::server) fn purge(&self) -> io::Result<()> {
@@ -173,14 +246,14 @@ impl Log {
 
     /// Returns once the writes that had begun have ended.
     pub(super) fn await_writes(&self) {
-        drop(self.writing.lock());
+        drop(self.written.lock());
         drop(self.purging.lock());
     }
 
     /// Copies all that is still needed to a new log in `draft`, and has that and `folder` change
     /// places in one step. After an error nothing has changed.
     pub(super) fn rebuild(&self, folder: &Path, draft: &Path) -> io::Result<()> {
-        let _still = (self.purging.lock(), self.writing.lock());
+        let _still = (self.purging.lock(), self.written.lock());
         let (old, copy) = (self.engine.load_full(), Self::open(draft)?.engine.into_inner());
         for group in old.raft_groups() {
             let (mut batch, mut entries, mut pairs) = (LogBatch::default(), Vec::new(), Vec::new());
@@ -236,6 +309,7 @@ mod tests {
             let (entries, promises) = (vec![entry], Promises::default());
             let save = Save {
                 number: index,
+                sets_aside: false,
                 clear: false,
                 entries,
                 compact_before: Some(index),

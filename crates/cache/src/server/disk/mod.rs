@@ -5,17 +5,20 @@
 //! log/         one log for all the shards, so that they share its flushes
 //! snapshots/   one file for each shard
 //! last.toml    the last map used, if that lives in etcd, so that a start does not need etcd
-//! damaged/     the last log and snapshots that were found corrupt; nothing reads them
+//! damaged/     the logs and snapshots that were found corrupt; nothing reads them
+//! set-aside/   a folder like this one for each replica that gave up its data; see `export`
 //! ```
 //!
 //! Corruption is never an error here. What cannot be read is set aside, and the replica is told, so
-//! that it is repaired from the others and does not count as a witness meanwhile.
+//! that it is repaired from the others and does not vote meanwhile.
 
 mod batches;
 mod device;
+mod export;
 mod headers;
 mod identity;
 mod log;
+mod proof;
 mod scrub;
 pub mod snapshots;
 mod stamp;
@@ -24,12 +27,14 @@ mod zeroing;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use oncue_store::{Recovery, Settings, Snapshot};
+use oncue_store::{Epoch, Promises, Recovery, Settings, Snapshot};
 
+pub use self::export::read_set_aside;
 use self::identity::Identity;
 pub use self::log::Log;
+use self::proof::Proof;
 use self::stamp::Stamp;
 use super::ServerConfig;
 use super::holdings::Holding;
@@ -44,8 +49,8 @@ pub(super) const MAP_FILE: &str = "last.toml";
 /// What a map changes in the folder.
 pub(super) struct Change {
     identity: Identity,
-    /// The ids of the shards whose data must go.
-    departures: Vec<u64>,
+    /// The ids of the shards whose data must go, each with the epoch that the map gives it.
+    departures: Vec<(u64, Epoch)>,
 }
 
 /// An open data folder. No other process can open it meanwhile.
@@ -55,6 +60,7 @@ pub(super) struct Disk {
     reserve_bytes: u64,
     stamp: Stamp,
     log_was_damaged: bool,
+    setting_aside: parking_lot::Mutex<()>,
     /// The folder itself, locked. It is the last field, so it is held until the log is closed.
     lock: File,
 }
@@ -64,7 +70,14 @@ impl Disk {
     pub(super) fn open(config: &ServerConfig) -> Result<Self, Error> {
         let folder = config.data_dir.clone();
         fs::create_dir_all(folder.join("snapshots")).map_err(Error::at(&folder))?;
-        let lock = lock(&folder)?;
+        let lock = File::open(&folder).map_err(Error::at(&folder))?;
+        self::lock(&lock).map_err(|error| match error.kind() {
+            io::ErrorKind::ResourceBusy => Error::Invalid(format!(
+                "another server is using {}; stop that one, or give this one a folder of its own",
+                folder.display()
+            )),
+            _ => Error::at(&folder)(error),
+        })?;
         let (stamp, flushes) = Stamp::open(&folder)?;
         let log_folder = folder.join("log");
         let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
@@ -75,8 +88,10 @@ impl Disk {
             }
             log => (log?, false),
         };
-        identity::check_format(log.identity().as_deref(), &folder)?;
-        let log_was_damaged = has_lost_its_end(&log, &log_folder, flushes)? || was_set_aside;
+        identity::check_owner(log.identity().as_deref(), config)?;
+        let has_lost =
+            compare_with_records(&log, flushes, config).map_err(Error::at(&log_folder))?;
+        let log_was_damaged = has_lost || was_set_aside;
         // What a killed process wrote may not be on the disk yet, so only a flush makes it count.
         let stamped = log.sync().and_then(|()| stamp.write(log.flushes()));
         if let Err(error) = stamped.and_then(|()| stamp.flush()) {
@@ -89,7 +104,15 @@ impl Disk {
             .map_or(Ok(()), |parent| parent.sync_all())
             .map_err(Error::at(&parent))?;
         let reserve_bytes = config.disk_reserve_bytes;
-        Ok(Self { log, folder, reserve_bytes, stamp, log_was_damaged, lock })
+        Ok(Self {
+            log,
+            folder,
+            reserve_bytes,
+            stamp,
+            log_was_damaged,
+            setting_aside: ().into(),
+            lock,
+        })
     }
 
     /// Brings the stamp up to date, if the log has moved on from `stamped`.
@@ -125,7 +148,12 @@ impl Disk {
     /// No departing replica may be running. A crash between two steps leaves the rest for the next
     /// start.
     pub(super) fn carry_out(&self, change: Change) -> Result<(), Error> {
-        for shard_id in change.departures {
+        for (shard_id, epoch) in change.departures {
+            // The replicas that stay have all that this one saved, unless an operator has since
+            // forced the shard to go on without it.
+            if self.log.promises(shard_id).is_some_and(|promises| promises.epoch() < epoch) {
+                self.set_replica_aside(shard_id).map_err(Error::at(&self.folder))?;
+            }
             let path = self.snapshot_path(shard_id);
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;
             if path.exists() {
@@ -133,6 +161,26 @@ impl Disk {
             }
         }
         self.log.set_identity(change.identity.to_bytes()).map_err(Error::at(&self.folder))
+    }
+
+    /// Keeps a copy of a replica's snapshot and log, since they may hold the last copy of a write.
+    pub(super) fn set_replica_aside(&self, shard_id: u64) -> io::Result<()> {
+        let (parent, name) = (self.folder.join("set-aside"), format!("{shard_id:016x}"));
+        let (draft, snapshot) = (parent.join("draft"), self.snapshot_path(shard_id));
+        let _guard = self.setting_aside.lock();
+        if draft.exists() {
+            fs::remove_dir_all(&draft)?;
+        }
+        fs::create_dir_all(draft.join("snapshots"))?;
+        if snapshot.exists() {
+            fs::hard_link(snapshot, draft.join("snapshots").join(&name))?;
+        }
+        self.log.copy_to(&Log::open(&draft.join("log"))?, shard_id)?;
+        let aside = parent.join(dated(name));
+        fs::rename(&draft, &aside)?;
+        tracing::warn!("a replica gives up its data, and a copy is kept in {}", aside.display());
+        let folders = [&aside.join("snapshots"), &aside, &parent, &self.folder];
+        folders.into_iter().try_for_each(|folder| File::open(folder)?.sync_all())
     }
 
     fn snapshot_path(&self, shard_id: u64) -> PathBuf {
@@ -190,34 +238,62 @@ impl Disk {
     }
 }
 
-/// If so, the log itself says so from now on, since the stamp will soon agree with it again.
-fn has_lost_its_end(log: &Log, folder: &Path, stamped_flushes: u64) -> Result<bool, Error> {
-    let lost = stamped_flushes.saturating_sub(log.flushes());
-    if lost > 0 {
-        tracing::warn!("{} is damaged, and has lost at least {lost} writes", folder.display());
-        log.mark_damaged().map_err(Error::at(folder))?;
+/// Decides what the log is, by what is recorded outside it: the stamp, and the proof in memory.
+///
+/// | the log's count of flushes is | so the disk is | and its replicas |
+/// |---|---|---|
+/// | what the proof says | current | resume as in plain Raft |
+/// | lower than either record | old, or cut short | are suspect, and count as a lost disk |
+/// | anything else | unknown | are suspect |
+///
+/// The verdict is flushed before the proof is renewed. Returns whether a loss is known.
+fn compare_with_records(
+    log: &Log,
+    stamped_flushes: u64,
+    config: &ServerConfig,
+) -> io::Result<bool> {
+    let proof = Proof::open(&config.memory_dir, &config.map.cluster, &config.name);
+    let proof = proof.inspect_err(|error| {
+        tracing::warn!(
+            "cannot keep a proof in {} ({error}), so each restart will need both other replicas; \
+             give the server a tmpfs of its own",
+            config.memory_dir.display()
+        )
+    });
+    let (count, proof) = (log.count(), proof.ok());
+    // A new log after a record in memory is just an empty disk.
+    let proved_flushes = proof.as_ref().filter(|_| count.flushes > 0).map_or(0, Proof::flushes);
+    let has_lost = log.has_a_hole || count.flushes < stamped_flushes.max(proved_flushes);
+    if has_lost {
+        let folder = config.data_dir.display();
+        tracing::warn!("{folder} is damaged or is an old copy, and has lost writes");
+        log.begin_series(Promises::damaged)?;
+    } else if !proof.as_ref().is_some_and(|proof| proof.covers(count)) {
+        log.begin_series(Promises::unproved)?;
     }
-    Ok(lost > 0)
+    proof.into_iter().for_each(|proof| log.record_flushes_in(proof));
+    Ok(has_lost)
 }
 
-fn lock(folder: &Path) -> Result<File, Error> {
-    let (file, started) = (File::open(folder).map_err(Error::at(folder))?, Instant::now());
+/// Fails with `ResourceBusy` if another process keeps the lock.
+fn lock(file: &File) -> io::Result<()> {
+    let started = Instant::now();
     loop {
         match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::Error(cause)) => return Err(Error::at(folder)(cause)),
+            Ok(()) => return Ok(()),
+            Err(TryLockError::Error(cause)) => return Err(cause),
             Err(TryLockError::WouldBlock) if started.elapsed() < LOCK_WAIT => {
                 std::thread::sleep(Duration::from_millis(10));
             }
-            Err(TryLockError::WouldBlock) => {
-                let advice = "stop that one, or give this one a folder of its own";
-                return Err(Error::Invalid(format!(
-                    "another server is using {}; {advice}",
-                    folder.display()
-                )));
-            }
+            Err(TryLockError::WouldBlock) => return Err(io::ErrorKind::ResourceBusy.into()),
         }
     }
+}
+
+/// A name that tells an operator when something was set aside, and that no earlier one has.
+fn dated(name: impl std::fmt::Display) -> String {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    format!("{name}-{}-{:09}", since_1970.as_secs(), since_1970.subsec_nanos())
 }
 
 /// Other errors, such as a missing permission, are for the operator: the data may be fine.
@@ -227,9 +303,7 @@ fn is_corruption(error: &io::Error) -> bool {
 
 fn set_aside(folder: &Path, path: &Path, cause: &io::Error) -> Result<(), Error> {
     let damaged = folder.join("damaged");
-    let aside = damaged.join(path.file_name().expect("it is inside the folder"));
+    let aside = damaged.join(dated(path.file_name().expect("it is inside the folder").display()));
     tracing::warn!("{} is damaged ({cause}), and is moved to {}", path.display(), aside.display());
-    // There may be no earlier one to remove; if there is and it stays, the move says so.
-    let _ = fs::remove_dir_all(&aside);
     fs::create_dir_all(&damaged).and_then(|()| fs::rename(path, aside)).map_err(Error::at(path))
 }

@@ -1,6 +1,7 @@
 //! `oncue cluster`: which servers a cluster has, and where its map lives.
 
 mod can_stop;
+mod found;
 mod progress;
 mod status;
 mod use_etcd;
@@ -21,6 +22,8 @@ pub(crate) const SERVER_SYNTAX: &str = "NAME=HOST:PORT[@DOMAIN]";
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Founds a new cluster, or a cache that was added to its map, once the servers are running.
+    Found(found::Arguments),
     /// Shows each server and each move, and fails if a shard lacks a ready replica.
     Status(status::Arguments),
     /// Fails, and says why, if stopping a server now would stop a shard.
@@ -88,6 +91,7 @@ pub(crate) fn parse_server(text: &str) -> Result<ServerEntry> {
 
 pub(crate) fn run(command: Command) -> Result<()> {
     let done = match command {
+        Command::Found(arguments) => return found::run(&arguments),
         Command::Status(arguments) => return status::run(&arguments),
         Command::CanStop(arguments) => can_stop::run(&arguments)?,
         Command::Add { server, change } => {

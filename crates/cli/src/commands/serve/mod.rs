@@ -40,6 +40,10 @@ pub(crate) struct Arguments {
     /// Where it keeps its data.
     #[arg(long, value_name = "DIR")]
     pub(crate) data_dir: PathBuf,
+    /// A tmpfs that outlives the process, by which a restart proves that its disk is current. In a
+    /// container, mount one of the host's.
+    #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
+    memory_dir: PathBuf,
     /// Where it serves /metrics, /ready, /can-stop and /healthz.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     http: SocketAddr,
@@ -115,7 +119,7 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
     let mut config = ServerConfig::new(ShardMap::clone(&source.latest()), name, arguments.data_dir);
-    (config.background_cpus, config.calls_roll) = (background_cpus, true);
+    (config.background_cpus, config.memory_dir) = (background_cpus, arguments.memory_dir);
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
     }

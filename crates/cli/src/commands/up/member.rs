@@ -45,6 +45,12 @@ fn launch(subcommand: &str, folder: &Folder, node: &Node) -> Result<Launch> {
     Ok(launch.args(["--log-level=warn"]).on(node))
 }
 
+/// Runs `oncue cluster found` where the servers can be reached. It waits for them to start.
+pub(super) fn start_founding(folder: &Folder, node: &Node) -> Result<Process> {
+    let launch = program::launch("cluster")?.args(["found", "--quiet", "--map"]);
+    Ok(launch.args([folder.map_file()]).on(node).spawn()?)
+}
+
 impl<'a> Member<'a> {
     pub(super) fn server(
         folder: &Folder,

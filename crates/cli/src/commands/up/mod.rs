@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use oncue_rig::{ClusterFile, Link, Network, Role};
+use anyhow::{Context, Result, bail, ensure};
+use oncue_rig::{ClusterFile, Link, Network, Process, Role};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::{flags, program};
@@ -67,6 +67,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
     let etcd_entry = etcd.as_ref().map(|etcd| etcd.description.clone());
     let mut file = ClusterFile { etcd: etcd_entry, ..ClusterFile::default() };
+    let is_new = map.caches.iter().any(|cache| cache.epochs.is_empty());
     let mut members = Vec::new();
     for (server, node) in map.servers.into_iter().zip(servers) {
         let (member, entry) = Member::server(&folder, server.name, node, &arguments)?;
@@ -80,7 +81,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     }
     file.write(folder.cluster_file())?;
 
-    if wait_until_ready(&mut members, &stop)? {
+    let founding = is_new.then(|| member::start_founding(&folder, &gateways[0])).transpose()?;
+    if wait_until_ready(&mut members, founding, &stop)? {
         announce(&file, &folder)?;
         watch(&mut members, &stop);
     }
@@ -101,13 +103,20 @@ fn build_network(arguments: &Arguments) -> Result<Network> {
 
 /// Returns false if a signal came first. There is no time limit: a large disk loads slowly, and a
 /// shard may be waiting for an operator.
-fn wait_until_ready(members: &mut [Member], stop: &AtomicBool) -> Result<bool> {
+fn wait_until_ready(
+    members: &mut [Member],
+    mut founding: Option<Process>,
+    stop: &AtomicBool,
+) -> Result<bool> {
     let mut last_progress = Instant::now();
     while !stop.load(Relaxed) {
         for member in members.iter_mut() {
             if let Some(status) = member.exit_status() {
                 bail!("{} ended while starting ({status}); its own message is above", member.name);
             }
+        }
+        if let Some(status) = founding.as_mut().and_then(Process::exit_status) {
+            ensure!(status.success(), "the cluster could not be founded; the reason is above");
         }
         let Some(delay) = members.iter().find_map(Member::why_not_ready) else { return Ok(true) };
         if last_progress.elapsed() >= PROGRESS_INTERVAL {

@@ -45,11 +45,11 @@ fn a_large_busy_shard_catches_up() {
     load_first_shard(&mut trial, 320, 32);
     trial.cluster.nodes.kill(2);
     trial.await_progress_without(2);
-    trial.cluster.restart(2, Empty);
+    trial.cluster.reboot(2, Empty);
     trial.await_recovery();
     trial.cluster.nodes.kill(0);
     trial.await_progress_without(0);
-    trial.cluster.restart(0, Empty);
+    trial.cluster.reboot(0, Empty);
     trial.finish();
 }
 
@@ -72,7 +72,7 @@ fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
     trial.cluster.await_status("the leaver still serves", &[leaver], |replicas| {
         replicas.iter().all(|it| it.ready)
     });
-    trial.cluster.restart(0, Kept);
+    trial.cluster.reboot(0, Kept);
     trial.await_rest();
     assert_eq!(trial.cluster.map.caches[0].shards[0], [0, 1, newcomer]);
     trial.finish();

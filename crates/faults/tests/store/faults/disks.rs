@@ -1,11 +1,11 @@
 //! Servers that come back with less than they had.
 
 use oncue_faults::{Rot, Volume, files_in};
-use oncue_rig::DiskState::{Empty, Kept, Old};
+use oncue_rig::DiskState::{self, Empty, Kept, Old};
 use oncue_testing::{Need, require};
 use rand::Rng;
 
-use crate::cluster::{SERVERS, SHARDS, Setup, all_but};
+use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but};
 use crate::trial::Trial;
 
 /// Starts a trial, and waits until catching up from nothing takes snapshots as well as the log.
@@ -36,7 +36,7 @@ fn each_server_comes_back_with_an_old_and_an_empty_disk() {
         if trial.random.random() {
             trial.await_progress_without(server);
         }
-        trial.cluster.restart(server, disk);
+        trial.cluster.reboot(server, disk);
         trial.await_recovery();
     }
     trial.finish();
@@ -49,14 +49,14 @@ fn servers_come_back_with_corrupt_disks() {
         let server = trial.random.random_range(0..SERVERS);
         trial.cluster.nodes.kill(server);
         rot.strike(trial.cluster.disks[server].path(), &mut trial.random);
-        trial.cluster.restart(server, Kept);
+        trial.cluster.restart_or_reboot(server, Kept);
         trial.await_recovery();
     }
     let disks = &trial.cluster.disks;
     assert!(disks.iter().any(|disk| disk.path().join("damaged").exists()), "no rot was noticed");
     // What they have repaired must be good enough to start from.
     trial.cluster.kill_all();
-    (0..SERVERS).for_each(|server| trial.cluster.restart(server, Kept));
+    (0..SERVERS).for_each(|server| trial.cluster.reboot(server, Kept));
     trial.finish();
 }
 
@@ -64,6 +64,16 @@ fn servers_come_back_with_corrupt_disks() {
 /// The two that are left are a majority, and would lose those writes if they elected a leader.
 #[test]
 fn a_server_that_forgot_does_not_vote_for_one_that_is_behind() {
+    forget_beside_one_that_is_behind(Cluster::reboot);
+}
+
+/// The same on machines that stay up, where the proof in memory must not cover the changed disk.
+#[test]
+fn a_proof_does_not_vouch_for_an_old_or_empty_disk() {
+    forget_beside_one_that_is_behind(Cluster::restart);
+}
+
+fn forget_beside_one_that_is_behind(bring_back: fn(&mut Cluster, usize, DiskState)) {
     let mut trial = Trial::start(Setup::default());
     for (behind, disk) in [(0, Old), (1, Empty), (2, Old)] {
         let [forgetful, witness] = all_but(behind);
@@ -72,7 +82,7 @@ fn a_server_that_forgot_does_not_vote_for_one_that_is_behind() {
         trial.await_progress_without(behind);
         trial.cluster.nodes.kill(witness);
         trial.cluster.nodes.kill(forgetful);
-        trial.cluster.restart(forgetful, disk);
+        bring_back(&mut trial.cluster, forgetful, disk);
         trial.cluster.nodes.process(behind).resume();
         trial.cluster.await_status(
             "they say whom they wait for",
@@ -83,7 +93,7 @@ fn a_server_that_forgot_does_not_vote_for_one_that_is_behind() {
             },
         );
         trial.await_failures();
-        trial.cluster.restart(witness, Kept);
+        bring_back(&mut trial.cluster, witness, Kept);
         trial.await_recovery();
     }
     trial.finish();
@@ -98,14 +108,14 @@ fn two_empty_disks_stop_the_shards_until_one_is_put_back() {
     let wiped = all_but(behind);
     wiped.into_iter().for_each(|server| trial.cluster.nodes.kill(server));
     trial.cluster.disks[wiped[0]].keep_copy().unwrap();
-    wiped.into_iter().for_each(|server| trial.cluster.restart(server, Empty));
+    wiped.into_iter().for_each(|server| trial.cluster.reboot(server, Empty));
     trial.cluster.nodes.process(behind).resume();
     trial.cluster.await_status("they say that disks are lost", &[0, 1, 2], |replicas| {
         replicas.iter().all(|it| it.problem.as_ref().is_some_and(|why| why.contains("were empty")))
     });
     trial.await_failures();
     trial.cluster.nodes.kill(wiped[0]);
-    trial.cluster.restart(wiped[0], Old);
+    trial.cluster.reboot(wiped[0], Old);
     trial.finish();
 }
 
@@ -123,7 +133,7 @@ fn two_old_disks_stop_the_shards_until_one_is_put_back() {
     // A restart of each leaves no doubt that the third has heard of all of them since.
     for server in rewound.into_iter().chain([behind]) {
         trial.cluster.nodes.kill(server);
-        trial.cluster.restart(server, Kept);
+        trial.cluster.reboot(server, Kept);
         trial.await_recovery();
     }
     trial.cluster.nodes.kill(behind);
@@ -133,8 +143,8 @@ fn two_old_disks_stop_the_shards_until_one_is_put_back() {
     let aside = folder.with_extension("aside");
     std::fs::rename(&folder, &aside).unwrap();
     std::fs::create_dir(&folder).unwrap();
-    rewound.into_iter().for_each(|server| trial.cluster.restart(server, Old));
-    trial.cluster.restart(behind, Kept);
+    rewound.into_iter().for_each(|server| trial.cluster.reboot(server, Old));
+    trial.cluster.reboot(behind, Kept);
     trial.cluster.await_status("they say that disks are old", &[0, 1, 2], |replicas| {
         assert!(replicas.iter().all(|it| !it.ready), "a shard goes on without saved writes");
         replicas.iter().all(|it| it.problem.as_ref().is_some_and(|why| why.contains("old copies")))
@@ -143,7 +153,7 @@ fn two_old_disks_stop_the_shards_until_one_is_put_back() {
     trial.cluster.nodes.kill(rewound[0]);
     std::fs::remove_dir_all(&folder).unwrap();
     std::fs::rename(&aside, &folder).unwrap();
-    trial.cluster.restart(rewound[0], Kept);
+    trial.cluster.reboot(rewound[0], Kept);
     trial.finish();
 }
 
@@ -160,7 +170,7 @@ fn the_power_fails_for_all_three() {
         trial.cluster.kill_all();
         for server in 0..SERVERS {
             has_bitten |= trial.cluster.volumes[server].cut_power();
-            trial.cluster.restart(server, if Some(server) == lost { Empty } else { Kept });
+            trial.cluster.reboot(server, if Some(server) == lost { Empty } else { Kept });
         }
         trial.await_recovery();
     }

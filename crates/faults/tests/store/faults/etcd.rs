@@ -4,10 +4,9 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Instant;
 
-use oncue_cache::admin;
 use oncue_rig::DiskState::{Empty, Kept};
 
-use super::moves::trust_stopped_with;
+use super::moves::trust_stopped;
 use crate::fleet::Home;
 use crate::trial::Trial;
 
@@ -21,18 +20,18 @@ fn calls_elections_and_restarts_go_on_while_etcd_is_frozen_or_dead() {
     // All that s3 knows of its replicas is then in its data folder.
     trial.cluster.nodes.kill(3);
     trial.cluster.fleet().first_file_for(3);
-    trial.cluster.restart(3, Kept);
+    trial.cluster.reboot(3, Kept);
     trial.await_recovery();
 
     trial.cluster.etcd().kill();
     trial.cluster.nodes.kill(1);
     trial.await_progress();
-    trial.cluster.restart(1, Kept);
+    trial.cluster.reboot(1, Kept);
     trial.await_recovery();
     // Now it knows nothing of them, and must send its callers to the others.
     trial.cluster.nodes.kill(3);
     trial.cluster.fleet().first_file_for(3);
-    trial.cluster.restart(3, Empty);
+    trial.cluster.reboot(3, Empty);
     trial.cluster.await_status("s3 is up, with no replica", &[3], <[_]>::is_empty);
     (0..5).for_each(|_| trial.await_progress());
 
@@ -45,18 +44,23 @@ fn calls_elections_and_restarts_go_on_while_etcd_is_frozen_or_dead() {
 }
 
 #[test]
-fn an_operators_choice_needs_no_etcd() {
+fn an_operators_choice_waits_for_etcd() {
     let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
     trial.cluster.etcd().kill();
     trial.cluster.nodes.kill(2);
     trial.await_progress_without(2);
     (0..2).for_each(|server| trial.cluster.nodes.kill(server));
-    (0..2).for_each(|server| trial.cluster.restart(server, Kept));
-    oncue_testing::wait_until("the shards go on", || {
-        trust_stopped_with(&trial.cluster, 2, admin::trust_despite_map).is_none()
+    (0..2).for_each(|server| trial.cluster.reboot(server, Kept));
+    trial.cluster.await_status("they ask for etcd", &[0, 1], |replicas| {
+        let names_etcd = |why: &String| why.contains("bring etcd back");
+        replicas.iter().all(|it| it.needs_operator && it.problem.as_ref().is_some_and(names_etcd))
     });
+    assert_eq!(trust_stopped(&trial.cluster, 2), Some(0));
+    trial.await_failures();
+    trial.cluster.etcd().restart().unwrap();
+    oncue_testing::wait_until("the shards go on", || trust_stopped(&trial.cluster, 2).is_none());
     trial.await_progress();
-    trial.cluster.restart(2, Kept);
+    trial.cluster.reboot(2, Kept);
     trial.finish();
 }
 

@@ -1,8 +1,9 @@
 //! A shard's former servers, which have forgotten that it left them.
 
 use futures_lite::future::block_on;
-use oncue_cache::{Cache, ShardMap, Write, admin};
-use oncue_fleet::MapSource;
+use oncue_cache::{Cache, ShardMap, Write};
+use oncue_fleet::steward::Survey;
+use oncue_fleet::{Error, MapSource, epochs};
 use oncue_rig::DiskState::{self, Empty, Old};
 
 use crate::cluster::{CACHE, PATIENT_TIMEOUT, SERVERS, SHARDS};
@@ -30,7 +31,7 @@ fn restart_founders(trial: &mut Trial, disk: DiskState) {
     trial.cluster.kill_all();
     for server in FOUNDERS {
         trial.cluster.fleet().first_file_for(server);
-        trial.cluster.restart(server, disk);
+        trial.cluster.reboot(server, disk);
     }
 }
 
@@ -79,8 +80,8 @@ fn former_servers_make_no_second_shard_while_etcd_is_down() {
     trial.cluster.etcd().kill();
     let holders = trial.cluster.holders();
     for disk in [Empty, Old] {
-        // With no witness, and for longer than a roll call, so that only the wait for etcd holds
-        // them.
+        // With no witness, and for longer than the wait for the stewards, so that only the wait
+        // for etcd holds them.
         holders.iter().for_each(|&server| trial.cluster.nodes.process(server).pause());
         restart_founders(&mut trial, disk);
         let started = std::time::Instant::now();
@@ -104,15 +105,18 @@ fn former_servers_decline_to_be_trusted_while_etcd_is_down() {
     restart_founders(&mut trial, Old);
     assert_no_ghost(&mut trial, 1);
     trial.cluster.nodes.kill(2);
-    let (client, address) = (trial.cluster.host.client(), trial.cluster.address(0));
-    // For long enough that s2 is missed.
-    let started = std::time::Instant::now();
-    while started.elapsed().as_secs() < 2 {
-        let outcome = block_on(admin::trust(&client, address, CACHE, 0)).into_result();
-        let error = outcome.expect_err("a former server was trusted").to_string();
-        assert!(!error.contains("by itself"), "{error}");
-    }
-    trial.cluster.restart(2, Old);
+    // The operator's map is as old as theirs.
+    let source = MapSource::open(&trial.cluster.fleet().first_file_for(2), None).unwrap();
+    let (client, first) = (trial.cluster.host.client(), source.latest());
+    let trust = |server| {
+        let choice = epochs::choose(&first, &Survey::take(&client, &first), (CACHE, 0), server)?;
+        epochs::begin(&source, &client, &[choice])
+    };
+    oncue_testing::wait_until("only etcd is in the way", || {
+        let errors = ["s0", "s1"].map(|it| trust(it).expect_err("a former server was trusted"));
+        errors.iter().any(|error| matches!(error, Error::Etcd(_)))
+    });
+    trial.cluster.reboot(2, Old);
     assert_no_ghost(&mut trial, 1);
     holders.iter().for_each(|&server| trial.cluster.nodes.process(server).resume());
     trial.cluster.etcd().restart().unwrap();
@@ -139,8 +143,7 @@ fn former_servers_do_not_fill_an_empty_etcd_with_their_old_map() {
     finish(trial);
 }
 
-/// Their file is from before etcd, and from before the other servers were added. So they can ask
-/// nobody.
+/// Their file is from before etcd, and from before the other servers were added.
 #[test]
 fn former_servers_that_believe_an_old_file_are_told_by_the_stewards() {
     let Some(mut trial) = leave_founders(Home::Etcd) else { return };
@@ -150,7 +153,7 @@ fn former_servers_that_believe_an_old_file_are_told_by_the_stewards() {
         trial.cluster.kill_all();
         for server in FOUNDERS {
             first.save(&trial.cluster.fleet().first_file_for(server)).unwrap();
-            trial.cluster.restart(server, disk);
+            trial.cluster.reboot(server, disk);
         }
         trial.cluster.await_status("the founders know that they are out", &FOUNDERS, |replicas| {
             assert!(replicas.iter().all(|it| !it.ready && !it.leads), "a ghost has formed");
@@ -163,7 +166,7 @@ fn former_servers_that_believe_an_old_file_are_told_by_the_stewards() {
 }
 
 #[test]
-fn former_servers_that_believe_an_old_etcd_learn_from_the_others() {
+fn former_servers_that_believe_an_old_etcd_are_told_by_the_stewards() {
     let Some(mut trial) = leave_founders(Home::Etcd) else { return };
     trial.cluster.kill_all();
     trial.cluster.etcd().kill();

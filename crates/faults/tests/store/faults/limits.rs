@@ -41,13 +41,13 @@ fn disks_fill_up_one_by_one() {
         }
         [first, second].into_iter().for_each(|server| trial.cluster.volumes[server].free());
         if first > 0 {
-            trial.cluster.restart(first, Kept);
+            trial.cluster.reboot(first, Kept);
         }
         trial.await_recovery();
     }
     // Nothing that was acknowledged may be missing from the disks that were full.
     trial.cluster.kill_all();
-    (0..SERVERS).for_each(|server| trial.cluster.restart(server, Kept));
+    (0..SERVERS).for_each(|server| trial.cluster.reboot(server, Kept));
     trial.finish();
 }
 
@@ -73,7 +73,7 @@ fn the_memory_limit_refuses_writes_and_evicts_nothing() {
         trial.await_more("reads go on", 10, |tally| tally.read[shard]);
     }
     trial.cluster.nodes.kill(0);
-    trial.cluster.restart(0, Kept);
+    trial.cluster.reboot(0, Kept);
     trial.cluster.await_ready();
 
     let saved =
@@ -109,7 +109,7 @@ fn leaders_die_under_a_flood() {
     for (server, disk) in [(0, Kept), (1, Empty), (2, Kept)] {
         trial.cluster.nodes.kill(server);
         trial.await_progress_without(server);
-        trial.cluster.restart(server, disk);
+        trial.cluster.reboot(server, disk);
         trial.await_recovery();
     }
     trial.finish();

@@ -3,7 +3,8 @@
 use futures_lite::future::block_on;
 use oncue::Method;
 use oncue_cache::{Change, MoveEntry, Reply, ServerState, ShardMap, Write, admin, shard_of};
-use oncue_fleet::edits;
+use oncue_fleet::steward::Survey;
+use oncue_fleet::{edits, epochs};
 use oncue_rig::DiskState::{Empty, Kept, Old};
 use oncue_rig::Loss;
 use oncue_store::{Answer, WriteRequest, decode, encode};
@@ -102,7 +103,7 @@ fn kill_each_part(stage: Stage) {
         await_writes(&mut trial);
         // The newcomer's empty disk is already the one that a shard can afford.
         let disks = if victim == cast.stayer { &[Kept][..] } else { &[Kept, Old, Empty] };
-        trial.cluster.restart(victim, *disks.choose(&mut trial.random).unwrap());
+        trial.cluster.restart_or_reboot(victim, *disks.choose(&mut trial.random).unwrap());
         trial.await_rest();
     }
     trial.finish();
@@ -127,7 +128,7 @@ fn every_server_and_etcd_die_in_the_middle_of_a_move() {
         trial.cluster.etcd().kill();
         (0..fleet::SERVERS).for_each(|server| trial.cluster.nodes.kill(server));
         trial.await_failures();
-        (0..fleet::SERVERS).for_each(|server| trial.cluster.restart(server, Kept));
+        (0..fleet::SERVERS).for_each(|server| trial.cluster.reboot(server, Kept));
         await_writes(&mut trial);
         trial.cluster.etcd().restart().unwrap();
         trial.await_rest();
@@ -175,7 +176,7 @@ fn a_move_whose_newcomer_never_comes_is_rolled_back() {
     });
     trial.await_rest();
     assert_eq!(trial.cluster.holders(), [0, 1, 2]);
-    trial.cluster.restart(3, Kept);
+    trial.cluster.restart_or_reboot(3, Kept);
     trial.cluster.drain(0);
     trial.await_rest();
     assert_eq!(trial.cluster.holders(), [1, 2, 3]);
@@ -184,29 +185,21 @@ fn a_move_whose_newcomer_never_comes_is_rolled_back() {
 
 /// Does as `docs/fleet.md` says for each shard that has stopped: trusts its longest log. Returns
 /// how many it trusted, or `None` if none has stopped.
-fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
-    trust_stopped_with(cluster, dead, admin::trust)
-}
-
-pub(super) fn trust_stopped_with(
-    cluster: &Cluster,
-    dead: usize,
-    trust: impl AsyncFn(&oncue::Client, std::net::SocketAddr, &str, usize) -> oncue::Outcome<()>,
-) -> Option<usize> {
-    let (client, mut members) = (cluster.host.client(), Vec::new());
-    for address in (0..fleet::SERVERS).filter(|&it| it != dead).map(|it| cluster.address(it)) {
-        let Ok(all) = block_on(admin::status(&client, address)).into_result() else {
-            return Some(0);
-        };
-        members.extend(all.into_iter().filter(|it| it.is_member).map(|it| (it, address)));
+pub(super) fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
+    let (client, map) = (cluster.host.client(), cluster.latest_map());
+    let survey = Survey::take(&client, &map);
+    if map.servers.iter().any(|server| number(server) != dead && !survey.hears(&server.name)) {
+        return Some(0);
     }
-    let of = |shard| members.iter().filter(move |(it, _)| it.shard == shard);
+    let members = survey.servers.values().flatten().filter(|it| it.is_member);
+    let of = |shard| members.clone().filter(move |it| it.shard == shard);
     let trust = |shard| {
-        let (_, address) = of(shard).max_by_key(|(it, _)| it.log_end).unwrap();
-        let outcome = block_on(trust(&client, *address, CACHE, shard)).into_result();
+        let best = of(shard).max_by_key(|it| it.last_entry()).unwrap();
+        let choice = epochs::choose(&map, &survey, (CACHE, shard), &best.server);
+        let outcome = choice.and_then(|it| epochs::begin(&cluster.fleet().source, &client, &[it]));
         usize::from(outcome.is_ok())
     };
-    let stopped = (0..SHARDS).filter(|&shard| of(shard).filter(|(it, _)| it.ready).count() < 2);
+    let stopped = (0..SHARDS).filter(|&shard| of(shard).filter(|it| it.ready).count() < 2);
     stopped.map(trust).reduce(|sum, more| sum + more)
 }
 
@@ -227,7 +220,7 @@ fn a_stayer_that_dies_before_the_newcomer_is_filled_stops_the_shard_and_loses_no
             count.inspect(|count| trusted += count).is_none()
         });
         trial.await_progress();
-        trial.cluster.restart(stayer, Kept);
+        trial.cluster.restart_or_reboot(stayer, Kept);
         trial.await_rest();
     }
     trial.finish();
@@ -267,7 +260,7 @@ fn all_the_first_servers_die_for_good_one_by_one_and_are_copied_again_unasked() 
         trial.await_rest();
     }
     assert_eq!(trial.cluster.holders(), [3, 4, 5]);
-    trial.cluster.restart(0, Kept);
+    trial.cluster.restart_or_reboot(0, Kept);
     trial.await_map("it is taken back", |map| map.servers[0].state != ServerState::Gone);
     trial.await_rest();
     assert!(trial.cluster.holders().contains(&0));
@@ -280,7 +273,8 @@ fn send(cluster: &Cluster, shard: usize, request: &WriteRequest) -> Vec<Reply> {
     let (cache, client) = (&cluster.map.caches[0], cluster.host.client());
     let leader = cluster.address(number(&cluster.map.servers[cache.shards[shard][0]]));
     let (client, route) = (client.with_timeout(PATIENT_TIMEOUT), client.shard(&[leader]).unwrap());
-    let message = [&cache.shard_id(shard).to_le_bytes()[..], &[0; 8], &encode(request)].concat();
+    let message =
+        [&cluster.map.shard_id(cache, shard).to_le_bytes()[..], &[0; 8], &encode(request)].concat();
     let mut replies = Vec::new();
     oncue_testing::wait_until("the request is saved", || {
         let call = client.call(&route, Method::raw_write(CACHE, "write"), message.clone().into());

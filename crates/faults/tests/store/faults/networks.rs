@@ -53,7 +53,7 @@ fn servers_die_while_every_link_loses_repeats_and_reorders() {
     for (server, disk) in [(0, Kept), (1, Empty), (2, Kept)] {
         trial.cluster.nodes.kill(server);
         trial.await_progress_without(server);
-        trial.cluster.restart(server, disk);
+        trial.cluster.restart_or_reboot(server, disk);
         trial.await_recovery();
     }
     assert!(trial.cluster.host.stats().probes > 0, "nothing was lost");

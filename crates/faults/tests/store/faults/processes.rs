@@ -1,11 +1,13 @@
 //! Servers that die, freeze, or lose track of the time.
 
-use oncue_rig::DiskState::{Empty, Kept, Old};
+use oncue_rig::DiskState::{self, Empty, Kept, Old};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::cluster::{SERVERS, Setup};
+use crate::cluster::{Cluster, SERVERS, Setup, all_but};
 use crate::trial::Trial;
+
+type BringBack = fn(&mut Cluster, usize, DiskState);
 
 const DAY_SECONDS: i64 = 24 * 3600;
 
@@ -15,7 +17,7 @@ fn each_leader_dies() {
     for server in (0..SERVERS).cycle().take(6) {
         trial.cluster.nodes.kill(server);
         trial.await_progress_without(server);
-        trial.cluster.restart(server, Kept);
+        trial.cluster.restart_or_reboot(server, Kept);
         trial.await_recovery();
     }
     trial.finish();
@@ -35,6 +37,15 @@ fn each_leader_freezes_and_wakes_deposed() {
 
 #[test]
 fn all_three_die_at_once_and_one_may_lose_its_disk() {
+    kill_all_three(Cluster::reboot);
+}
+
+#[test]
+fn all_three_die_at_once_and_some_can_prove_their_disks() {
+    kill_all_three(Cluster::restart_or_reboot);
+}
+
+fn kill_all_three(bring_back: BringBack) {
     let mut trial = Trial::start(Setup::default());
     for disk in [Kept, Empty, Old, Kept, Empty, Old] {
         let unlucky = trial.random.random_range(0..SERVERS);
@@ -43,7 +54,7 @@ fn all_three_die_at_once_and_one_may_lose_its_disk() {
         trial.cluster.kill_all();
         trial.await_failures();
         for server in 0..SERVERS {
-            trial.cluster.restart(server, if server == unlucky { disk } else { Kept });
+            bring_back(&mut trial.cluster, server, if server == unlucky { disk } else { Kept });
         }
         trial.await_recovery();
     }
@@ -51,19 +62,50 @@ fn all_three_die_at_once_and_one_may_lose_its_disk() {
 }
 
 #[test]
-fn faults_overlap() {
-    overlap_faults(Setup::default());
+fn a_restart_beside_a_dead_server_goes_on_and_a_reboot_waits() {
+    let mut trial = Trial::start(Setup::default());
+    for dead in 0..SERVERS {
+        let living = all_but(dead);
+        trial.cluster.nodes.kill(dead);
+        for server in living {
+            trial.await_progress_without(dead);
+            trial.cluster.nodes.kill(server);
+            trial.cluster.restart(server, Kept);
+        }
+        trial.await_progress_without(dead);
+        trial.cluster.nodes.kill(living[0]);
+        trial.cluster.reboot(living[0], Kept);
+        trial.cluster.await_status("they wait for the dead one", &living, |replicas| {
+            replicas.iter().all(|it| it.needs_operator && !it.ready)
+        });
+        trial.await_failures();
+        trial.cluster.restart(dead, Kept);
+        trial.await_recovery();
+    }
+    trial.finish();
 }
 
-/// A roll call outlasts a burst of faults, so only without one do they strike during a reform.
 #[test]
-fn faults_overlap_with_reforms() {
-    overlap_faults(Setup { skips_roll_call: true, ..Setup::default() });
+fn faults_overlap() {
+    overlap_faults(Setup::default(), Cluster::restart_or_reboot);
+}
+
+/// The wait for the stewards outlasts a burst of faults, so only without it do they strike during
+/// a recovery election.
+#[test]
+fn faults_overlap_with_recovery_elections() {
+    overlap_faults(Setup { skips_steward_wait: true, ..Setup::default() }, Cluster::reboot);
+}
+
+#[test]
+fn faults_overlap_with_recovery_elections_and_proofs() {
+    let setup = Setup { skips_steward_wait: true, ..Setup::default() };
+    overlap_faults(setup, Cluster::restart_or_reboot);
 }
 
 /// Faults strike during elections, catch-up and one another. Only one disk is harmed between two
 /// recoveries, since the loss of two is more than the store promises to survive.
-fn overlap_faults(setup: Setup) {
+fn overlap_faults(setup: Setup, bring_back: BringBack) {
     let mut trial = Trial::start(Setup { has_ballast: true, ..setup });
     for _ in 0..4 {
         let unlucky = trial.random.random_range(0..SERVERS);
@@ -79,7 +121,7 @@ fn overlap_faults(setup: Setup) {
             } else {
                 let disks = if server == unlucky { &[Kept, Old, Empty][..] } else { &[Kept] };
                 trial.cluster.nodes.kill(server);
-                trial.cluster.restart(server, *disks.choose(&mut trial.random).unwrap());
+                bring_back(&mut trial.cluster, server, *disks.choose(&mut trial.random).unwrap());
             }
             let writes = trial.random.random_range(1..60);
             trial.await_more("writes end", writes, |tally| {

@@ -54,7 +54,7 @@ fn a_server_whose_log_stays_blocked_is_repaired_and_is_taken_back_once_it_can_sa
     trial.await_rest();
     assert!(trial.cluster.holders().contains(&0));
     trial.cluster.kill_all();
-    (0..3).for_each(|server| trial.cluster.restart(server, Kept));
+    (0..3).for_each(|server| trial.cluster.reboot(server, Kept));
     trial.finish();
 }
 
@@ -89,7 +89,7 @@ fn rot_on_all_three_devices_is_mended_under_load_before_the_power_fails() {
     trial.cluster.kill_all();
     for server in 0..SERVERS {
         trial.cluster.volumes[server].cut_power();
-        trial.cluster.restart(server, Kept);
+        trial.cluster.reboot(server, Kept);
     }
     trial.await_recovery();
     for disk in &trial.cluster.disks {

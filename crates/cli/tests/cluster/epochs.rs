@@ -1,0 +1,354 @@
+//! Restarts, founding and `shard trust`, with the wrong disks and at the worst times.
+//!
+//! A shard may refuse calls here, but a saved write must never read as wrong or missing.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal::{self, SIGKILL, SIGTERM};
+use oncue_cache::ShardMap;
+use oncue_rig::DiskState::{self, Empty, Kept, Old};
+use oncue_rig::{Disk, Process, Scratch};
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, Memcached, is_gone, oncue, printed, respawn, signal};
+
+/// Longer than any wait after which a shard goes on by itself.
+const STANDSTILL: Duration = Duration::from_secs(4);
+
+/// A cluster, and every write that it has acknowledged.
+struct Story {
+    restarted: Vec<Process>,
+    pids: Vec<Option<u32>>,
+    saved: BTreeMap<String, String>,
+    cluster: Cluster,
+    folder: Scratch,
+}
+
+impl Story {
+    /// Three servers and one shard, with keys `k0` to `k19` on every disk.
+    fn begin(value: &str) -> Self {
+        Self::begin_with(&["--shards", "1"], value)
+    }
+
+    fn begin_with(flags: &[&str], value: &str) -> Self {
+        let folder = Scratch::new().unwrap();
+        let cluster = Cluster::start(folder.path(), flags);
+        let pids = cluster.nodes.servers.iter().map(|server| Some(server.pid)).collect();
+        let mut story =
+            Self { restarted: Vec::new(), pids, saved: BTreeMap::new(), cluster, folder };
+        story.save("k", value);
+        // A replica that is ready after a restart has flushed all that came before.
+        for server in 0..story.pids.len() {
+            story.stop(server, SIGTERM);
+            story.restart(server, Kept);
+            story.await_ready(server);
+        }
+        story
+    }
+
+    fn disk(&self, server: usize) -> Disk {
+        Disk::create(&self.cluster.nodes.servers[server].data_dir).unwrap()
+    }
+
+    fn stop(&mut self, server: usize, with: Signal) {
+        if let Some(pid) = self.pids[server].take() {
+            signal(pid, with);
+            wait_until("it is gone", || is_gone(pid));
+        }
+    }
+
+    fn restart(&mut self, server: usize, disk: DiskState) {
+        self.start_by(server, disk, |cluster| respawn(&cluster.nodes.servers[server].command));
+    }
+
+    fn reboot(&mut self, server: usize, disk: DiskState) {
+        self.start_by(server, disk, |cluster| cluster.reboot(&cluster.nodes.servers[server]));
+    }
+
+    fn start_by(&mut self, server: usize, disk: DiskState, start: impl Fn(&Cluster) -> Process) {
+        self.stop(server, SIGKILL);
+        self.disk(server).restore(disk).unwrap();
+        let process = start(&self.cluster);
+        self.pids[server] = Some(process.pid());
+        self.restarted.push(process);
+    }
+
+    #[track_caller]
+    fn await_page(&self, server: usize, words: &str) {
+        wait_until(words, || self.cluster.http(server, "/ready").contains(words));
+    }
+
+    #[track_caller]
+    fn await_ready(&self, server: usize) {
+        self.await_page(server, "HTTP/1.0 200");
+    }
+
+    fn run(&self, words: &str) -> Output {
+        oncue(&Vec::from_iter(words.split(' ').chain(["--map", &self.cluster.map])))
+    }
+
+    #[track_caller]
+    fn await_refusal(&self, words: &str, reason: &str) {
+        wait_until(reason, || complaint(self.run(words)).contains(reason));
+    }
+
+    /// Trusts the first of these servers that the command accepts.
+    #[track_caller]
+    fn trust_one_of(&self, servers: &[usize]) {
+        let trust = |server| self.run(&format!("shard trust default/0 --server s{server} --force"));
+        wait_until("one is trusted", || servers.iter().any(|it| trust(it).status.success()));
+        servers.iter().for_each(|&server| self.await_ready(server));
+    }
+
+    /// Enough keys to reach every shard.
+    #[track_caller]
+    fn save(&mut self, prefix: &str, value: &str) {
+        let mut client = self.cluster.connect(0);
+        for number in 0..20 * (self.pids.len() - 2) {
+            let (key, value) = (format!("{prefix}{number}"), format!("{value}-{number}"));
+            let set = format!("set {key} 0 0 {}\r\n{value}\r\n", value.len());
+            wait_until("it is saved", || client.first_line(&set) == "STORED\r\n");
+            self.saved.insert(key, value);
+        }
+    }
+
+    /// A gateway that remembers a later state would hide a loss by refusing, so this one is new.
+    fn new_gateway(&self) -> (Process, Memcached) {
+        let address = (self.cluster.nodes.gateways[1].memcached.ip(), 7412).into();
+        let words = [crate::support::ONCUE, "gateway", "--log-level=error", "--map"];
+        let rest = [self.cluster.map.clone(), format!("--listen={address}")];
+        (respawn(&[&words.map(String::from)[..], &rest].concat()), Memcached::connect(address))
+    }
+
+    #[track_caller]
+    fn assert_all_are_read(&self) {
+        let (_gateway, mut client) = self.new_gateway();
+        for (key, value) in &self.saved {
+            wait_until("a saved key is read", || {
+                read(&mut client, key).inspect(|found| assert_eq!(found, value, "{key}")).is_some()
+            });
+        }
+    }
+
+    #[track_caller]
+    fn assert_stands_still(&self) {
+        let ((_gateway, mut client), started) = (self.new_gateway(), Instant::now());
+        for key in self.saved.keys().cycle().take_while(|_| started.elapsed() < STANDSTILL) {
+            assert_eq!(read(&mut client, key), None, "{key}");
+            assert!(client.first_line("set intruder 0 0 1\r\nx\r\n").starts_with("SERVER_ERROR"));
+        }
+    }
+
+    /// The commands that `shard export` makes of the one folder that a server has set aside.
+    fn export(&self, server: usize) -> String {
+        let folders = fs::read_dir(self.disk(server).path().join("set-aside")).unwrap();
+        let folders = Vec::from_iter(folders.map(|it| it.unwrap().path().display().to_string()));
+        assert_eq!(folders.len(), 1, "{folders:?}");
+        printed(oncue(&["shard", "export", &folders[0]]))
+    }
+}
+
+/// `None` if the read is refused.
+fn read(client: &mut Memcached, key: &str) -> Option<String> {
+    let line = client.first_line(&format!("get {key}\r\n"));
+    if !line.starts_with("VALUE") {
+        return (!line.starts_with("SERVER_ERROR")).then(|| "not found".into());
+    }
+    let value = client.first_line("");
+    assert_eq!(client.first_line(""), "END\r\n");
+    Some(value.trim_end().into())
+}
+
+#[track_caller]
+fn complaint(output: Output) -> String {
+    assert!(!output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn go_on_beside_a_dead_server(stop_with: Signal) {
+    let mut story = Story::begin_with(&["--servers", "5"], "first");
+    story.stop(2, SIGKILL);
+    story.save("without", "second");
+    story.stop(1, stop_with);
+    story.restart(1, Kept);
+    story.save("after", "third");
+    story.assert_all_are_read();
+}
+
+#[test]
+fn a_clean_restart_beside_a_dead_server_stops_no_shard() {
+    go_on_beside_a_dead_server(SIGTERM);
+}
+
+#[test]
+fn a_crash_beside_a_dead_server_stops_no_shard() {
+    go_on_beside_a_dead_server(SIGKILL);
+}
+
+#[test]
+fn a_reboot_beside_a_dead_server_waits_for_it() {
+    let mut story = Story::begin("first");
+    story.stop(2, SIGKILL);
+    story.save("without", "second");
+    story.reboot(1, Kept);
+    story.await_page(1, "cannot safely go on without s2");
+    // Another restart must not turn the doubt into a proof.
+    story.restart(1, Kept);
+    (0..2).for_each(|server| story.await_page(server, "cannot safely go on without s2"));
+    story.assert_stands_still();
+    story.restart(2, Kept);
+    story.assert_all_are_read();
+}
+
+/// The server that returns was trusted more often than the one that is trusted last.
+#[test]
+fn a_server_that_was_trusted_earlier_erases_nothing_when_it_returns() {
+    let mut story = Story::begin("early");
+    story.stop(2, SIGKILL);
+    for _ in 0..2 {
+        story.reboot(1, Kept);
+        story.trust_one_of(&[0, 1]);
+    }
+    story.stop(0, SIGKILL);
+    story.reboot(1, Empty);
+    story.reboot(2, Kept);
+    story.trust_one_of(&[2, 1]);
+    story.save("late", "late");
+    story.restart(0, Kept);
+    story.await_ready(0);
+    story.assert_all_are_read();
+    story.stop(2, SIGKILL);
+    story.assert_all_are_read();
+}
+
+#[test]
+fn an_empty_replica_is_not_trusted_over_an_intact_one() {
+    let mut story = Story::begin("intact");
+    story.stop(2, SIGKILL);
+    story.restart(1, Empty);
+    for flag in ["", " --force"] {
+        let words = format!("shard trust default/0 --server s1{flag}");
+        story.await_refusal(&words, "has a more advanced log on s0");
+    }
+    story.await_refusal("shard trust default/0 --server s0", "add --force");
+    story.restart(2, Kept);
+    story.assert_all_are_read();
+}
+
+#[test]
+fn writes_that_are_given_up_are_set_aside_and_can_be_exported() {
+    let mut story = Story::begin("kept");
+    story.stop(2, SIGKILL);
+    // Enough for a snapshot, so that what is set aside is in both that and the log.
+    let (mut client, ballast) = (story.cluster.connect(0), "x".repeat(1_000_000));
+    let snapshots = story.disk(0).path().join("snapshots");
+    story.save("early", "given-up");
+    wait_until("s0 has a snapshot", || {
+        client.first_line(&format!("set ballast 0 0 1000000\r\n{ballast}\r\n"));
+        fs::read_dir(&snapshots).unwrap().any(|it| it.unwrap().path().extension().is_none())
+    });
+    client.expect("delete ballast\r\nset brief 7 500 1\r\nx\r\n", "DELETED\r\nSTORED\r\n");
+    story.save("late", "given-up");
+    story.stop(0, SIGKILL);
+    story.reboot(1, Empty);
+    story.reboot(2, Kept);
+    story.trust_one_of(&[2, 1]);
+    story.reboot(0, Kept);
+    story.await_ready(0);
+    client.expect("get early0 late0\r\n", "END\r\n");
+
+    let commands = story.export(0);
+    assert!(commands.contains("set brief 7 ") && !commands.contains("set brief 7 0 "));
+    assert_eq!(commands.lines().count(), 2 * (story.saved.len() + 1));
+    client.expect(&commands, &"STORED\r\n".repeat(story.saved.len() + 1));
+    story.assert_all_are_read();
+    let own_folder = story.disk(0).path().display().to_string();
+    assert!(complaint(oncue(&["shard", "export", &own_folder])).contains("inside a server's"));
+}
+
+#[test]
+fn three_empty_disks_deny_no_key_and_are_founded_again_only_by_force() {
+    let mut story = Story::begin("old");
+    let map = fs::read(&story.cluster.map).unwrap();
+    assert!(printed(story.run("cluster found")).contains("founded 0 of 1"));
+    assert!(printed(story.run("cluster found --force")).contains("founded 0 of 1"));
+    story.assert_all_are_read();
+
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    (0..3).for_each(|server| story.reboot(server, Empty));
+    story.await_refusal("cluster found", "were founded before");
+    story.assert_stands_still();
+    story.await_page(0, "disks are mounted");
+    assert_eq!(fs::read(&story.cluster.map).unwrap(), map);
+    assert!(printed(story.run("cluster found --force")).contains("given up: default/0"));
+    story.save("k", "new");
+    story.assert_all_are_read();
+}
+
+#[test]
+fn a_disk_from_before_the_cluster_was_begun_again_is_set_aside() {
+    let mut story = Story::begin("old");
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    story.disk(0).keep_copy().unwrap();
+    (0..3).for_each(|server| story.restart(server, Empty));
+    printed(story.run("cluster found --force"));
+    story.save("k", "new");
+    story.save("other", "new");
+    (0..3).for_each(|server| story.await_ready(server));
+    story.reboot(0, Old);
+    story.assert_all_are_read();
+    story.await_ready(0);
+    story.stop(1, SIGKILL);
+    story.assert_all_are_read();
+    assert!(story.export(0).contains("set k0 0 0 5\r\nold-0\r\n"));
+}
+
+#[test]
+fn a_disk_of_another_cluster_is_refused_and_stays_usable_in_its_own() {
+    let (mut other, mut story) = (Story::begin("foreign"), Story::begin("own"));
+    (0..3).for_each(|server| other.stop(server, SIGKILL));
+    story.stop(0, SIGKILL);
+    let (foreign, own) = (other.disk(0), story.disk(0));
+    own.restore(Empty).unwrap();
+    fs::rename(foreign.path(), own.path()).unwrap();
+    let command = &story.cluster.nodes.servers[0].command;
+    let output = Command::new(&command[0]).args(&command[1..]).output().unwrap();
+    assert!(complaint(output).contains("belongs to the cluster"));
+    story.assert_all_are_read();
+
+    fs::rename(own.path(), foreign.path()).unwrap();
+    (0..2).for_each(|server| other.restart(server, Kept));
+    other.assert_all_are_read();
+}
+
+/// The two maps differ only in the cluster's identity and in a later epoch, and share one secret.
+#[test]
+fn a_client_or_server_with_another_clusters_map_changes_nothing() {
+    let mut story = Story::begin("own");
+    let path = story.folder.path().join("other.toml").display().to_string();
+    let mut map = ShardMap::load(Path::new(&story.cluster.map)).unwrap();
+    map.cluster = "another".into();
+    map.caches[0].epochs[0].number += 1;
+    map.save(Path::new(&path)).unwrap();
+    let stranger = |words: &str| oncue(&Vec::from_iter(words.split(' ').chain(["--map", &path])));
+    for words in ["set k0 foreign", "get k0"] {
+        wait_until("it is told", || complaint(stranger(words)).contains("same cluster's map"));
+    }
+
+    story.stop(0, SIGKILL);
+    story.start_by(0, Empty, |cluster| {
+        let swap = |word: &String| if *word == cluster.map { path.clone() } else { word.clone() };
+        respawn(&Vec::from_iter(cluster.nodes.servers[0].command.iter().map(swap)))
+    });
+    story.await_page(0, "none of the shard's current data");
+    complaint(stranger("shard trust default/0 --server s0 --force"));
+    stranger("cluster found --force --wait-seconds 1");
+    story.save("later", "own");
+    story.assert_all_are_read();
+    assert!(story.cluster.http(0, "/metrics").contains("keys{cache=\"default\",shard=\"0\"} 0"));
+    assert!(!(1..3).any(|server| story.disk(server).path().join("set-aside").exists()));
+}

@@ -1,0 +1,43 @@
+//! The name of one unbroken history of a shard.
+
+use serde::{Deserialize, Serialize};
+
+/// Names one log, from the moment that an operator founded the shard or forced it to go on. Logs
+/// of different epochs are never compared. The shard map hands epochs out, each later than the
+/// last. The default is no epoch at all, which is what an empty disk has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "(u16, u32)", into = "(u16, u32)")]
+pub struct Epoch {
+    /// Counts from 1.
+    pub number: u16,
+    /// Random, since a map that was restored from a backup can hand out a number twice.
+    pub nonce: u32,
+}
+
+impl Epoch {
+    /// For a shard that is founded without a change to its map.
+    pub const FIRST: Self = Self { number: 1, nonce: 0 };
+
+    /// An epoch that is later than this one, unless the numbers are used up.
+    pub fn next(self, nonce: u32) -> Option<Self> {
+        Some(Self { number: self.number.checked_add(1)?, nonce })
+    }
+
+    /// Places an index of this epoch's log after every index of the epochs before it. So a client
+    /// that has seen writes that were later given up can still go on.
+    pub(crate) fn position(self, index: u64) -> u64 {
+        u64::from(self.number) << 48 | index
+    }
+}
+
+impl From<(u16, u32)> for Epoch {
+    fn from((number, nonce): (u16, u32)) -> Self {
+        Self { number, nonce }
+    }
+}
+
+impl From<Epoch> for (u16, u32) {
+    fn from(epoch: Epoch) -> Self {
+        (epoch.number, epoch.nonce)
+    }
+}

@@ -1,0 +1,111 @@
+//! Founding a shard, and forcing one that has stopped to go on.
+//!
+//! Both are an operator's doing, and are the same to a replica. The operator takes a new [`Epoch`]
+//! from the map and gives it to one replica, whose log becomes the truth. The others set their data
+//! aside and are filled from it. No replica ever makes an epoch up, so empty disks found nothing.
+
+use raft::StateRole;
+use serde::{Deserialize, Serialize};
+
+use super::message::Standing;
+use super::recovery_election::RecoveryElection;
+use super::saving::AfterFlush;
+use super::{Disk, Promises, Recovery, Replica};
+use crate::{Epoch, Roster, Time};
+
+/// An operator's order that a replica's log is to be the start of a new epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NewEpoch {
+    /// From the map.
+    pub epoch: Epoch,
+    /// The map's roster for that epoch, if it is later than the replica's.
+    pub roster: Option<Roster>,
+    /// The [`Status::log_end`](crate::Status::log_end) for which the replica was chosen.
+    pub seen: (Epoch, u64, u64),
+}
+
+impl NewEpoch {
+    /// For a shard that is founded without a change to its map.
+    pub const FIRST: Self =
+        Self { epoch: Epoch::FIRST, roster: None, seen: (Epoch { number: 0, nonce: 0 }, 0, 0) };
+}
+
+/// The replica is no longer as the operator saw it, and nothing was changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the replica has changed since it was chosen; look at the shard's status again")]
+pub struct ReplicaChanged;
+
+impl Replica {
+    /// Takes the epoch that the map names. A replica of an earlier one takes no more part.
+    pub fn handle_epoch(&mut self, epoch: Epoch) {
+        self.epoch_in_map = epoch;
+        let is_active = self.life.trusted || self.node.raft.state != StateRole::Follower;
+        if is_active && !self.is_in_current_epoch() {
+            self.become_suspect();
+        }
+    }
+
+    /// Whether it has an epoch, and the map knows of no later one.
+    pub(super) fn is_in_current_epoch(&self) -> bool {
+        self.promises.epoch >= self.epoch_in_map.max(Epoch::FIRST)
+    }
+
+    /// Makes this replica's log the start of an epoch. **Writes that it lacks are lost.**
+    pub fn begin_epoch(&mut self, order: NewEpoch, now: Time) -> Result<(), ReplicaChanged> {
+        let NewEpoch { epoch, roster, seen } = order;
+        self.now = now;
+        let is_new = epoch > self.promises.epoch && epoch >= self.epoch_in_map;
+        if !is_new || self.status(now).log_end() < seen || !self.is_member() {
+            return Err(ReplicaChanged);
+        }
+        roster.into_iter().for_each(|roster| self.adopt(roster));
+        self.become_suspect();
+        self.promises = Promises { epoch, disk: Disk::Whole, marks: [0; _], ..self.promises };
+        self.recovery_election = RecoveryElection::default();
+        // An operator's choice gets past a replica that is away. A new shard waits for all, so that
+        // it does not begin with a disk that counts as lost.
+        let quorum =
+            if self.log_end().index > 0 { self.majority() } else { self.settings.replicas };
+        self.recovery_election.forced_quorum = Some(quorum);
+        self.peers = Default::default();
+        self.save_epoch();
+        Ok(())
+    }
+
+    /// Joins the sender's epoch if that is later. A replica that has data does so only if its own
+    /// map names that very epoch: a peer's word is not enough to give up saved writes, since the
+    /// peer may be back from an epoch that the operator has long since overruled.
+    pub(super) fn join_epoch_of(&mut self, sender: &Standing) {
+        let has_data = self.log_end().index > 0;
+        let is_allowed = match has_data {
+            true => sender.epoch == self.epoch_in_map && sender.disk == Disk::Whole,
+            false => sender.epoch >= self.epoch_in_map,
+        };
+        if sender.epoch <= self.promises.epoch || !is_allowed {
+            return;
+        }
+        self.abandon_waiting();
+        let promises = Promises {
+            term: self.term(),
+            vote: self.node.raft.vote,
+            epoch: sender.epoch,
+            emptied_for: sender.epoch,
+            roster: self.roster(),
+            ..Promises::default()
+        };
+        let recovery = Recovery::new(self.settings.clone(), Some(promises), None);
+        let start_id = self.life.incarnation.start_id.wrapping_add(1);
+        let old = std::mem::replace(self, Self::new(recovery, start_id, self.now));
+        self.saving = old.saving.start_over(has_data);
+        (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
+        self.epoch_in_map = old.epoch_in_map;
+        self.let_go(old.state.table);
+        self.save_epoch();
+    }
+
+    /// The replica says nothing until its new epoch is on its disk, since others act on that news.
+    fn save_epoch(&mut self) {
+        self.is_epoch_saved = false;
+        self.save_then(AfterFlush::EpochSaved(self.promises.epoch));
+    }
+}

@@ -1,0 +1,151 @@
+//! How a shard goes on when no two of its replicas are trusted, as after a power cut.
+//!
+//! *All* the replicas elect the one with the most advanced log, in a term that is new to each. A
+//! saved write was on two disks and at most one is bad, so the winner has it. Having voted, the
+//! replicas count for that term, which lets them commit their own admission.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use raft::StateRole;
+
+use super::message::{Body, LogEnd, Standing};
+use super::saving::AfterFlush;
+use super::{Disk, Replica, raft_id};
+use crate::Time;
+
+/// The wait before another attempt. It doubles up to the maximum, so that one succeeds however slow
+/// the disks are.
+const WAIT_MIN: Duration = Duration::from_millis(200);
+const WAIT_MAX: Duration = Duration::from_millis(3_200);
+
+/// The standings of a replica and of the peers that it hears in its epoch, with their ranks.
+pub(super) type Attendance = [(usize, Standing)];
+
+pub(super) struct RecoveryElection {
+    /// Set if an operator began this epoch with this replica, which then stands whatever the others
+    /// have lost, and needs this many votes.
+    pub(super) forced_quorum: Option<usize>,
+    next_at: Time,
+    wait: Duration,
+}
+
+impl Default for RecoveryElection {
+    fn default() -> Self {
+        Self { forced_quorum: None, next_at: Time::ZERO, wait: WAIT_MIN }
+    }
+}
+
+/// Whether any of these replicas cannot tell that the shard is still theirs.
+pub(super) fn is_in_doubt(attendance: &Attendance) -> bool {
+    attendance.iter().any(|(_, standing)| standing.doubts_roster)
+}
+
+impl Replica {
+    pub(super) fn attendance(&self) -> Vec<(usize, Standing)> {
+        let here = |rank: usize| Some((rank, *self.peers[rank].present(self.now)?));
+        let peers = self.peer_ranks().filter_map(here);
+        let peers = peers.filter(|(_, peer)| peer.epoch == self.promises.epoch);
+        peers.chain([(self.settings.rank, self.standing())]).collect()
+    }
+
+    /// Whether a majority are trusted or have a leader, and count each other. If so, Raft and
+    /// admissions mend the rest.
+    pub(super) fn has_healthy_majority(&self, attendance: &Attendance) -> bool {
+        let healthy = attendance.iter().filter(|(_, standing)| standing.trusted || standing.led);
+        healthy.clone().any(|(rank, one)| {
+            let agreeing =
+                healthy.clone().filter(|(other, it)| !one.spurns[*other] && !it.spurns[*rank]);
+            agreeing.count() >= self.majority()
+        })
+    }
+
+    pub(super) fn hold_recovery_election_if_needed(&mut self) {
+        let attendance = self.attendance();
+        if self.has_healthy_majority(&attendance) {
+            self.recovery_election.wait = WAIT_MIN;
+            return;
+        }
+        let is_forced = self.recovery_election.forced_quorum.is_some();
+        let is_safe = !self.has_lost_majority(&attendance) && !is_in_doubt(&attendance);
+        if self.now < self.recovery_election.next_at
+            || !self.is_member()
+            || !self.is_in_current_epoch()
+            || attendance.len() < self.recovery_votes_needed()
+            || !(is_safe || is_forced)
+        {
+            return;
+        }
+        let best = attendance.iter().max_by_key(|(rank, it)| (it.log_end, Reverse(*rank)));
+        if (is_forced || best.is_some_and(|(rank, _)| *rank == self.settings.rank))
+            && self.is_flushed()
+        {
+            self.stand_for_recovery(&attendance);
+        }
+    }
+
+    fn stand_for_recovery(&mut self, attendance: &Attendance) {
+        let term = attendance.iter().map(|(_, standing)| standing.term).fold(0, u64::max) + 1;
+        self.prepare_recovery_vote(term, self.log_end());
+        self.node.raft.become_candidate();
+        let election = &mut self.recovery_election;
+        (election.next_at, election.wait) =
+            (self.now + election.wait, WAIT_MAX.min(election.wait * 2));
+        let (is_forced, log_end) = (election.forced_quorum.is_some(), self.log_end());
+        // Only the incarnations that are here now are asked, and only once. One that starts later
+        // may have led a higher term since the first vote was cast, and forgotten it.
+        for &(rank, _) in attendance {
+            let request = Body::RecoveryVoteRequest { term, log_end, is_forced };
+            self.save_then(match rank == self.settings.rank {
+                true => AfterFlush::OwnVote(term),
+                false => AfterFlush::Post(self.letter(rank, request)),
+            });
+        }
+    }
+
+    /// Comes before a vote in `term`, for a candidate whose log ends at `best`.
+    fn prepare_recovery_vote(&mut self, term: u64, best: LogEnd) {
+        // A voter may never learn how the election ended. If it stayed trusted, it could later
+        // elect a leader together with a disk that this election has replaced.
+        self.node.raft.become_follower(term - 1, raft::INVALID_ID);
+        self.become_suspect();
+        // If the best log is empty, an empty disk lacks nothing. Otherwise a crash just after a
+        // shard's first entry would look like the loss of two disks.
+        if best.index == 0 && self.promises.disk == Disk::Empty {
+            self.promises.disk = Disk::Whole;
+        }
+    }
+
+    fn recovery_votes_needed(&self) -> usize {
+        self.recovery_election.forced_quorum.unwrap_or(self.settings.replicas)
+    }
+
+    pub(super) fn handle_recovery_vote_request(&mut self, from: usize, term: u64, log_end: LogEnd) {
+        // Not even a repeat gets a second vote: the candidate may have led this very term in a life
+        // that it forgot.
+        if term <= self.term() || log_end < self.log_end() {
+            return;
+        }
+        self.prepare_recovery_vote(term, log_end);
+        self.node.raft.become_follower(term, raft::INVALID_ID);
+        self.node.raft.vote = raft_id(from);
+        self.recovery_election.next_at = self.now + WAIT_MIN;
+        self.recovery_election.forced_quorum = None;
+        self.save_then(AfterFlush::Post(self.letter(from, Body::RecoveryVote { term })));
+    }
+
+    /// Counts a vote; our own, too, once it is flushed.
+    pub(super) fn handle_recovery_vote(&mut self, from: usize, term: u64) {
+        if term != self.term() || self.node.raft.state != StateRole::Candidate {
+            return;
+        }
+        self.peers[from].recovery_vote_term = Some(term);
+        let votes = self.peers.iter().filter(|peer| peer.recovery_vote_term == Some(term)).count();
+        if votes >= self.recovery_votes_needed() {
+            self.node.raft.become_leader();
+            self.node.raft.bcast_append();
+            let election = &mut self.recovery_election;
+            election.next_at = election.next_at.max(self.now + WAIT_MIN);
+        }
+    }
+}

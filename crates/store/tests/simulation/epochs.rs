@@ -1,0 +1,93 @@
+//! Founding, and an operator's choices.
+
+use oncue_store::{Epoch, NewEpoch, Problem, ReplicaChanged};
+
+use crate::clients::Clients;
+use crate::disk::Disk;
+use crate::scenarios::{expect_busy, problem};
+use crate::world::World;
+
+fn empty(world: &mut World, rank: usize) {
+    world.swap_disk(rank, Disk::default());
+    world.start(rank);
+}
+
+#[test]
+fn three_empty_disks_found_nothing() {
+    let mut world = World::new(1, 3);
+    (0..3).for_each(|rank| world.crash(rank));
+    world.run_ms(100);
+    (0..3).for_each(|rank| empty(&mut world, rank));
+    expect_busy(&mut world);
+    assert!((0..3).all(|rank| problem(&world, rank) == Some(Problem::WaitingForEpoch)));
+    assert!(world.servers.iter().all(|server| server.readable_view(world.now).is_none()));
+}
+
+/// Replica 0 is chosen twice, and then replica 2, which has heard of neither choice. If the map was
+/// set back meanwhile, the last choice even has a lower number than replica 0's.
+#[test]
+fn a_replica_that_was_chosen_earlier_takes_nothing_from_a_later_choice() {
+    for is_map_set_back in [false, true] {
+        let mut world = World::new(1, 3);
+        world.clients.writing = false;
+        world.run_ms(200);
+        world.crash(2);
+        for _ in 0..2 {
+            empty(&mut world, 1);
+            world.force(0);
+            world.settle();
+        }
+        world.crash(0);
+        if is_map_set_back {
+            world.servers.iter_mut().for_each(|server| server.epoch = Epoch::FIRST);
+        }
+        empty(&mut world, 1);
+        world.start(2);
+        world.force(2);
+        world.clients = Clients::new(3, &mut world.random);
+        world.await_write();
+        world.start(0);
+        world.run_ms(1_000);
+        assert_eq!(world.status(0).unwrap().ready, !is_map_set_back);
+        assert_eq!(world.servers[0].disk.set_aside, usize::from(!is_map_set_back));
+        assert_eq!(world.servers[2].disk.set_aside, 0);
+        world.await_write();
+        world.crash(0);
+        world.run_ms(1_000);
+        world.await_write();
+    }
+}
+
+#[test]
+fn disks_of_an_earlier_epoch_stay_stopped_even_with_their_proofs() {
+    let mut world = World::new(1, 3);
+    (0..3).for_each(|rank| world.kill(rank));
+    let former = [0, 1].map(|rank| world.servers[rank].disk.clone());
+    (0..3).for_each(|rank| empty(&mut world, rank));
+    world.clients = Clients::new(3, &mut world.random);
+    world.force(0);
+    world.await_write();
+    world.crash(2);
+    for (rank, disk) in former.into_iter().enumerate() {
+        world.swap_disk(rank, disk);
+        world.servers[rank].has_proof = true;
+        world.start(rank);
+    }
+    for _ in 0..1_000 {
+        world.run_ms(1);
+        assert!((0..2).all(|rank| !world.status(rank).unwrap().leads));
+    }
+    assert!(world.servers.iter().all(|server| server.readable_view(world.now).is_none()));
+}
+
+#[test]
+fn a_replica_that_was_emptied_after_it_was_chosen_declines() {
+    let mut world = World::new(1, 3);
+    let seen = world.status(0).unwrap().log_end();
+    empty(&mut world, 0);
+    let (clock, epoch) = (world.clock(0), Epoch::FIRST.next(0).unwrap());
+    assert_eq!(
+        world.replica(0).begin_epoch(NewEpoch { epoch, roster: None, seen }, clock),
+        Err(ReplicaChanged)
+    );
+}
