@@ -142,7 +142,8 @@ episodes, before any caller has heard of strain: 471 of 657 in a trace of C.
 
 Seed 14 has a stretch of fourteen servers, ten of them short, that a perfect assignment would keep 93% busy. No transport will fix that, but placement does.
 With `--compute-replicas scattered`, which gives each compute service its own triples, seeds 14 and 17 hold with 99.954% and 99.959% for the worst service.
-We keep the ring as the default because it is the harder test. For a real fleet: **do not put all services' replicas on the same three servers.**
+So **do not put all services' replicas on the same three servers.** The function that scatters them has since become `oncue::scatter`, and the default on every rig.
+It takes its distances from a hash of the service's name, so that users need not number their services. The other figures on this page are of `--compute-replicas ring`, the harder test.
 
 ## Against the control
 

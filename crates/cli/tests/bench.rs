@@ -196,6 +196,7 @@ fn a_bad_request_says_what_to_change() {
         (&[], "--on cluster --system grpc", "use --on slice"),
         (&[], "--on slice --system memcached", "cannot do the work of `rank`"),
         (&[], "--on slice --balance least-loaded", "or --balance credit"),
+        (&[], "--on cluster --compute-replicas ring", "or --compute-replicas scattered"),
         (&[], "--on slice --rtt-us 300", "use --on sim"),
         (&[], "--on slice --scale 0", "give a number from"),
         (&[], "--on slice --grants fifo", "size-early"),

@@ -28,6 +28,7 @@ mod attachment;
 mod client;
 mod host;
 mod method;
+mod placement;
 mod service;
 mod trace;
 
@@ -42,5 +43,6 @@ pub use oncue_host::{
 };
 pub use oncue_proto::{Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Time, UnknownChoice};
 pub use oncue_sched::Lending;
+pub use placement::scatter;
 pub use service::{Context, Failure, Service};
 pub use trace::Trace;

@@ -54,10 +54,10 @@ oncue_proto::spelled!(Balance { Credit => "credit", LeastLoaded => "least-loaded
 /// Where the replicas of the compute services are. Those of the caches are always in a ring.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ComputeReplicas {
-    /// On the same three neighbours as every other service's, as on the real rigs.
-    #[default]
+    /// On the same three neighbours as every other service's, which is the harder case.
     Ring,
-    /// On three servers that differ for each service. Faults are still drawn for the ring.
+    /// Where `oncue::scatter` puts them, as on the real rigs. Faults are still drawn for the ring.
+    #[default]
     Scattered,
 }
 

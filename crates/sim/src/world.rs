@@ -124,13 +124,10 @@ impl World {
 
     /// The servers of a service's shard, if they are not those of the ring.
     pub(crate) fn scattered(&self, service: usize, shard: usize) -> Option<[usize; REPLICAS]> {
+        let service = &self.plan.workload.services[service];
         let is_scattered = self.options.compute_replicas == ComputeReplicas::Scattered
-            && matches!(self.plan.workload.services[service].kind, ServiceKind::Compute(_));
-        let servers = self.placement.servers;
-        // The same steps for all its shards, so that each server still has three.
-        let step = |prime: usize| 1 + (service + 1) * prime % ((servers - 1) / 2);
-        let steps = || [0, step(31), step(31) + step(53)];
-        is_scattered.then(|| steps().map(|step| (shard + step) % servers))
+            && matches!(service.kind, ServiceKind::Compute(_));
+        is_scattered.then(|| self.placement.scattered(&service.name, shard))
     }
 
     /// Numbers the shards of all caches together.
@@ -194,22 +191,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn scattering_gives_every_server_three_shards_and_leaves_the_caches_alone() {
+    fn compute_services_are_scattered_unless_a_ring_is_asked_for_and_caches_never_are() {
         let workload: Workload = include_str!("../../../workloads/herd.toml").parse().unwrap();
-        for servers in [3, 4, 8, 1000] {
-            let compute_replicas = ComputeReplicas::Scattered;
-            let options = Options { servers: Some(servers), compute_replicas, ..<_>::default() };
-            let world = World::new(&workload, options).unwrap();
-            let mut held = vec![BTreeSet::new(); servers];
-            for shard in 0..servers {
-                assert_eq!(world.scattered(0, shard), None);
-                world
-                    .scattered(2, shard)
-                    .unwrap()
-                    .iter()
-                    .for_each(|&it| _ = held[it].insert(shard));
-            }
-            assert!(held.iter().all(|shards| shards.len() == REPLICAS));
-        }
+        let world = World::new(&workload, Options::default()).unwrap();
+        assert_eq!(world.scattered(0, 5), None);
+        assert!(world.scattered(2, 5).is_some_and(|it| it != world.placement.replicas(5)));
+        let ring = Options { compute_replicas: ComputeReplicas::Ring, ..Options::default() };
+        assert_eq!(World::new(&workload, ring).unwrap().scattered(2, 5), None);
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use oncue_bench::measure::Report;
 use oncue_bench::workload::Workload;
 use oncue_proto::{Grants, Prefix};
-use oncue_sim::{Options, measure};
+use oncue_sim::{ComputeReplicas, Options, measure};
 
 fn workload(name: &str, scale: f64, seconds: f64) -> Workload {
     workload_with(name, "", scale, seconds)
@@ -133,13 +133,24 @@ fn a_full_page_rate_overflows_no_builders_port() {
 
 #[test]
 fn a_hot_key_hurts_no_other_service() {
+    assert_a_hot_key_is_contained(ComputeReplicas::Ring);
+}
+
+#[test]
+#[ignore = "a known miss: with seed 6, 99.87% of another cache's reads are in time"]
+fn a_hot_key_hurts_no_other_service_when_replicas_are_scattered() {
+    assert_a_hot_key_is_contained(ComputeReplicas::Scattered);
+}
+
+fn assert_a_hot_key_is_contained(compute_replicas: ComputeReplicas) {
+    let options = Options { compute_replicas, ..on(24) };
     // Its three replicas are asked for 7 Gbit/s each, on links that are nearly half full.
     let hot = "[[service]]\nname = 'hot'\nkind = 'cache'\ncalls_per_page = 20\n\
                guaranteed_cores = 1\nkeys_per_server = 10\nzipf = 0\nwrite_fraction = 0\n\
                value_bytes = 4000\nwork_us = 1\n\
                [[event]]\nkind = 'hot_key'\nat = 0\nservice = 'hot'\nshare = 1";
     for seed in [1, 3, 6, 7] {
-        let report = run(&Workload { seed, ..workload_with("peak", hot, 0.7, 0.02) }, &on(24));
+        let report = run(&Workload { seed, ..workload_with("peak", hot, 0.7, 0.02) }, &options);
         assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
         let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
         assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");

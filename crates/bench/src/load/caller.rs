@@ -45,15 +45,15 @@ impl Opening {
 
 /// Where the calls to each service go. Many callers share one.
 pub(super) struct Reach {
-    shards: Vec<Vec<SocketAddr>>,
-    services: Vec<Route<Cache>>,
+    services: Vec<Route<Vec<SocketAddr>, Cache>>,
     /// What every read must have seen.
     position: Option<Position>,
     timeout: Option<Duration>,
 }
 
-enum Route<Store> {
-    Compute(RawMethod),
+enum Route<Replicas, Store> {
+    /// With the replicas of each shard.
+    Compute(RawMethod, Vec<Replicas>),
     Cache(Store),
 }
 
@@ -61,8 +61,7 @@ enum Route<Store> {
 pub(super) struct Caller {
     client: Client,
     ledger: Arc<Ledger>,
-    shards: Vec<Shard>,
-    services: Vec<Route<CacheSession>>,
+    services: Vec<Route<Shard, CacheSession>>,
 }
 
 impl Reach {
@@ -71,23 +70,27 @@ impl Reach {
         let map = node.visit.as_ref().map_or_else(|| shard_map(node), |visit| visit.map.clone());
         let placement = Placement { servers: map.servers.len() };
         let address = |server: usize| map.servers[server].address;
-        let shards = (0..plan.size.servers).map(|shard| match only_server {
-            Some(server) => vec![address(server)],
-            None => placement.replicas(shard).map(address).to_vec(),
-        });
+        let shards = |service: &str| {
+            let replicas = |shard| match only_server {
+                Some(server) => vec![address(server)],
+                None => placement.scattered(service, shard).map(address).to_vec(),
+            };
+            (0..plan.size.servers).map(replicas).collect()
+        };
         let services = plan.workload.services.iter().map(|service| {
             let (compute, cache) = match node.visit {
                 Some(_) => (GUEST_SERVICE, &map.caches[0].name),
                 None => (&*service.name, &service.name),
             };
             Ok(match (&service.kind, only_server) {
-                (ServiceKind::Compute(_), _) => Route::Compute(compute_method(compute)),
+                (ServiceKind::Compute(_), _) => {
+                    Route::Compute(compute_method(compute), shards(&service.name))
+                }
                 (_, Some(server)) => Route::Cache(Cache::reading_from(&map, cache, server)?),
                 (_, None) => Route::Cache(Cache::new(&map, cache)?),
             })
         });
         Ok(Self {
-            shards: shards.collect(),
             services: services.collect::<Result<_>>()?,
             timeout: node.visit.as_ref().and_then(|visit| visit.timeout),
             position: node.visit.as_ref().map(|visit| visit.position.parse()).transpose()?,
@@ -98,12 +101,13 @@ impl Reach {
 impl Caller {
     pub(super) fn new(client: Client, reach: &Reach, ledger: &Arc<Ledger>) -> Result<Self> {
         let client = reach.timeout.map_or(client.clone(), |timeout| client.with_timeout(timeout));
-        let shards = reach.shards.iter().map(|replicas| client.shard(replicas));
-        let shards = shards.collect::<Result<_, _>>()?;
         let mut services = Vec::new();
         for route in &reach.services {
             services.push(match route {
-                Route::Compute(method) => Route::Compute(*method),
+                Route::Compute(method, shards) => {
+                    let shards = shards.iter().map(|replicas| client.shard(replicas));
+                    Route::Compute(*method, shards.collect::<Result<_, _>>()?)
+                }
                 Route::Cache(cache) => {
                     let patient = reach.timeout.map(|it| cache.clone().with_timeouts(it, it));
                     let session = patient.as_ref().unwrap_or(cache).session(client.clone());
@@ -112,7 +116,7 @@ impl Caller {
                 }
             });
         }
-        Ok(Self { services, client, ledger: ledger.clone(), shards })
+        Ok(Self { services, client, ledger: ledger.clone() })
     }
 }
 
@@ -123,20 +127,14 @@ impl Calls for Caller {
         for call in calls {
             let opening = Opening::of(call, intended_ns, origin);
             match (&self.services[call.service], call.operation) {
-                (&Route::Compute(method), Operation::Compute(request)) => {
+                (Route::Compute(method, shards), Operation::Compute(request)) => {
                     let mut payload = Buffer::new();
                     payload.resize(request.body.bytes, 0);
                     let answer = request.write(&mut payload);
                     let Some(token) = self.ledger.open(opening, Expected::Answer(answer)) else {
                         continue;
                     };
-                    batch.start(
-                        &self.shards[call.shard],
-                        method,
-                        payload,
-                        self.ledger.clone(),
-                        token,
-                    );
+                    batch.start(&shards[call.shard], *method, payload, self.ledger.clone(), token);
                 }
                 (Route::Cache(session), Operation::Read(key, work_ns)) => {
                     session.read(&mut batch, opening, key, work_ns)

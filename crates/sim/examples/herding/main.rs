@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Parser;
 use oncue_bench::workload::Workload;
-use oncue_sim::{Balance, Options, Simulation};
+use oncue_sim::{Balance, ComputeReplicas, Options, Simulation};
 
 use self::plot::{Panel, Sample};
 
@@ -32,7 +32,8 @@ fn main() -> Result<()> {
     let Arguments { svg, servers, seconds } = Arguments::parse();
     let mut workload: Workload = include_str!("../../../../workloads/herd.toml").parse()?;
     workload.set_seconds(seconds);
-    let run = |balance| watch(&workload, &Options { servers, balance, ..Options::default() });
+    let ring = Options { servers, compute_replicas: ComputeReplicas::Ring, ..Options::default() };
+    let run = |balance| watch(&workload, &Options { balance, ..ring.clone() });
     let (credit, least_loaded) = rayon::join(|| run(Balance::Credit), || run(Balance::LeastLoaded));
     std::fs::write(&svg, plot::draw(&[credit?, least_loaded?])?)
         .with_context(|| format!("cannot write {}; give another path", svg.display()))

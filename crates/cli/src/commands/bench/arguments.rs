@@ -90,7 +90,7 @@ pub(crate) struct Arguments {
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
-    /// Where compute services' replicas are: ring, or in the simulator scattered.
+    /// Where compute services' replicas are: scattered, or in the simulator ring.
     #[arg(long, default_value_t)]
     compute_replicas: ComputeReplicas,
 }
@@ -131,8 +131,8 @@ impl Arguments {
             "least-loaded exists only in the simulator; use --on sim, or --balance credit"
         );
         ensure!(
-            self.compute_replicas == ComputeReplicas::Ring,
-            "scattered exists only in the simulator; use --on sim, or --compute-replicas ring"
+            self.compute_replicas == ComputeReplicas::Scattered,
+            "ring exists only in the simulator; use --on sim, or --compute-replicas scattered"
         );
         ensure!(
             self.rtt_us.is_none(),
