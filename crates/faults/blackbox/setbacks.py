@@ -182,7 +182,8 @@ class Setbacks(Faults):
                         node.kill(), node.change_disk("old"), node.start(map, is_reboot=True)
                     time.sleep(RECOVERY_SECONDS + 0.5 if map.endswith("old.toml") else 1)
                 copy = shutil.copy(map, f"{self.cluster.folder}/operator.toml")
-                is_done, text = self.cluster.oncue("shard trust default/0 --server s0 --force --timeout-ms 300", copy)
-                self.require(not is_done and re.search("etcd|silent|has moved|has left", text), "a former server was trusted", text)
+                for node in founders[:2]:
+                    is_done, text = self.cluster.oncue(f"shard trust default/0 --server {node.name} --force --timeout-ms 300", copy)
+                    self.require(not is_done and re.search("etcd|silent|has moved|has left", text), "a former server was trusted", text)
         self.cluster.etcd.start()
         self.restore_maps(founders)

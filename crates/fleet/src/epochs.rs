@@ -93,6 +93,15 @@ pub fn choose(
     let rosters = all.clone().map(|it| it.roster).chain([in_map.1]);
     let roster = rosters.max_by_key(|roster| roster.version).unwrap_or(in_map.1);
     let (heard, silent) = members(map, survey, (name, shard), roster);
+    // Nothing confirms that a file is the latest, so all who could know better must answer.
+    let witnesses = map.servers.iter().filter(|it| map.etcd.is_none() && it.state.takes_shards());
+    let mut unheard = witnesses.map(|it| &it.name).filter(|name| !survey.hears(name));
+    if let Some(witness) = unheard.find(|name| !silent.contains(name)) {
+        return decline(format!(
+            "may have moved to {witness}, which is silent; start that, or if it is dead for good, \
+             run `oncue cluster drain {witness} --no-wait`"
+        ));
+    }
     let Some(chosen) = heard.iter().find(|it| it.server == server) else {
         return decline(format!("has no running replica on {server}; see `oncue shard status`"));
     };
