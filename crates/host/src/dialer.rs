@@ -84,7 +84,7 @@ impl Dialer {
 
     /// Tells the cores about what has been queued.
     pub fn wake(&self, wakeups: &mut Wakeups) {
-        for lane in crate::core::lanes_in(std::mem::take(&mut wakeups.0)) {
+        for lane in oncue_sched::lanes_in(std::mem::take(&mut wakeups.0)) {
             self.callers[lane].kick();
             if self.is_stopped() {
                 self.callers[lane].drop_mail();

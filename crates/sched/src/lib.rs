@@ -2,8 +2,8 @@
 //!
 //! The [`Scheduler`] is a host's ledger of work. It tells the transport when each service could
 //! start one more request, and learns from the cores what requests cost. Each core has its own
-//! [`Picker`], which says whose request runs next. Neither takes a lock, so a core that stalls
-//! holds nobody up.
+//! [`Planner`], which says what it does next: which lane to visit, whom to help, whose request to
+//! run and when to send the answers. Neither takes a lock, so a core that stalls holds nobody up.
 
 mod capacity;
 mod cost;
@@ -12,16 +12,20 @@ mod directory;
 mod interleavings;
 mod ledger;
 mod picker;
+mod planner;
 mod presence;
 mod queue;
 pub mod rhythm;
 mod scheduler;
 mod shares;
+mod visit;
 
 pub use capacity::Reviewer;
 pub use directory::{Describe, list_methods};
 pub use picker::Picker;
+pub use planner::{Lanes, Planner, Scan, lanes_in, too_late_at};
 pub use presence::Presence;
 pub use queue::{Choice, Queue};
 pub use scheduler::{MethodSpec, Scheduler, ServiceLoad, ServiceSpec};
 pub use shares::Lending;
+pub use visit::{AfterRead, Visit};

@@ -21,13 +21,6 @@ pub const IDLE_WATCH: Watch =
 pub const BUSY_WATCH: Watch =
     Watch { every: Duration::from_micros(100), left_for: Duration::from_micros(200) };
 
-/// The order in which a core looks at the lanes besides its `home`. It stands in at one a turn, and
-/// goes on after the `last`, or with many cores gone those late in the order would never be
-/// reached.
-pub fn other_lanes(home: usize, last: usize, lanes: usize) -> impl Iterator<Item = usize> {
-    (last + 1..lanes).chain(0..=last).filter(move |&lane| lane != home)
-}
-
 /// Moving a request to another core costs a few microseconds of cache misses, so idle cores help
 /// with a queue only once it has not been empty for this long.
 pub const SHARE_QUEUE_AFTER: Duration = Duration::from_micros(50);
@@ -43,12 +36,6 @@ pub const SENDS_A_VISIT: usize = 8;
 
 /// Likewise. It is short enough that a core that is behind is not mistaken for a stalled one.
 pub const VISIT_MAX: Duration = Duration::from_micros(40);
-
-/// How long a core goes on starting handlers after its lanes took `network`. If they got less, a
-/// backlog would be read, and refused, ahead of what has been admitted, until nothing was answered.
-pub fn handlers_span(network: Duration) -> Duration {
-    network.min(2 * VISIT_MAX)
-}
 
 /// How long an answer may wait for others to the same caller. A send costs about a third of this.
 pub const MERGE_WINDOW: Duration = Duration::from_micros(30);

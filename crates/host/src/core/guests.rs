@@ -31,12 +31,12 @@ impl Core<'_> {
         let owed = |service| self.owed_guests.iter().find(|it| it.0 == service).map(|it| it.1);
         let mut ahead = Vec::new();
         let mut due = None;
-        for service in self.picker.order() {
+        for service in self.planner.order() {
             let unfinished = owed(service);
             if unfinished.is_some_and(|it| it.is_blocking) {
                 // What no other core took in time is refused, which needs no worker.
-                let arrived_before = now - shared.config.core_wait_max;
-                let late = shared.lanes[self.home].queue.pop_late(service, arrived_before, now);
+                let wait_max = shared.config.core_wait_max;
+                let late = shared.lanes[self.home].queue.pop_late(service, now, wait_max);
                 if late.is_some() {
                     return Pick::Queued(late);
                 }
@@ -57,13 +57,12 @@ impl Core<'_> {
 
     pub(super) fn carry_on(&mut self, service: usize) -> bool {
         let shared = self.shared;
-        self.flush();
+        self.flush(None);
         let started_at = self.meter.lap(Spent::Transport);
         shared.guests[service].iter().for_each(|guest| guest.carry_on(self.index));
         self.end_turn(service, None);
         let took = self.meter.now() - started_at;
-        self.picker.charge(service, took);
-        shared.scheduler.note_used(self.home, service, took);
+        self.planner.note_used(service, took, &shared.scheduler);
         true
     }
 }

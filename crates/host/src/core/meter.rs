@@ -72,13 +72,8 @@ impl<'a> Meter<'a> {
         };
         figure.add(elapsed.as_nanos() as u64);
         self.awake += elapsed;
-        self.expect_back_in(Duration::ZERO);
+        self.presence.expect_back_at(now);
         now
-    }
-
-    /// Says when the next lap should be. A core that is much later than that counts as gone.
-    pub(super) fn expect_back_in(&self, time: Duration) {
-        self.presence.expect_back_at(self.now + time);
     }
 
     /// Says that a guest had the core for `time`, which the kernel does not count as this thread's.

@@ -16,8 +16,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use oncue_proto::{Time, Transmit};
-use oncue_sched::Picker;
-use oncue_sched::rhythm::handlers_span;
+use oncue_sched::Planner;
 
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
@@ -43,20 +42,11 @@ struct Core<'a> {
     /// Asked at each turn, and before each batch is taken in, each handler and each send.
     restore: RestoreWatch,
     transmit: Transmit,
-    picker: Picker,
-    /// A lane whose core needs help with its queue.
-    helping: Option<usize>,
-    /// Whether its last turn was long, and it has not looked round since.
-    was_away: bool,
-    /// The lane that it last took over.
-    stood_in_at: usize,
-    last_service: Option<usize>,
+    planner: Planner,
     /// The guests that this core was taken back from in the middle of a handler.
     owed_guests: Vec<(usize, Unfinished)>,
     /// Lanes to look at on the next turn, whoever's they are.
     urgent_lanes: u64,
-    /// Lanes with answers that are being held a moment, to share a send with others.
-    unflushed_lanes: u64,
     pollers_due_at: Time,
 }
 
@@ -96,14 +86,9 @@ impl<'a> Core<'a> {
             port: Port::new(shared, figures),
             restore: RestoreWatch::get(),
             transmit: Transmit::default(),
-            picker: Picker::new(&shared.scheduler, index),
-            helping: None,
-            was_away: false,
-            stood_in_at: index % shared.lanes.len(),
-            last_service: None,
+            planner: Planner::new(&shared.scheduler, index, shared.lanes.len()),
             owed_guests: Vec::new(),
             urgent_lanes: 0,
-            unflushed_lanes: 0,
             pollers_due_at: Time::NEVER,
         }
     }
@@ -114,7 +99,7 @@ impl<'a> Core<'a> {
         let began_at = self.meter.now();
         let moved_datagrams = self.attend_lanes();
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
-        let ran_handler = self.run_until(now + handlers_span(now - began_at));
+        let ran_handler = self.run_until(Planner::handlers_until(began_at, now));
         self.review();
         if !moved_datagrams && !ran_handler {
             self.idle();
@@ -137,13 +122,4 @@ impl<'a> Core<'a> {
             self.meter.lap(Spent::Polling);
         }
     }
-}
-
-/// The lanes whose bits are set.
-pub(crate) fn lanes_in(mut mask: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let lane = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
-        mask &= mask - 1;
-        Some(lane)
-    })
 }

@@ -3,13 +3,11 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use oncue_proto::{Direction, Ending, Job, Time, Workers};
-use oncue_sched::rhythm::{
-    BUSY_WATCH, IDLE_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, VISIT_MAX, Watch,
-    other_lanes,
-};
+use oncue_proto::{Direction, Ending, Job, Time};
+use oncue_sched::rhythm::SENDS_A_VISIT;
+use oncue_sched::{AfterRead, Visit, lanes_in};
 
-use super::{Core, lanes_in};
+use super::{Core, Shared};
 use crate::lane::{Completion, Half, Station};
 use crate::os;
 
@@ -19,14 +17,13 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub(super) struct Network {
     jobs: Vec<Job>,
     endings: Vec<(Completion, Ending)>,
-    scanned_at: Time,
     warn_at: Time,
 }
 
 impl Network {
     pub(super) fn new() -> Self {
         let (jobs, endings) = (Vec::new(), Vec::new());
-        Self { jobs, endings, scanned_at: Time::ZERO, warn_at: Time::ZERO }
+        Self { jobs, endings, warn_at: Time::ZERO }
     }
 }
 
@@ -38,39 +35,18 @@ impl Core<'_> {
         for lane in lanes_in(std::mem::take(&mut self.urgent_lanes)) {
             had_work |= self.attend(lane);
         }
-        let is_busy = had_work || !self.shared.lanes[self.home].queue.is_empty();
-        let was_away = std::mem::take(&mut self.was_away);
-        if was_away {
-            self.helping = self.eldest_queue(now);
-        }
-        let may_leave_it = is_busy && !was_away && !self.shared.scheduler.is_short_of_cores();
-        let watch = if may_leave_it { BUSY_WATCH } else { IDLE_WATCH };
-        if now - self.network.scanned_at >= watch.every {
-            self.network.scanned_at = now;
-            had_work |= self.look_round(now, watch);
-        }
-        had_work
+        self.stand_in(now, had_work) || had_work
     }
 
-    /// The lane whose queue has waited longest. Long requests would otherwise be at the mercy of
-    /// whatever their own core has started, and beside one of them this look costs little.
-    fn eldest_queue(&self, now: Time) -> Option<usize> {
-        let times = self.shared.lanes.iter().map(|lane| lane.queue.shared_at());
-        times.zip(0..).min().filter(|&(shared_at, _)| shared_at <= now).map(|(_, lane)| lane)
-    }
-
-    /// Finds another lane that needs help, with its queue or with its socket and timers.
-    fn look_round(&mut self, now: Time, watch: Watch) -> bool {
-        let lanes = &self.shared.lanes;
-        for index in other_lanes(self.home, self.stood_in_at, lanes.len()) {
-            let is_left = lanes[index].take_over(now, watch.left_for);
-            let may_help = (is_left || watch == IDLE_WATCH) && self.helping.is_none();
-            if may_help && lanes[index].queue.shared_at() <= now {
-                self.helping = Some(index);
-            }
-            if is_left && self.attend(index) {
+    /// Visits lanes that have been left, until one has work. Returns whether one had.
+    fn stand_in(&mut self, now: Time, had_work: bool) -> bool {
+        let mut shared: &Shared = self.shared;
+        let scan = self.planner.begin_scan(now, had_work, &shared.scheduler, &shared);
+        let Some(mut scan) = scan else { return false };
+        while let Some(lane) = self.planner.next_left_lane(&mut scan, &mut shared) {
+            if self.attend(lane) {
                 self.figures.takeovers.add(1);
-                self.stood_in_at = index;
+                self.planner.note_stood_in(lane);
                 return true;
             }
         }
@@ -80,30 +56,26 @@ impl Core<'_> {
     fn attend(&mut self, lane: usize) -> bool {
         let (shared, began_at) = (self.shared, self.meter.now());
         shared.lanes[lane].note_attended(began_at);
-        let mut had_work = false;
-        for _ in 0..READS_A_VISIT {
+        let (mut visit, mut had_work) = (Visit::new(began_at, lane, self.home), false);
+        loop {
             let (count, addressed_lanes) = self.read(lane);
             had_work |= count > 0;
             for lane in lanes_in(addressed_lanes | 1 << lane) {
                 had_work |= self.drive(lane);
             }
-            if count < RECEIVES_A_READ && (lane == self.home || shared.lane_due_at(lane) > began_at)
-            {
-                return had_work;
-            }
-            if os::now() - began_at > VISIT_MAX {
-                break;
+            match visit.after_read(count, || shared.lane_due_at(lane), os::now) {
+                AfterRead::Stay => {}
+                AfterRead::Leave => return had_work,
+                AfterRead::HandOn => {
+                    self.hand_on(lane);
+                    return true;
+                }
             }
         }
-        if lane != self.home {
-            self.leave_unfinished(lane);
-        }
-        true
     }
 
-    /// A core that kept every lane that it found behind would soon have them all, and be behind on
-    /// each. So the next core to look round takes this one, unless they may all be asleep.
-    fn leave_unfinished(&mut self, lane: usize) {
+    /// Offers the lane to the next core that scans, unless the others may all be asleep.
+    fn hand_on(&mut self, lane: usize) {
         if self.should_poll() {
             self.shared.lanes[lane].note_left();
         } else {
@@ -156,7 +128,7 @@ impl Core<'_> {
 
     pub(super) fn drive_server(&mut self, lane: usize) -> bool {
         let shared = self.shared;
-        self.unflushed_lanes &= !(1 << lane);
+        self.planner.note_flushed(lane);
         let mut jobs = std::mem::take(&mut self.network.jobs);
         let queue = |core: &mut Self, job| core.queue_job(lane, job);
         let had_work = self.drive_station(lane, &shared.lanes[lane].server, &mut jobs, queue);

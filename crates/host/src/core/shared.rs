@@ -3,10 +3,11 @@
 use std::iter::zip;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Drain, Time};
-use oncue_sched::Scheduler;
+use oncue_sched::{Choice, Lanes, Scheduler};
 
 use super::review::{Presence, Review};
 use crate::direct::Direct;
@@ -127,5 +128,30 @@ impl Shared {
             services: self.service_stats(),
             ..Stats::gather(self.figures.iter().map(|it| &**it), servers.chain(callers).sum())
         }
+    }
+}
+
+impl Lanes for &Shared {
+    type Work = Work;
+
+    fn shared_at(&self, queue: usize) -> Time {
+        self.lanes[queue].queue.shared_at()
+    }
+
+    fn choose(
+        &self,
+        queue: usize,
+        now: Time,
+        order: impl Iterator<Item = usize>,
+    ) -> Option<Choice> {
+        self.lanes[queue].queue.choose(now, order)
+    }
+
+    fn pop(&mut self, queue: usize, now: Time, order: impl Iterator<Item = usize>) -> Option<Work> {
+        self.lanes[queue].queue.pop(now, order)
+    }
+
+    fn take_over(&mut self, lane: usize, now: Time, left_for: Duration) -> bool {
+        self.lanes[lane].take_over(now, left_for)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_task::Runnable;
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Claim, Job, Time};
-use oncue_sched::Choice;
+use oncue_sched::{Choice, too_late_at};
 use oncue_sync::Mutex;
 use oncue_sync::atomic::AtomicU64;
 
@@ -81,14 +81,14 @@ impl Queue {
     }
 
     /// The oldest request of `service`, if it has waited too long or its deadline has come.
-    pub(crate) fn pop_late(&self, service: usize, arrived_before: Time, now: Time) -> Option<Work> {
+    pub(crate) fn pop_late(&self, service: usize, now: Time, wait_max: Duration) -> Option<Work> {
         self.take(|waiting| {
             let (position, job) =
                 waiting.of(service).enumerate().find_map(|(at, work)| match work {
                     Work::Start { job, .. } => Some((at, job)),
                     Work::Resume { .. } => None,
                 })?;
-            let is_late = job.arrived_at < arrived_before || job.deadline <= now;
+            let is_late = now >= too_late_at(job, wait_max);
             is_late.then(|| waiting.remove(service, position)).flatten()
         })
     }

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use oncue_proto::{
-    Arrival, Call, Caller, Direction, Downlink, Machine, Server, Settings, address_of,
+    Arrival, Call, Caller, Direction, Downlink, Machine, Server, Settings, Time, address_of,
 };
-use oncue_sched::rhythm::{BUSY_WATCH, READS_A_VISIT, RECEIVES_A_READ, SENDS_A_VISIT, VISIT_MAX};
-use oncue_sched::{Queue, Scheduler};
+use oncue_sched::rhythm::{BUSY_WATCH, RECEIVES_A_READ, SENDS_A_VISIT};
+use oncue_sched::{AfterRead, Queue, Scheduler, Visit};
 use rand::Rng;
 
 use super::turns::{Spent, Step};
@@ -19,14 +19,6 @@ use crate::hardware::{Packet, address_of_host, host_of_address};
 /// What the kernel allows a socket that asks for 4 MiB, and what it adds to each packet's size.
 const SOCKET_BYTES_MAX: usize = 8 << 20;
 const SOCKET_OVERHEAD_BYTES: usize = 768;
-
-/// One core's stay at one lane.
-#[derive(Clone, Copy)]
-pub(super) struct Visit {
-    lane: usize,
-    began_at_ns: u64,
-    reads: usize,
-}
 
 pub(super) struct Lane {
     /// With those that are still in the switch port, and will come in this order.
@@ -119,25 +111,26 @@ impl Host {
         let post = &mut self.process.posts[lane];
         post.attended_at_ns = self.now_ns;
         if post.ready_at_ns <= self.now_ns {
-            let visit = Visit { lane, began_at_ns: self.now_ns, reads: 0 };
+            let visit = Visit::new(self.clock.read(self.now_ns), lane, core);
             self.process.cores[core].agenda.push(Step::Read(visit));
         }
     }
 
-    /// Reads again, or leaves. Another's lane that is still behind goes to whoever looks next.
-    pub(super) fn linger(&mut self, core: usize, visit: Visit, was_full: bool) {
+    pub(super) fn linger(&mut self, core: usize, mut visit: Visit, received: usize) {
         let lane = &self.process.lanes[visit.lane];
-        let is_due = lane.server_due_ns.min(lane.caller_due_ns) <= visit.began_at_ns;
-        if !was_full && (visit.lane == core || !is_due) {
-            return;
+        let due_ns = lane.server_due_ns.min(lane.caller_due_ns);
+        let due_at = || if due_ns == NEVER { Time::NEVER } else { self.clock.read(due_ns) };
+        match visit.after_read(received, due_at, || self.clock.read(self.now_ns)) {
+            AfterRead::Stay => self.process.cores[core].agenda.push(Step::Read(visit)),
+            AfterRead::Leave => {}
+            AfterRead::HandOn => self.hand_on(visit.lane),
         }
-        let has_time = self.now_ns - visit.began_at_ns <= VISIT_MAX.as_nanos() as u64;
-        if visit.reads < READS_A_VISIT && has_time {
-            self.process.cores[core].agenda.push(Step::Read(visit));
-        } else if visit.lane != core {
-            self.process.posts[visit.lane].attended_at_ns =
-                self.now_ns.saturating_sub(BUSY_WATCH.left_for.as_nanos() as u64);
-        }
+    }
+
+    /// Offers the lane to the next core that scans.
+    pub(super) fn hand_on(&mut self, lane: usize) {
+        let left_ns = BUSY_WATCH.left_for.as_nanos() as u64;
+        self.process.posts[lane].attended_at_ns = self.now_ns.saturating_sub(left_ns);
     }
 
     pub(super) fn read(&mut self, core: usize, visit: Visit, surroundings: &Surroundings) -> Spent {
@@ -164,8 +157,7 @@ impl Host {
         }
         process.refresh(index);
         let state = &mut process.cores[core];
-        let visit = Visit { reads: visit.reads + 1, ..visit };
-        state.agenda.push(Step::Linger(visit, count == RECEIVES_A_READ));
+        state.agenda.push(Step::Linger(visit, count));
         state.agenda.extend([Direction::ToCaller, Direction::ToServer].map(|it| drive(index, it)));
         if count == 0 { Spent::Nothing } else { Spent::Transport(work_ns) }
     }

@@ -45,7 +45,7 @@ impl Process {
         let link = Arc::new(Downlink::new(&world.settings, cores));
         let lane = |lane| Lane::new(world.settings, lane, &scheduler, &link, random);
         let lanes = (0..cores).map(lane).collect();
-        let cores: Vec<_> = (0..cores).map(|core| Core::new(&scheduler, core)).collect();
+        let cores: Vec<_> = (0..cores).map(|core| Core::new(&scheduler, core, cores)).collect();
         Self {
             posts: cores.iter().map(Post::new).collect(),
             cores,

@@ -1,7 +1,7 @@
 //! One machine, and the oncue process on it.
 //!
-//! Its cores take the same turns as those of `oncue-host`, by the same `rhythm`. Each turn is cut
-//! into steps that happen at one instant and then keep their core busy for what they cost.
+//! Its cores ask the same `Planner` what to do as those of `oncue-host`. Each
+//! turn is cut into steps that happen at one instant and then keep their core busy for their cost.
 
 mod figures;
 mod lanes;

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use oncue_proto::{Answer, Call, Claim, Direction, Time};
-use oncue_sched::rhythm::{REVIEW_EVERY, SAMPLE_EVERY, handlers_span};
-use oncue_sched::{Picker, Presence, Scheduler};
+use oncue_sched::rhythm::{REVIEW_EVERY, SAMPLE_EVERY};
+use oncue_sched::{Planner, Presence, Scheduler, Visit};
 
-use super::lanes::Visit;
 use super::work::{Ticket, Work};
 use super::{Host, Surroundings, Token};
 use crate::builder::Builder;
@@ -19,8 +18,8 @@ pub(super) enum Step {
     Submit,
     Attend(usize),
     Read(Visit),
-    /// Decides whether to read again, after a read that filled its batch or did not.
-    Linger(Visit, bool),
+    /// Decides whether to read again, after a read that received this many sends.
+    Linger(Visit, usize),
     /// Steps a lane's server or its caller, while it is due.
     Drive {
         lane: usize,
@@ -53,23 +52,15 @@ pub(super) enum Spent {
 pub(super) struct Core {
     /// What is left of its turn, last step first.
     pub(super) agenda: Vec<Step>,
-    pub(super) picker: Picker,
+    pub(super) planner: Planner,
     pub(super) presence: Presence,
-    /// A lane whose core needs help with its queue.
-    pub(super) helping: Option<usize>,
     /// Whether this turn has found anything to do at the lanes.
     pub(super) had_work: bool,
     /// Whether it is in a request's turn, which the request is charged for.
     pub(super) is_serving: bool,
-    /// Whether its last turn was long, and it has not looked round since.
-    pub(super) was_away: bool,
-    pub(super) last_service: Option<usize>,
-    pub(super) unflushed_lanes: u64,
-    /// The lane that it last stood in at.
-    pub(super) stood_in_at: usize,
     /// When it turned to the lanes, and until when it may then start handlers.
-    attending_from_ns: u64,
-    serving_until_ns: u64,
+    attending_from: Time,
+    serving_until: Time,
     batch: Vec<(Call, Token)>,
     sampled_at_ns: u64,
     sampled_lost_ns: u64,
@@ -78,20 +69,15 @@ pub(super) struct Core {
 }
 
 impl Core {
-    pub(super) fn new(scheduler: &Scheduler, core: usize) -> Self {
+    pub(super) fn new(scheduler: &Scheduler, core: usize, cores: usize) -> Self {
         Self {
             agenda: Vec::new(),
-            picker: Picker::new(scheduler, core),
+            planner: Planner::new(scheduler, core, cores),
             presence: Presence::default(),
-            helping: None,
             had_work: false,
             is_serving: false,
-            was_away: false,
-            last_service: None,
-            unflushed_lanes: 0,
-            stood_in_at: core,
-            attending_from_ns: 0,
-            serving_until_ns: 0,
+            attending_from: Time::ZERO,
+            serving_until: Time::ZERO,
             batch: Vec::new(),
             sampled_at_ns: 0,
             sampled_lost_ns: 0,
@@ -109,7 +95,9 @@ impl Host {
         loop {
             let state = &mut self.process.cores[core];
             let Some(step) = state.agenda.pop() else {
-                if state.unflushed_lanes == 0 && state.helping.is_none() {
+                if !state.planner.has_unfinished_work() {
+                    let scan_at = state.planner.idle_scan_at(self.clock.read(self.now_ns));
+                    self.process.posts[core].scan_at_ns = self.clock.reaches(scan_at);
                     self.process.cores[core].presence.expect_back_at(self.gone_at(core));
                     self.process.posts[core].busy_until_ns = None;
                     return;
@@ -158,7 +146,7 @@ impl Host {
     fn begin_turn(&mut self, core: usize) {
         self.review(core);
         let state = &mut self.process.cores[core];
-        (state.had_work, state.attending_from_ns) = (false, self.now_ns);
+        (state.had_work, state.attending_from) = (false, self.clock.read(self.now_ns));
         state.agenda.extend([Step::Serve, Step::Scan, Step::Attend(core)]);
         if self.builder.as_ref().is_some_and(|builder| builder.due_ns() <= self.now_ns) {
             state.agenda.extend([Step::Submit, Step::Build]);
@@ -180,26 +168,26 @@ impl Host {
             }
             Step::Attend(lane) => self.attend(core, lane),
             Step::Read(visit) => return self.read(core, visit, surroundings),
-            Step::Linger(visit, was_full) => self.linger(core, visit, was_full),
+            Step::Linger(visit, received) => self.linger(core, visit, received),
             Step::Drive { lane, half, sends_left } => {
                 return self.drive(core, (lane, half), sends_left, surroundings);
             }
-            Step::Scan => self.look_round(core),
+            Step::Scan => self.stand_in(core),
             Step::Serve => {
                 let state = &mut self.process.cores[core];
-                let span =
-                    handlers_span(Duration::from_nanos(self.now_ns - state.attending_from_ns));
-                state.serving_until_ns = self.now_ns + span.as_nanos() as u64;
+                state.serving_until =
+                    Planner::handlers_until(state.attending_from, self.clock.read(self.now_ns));
                 self.pick(core);
             }
             Step::Pick => self.pick(core),
             Step::Start(work) => return self.start(core, work, surroundings),
             Step::Answer(ticket, answer) => self.answer(core, ticket, answer),
             Step::Settle { claim, started_at, has_run } => {
-                let took = self.clock.read(self.now_ns) - started_at;
-                self.process.settle(core, claim, took, has_run);
-                let state = &mut self.process.cores[core];
-                state.agenda.extend((self.now_ns < state.serving_until_ns).then_some(Step::Pick));
+                let (state, now) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
+                let (scheduler, turn) = (&self.process.scheduler, (now - started_at, has_run));
+                state.planner.end_turn(claim, turn, scheduler, &state.presence);
+                state.is_serving = false;
+                state.agenda.extend((now < state.serving_until).then_some(Step::Pick));
             }
         }
         Spent::Nothing
@@ -231,10 +219,4 @@ impl Host {
             process.reviewer.review(now, &process.scheduler, presences);
         }
     }
-}
-
-/// The lanes whose bits are set.
-pub(super) fn lanes_in(mask: u64) -> impl Iterator<Item = usize> {
-    let rests = std::iter::successors(Some(mask), |rest| Some(rest & rest.wrapping_sub(1)));
-    rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize)
 }

@@ -1,12 +1,10 @@
 //! A core's steps at the handlers: queue, pick, run, answer.
 
-use std::time::Duration;
-
 use oncue_proto::{Answer, Claim, Commitment, Job, RequestHandle, Target, Time, Workers};
-use oncue_sched::rhythm::MERGE_WINDOW;
+use oncue_sched::too_late_at;
 
-use super::turns::{Spent, Step, lanes_in};
-use super::{Host, Process, Surroundings};
+use super::turns::{Spent, Step};
+use super::{Host, Surroundings};
 
 /// Names a request that is owed an answer.
 #[derive(Clone, Copy)]
@@ -38,33 +36,13 @@ impl Work {
     }
 }
 
-impl Process {
-    pub(super) fn settle(&mut self, core: usize, claim: Claim, took: Duration, has_run: bool) {
-        self.cores[core].is_serving = false;
-        self.cores[core].presence.note_running(None);
-        self.cores[core].was_away = took > MERGE_WINDOW;
-        self.cores[core].picker.charge(claim.target.service, took);
-        if has_run {
-            self.scheduler.settle(claim, took);
-        } else {
-            self.scheduler.release(claim);
-        }
-    }
-}
-
 impl Host {
-    /// A request is queued on the core that took it in, if it may run there.
     pub(super) fn take_jobs(&mut self, core: usize, lane: usize) {
-        self.process.cores[core].unflushed_lanes &= !(1 << lane);
+        self.process.cores[core].planner.note_flushed(lane);
         while let Some(job) = self.process.lanes[lane].server.poll_job() {
-            let service = job.claim.target.service;
-            let is_allowed = self.process.posts[core].services & 1 << service != 0;
-            let core = if is_allowed {
-                core
-            } else {
-                self.process.scheduler.core_for(service, self.now_ns as usize / 64)
-            };
-            self.queue(job.arrived_at, core, Work::Start { lane, job });
+            let (planner, now) = (&self.process.cores[core].planner, self.clock.read(self.now_ns));
+            let queue = planner.queue_for(now, &job.claim, &self.process.scheduler);
+            self.queue(job.arrived_at, queue, Work::Start { lane, job });
         }
     }
 
@@ -78,34 +56,16 @@ impl Host {
     }
 
     fn queue(&mut self, since: Time, lane: usize, work: Work) {
-        self.process.lanes[lane].queue.push(since, work, Work::claim);
-        self.post_queue(lane);
-    }
-
-    fn post_queue(&mut self, lane: usize) {
-        let (post, queue) = (&mut self.process.posts[lane], &self.process.lanes[lane].queue);
-        post.queued = queue.services().map(|service| 1 << service).sum();
-        post.shared_at_ns = self.clock.reaches(queue.shared_at());
+        self.view(lane).2.edit(lane, |queue| queue.push(since, work, Work::claim));
     }
 
     pub(super) fn pick(&mut self, core: usize) {
-        let (process, now) = (&mut self.process, self.clock.read(self.now_ns));
-        let (posts, state) = (&process.posts, &mut process.cores[core]);
-        let is_behind = |&lane: &usize| posts[lane].shared_at_ns < posts[core].shared_at_ns;
-        state.helping = state.helping.filter(is_behind);
-        let choose = |lane: usize| {
-            Some((process.lanes[lane].queue.choose(now, state.picker.order())?, lane))
-        };
-        let best = state.helping.into_iter().chain([core]).filter_map(choose).min();
-        state.helping = state.helping.filter(|_| best.is_some());
-        let work = best.and_then(|(choice, lane)| process.lanes[lane].queue.pop(choice));
-        let is_brief = |work: &Work| process.scheduler.cost(work.claim().target) <= MERGE_WINDOW;
-        let flushed_lanes =
-            if work.as_ref().is_some_and(is_brief) { 0 } else { state.unflushed_lanes };
+        let now = self.clock.read(self.now_ns);
+        let (state, scheduler, mut view) = self.view(core);
+        let work = state.planner.pick(now, &mut view, |_| true);
+        let lanes = state.planner.lanes_to_flush(work.as_ref().map(Work::claim), scheduler);
         state.agenda.extend(work.map(Step::Start));
-        state.unflushed_lanes &= !flushed_lanes;
-        lanes_in(flushed_lanes).for_each(|lane| process.drive_server_next(core, lane));
-        best.into_iter().for_each(|(_, lane)| self.post_queue(lane));
+        lanes.for_each(|lane| self.process.drive_server_next(core, lane));
     }
 
     /// Runs a request's handler, unless it has waited too long.
@@ -119,16 +79,15 @@ impl Host {
         let state = &mut self.process.cores[core];
         state.is_serving = true;
         self.process.posts[core].attended_at_ns = self.now_ns;
-        let last_service = state.last_service.replace(target.service);
-        self.figures.core_moves += u64::from(last_service.is_some_and(|it| it != target.service));
-        state.presence.expect_back_at(now + 2 * self.process.scheduler.cost(target));
-        state.presence.note_running(Some(work.claim()));
+        let scheduler = &self.process.scheduler;
+        let has_moved = state.planner.begin_turn(now, work.claim(), scheduler, &state.presence);
+        self.figures.core_moves += u64::from(has_moved);
         let (ticket, claim, has_run, (work_ns, answer)) = match work {
             Work::Resume { ticket, answer, claim } => (ticket, claim, true, (0, Some(answer))),
             Work::Start { lane, job } => {
                 let (ticket, waited) =
                     (Ticket { lane, handle: job.handle, target }, now - job.arrived_at);
-                if waited > surroundings.world.settings.core_wait_max || now >= job.deadline {
+                if now >= too_late_at(&job, surroundings.world.settings.core_wait_max) {
                     self.figures.refused_after_admission += 1;
                     (ticket, job.claim, false, (0, Some(Answer::Busy)))
                 } else {
@@ -151,10 +110,10 @@ impl Host {
         self.figures.calls_answered += u64::from(matches!(answer, Answer::Response(..)));
         let lane = &mut self.process.lanes[ticket.lane];
         if lane.server.answer(ticket.handle, answer) {
-            lane.server_due_ns =
-                lane.server_due_ns.min(self.now_ns + MERGE_WINDOW.as_nanos() as u64);
+            let planner = &mut self.process.cores[core].planner;
+            let send_at = planner.hold_answer(self.clock.read(self.now_ns), ticket.lane);
+            lane.server_due_ns = lane.server_due_ns.min(self.clock.reaches(send_at));
             self.process.refresh(ticket.lane);
-            self.process.cores[core].unflushed_lanes |= 1 << ticket.lane;
         } else {
             self.process.drive_server_next(core, ticket.lane);
         }

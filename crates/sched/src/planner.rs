@@ -1,0 +1,264 @@
+//! What one core does next. The real cores and the simulator's both ask a [`Planner`].
+
+use std::time::Duration;
+
+use oncue_proto::{Claim, Job, Time, Workers};
+
+use crate::picker::Picker;
+use crate::rhythm::{BUSY_WATCH, IDLE_WATCH, MERGE_WINDOW, VISIT_MAX, Watch};
+use crate::{Choice, Presence, Scheduler};
+
+/// A host's lanes, as a [`Planner`] sees them. Other cores may change them between any two calls.
+pub trait Lanes {
+    /// What their queues hold.
+    type Work;
+
+    /// [`Queue::shared_at`](crate::Queue::shared_at) for this queue.
+    fn shared_at(&self, queue: usize) -> Time;
+
+    /// [`Queue::choose`](crate::Queue::choose) for this queue.
+    fn choose(&self, queue: usize, now: Time, order: impl Iterator<Item = usize>)
+    -> Option<Choice>;
+
+    /// Takes the work that [`Self::choose`] would choose.
+    fn pop(
+        &mut self,
+        queue: usize,
+        now: Time,
+        order: impl Iterator<Item = usize>,
+    ) -> Option<Self::Work>;
+
+    /// Claims one visit to a lane if no core has visited it for `left_for`.
+    fn take_over(&mut self, lane: usize, now: Time, left_for: Duration) -> bool;
+}
+
+/// One pass over the other lanes, to find those that need help.
+pub struct Scan {
+    now: Time,
+    watch: Watch,
+    /// The lane that was looked at last, and how many are still to come.
+    lane: usize,
+    remaining: usize,
+}
+
+/// One core's decisions, and what it remembers from one to the next.
+pub struct Planner {
+    home: usize,
+    lanes: usize,
+    picker: Picker,
+    /// A lane whose core needs help with its queue.
+    helping: Option<usize>,
+    /// Whether the last handler was more than brief, and the core has not scanned since.
+    was_away: bool,
+    scanned_at: Time,
+    /// The lane that the core last took over. The next scan starts after it, or with many cores
+    /// gone the lanes that come late in the order would never be reached.
+    stood_in_at: usize,
+    last_service: Option<usize>,
+    /// Lanes with answers that are being held a moment, to share a send with others.
+    unflushed_lanes: u64,
+}
+
+impl Planner {
+    /// The planner for `core`, on a host with this many `lanes`.
+    pub fn new(scheduler: &Scheduler, core: usize, lanes: usize) -> Self {
+        Self {
+            home: core % lanes,
+            lanes,
+            picker: Picker::new(scheduler, core),
+            helping: None,
+            was_away: false,
+            scanned_at: Time::ZERO,
+            stood_in_at: core % lanes,
+            last_service: None,
+            unflushed_lanes: 0,
+        }
+    }
+
+    /// The services that this core may run, in the order in which it owes them time.
+    #[inline]
+    pub fn order(&self) -> impl Iterator<Item = usize> {
+        self.picker.order()
+    }
+
+    /// Whether the core has held answers to send, or another core's queue to help with.
+    #[inline]
+    pub fn has_unfinished_work(&self) -> bool {
+        self.unflushed_lanes != 0 || self.helping.is_some()
+    }
+
+    /// When after `now` the core will next try to scan the other lanes, if it stays idle.
+    pub fn idle_scan_at(&self, now: Time) -> Time {
+        let due_at = self.scanned_at + IDLE_WATCH.every;
+        if due_at > now { due_at } else { now + IDLE_WATCH.every }
+    }
+
+    /// Begins a scan if one is due. `had_work` says whether the core's own lane had any this turn.
+    pub fn begin_scan(
+        &mut self,
+        now: Time,
+        had_work: bool,
+        scheduler: &Scheduler,
+        lanes: &impl Lanes,
+    ) -> Option<Scan> {
+        let was_away = std::mem::take(&mut self.was_away);
+        if was_away {
+            // Without this, a request would be at the mercy of whatever its own core has started.
+            // Beside a handler that is more than brief, a look at every queue costs little.
+            let eldest = (0..self.lanes).map(|lane| (lanes.shared_at(lane), lane)).min();
+            self.helping = eldest.filter(|&(shared_at, _)| shared_at <= now).map(|it| it.1);
+        }
+        let is_busy = had_work || lanes.shared_at(self.home) != Time::NEVER;
+        let may_leave_it = is_busy && !was_away && !scheduler.is_short_of_cores();
+        let watch = if may_leave_it { BUSY_WATCH } else { IDLE_WATCH };
+        (now - self.scanned_at >= watch.every).then(|| {
+            self.scanned_at = now;
+            Scan { now, watch, lane: self.stood_in_at, remaining: self.lanes }
+        })
+    }
+
+    /// The next lane that has been left, which the core should visit. On the way it notes a queue
+    /// to help with. A scan ends at the first visit that finds work: see [`Self::note_stood_in`].
+    pub fn next_left_lane(&mut self, scan: &mut Scan, lanes: &mut impl Lanes) -> Option<usize> {
+        while scan.remaining > 0 {
+            scan.remaining -= 1;
+            scan.lane = if scan.lane + 1 == self.lanes { 0 } else { scan.lane + 1 };
+            if scan.lane == self.home {
+                continue;
+            }
+            let is_left = lanes.take_over(scan.lane, scan.now, scan.watch.left_for);
+            let may_help = (is_left || scan.watch == IDLE_WATCH) && self.helping.is_none();
+            if may_help && lanes.shared_at(scan.lane) <= scan.now {
+                self.helping = Some(scan.lane);
+            }
+            if is_left {
+                return Some(scan.lane);
+            }
+        }
+        None
+    }
+
+    /// Says that the core found work at another's lane.
+    pub fn note_stood_in(&mut self, lane: usize) {
+        self.stood_in_at = lane;
+    }
+
+    /// Until when the core goes on starting handlers, having been at the lanes from `began_at` to
+    /// `now`. If handlers got less time than lanes, a backlog would be read, and refused, ahead of
+    /// what has been admitted, until nothing was answered.
+    #[inline]
+    pub fn handlers_until(began_at: Time, now: Time) -> Time {
+        now + (now - began_at).min(2 * VISIT_MAX)
+    }
+
+    /// The queue for a new request: this core's, where its bytes are in the cache, if it may run
+    /// there.
+    #[inline]
+    pub fn queue_for(&self, now: Time, claim: &Claim, scheduler: &Scheduler) -> usize {
+        let service = claim.target.service;
+        if self.order().any(|allowed| allowed == service) {
+            return self.home;
+        }
+        scheduler.core_for(service, now.as_nanos() as usize / 64) % self.lanes
+    }
+
+    /// Takes the work to run next, of the services for which `may_run` holds. Helping does not
+    /// change whose turn it is: a flood must not come in by another core's queue.
+    pub fn pick<L: Lanes>(
+        &mut self,
+        now: Time,
+        lanes: &mut L,
+        may_run: impl Fn(&usize) -> bool,
+    ) -> Option<L::Work> {
+        let order = || self.picker.order().filter(&may_run);
+        let is_behind = |&lane: &usize| lanes.shared_at(lane) < lanes.shared_at(self.home);
+        self.helping = self.helping.filter(is_behind);
+        let Some(lane) = self.helping else { return lanes.pop(self.home, now, order()) };
+        let choose = |queue| Some((lanes.choose(queue, now, order())?, queue));
+        let best = [lane, self.home].into_iter().filter_map(choose).min();
+        let work = best.and_then(|(_, queue)| lanes.pop(queue, now, order()));
+        self.helping = self.helping.filter(|_| work.is_some());
+        work
+    }
+
+    /// Whether work is waiting that a sleeping core should be woken for, as this one starts a turn.
+    pub fn needs_company(&self, lanes: &impl Lanes) -> bool {
+        lanes.shared_at(self.home) != Time::NEVER || self.helping.is_some()
+    }
+
+    /// Says that the core starts a turn of `claim`. Returns whether it has changed service.
+    #[inline]
+    pub fn begin_turn(
+        &mut self,
+        now: Time,
+        claim: &Claim,
+        scheduler: &Scheduler,
+        presence: &Presence,
+    ) -> bool {
+        presence.expect_back_at(now + 2 * scheduler.cost(claim.target));
+        presence.note_running(Some(claim));
+        let service = claim.target.service;
+        self.last_service.replace(service).is_some_and(|last| last != service)
+    }
+
+    /// Ends that turn. If the handler did not run, nothing is learned of its cost.
+    #[inline]
+    pub fn end_turn(
+        &mut self,
+        claim: Claim,
+        (took, has_run): (Duration, bool),
+        scheduler: &Scheduler,
+        presence: &Presence,
+    ) {
+        presence.note_running(None);
+        self.picker.charge(claim.target.service, took);
+        self.was_away = took > MERGE_WINDOW;
+        if has_run { scheduler.settle(claim, took) } else { scheduler.release(claim) }
+    }
+
+    /// Records time that `service` had without a claim: the rest of a turn that was cut short.
+    pub fn note_used(&mut self, service: usize, took: Duration, scheduler: &Scheduler) {
+        self.picker.charge(service, took);
+        scheduler.note_used(self.home, service, took);
+    }
+
+    /// Holds back an answer on `lane`, whose caller has more running. Returns when it must be sent.
+    #[inline]
+    pub fn hold_answer(&mut self, now: Time, lane: usize) -> Time {
+        self.unflushed_lanes |= 1 << lane;
+        now + MERGE_WINDOW
+    }
+
+    /// Says that the core is sending what `lane`'s server has to send.
+    #[inline]
+    pub fn note_flushed(&mut self, lane: usize) {
+        self.unflushed_lanes &= !(1 << lane);
+    }
+
+    /// The lanes whose held answers must be sent before the core turns to `next`, or to nothing.
+    #[inline]
+    pub fn lanes_to_flush(
+        &mut self,
+        next: Option<&Claim>,
+        scheduler: &Scheduler,
+    ) -> impl Iterator<Item = usize> + use<> {
+        let is_brief = next.is_some_and(|claim| scheduler.cost(claim.target) <= MERGE_WINDOW);
+        lanes_in(if is_brief { 0 } else { std::mem::take(&mut self.unflushed_lanes) })
+    }
+}
+
+/// The first instant at which it is too late to start `job`, if requests may wait for `wait_max`.
+#[inline]
+pub fn too_late_at(job: &Job, wait_max: Duration) -> Time {
+    job.deadline.min(job.arrived_at + wait_max)
+}
+
+/// The lanes whose bits are set.
+#[inline]
+pub fn lanes_in(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lane = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(lane)
+    })
+}
