@@ -1,56 +1,63 @@
 # Restarts with a disk that may be old
 
-**Problem.** Raft assumes that a disk remembers. Ours may come back old, empty or corrupt, and an old one passes every
-checksum. The library panics in some of those cases and silently loses writes in others.
+**Problem.** Raft assumes that a disk remembers. Ours may come back old, empty or corrupt, and an old one passes every checksum.
 
-**Options.**
+## The first rule: every start is suspect
 
-1. Rejoin under a new ID through a membership change. It is the usual advice, but it needs an operator or an outside record to
-   tell that a disk is old, and after a power cut there is no quorum to make the change.
-2. Treat every start as suspect, and keep the IDs. One rule for every disk, and no detection needed.
+We chose it over rejoining under a new ID, which has no quorum after a power cut. A replica that started was admitted by the other two, or all three held an election.
+It was safe, but at `c8fc864` it failed eight of nine scenarios with real processes:
 
-We chose 2; `docs/store.md` states it. Two things made it small. The leader sends a suspect nothing until its admission is
-committed, so the library never sees an acknowledgement that must not count. And recovery after a power cut is an ordinary
-election that needs all three votes.
+- Beside one dead server, any restart of another stopped its shards. A fleet of 1,000 always has a dead server.
+- An operator's choice began a *history*, numbered by a local count. A server that had been chosen twice outranked a later choice, and on its return two healthy replicas erased their saved writes.
+- Every cluster began at history 0 and term 1, so Raft spliced unrelated logs. Three empty disks founded a shard.
 
-**The model.** It is checked with stateright. All the bounds cannot be large at once, so they take turns.
+## The rule now
 
-| terms | entries | restarts | delayed messages | states |
-|---|---|---|---|---|
-| 2 | 2 | 2 | 0 | 576,824 |
-| 2 | 2 | 1 | 1 | 530,897 |
-| 2 | 1 | 2 | 1 | 1,225,989 |
-| 3 | 2 | 1 | 0 | 998,652 |
-| 2 | 2 | 2 | 1 | 5,366,182 |
-| 2 | 3 | 2 | 0 | 1,094,526 |
-| 2 | 2 | 3 | 0 | 3,027,530 |
+A disk that is proved current resumes; any other is admitted as before; epochs come from the map. `docs/store.md` states it.
 
-The last three run only with `--ignored`. Three terms with two restarts did not finish in the time that we gave it.
+| where the proof could live | covers | against |
+|---|---|---|
+| a nonce left with a peer at a clean stop | deploys and planned reboots | Not `kill -9` or a crash. It must be left with exactly one peer, or it can be spent twice. |
+| a count in etcd | everything | Puts etcd on every flush. |
+| **a count of flushes in a tmpfs** | every restart of the process | Not a reboot. One small `pwrite` a flush. |
 
-| weaker rule | steps to a lost write or two leaders |
-|---|---|
-| trust the disk, as plain Raft does | 3 |
-| trust a replica once it reaches the commit index | 7 |
-| let a suspect acknowledge its own admission | 6 |
-| reform with two of three | 5 |
-| repeat a reform vote when asked again | 6 |
-| let a reform ask a replica that restarted after it began | 8 |
-| the shipped rule, with two bad disks | 7 |
+Only the last was built. A reboot beside a dead replica still waits, and `/can-stop` says so beforehand.
 
-**What the model found.** The last weaker rule but one was our own first model, and we believed it safe. A candidate gets one
-vote. The third replica then wins a higher term, commits a write, and loses its disk. Asked now, it votes for the old, lower
-term. The code happened to be right, because it binds its requests to incarnations when the reform begins and never sends them
-again. Adding a resend would have been a natural change, and would have lost data. It needs three terms to show.
+**A local proof is not enough.** It says that the disk is what this machine's last process left. The server's name may have run on another machine since, and saved writes
+there. So the log names the disks that may vote, and a disk stops counting as soon as its successor is in the log. A peer's own claim to be trusted no longer counts for anything.
 
-**What the simulation found.** A new shard could stop for an operator. If the first leader crashed before its own admission
-was applied, its disk still counted as empty, and one more empty disk made two. Now everyone who takes part in a reform of empty
-logs counts as whole. One case remains on purpose: a damaged disk beside two empty ones stops even a shard that never formed,
-since it looks just like the loss of all three.
+**Damage voids the proof.** The hard state now holds the log's last index, and each flush a digest of every shard's hard state, since the log's library drops files before a hole without a word.
 
-**Can the simulation fail?** We planted seven bugs in the code, one at a time: trusting a restart at once, acknowledging before the
-flush, keeping no results, running an older request, `Busy` after an unknown attempt, keeping a restarted follower's match index, and
-a reform by two. Each was caught within the first 18 seeds.
+## What the model found
 
-**The operator's choice.** We first meant to give the chosen replica a very high term and let Raft overwrite the others. That fails
-when another has *applied* entries that the chosen one lacks. So a choice starts a new *history*, and a replica that hears of a
-later one discards everything.
+It was written apart from the code, and has moves, a rank that runs on two machines, and the operator's commands. The default run searches 13.5 million states in 25 s on 8 cores,
+and `--ignored` 113 million. One search, of a forced epoch beside a second machine with three terms, was stopped at 36 million. It leaves out reads, snapshots, unflushed writes and timers.
+
+Five of the rules that it rejects were in our first design, or in our code:
+
+| we believed | steps to a loss | the fix |
+|---|---|---|
+| It is enough that only suspects vote in a recovery election. | 11 | A voter can apply an *earlier* admission of its disk, and be trusted without knowing of the election. So a vote voids all admissions of earlier terms. That also spared it a new name. |
+| A chosen replica needs only a majority once its log is not empty. | 16 | A founder's log stops being empty. The quorum is fixed when the epoch begins. |
+| The operator's call may be repeated. | 10 | The replica may have lost its disk in between. It is repeated only after `Busy`. |
+| Any later epoch may be obeyed. | 12 | A late call, from before the map was restored, pulled a replica out of the live epoch. It must be in the epoch that the operator saw. |
+| A roster that cancels a move is a fact like any other. | 15 | The old epoch acted on a roster that its log never committed. The roster carries its epoch. |
+
+Others that it rejects, with their steps: trusting any disk (3), founding from empty disks (3), a suspect acknowledging its own admission (5), a recovery by two (5), no fence (7),
+a fence that ignores unapplied entries (7), separate admissions for the voters (11), and believing any peer's epoch (15), which is the bug that we began with. `rule.rs` lists all 25.
+One that it does not reject is joining an epoch on the word of an empty peer. We keep that check, so that nothing is set aside once the chosen disk has died.
+
+## What we meant to delete, and could not
+
+We hoped that the rule would replace the stamp, the marks and the roll call. It replaced only the histories.
+
+- A reboot takes the proof. After one, only the stamp tells a log that was cut short, and only the marks tell two old disks.
+- We did delete the roll call, leaving the stewards as the only witnesses against a shard's former servers. The black-box audit demands both that a power cut cost under five seconds and that a
+  witness who answers after 3.5 s be in time. Only asking can do both, so we put it back. It now delays nothing but recovery elections, and is always on.
+
+So the store's code is longer than it was, and not shorter.
+
+## From the first version
+
+The simulation was shown to fail with seven planted bugs, each within 18 seeds. A recovery election asks only the incarnations that were present when it began, and each only once;
+a resend would be a natural change, and loses data in 11 steps. Giving the chosen replica a very high term does not work either, since another may have *applied* entries that it lacks.

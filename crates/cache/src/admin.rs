@@ -7,7 +7,7 @@ use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
 use oncue_store::{Disk, Epoch, NewEpoch, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{BEGIN_EPOCH, STATUS, TELL_ROSTERS, call_error, undecodable};
+use crate::wire::{BEGIN_EPOCH, COMPARE, STATUS, call_error, undecodable};
 
 /// How one replica is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,13 +113,14 @@ pub async fn report(
 }
 
 /// Shows a server some rosters, each with its [shard's id](crate::ShardMap::shard_id). Its replicas
-/// adopt those that are later than their own.
-pub async fn tell_rosters(
+/// adopt those that are later than their own, and it answers with those of its own that are later.
+pub async fn compare_rosters(
     client: &Client,
     server: SocketAddr,
     rosters: &[(u64, Roster)],
-) -> Outcome<()> {
-    call(client, server, TELL_ROSTERS, &encode(&rosters)).await.and_then(|_| Ok(()))
+) -> Outcome<Vec<(u64, Roster)>> {
+    let outcome = call(client, server, COMPARE, &encode(&rosters)).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
 /// Makes a server's replica the start of a new epoch of its shard, so **writes that only the other

@@ -17,7 +17,7 @@ pub(crate) const STORE_SERVICE: &str = "store";
 pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 /// A write too, since a roster can put a replica out for good.
-pub(crate) const TELL_ROSTERS: RawMethod = Method::raw_write(STORE_SERVICE, "tell-rosters");
+pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");
 pub(crate) const BEGIN_EPOCH: RawMethod = Method::raw_write(STORE_SERVICE, "begin-epoch");
 
 /// The most of a value or a request in one message. The largest are a little more, and take two.

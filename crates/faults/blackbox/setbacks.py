@@ -5,8 +5,8 @@ import contextlib, os, re, shutil, signal, time, tomllib
 from cluster import wait_for
 from faults import Faults
 
-RECOVERY_SECONDS = 5
-STEWARD_WAIT_SECONDS = 2
+ROLL_CALL_SECONDS = 5
+SHORTEST_ROLL_CALL_SECONDS = 2
 
 
 class Setbacks(Faults):
@@ -17,9 +17,9 @@ class Setbacks(Faults):
         self.findings += [] if is_kept else [(promise, evidence)]
 
     def interrupt_recovery(self):
-        """A second power cut, about when the wait for the stewards ends. Any sooner, and it would find nothing under way."""
+        """A second power cut, about when the roll call ends. Any sooner, and it would find nothing under way."""
         self.kill_all(loser := self.victim())
-        self.linger(STEWARD_WAIT_SECONDS - 0.15, STEWARD_WAIT_SECONDS + 0.1)
+        self.linger(SHORTEST_ROLL_CALL_SECONDS - 0.15, SHORTEST_ROLL_CALL_SECONDS + 0.1)
         self.power_cut(loser)
 
     def power_cut(self, loser=None):
@@ -35,7 +35,7 @@ class Setbacks(Faults):
 
         wait_for("the shards go on", goes_on)
         self.mark(f"the shards go on after {(seconds := time.monotonic() - back_at):.1f} s")
-        self.require(seconds < RECOVERY_SECONDS, "a power cut cost over five seconds, with no server silent", seconds)
+        self.require(seconds < ROLL_CALL_SECONDS, "a power cut cost over five seconds, with no server silent", seconds)
 
     def spoil_two_disks(self):
         """The third misses the last writes. The shard must stop, and go on once a disk is put back."""
@@ -101,22 +101,22 @@ class Setbacks(Faults):
         time.sleep(frozen_seconds)
         for node in frozen:
             node.send(signal.SIGCONT)
-        time.sleep(max(1, RECOVERY_SECONDS + 1 - frozen_seconds))
+        time.sleep(max(1, ROLL_CALL_SECONDS + 1 - frozen_seconds))
 
     def restore_maps(self, founders):
         for node in founders:
             node.restart()
         self.kill_gateway(self.cluster.gateways[1])
 
-    def believe_old_file(self, frozen_seconds=STEWARD_WAIT_SECONDS - 1.5):
-        """The stewards call late, but in time."""
+    def believe_old_file(self, frozen_seconds=3.5):
+        """The witnesses answer late, but in time."""
         founders, holders = self.leave_founders()
         self.haunt(founders, self.old_file(), holders, frozen_seconds)
         self.restore_maps(founders)
 
     def believe_unwitnessed(self):
         """Beyond the promises. It must lose writes, or the faults beside it show nothing."""
-        self.believe_old_file(RECOVERY_SECONDS + 2)
+        self.believe_old_file(ROLL_CALL_SECONDS + 2)
 
     def believe_alone(self):
         """They can ask nobody, so a steward must tell them, although etcd hangs."""
@@ -127,7 +127,7 @@ class Setbacks(Faults):
         self.restore_maps(founders)
 
     def await_calls_to_etcd(self, stewards):
-        """Returns when all have just begun a call, which will hang for longer than servers wait for them; or when that takes too long."""
+        """Returns when all have just begun a call, which will hang for longer than a roll call; or when that takes too long."""
         def sockets(node):
             return {line.split()[1] for line in open(f"/proc/{node.pid}/net/tcp") if f":{port:04X} 01 " in line}
 
@@ -165,7 +165,7 @@ class Setbacks(Faults):
             node.kill()
         self.cluster.has_etcd_lost_its_disk = True
         self.kill(self.cluster.etcd, "old")
-        self.haunt(founders, None, holders, STEWARD_WAIT_SECONDS - 1.5)
+        self.haunt(founders, None, holders, 3.5)
 
     def trust_founders(self):
         """An operator with an old map follows the status's advice, while the true shard is silent and then while it is not."""
@@ -180,7 +180,7 @@ class Setbacks(Faults):
                 if signal_number == signal.SIGSTOP:
                     for node in founders[:2]:
                         node.kill(), node.change_disk("old"), node.start(map, is_reboot=True)
-                    time.sleep(RECOVERY_SECONDS + 0.5 if map.endswith("old.toml") else 1)
+                    time.sleep(ROLL_CALL_SECONDS + 0.5 if map.endswith("old.toml") else 1)
                 copy = shutil.copy(map, f"{self.cluster.folder}/operator.toml")
                 for node in founders[:2]:
                     is_done, text = self.cluster.oncue(f"shard trust default/0 --server {node.name} --force --timeout-ms 300", copy)

@@ -93,8 +93,8 @@ pub fn choose(
     let rosters = all.clone().map(|it| it.roster).chain([in_map.1]);
     let roster = rosters.max_by_key(|roster| roster.version).unwrap_or(in_map.1);
     let (heard, silent) = members(map, survey, (name, shard), roster);
-    // Nothing confirms that a file is the latest, so all who could know better must answer.
-    let witnesses = map.servers.iter().filter(|it| map.etcd.is_none() && it.state.takes_shards());
+    // Even the map in etcd may be from a backup, so all who could know better must answer.
+    let witnesses = map.servers.iter().filter(|it| it.state.takes_shards());
     let mut unheard = witnesses.map(|it| &it.name).filter(|name| !survey.hears(name));
     if let Some(witness) = unheard.find(|name| !silent.contains(name)) {
         return decline(format!(
@@ -146,7 +146,8 @@ impl Choice {
         }
         let wish = map.wish(cache, *shard);
         let index = map.caches.iter().position(|it| it.name == *name).expect("it was just found");
-        wish.into_iter().for_each(|wish| map.record(index, *shard, roster.cancelling(wish)));
+        wish.into_iter()
+            .for_each(|wish| map.record(index, *shard, roster.cancelling(wish, self.epoch)));
         let cache = &mut map.caches[index];
         cache.epochs.resize(cache.shards.len(), Epoch::default());
         cache.epochs[*shard] = self.epoch;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::REPLICAS_MAX;
+use crate::{Epoch, REPLICAS_MAX};
 
 /// One server's stay at one rank of a shard. A server that leaves and comes back is another member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct Roster {
     pub version: u32,
     /// Ranks that the shard does not have hold the default.
     pub members: [Member; REPLICAS_MAX],
+    /// The last epoch that cancelled a move. The logs of earlier ones never agreed to this roster.
+    pub epoch: Epoch,
 }
 
 /// A wish that another server hold one of a shard's ranks. The shard's log decides what comes of
@@ -65,8 +67,8 @@ impl Roster {
     /// is forced into a new epoch during a move takes this, since a replica that is away may have
     /// seen the move committed.
     #[must_use]
-    pub fn cancelling(self, wish: Move) -> Self {
-        Self { version: wish.to.since + 1, ..self }
+    pub fn cancelling(self, wish: Move, epoch: Epoch) -> Self {
+        Self { version: wish.to.since + 1, epoch, ..self }
     }
 
     /// Keeps the later of the two.

@@ -1,6 +1,6 @@
 //! What the map records of moves. It only asks for them: each shard's own log decides.
 
-use oncue_store::{Member, Move, REPLICAS_MAX, Roster};
+use oncue_store::{Epoch, Member, Move, REPLICAS_MAX, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::{CacheEntry, ServerEntry, ShardMap};
@@ -14,6 +14,13 @@ pub struct RosterEntry {
     pub version: u32,
     /// By rank, the version at which its server came.
     pub since: [u32; REPLICAS_MAX],
+    /// The last epoch that cancelled a move.
+    #[serde(default, skip_serializing_if = "is_none")]
+    pub epoch: Epoch,
+}
+
+fn is_none(epoch: &Epoch) -> bool {
+    *epoch == Epoch::default()
 }
 
 /// A move that has been asked for, and is not settled.
@@ -32,9 +39,10 @@ pub struct MoveEntry {
 impl ShardMap {
     /// A shard's roster, as last recorded.
     pub fn roster(&self, cache: &CacheEntry, shard: usize) -> Roster {
-        let RosterEntry { version, since } = cache.rosters.get(&shard).copied().unwrap_or_default();
+        let RosterEntry { version, since, epoch } =
+            cache.rosters.get(&shard).copied().unwrap_or_default();
         let servers = cache.shards[shard].iter().map(|&server| self.servers[server].id());
-        let mut roster = Roster { version, ..Roster::founding(servers) };
+        let mut roster = Roster { version, epoch, ..Roster::founding(servers) };
         roster.members.iter_mut().zip(since).for_each(|(member, since)| member.since = since);
         roster
     }
@@ -55,7 +63,9 @@ impl ShardMap {
         let Some(servers) = servers.filter(|_| is_later) else { return };
         let (cache, since) = (&mut self.caches[cache], roster.members.map(|member| member.since));
         cache.shards[shard] = servers;
-        cache.rosters.insert(shard, RosterEntry { version: roster.version, since });
+        cache
+            .rosters
+            .insert(shard, RosterEntry { version: roster.version, since, epoch: roster.epoch });
         cache.moves.remove(&shard);
     }
 

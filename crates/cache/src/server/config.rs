@@ -39,9 +39,9 @@ pub struct ServerConfig {
     /// A tmpfs that outlives the process. The server keeps a count of its flushes there, by which
     /// the next start can prove that the disk is current. In a container, mount one of the host's.
     pub memory_dir: PathBuf,
-    /// How long after its map is confirmed the server stays out of recovery elections. Even etcd
-    /// may have been restored from a backup, and in this time the stewards tell a shard's former
-    /// servers that it has left them. Zero is safe only where shards never move.
+    /// The least time for which a server that starts stays out of recovery elections, while it asks
+    /// the others whether its shards have moved and the stewards may call. It waits for silent
+    /// servers two and a half times as long. Zero is safe only where shards never move.
     pub steward_wait: Duration,
     /// The keys that each shard starts with.
     pub preload: Option<Preload>,

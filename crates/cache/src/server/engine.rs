@@ -50,9 +50,8 @@ pub(super) struct Engine {
     links: Links,
     queues: Queues,
     memory_limit_bytes: u64,
-    steward_wait: Time,
-    /// The replicas hold no recovery election before this time.
-    map_in_doubt_until: Time,
+    /// Until the roll call is over, the replicas hold no recovery election.
+    is_map_in_doubt: bool,
     /// The ends of requests whose writes are about to come.
     staged: VecDeque<Buffer>,
 }
@@ -69,19 +68,16 @@ impl Engine {
     pub(super) fn new(
         shared: Arc<Shared>,
         (links, queues): (Links, Queues),
-        &ServerConfig { memory_limit_bytes, steward_wait, .. }: &ServerConfig,
+        &ServerConfig { memory_limit_bytes, .. }: &ServerConfig,
     ) -> Self {
         let (residents, staged) = Default::default();
-        let is_in_doubt = shared.is_map_in_doubt.load(Ordering::Relaxed);
-        let map_in_doubt_until = if is_in_doubt { Time::MAX } else { crate::now() + steward_wait };
         let mut engine = Self {
             shared,
             residents,
             links,
             queues,
             memory_limit_bytes,
-            steward_wait,
-            map_in_doubt_until,
+            is_map_in_doubt: true,
             staged,
         };
         engine.take_orders(crate::now());
@@ -93,7 +89,7 @@ impl Engine {
             match order {
                 Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
                     holding.inform(&mut replica);
-                    replica.doubt_map_until(self.map_in_doubt_until);
+                    replica.set_map_in_doubt(self.is_map_in_doubt);
                     let mut resident = Resident::new(*replica, rank);
                     resident.publish(&self.shared.slots[slot], now);
                     self.shared.slots[slot].rank.store(rank as u8, Ordering::Relaxed);
@@ -116,12 +112,15 @@ impl Engine {
                     }
                     self.links.prune(|server| holdings.iter().any(|it| it.involves(server)));
                 }
-                Order::EndDoubt => {
-                    self.shared.is_map_in_doubt.store(false, Ordering::Release);
-                    let until = self.map_in_doubt_until.min(now + self.steward_wait);
-                    self.map_in_doubt_until = until;
+                Order::EndDoubt => self.shared.is_map_in_doubt.store(false, Ordering::Release),
+                Order::EndRollCall(rosters) => {
+                    for (shard_id, roster) in rosters {
+                        let Some(slot) = self.shared.find(shard_id) else { continue };
+                        self.with_replica(slot, |replica| replica.adopt(roster));
+                    }
+                    self.is_map_in_doubt = false;
                     for resident in self.residents.values_mut() {
-                        resident.run(|replica| replica.doubt_map_until(until));
+                        resident.run(|replica| replica.set_map_in_doubt(false));
                     }
                 }
                 // A replica that has an epoch declines.

@@ -53,6 +53,8 @@ pub(super) enum Order {
     Heed(Vec<Holding>),
     /// The orders so far are all those of a map that came from where it lives.
     EndDoubt,
+    /// With the later rosters that other servers knew, by the shard's id.
+    EndRollCall(Vec<(u64, Roster)>),
     /// Begins the first epoch of the shard in this slot.
     Found(usize),
 }

@@ -24,6 +24,7 @@
 //! | `scrubber` | finding and mending damage on the disk |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
+//! | `roll_call` | asking the other servers, after a start, whether its shards have moved |
 //! | `status`, `turned_away` | what an operator is told |
 
 mod config;
@@ -36,6 +37,7 @@ mod holdings;
 mod interleavings;
 mod links;
 mod resident;
+mod roll_call;
 mod scrubber;
 mod services;
 mod shared;
@@ -130,6 +132,7 @@ impl Server {
             orders: order.clone(),
         };
         let scrub_interval = config.scrub_interval;
+        let (asker, orders, wait) = (Arc::clone(&shared), order.clone(), config.steward_wait);
         let keeper =
             Keeper { shared: Arc::clone(&shared), disk: Arc::clone(&disk), orders: order, held };
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
@@ -147,6 +150,7 @@ impl Server {
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
+        server.spawn("store-roll-call", move || roll_call::run(&asker, &client, &orders, wait))?;
         Ok(server)
     }
 

@@ -12,9 +12,8 @@ use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::{ReadHook, status};
 use crate::wire::{
-    Addressed, Again, BEGIN_EPOCH, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest,
-    GetResponse, MISSING, Methods, PART_BYTES_MAX, REPLICATE, STATUS, STORE_SERVICE, TELL_ROSTERS,
-    join,
+    Addressed, Again, BEGIN_EPOCH, COMPARE, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest,
+    GetResponse, MISSING, Methods, PART_BYTES_MAX, REPLICATE, STATUS, STORE_SERVICE, join,
 };
 
 /// More than the end of the largest request.
@@ -54,7 +53,7 @@ pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Se
             let capacity = status::capacity(&for_status, memory_limit_bytes);
             Ok(encode(&(status::describe_all(&for_status), capacity)).into())
         })
-        .handle(TELL_ROSTERS, move |_, request| take_rosters(&for_rosters, &request))
+        .handle(COMPARE, move |_, request| compare_rosters(&for_rosters, &request))
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
 }
 
@@ -137,14 +136,19 @@ fn ask_engine(
     }
 }
 
-fn take_rosters(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
+fn compare_rosters(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
+    let mut later = Vec::new();
     for (shard_id, roster) in decode::<Vec<(u64, Roster)>>(request).map_err(malformed)? {
-        if let Some(slot) = shared.find(shard_id) {
+        let Some(slot) = shared.find(shard_id) else { continue };
+        let own = shared.slots[slot].roster();
+        if own.version > roster.version {
+            later.push((shard_id, own));
+        } else if own.version < roster.version {
             // If the engine has no room, a steward says it again.
             drop(shared.submit(Input::Roster { slot, roster }));
         }
     }
-    Ok(Buffer::new())
+    Ok(encode(&later).into())
 }
 
 async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {

@@ -77,7 +77,7 @@ impl Slot {
 
     /// Where the shard is, if it has ever moved.
     pub(super) fn whereabouts(&self, directory: &ArcSwap<Directory>) -> Option<Whereabouts> {
-        let Roster { version, members } = Some(self.roster()).filter(|it| it.version > 0)?;
+        let Roster { version, members, .. } = Some(self.roster()).filter(|it| it.version > 0)?;
         let directory = directory.load();
         let addresses = members.iter().map(|member| Some(directory.get(&member.server)?.address));
         Some(Whereabouts { version, addresses: addresses.collect::<Option<_>>()? })

@@ -109,7 +109,7 @@ fn explain(
                 .into()
         }
         Problem::WaitingForMap => "its servers are making sure that the shard has not moved away; \
-            if that takes over two seconds, see what the others wait for"
+            if that takes over five seconds, see what the others wait for"
             .into(),
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \

@@ -1,9 +1,6 @@
 //! Replicas that move between running servers.
 
-use std::time::Instant;
-
-use futures_lite::future::block_on;
-use oncue_cache::{Cache, MoveEntry, Session, Write, admin};
+use oncue_cache::{Cache, MoveEntry, Session, Write};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
@@ -73,34 +70,21 @@ fn a_client_follows_the_map_when_all_its_servers_are_gone() {
     read_and_write(&session);
 }
 
-/// There is no steward here, so the test tells them, once they have stopped waiting for one.
+/// There is no steward here, so they have to ask.
 #[test]
-fn former_servers_with_empty_disks_found_nothing_and_send_clients_on_once_they_are_told() {
+fn former_servers_with_the_first_map_learn_from_the_others_that_their_shard_has_left() {
     let (mut cluster, session) = cluster();
     let first_map = cluster.map.clone();
     (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
     (0..3).for_each(|server| cluster.empty(server));
-    let (map, cache) = (&cluster.map, &cluster.map.caches[0]);
-    let rosters = [(map.shard_id(cache, 0), map.roster(cache, 0))];
     cluster.map = first_map;
     cluster.start_stopped();
-    let are_out = || {
+    wait_until("they know that it has moved", || {
         let all = (0..3).flat_map(|server| cluster.server(server).status());
         let replicas: Vec<_> = all.filter(|it| it.cache == "test").collect();
         assert!(replicas.iter().all(|it| !it.ready && !it.leads), "a ghost has formed");
         replicas.iter().all(|it| !it.is_member)
-    };
-    let started = Instant::now();
-    wait_until("they have had time to form a ghost", || {
-        are_out() || started.elapsed().as_secs() > 3
     });
-    let client = cluster.client();
-    for server in &cluster.map.servers[..3] {
-        // The first call may time out, since it is meant for the server's last life.
-        let tell = || block_on(admin::tell_rosters(&client, server.address, &rosters));
-        wait_until("it is told", || tell().into_result().is_ok());
-    }
-    wait_until("they know that it has moved", are_out);
     read_and_write(&session);
 }
 

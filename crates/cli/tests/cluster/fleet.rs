@@ -181,10 +181,8 @@ fn trust_takes_force_and_the_maps_home() {
             assert!(is_declined(&["--force"], "etcd has not confirmed"));
             respawn(&etcd.command)
         });
-        if cluster.nodes.etcd.is_none() {
-            wait_until("it misses s3", || is_declined(&["--force"], "s3, which is silent"));
-            printed(run(&cluster, "drain s3 --no-wait"));
-        }
+        wait_until("it misses s3", || is_declined(&["--force"], "s3, which is silent"));
+        printed(run(&cluster, "drain s3 --no-wait"));
         wait_until("it says what would be lost", || is_declined(&[], "on s0 or on a disk"));
         wait_until("it is trusted", || trust(&["--force"]).iter().any(|it| it.status.success()));
         let _returned = cluster.reboot(&cluster.nodes.servers[0]);

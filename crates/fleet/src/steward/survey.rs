@@ -63,7 +63,7 @@ impl Survey {
             let rosters: Vec<_> = replicas.filter_map(later).collect();
             if !rosters.is_empty() {
                 // If it is lost, the next survey shows that.
-                drop(admin::tell_rosters(&client, server.address, &rosters).await);
+                drop(admin::compare_rosters(&client, server.address, &rosters).await);
             }
         };
         block_on(join_all(map.servers.iter().map(tell)));

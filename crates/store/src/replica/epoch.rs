@@ -39,15 +39,19 @@ impl Replica {
     /// Takes the epoch that the map names. A replica of an earlier one takes no more part.
     pub fn handle_epoch(&mut self, epoch: Epoch) {
         self.epoch_in_map = epoch;
+        self.stop_if_overruled();
+    }
+
+    pub(super) fn stop_if_overruled(&mut self) {
         let is_active = self.life.trusted || self.node.raft.state != StateRole::Follower;
         if is_active && !self.is_in_current_epoch() {
             self.become_suspect();
         }
     }
 
-    /// Whether it has an epoch, and the map knows of no later one.
+    /// Whether it has an epoch, and neither its map nor its roster names a later one.
     pub(super) fn is_in_current_epoch(&self) -> bool {
-        self.promises.epoch >= self.epoch_in_map.max(Epoch::FIRST)
+        self.promises.epoch >= self.epoch_in_map.max(self.roster().epoch).max(Epoch::FIRST)
     }
 
     /// Makes this replica's log the start of an epoch. **Writes that it lacks are lost.**
@@ -55,7 +59,9 @@ impl Replica {
         let NewEpoch { epoch, roster, seen } = order;
         self.now = now;
         let is_new = epoch > self.promises.epoch && epoch >= self.epoch_in_map;
-        if !is_new || self.status(now).log_end() < seen || !self.is_member() {
+        // The order may be late, and from a map that has since been replaced by a backup.
+        let is_as_seen = self.promises.epoch == seen.0 && self.status(now).log_end() >= seen;
+        if !is_new || !is_as_seen || !self.is_member() {
             return Err(ReplicaChanged);
         }
         roster.into_iter().for_each(|roster| self.adopt(roster));

@@ -110,7 +110,8 @@ impl Replica {
         let outputs = recovery.repair().into_iter().map(Output::Save).collect();
         let saving = saving::Saving::new(&recovery);
         let Recovery { settings, promises, state, log, .. } = recovery;
-        let is_member = promises.roster.members[settings.rank] == settings.member;
+        let is_member = promises.roster.members[settings.rank] == settings.member
+            && promises.roster.epoch <= promises.epoch;
         let admitted = promises.admitted(&state, settings.rank).filter(|_| is_member);
         assert!(settings.rank < settings.replicas && settings.replicas <= REPLICAS_MAX);
         Self {

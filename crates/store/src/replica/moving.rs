@@ -19,13 +19,13 @@ use super::learner::{LEARNER, concerns_learners};
 use super::message::{Body, Standing};
 use super::settings::GIVE_UP_AFTER;
 use crate::state::Action;
-use crate::{Move, REPLICAS_MAX, Roster, Time};
+use crate::{Move, REPLICAS_MAX, Roster};
 
 /// What a replica knows of a move that is not yet committed.
 #[derive(Default)]
 pub(super) struct Moving {
     wish: Option<Move>,
-    map_in_doubt_until: Time,
+    is_map_in_doubt: bool,
     /// A roster that was in the log, and not known to be committed, when it last looked or proposed
     /// one.
     proposed: Option<Roster>,
@@ -41,15 +41,15 @@ impl Replica {
         }
     }
 
-    /// Tells the replica until when its map may be as old as its disk.
-    pub fn doubt_map_until(&mut self, until: Time) {
-        self.moving.map_in_doubt_until = until;
+    /// Tells the replica whether its map has yet to be checked, and so may be as old as its disk.
+    pub fn set_map_in_doubt(&mut self, is_in_doubt: bool) {
+        self.moving.is_map_in_doubt = is_in_doubt;
     }
 
     /// Whether the shard may have moved on without a trace here. One with fewer replicas never
     /// moves.
     pub(super) fn doubts_roster(&self) -> bool {
-        self.now < self.moving.map_in_doubt_until && self.settings.replicas == REPLICAS_MAX
+        self.moving.is_map_in_doubt && self.settings.replicas == REPLICAS_MAX
     }
 
     /// The latest roster that it knows.
@@ -70,6 +70,7 @@ impl Replica {
         }
         self.promises.roster = roster;
         self.save_promises();
+        self.stop_if_overruled();
         // A candidate may hold a vote that no longer counts.
         if !self.leads() && self.node.raft.state != StateRole::Follower || !self.is_member() {
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);

@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use oncue_store::Time;
 use rand::prelude::*;
 
 use crate::disk::Disk;
@@ -38,7 +37,7 @@ fn haunts(seed: u64, doubts: bool) -> bool {
         server.map = first_map;
         if world.random.random_bool(0.8) {
             world.start(index);
-            world.replica(index).doubt_map_until(if doubts { Time::MAX } else { Time::ZERO });
+            world.replica(index).set_map_in_doubt(doubts);
         }
         for _ in 0..world.random.random_range(1..500) {
             world.run_ms(1);

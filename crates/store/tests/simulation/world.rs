@@ -73,7 +73,7 @@ impl World {
         let latest = self.servers.iter().map(|server| server.epoch).max().unwrap();
         let (epoch, status) = (latest.next(0).unwrap(), self.status(index).unwrap());
         let (recorded, wish) = self.servers[index].map;
-        let map = (wish.map_or(recorded, |wish| status.roster.cancelling(wish)), None);
+        let map = (wish.map_or(recorded, |wish| status.roster.cancelling(wish, epoch)), None);
         let (clock, seen) = (self.clock(index), status.log_end());
         let order = NewEpoch { epoch, roster: Some(map.0), seen };
         self.replica(index).begin_epoch(order, clock).unwrap();
