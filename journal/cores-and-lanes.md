@@ -60,6 +60,30 @@ The first prediction divided a service's backlog by the cores that the last revi
 page brings work for every service within microseconds, and each then counted on all the cores. The
 prediction now also adds the neighbours' work that fair sharing will run in between.
 
+## Long handlers
+
+Fair queueing on each core divides time, and says nothing of *when*. On `slow.toml`, handlers of 1 to 5 ms now and then held all 16 cores
+at once, and the cache beside them had no core for longer than its requests may wait.
+
+- *Cores set aside for the neighbour.* Not built. One of them can stall, and they would need assigning again whenever costs change.
+- *Refusing a long request at once when there is no room.* Not built. A place comes free about every 230 µs, so most would have started in time.
+- *A count of long turns.* Chosen. One may begin while the sum, over the services, of the greater of long turns and guarantee fits in the cores.
+  A limit for each service alone is not enough: two long services would each take the spare cores. Long work waits in one queue for its service, since
+  a request that cannot run at the head of a lane's queue would draw every helper to that lane.
+
+Simulated, one server, 3 s, a limit of 20 ms, with the protocol of that day, which refused what could not start within 1 ms:
+
+| | the cache: answered | its p99.9 | the model: answered |
+|---|---|---|---|
+| before | 99.81% | none, since over 0.1% were refused | 96.2% |
+| after | 100% | 265 µs | 90.4% |
+
+The model pays, since it has 12 cores and no longer 16, and hedges were then adding half as much again to its work.
+We expected to need a faster hand-over of a lane whose core starts a long turn. Takeover after 100 µs was enough.
+
+A method's cost used to start at 10 µs and move by a 32nd of each run, which was cut to 400 µs. The first runs now make a plain average,
+in which a run that was cut has no weight, so 5 ms is learned in three runs.
+
 ## Sleeping
 
 Waking costs up to 1 ms, so pinned cores poll above 5,000 calls a second and for 200 ms after. Below that

@@ -73,7 +73,8 @@ impl Runtime {
         let specs: Vec<_> = services.iter().map(|hosted| hosted.spec.clone()).collect();
         check_services(&specs)?;
         let (config, link) = (&self.config, &self.dialer.link);
-        let mut scheduler = Scheduler::new(&specs, config.cores.count(), config.lending);
+        let mut scheduler =
+            Scheduler::new(&specs, config.cores.count(), config.lending, config.core_wait_max);
         for (service, hosted) in services.iter().enumerate() {
             if let Some(guest) = hosted.guest.clone() {
                 scheduler.open(service, Box::new(move || guest.describe()));

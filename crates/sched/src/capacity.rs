@@ -22,6 +22,10 @@ const SHORT_CORES_MIN: usize = 2;
 struct Usage {
     used_ns: u64,
     cores: f64,
+    /// Whether it had a long turn at the last review.
+    was_in_long_turn: bool,
+    /// Whether its latest turns were long.
+    has_long_turns: bool,
 }
 
 /// Updates the cores that each service can count on. Any core may hold one and take a turn.
@@ -65,6 +69,10 @@ impl Reviewer {
         scheduler.capacity.set(availability.iter().sum());
         for service in 0..scheduler.shares.len() {
             let cores = match scheduler.lending {
+                Lending::Lent if self.usage[service].has_long_turns => {
+                    let limit = scheduler.long_turns.limit(service);
+                    self.lent(scheduler, service, availability.iter().sum()).min(limit.into())
+                }
                 Lending::Lent => self.lent(scheduler, service, availability.iter().sum()),
                 Lending::Fixed => (scheduler.pools.iter().zip(availability))
                     .filter(|(pool, _)| pool.contains(&service))
@@ -82,7 +90,14 @@ impl Reviewer {
         for service in 0..scheduler.shares.len() {
             let (usage, used_ns) = (&mut self.usage[service], scheduler.ledger.used_ns(service));
             let cores = (used_ns - usage.used_ns) as f64 / elapsed.as_nanos() as f64;
-            *usage = Usage { used_ns, cores: usage.cores + weight * (cores - usage.cores) };
+            let is_in_long_turn = scheduler.long_turns.running(service) > 0;
+            let has_had_no_other = usage.has_long_turns && used_ns == usage.used_ns;
+            *usage = Usage {
+                used_ns,
+                cores: usage.cores + weight * (cores - usage.cores),
+                was_in_long_turn: is_in_long_turn,
+                has_long_turns: is_in_long_turn || usage.was_in_long_turn || has_had_no_other,
+            };
             let backlog_ns = f64::from(scheduler.ledger.backlog_ns(service, Commitment::Committed));
             self.demands[service] = usage.cores.max(backlog_ns / BACKLOG_HORIZON_NS);
         }

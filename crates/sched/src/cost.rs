@@ -10,9 +10,11 @@ const MEAN_MIN_NS: u64 = 500;
 /// core than the handler. A method that really is slower is still learned, step by step.
 const TRUSTED_NS: u64 = 400_000;
 
-/// Each of a method's first runs is learned from. After that one is, in about this much of its
-/// work, so that a cheap method's mean stays in every core's cache.
-const FIRST_RUNS: u32 = 256;
+/// The mean is over about this many runs. Until there have been as many, it is over all of them.
+const MEAN_OF_RUNS: u32 = 32;
+
+/// After those first runs one is learned from in about this much of a method's work, so that a
+/// cheap method's mean stays in every core's cache.
 const SAMPLE_EVERY_NS: u64 = 1 << 18;
 
 /// A moving mean, which all cores share.
@@ -33,13 +35,17 @@ impl Cost {
     /// `used_before_ns` is the work that its lane had done before this run. Sampling by that, and
     /// not by the run's own length, keeps long runs from counting more often.
     pub(crate) fn learn(&self, took_ns: u64, used_before_ns: u64) {
-        let count = |runs| (runs < FIRST_RUNS).then_some(runs + 1);
-        let is_early = self.first_runs.fetch_update(Relaxed, Relaxed, count).is_ok();
-        let mean_ns = self.mean_ns();
-        if is_early || used_before_ns % SAMPLE_EVERY_NS < mean_ns {
-            let sample_ns = took_ns.min(TRUSTED_NS.max(8 * mean_ns));
-            // Racing updates lose a sample, which is harmless.
-            self.mean_ns.store(MEAN_MIN_NS.max((mean_ns * 31 + sample_ns) / 32), Relaxed);
+        let (mean_ns, runs) = (self.mean_ns(), self.first_runs.load(Relaxed));
+        if runs == MEAN_OF_RUNS - 1 && used_before_ns % SAMPLE_EVERY_NS >= mean_ns {
+            return;
+        }
+        let sample_ns = took_ns.min(TRUSTED_NS.max(8 * mean_ns));
+        let sum_ns = mean_ns * u64::from(runs) + sample_ns;
+        // Racing updates lose a sample, which is harmless.
+        self.mean_ns.store(MEAN_MIN_NS.max(sum_ns / u64::from(runs + 1)), Relaxed);
+        // A run that was cut down is known to be wrong, so it does not add to the mean's weight.
+        if runs < MEAN_OF_RUNS - 1 && sample_ns == took_ns {
+            self.first_runs.store(runs + 1, Relaxed);
         }
     }
 }

@@ -1,9 +1,10 @@
-//! The ledger, under many schedules: `cargo xtask interleavings`.
+//! What all cores count together, under many schedules: `cargo xtask interleavings`.
 
 use oncue_proto::Commitment::Committed;
 use oncue_sync::explore::{schedules, scope};
 
 use crate::ledger::Ledger;
+use crate::long_turns::LongTurns;
 
 /// Work that stayed on the books would make a service look busy, and refuse calls, for ever.
 #[test]
@@ -22,5 +23,19 @@ fn the_backlog_is_exact_once_the_cores_have_finished() {
         // The figure above hides a sum that is too low.
         ledger.add(0, 0, Committed, 1_000_000);
         assert_eq!(ledger.backlog_ns(0, Committed), 1_000_000.0);
+    });
+}
+
+#[test]
+fn cores_that_race_for_the_last_long_turn_do_not_both_get_it() {
+    schedules(|| {
+        let long_turns = &LongTurns::new(vec![1.0, 1.0, 2.0], 5);
+        assert!(long_turns.try_begin(0) && long_turns.try_begin(1));
+        scope(|scope| {
+            for service in [0, 0, 1] {
+                scope.spawn(move || long_turns.try_begin(service));
+            }
+        });
+        assert!(long_turns.running(0) + long_turns.running(1) <= 3);
     });
 }

@@ -5,32 +5,9 @@ use std::time::Duration;
 use oncue_proto::{Claim, Job, Time, Workers};
 
 use crate::picker::Picker;
+use crate::queue::too_late_at;
 use crate::rhythm::{BUSY_WATCH, IDLE_WATCH, MERGE_WINDOW, VISIT_MAX, Watch};
-use crate::{Choice, Presence, Scheduler};
-
-/// A host's lanes, as a [`Planner`] sees them. Other cores may change them between any two calls.
-pub trait Lanes {
-    /// What their queues hold.
-    type Work;
-
-    /// [`Queue::shared_at`](crate::Queue::shared_at) for this queue.
-    fn shared_at(&self, queue: usize) -> Time;
-
-    /// [`Queue::choose`](crate::Queue::choose) for this queue.
-    fn choose(&self, queue: usize, now: Time, order: impl Iterator<Item = usize>)
-    -> Option<Choice>;
-
-    /// Takes the work that [`Self::choose`] would choose.
-    fn pop(
-        &mut self,
-        queue: usize,
-        now: Time,
-        order: impl Iterator<Item = usize>,
-    ) -> Option<Self::Work>;
-
-    /// Claims one visit to a lane if no core has visited it for `left_for`.
-    fn take_over(&mut self, lane: usize, now: Time, left_for: Duration) -> bool;
-}
+use crate::{Choice, Lanes, Presence, Scheduler, Work};
 
 /// One pass over the other lanes, to find those that need help.
 pub struct Scan {
@@ -55,6 +32,8 @@ pub struct Planner {
     /// gone the lanes that come late in the order would never be reached.
     stood_in_at: usize,
     last_service: Option<usize>,
+    /// Whether the work that was picked last is counted among the host's long turns.
+    is_in_long_turn: bool,
     /// Lanes with answers that are being held a moment, to share a send with others.
     unflushed_lanes: u64,
 }
@@ -71,6 +50,7 @@ impl Planner {
             scanned_at: Time::ZERO,
             stood_in_at: core % lanes,
             last_service: None,
+            is_in_long_turn: false,
             unflushed_lanes: 0,
         }
     }
@@ -151,39 +131,84 @@ impl Planner {
         now + (now - began_at).min(2 * VISIT_MAX)
     }
 
-    /// The queue for a new request: this core's, where its bytes are in the cache, if it may run
-    /// there.
-    #[inline]
-    pub fn queue_for(&self, now: Time, claim: &Claim, scheduler: &Scheduler) -> usize {
-        let service = claim.target.service;
-        if self.order().any(|allowed| allowed == service) {
-            return self.home;
-        }
-        scheduler.core_for(service, now.as_nanos() as usize / 64) % self.lanes
-    }
-
     /// Takes the work to run next, of the services for which `may_run` holds. Helping does not
     /// change whose turn it is: a flood must not come in by another core's queue.
     pub fn pick<L: Lanes>(
         &mut self,
         now: Time,
+        scheduler: &Scheduler,
         lanes: &mut L,
         may_run: impl Fn(&usize) -> bool,
-    ) -> Option<L::Work> {
-        let order = || self.picker.order().filter(&may_run);
+    ) -> Option<Work<L::Task>> {
         let is_behind = |&lane: &usize| lanes.shared_at(lane) < lanes.shared_at(self.home);
         self.helping = self.helping.filter(is_behind);
-        let Some(lane) = self.helping else { return lanes.pop(self.home, now, order()) };
-        let choose = |queue| Some((lanes.choose(queue, now, order())?, queue));
-        let best = [lane, self.home].into_iter().filter_map(choose).min();
-        let work = best.and_then(|(_, queue)| lanes.pop(queue, now, order()));
+        let order = || self.picker.order().filter(&may_run);
+        let is_due = |lanes: &L, service| {
+            scheduler.long_queue_due_at(service, lanes.shared_at(self.lanes + service)) <= now
+        };
+        let mut best = self.home;
+        if self.helping.is_some() || order().any(|service| is_due(lanes, service)) {
+            let choose = |lanes: &mut L, queue| -> Option<(Choice, usize)> {
+                Some((lanes.with_queue(queue, |it| it.choose(now, order()))?, queue))
+            };
+            let mut choice = None;
+            for queue in self.helping.into_iter().chain([self.home]) {
+                choice = choice.into_iter().chain(choose(lanes, queue)).min();
+            }
+            for service in order() {
+                let queue = self.lanes + service;
+                if !is_due(lanes, service) {
+                    continue;
+                } else if scheduler.long_turns.has_room(service) {
+                    choice = choice.into_iter().chain(choose(lanes, queue)).min();
+                } else if let Some(late) = lanes.with_queue(queue, |it| it.pop_late(now, service)) {
+                    return Some(late);
+                }
+            }
+            best = choice.map_or(self.home, |(_, queue)| queue);
+        }
+        let (work, is_in_long_turn) = self.take(now, best, scheduler, lanes, order()).unzip();
+        self.is_in_long_turn = is_in_long_turn == Some(true);
         self.helping = self.helping.filter(|_| work.is_some());
         work
     }
 
-    /// Whether work is waiting that a sleeping core should be woken for, as this one starts a turn.
+    /// Takes from one queue, and says whether it has counted a long turn in.
+    fn take<L: Lanes>(
+        &self,
+        now: Time,
+        queue: usize,
+        scheduler: &Scheduler,
+        lanes: &mut L,
+        order: impl Iterator<Item = usize>,
+    ) -> Option<(Work<L::Task>, bool)> {
+        let long_turns = &scheduler.long_turns;
+        if let Some(service) = queue.checked_sub(self.lanes) {
+            return lanes.with_queue(queue, |queue| {
+                let has_begun = queue.waiting() > 0 && long_turns.try_begin(service);
+                Some((queue.pop(now, has_begun.then_some(service).into_iter())?, true))
+            });
+        }
+        let work = lanes.with_queue(queue, |queue| queue.pop(now, order))?;
+        // Long work is in a lane's queue only if its long queue was busy when it came.
+        let claim = work.claim();
+        let has_begun = scheduler.is_long(claim) && long_turns.try_begin(claim.target.service);
+        Some((work, has_begun))
+    }
+
+    /// The time by which the request that was just picked must start, or `None` if it must be
+    /// refused: because that time has come, or because it is long and there is no room.
+    #[inline]
+    pub fn start_by(&self, now: Time, job: &Job, scheduler: &Scheduler) -> Option<Time> {
+        let has_room = self.is_in_long_turn || !scheduler.is_long(&job.claim);
+        Some(too_late_at(job, scheduler.wait_max)).filter(|&late_at| now < late_at && has_room)
+    }
+
+    /// Whether a sleeping core should be woken as this one starts a turn: because more work is
+    /// waiting, or to look after this one's lane and timers through a long turn.
+    #[inline]
     pub fn needs_company(&self, lanes: &impl Lanes) -> bool {
-        lanes.shared_at(self.home) != Time::NEVER || self.helping.is_some()
+        lanes.shared_at(self.home) != Time::NEVER || self.helping.is_some() || self.is_in_long_turn
     }
 
     /// Says that the core starts a turn of `claim`. Returns whether it has changed service.
@@ -211,6 +236,9 @@ impl Planner {
         presence: &Presence,
     ) {
         presence.note_running(None);
+        if std::mem::take(&mut self.is_in_long_turn) {
+            scheduler.long_turns.end(claim.target.service);
+        }
         self.picker.charge(claim.target.service, took);
         self.was_away = took > MERGE_WINDOW;
         if has_run { scheduler.settle(claim, took) } else { scheduler.release(claim) }
@@ -245,12 +273,6 @@ impl Planner {
         let is_brief = next.is_some_and(|claim| scheduler.cost(claim.target) <= MERGE_WINDOW);
         lanes_in(if is_brief { 0 } else { std::mem::take(&mut self.unflushed_lanes) })
     }
-}
-
-/// The first instant at which it is too late to start `job`, if requests may wait for `wait_max`.
-#[inline]
-pub fn too_late_at(job: &Job, wait_max: Duration) -> Time {
-    job.deadline.min(job.arrived_at + wait_max)
 }
 
 /// The lanes whose bits are set.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use oncue_proto::{Claim, Time};
+use oncue_proto::{Claim, Job, RequestHandle, Time};
 
 use crate::rhythm::{MERGE_WINDOW, SHARE_QUEUE_AFTER};
 
@@ -16,17 +16,51 @@ const BY_AGE_FOR: Duration = Duration::from_micros(300);
 /// A flood gains little by it, since admission keeps its backlog to what its own share could run.
 const URGENT_WAIT_SHARE: f32 = 0.7;
 
+/// What a core can be given to run. `T` is whatever the host needs to carry on with a handler.
+pub enum Work<T> {
+    /// A request that has yet to start.
+    Start {
+        /// The lane whose server is owed the answer.
+        lane: usize,
+        /// The request.
+        job: Job,
+    },
+    /// A handler that was waiting, and has been woken.
+    Resume {
+        /// The handler.
+        task: T,
+        /// The time set aside for its next turn.
+        claim: Claim,
+    },
+}
+
+impl<T> Work<T> {
+    /// The time that is set aside for it.
+    pub fn claim(&self) -> &Claim {
+        match self {
+            Self::Start { job, .. } => &job.claim,
+            Self::Resume { claim, .. } => claim,
+        }
+    }
+}
+
+/// The first instant at which it is too late to start `job`.
+pub(crate) fn too_late_at(job: &Job, wait_max: Duration) -> Time {
+    job.deadline.min(job.arrived_at + wait_max)
+}
+
 struct Entry<T> {
     since: Time,
     /// From when it goes by its service's share, and not by its age.
     due_at: Time,
-    item: T,
+    work: Work<T>,
 }
 
 /// A queue for each service.
 pub struct Queue<T> {
     by_service: Box<[VecDeque<Entry<T>>]>,
     len: usize,
+    wait_max: Duration,
     urgent_after: Duration,
 }
 
@@ -50,7 +84,7 @@ impl<T> Queue<T> {
     /// Empty queues for this many services, whose requests are refused after `wait_max`.
     pub fn new(services: usize, wait_max: Duration) -> Self {
         let by_service = (0..services).map(|_| VecDeque::new()).collect();
-        Self { by_service, len: 0, urgent_after: wait_max.mul_f32(URGENT_WAIT_SHARE) }
+        Self { by_service, len: 0, wait_max, urgent_after: wait_max.mul_f32(URGENT_WAIT_SHARE) }
     }
 
     /// How many requests wait.
@@ -63,12 +97,13 @@ impl<T> Queue<T> {
         (0..self.by_service.len()).filter(|&service| !self.by_service[service].is_empty())
     }
 
-    /// Adds a request that has been ready to run `since` then under this `claim`.
-    pub fn push(&mut self, since: Time, item: T, claim: impl FnOnce(&T) -> &Claim) {
-        let &Claim { target, cost_ns, .. } = claim(&item);
+    /// Adds work. A request's age counts from its arrival, and a woken handler's from `now`.
+    pub fn push(&mut self, now: Time, work: Work<T>) {
+        let &Claim { target, cost_ns, .. } = work.claim();
+        let since = if let Work::Start { job, .. } = &work { job.arrived_at } else { now };
         let is_brief = Duration::from_nanos(cost_ns) <= MERGE_WINDOW;
         let due_at = if is_brief { Time::ZERO } else { since + BY_AGE_FOR };
-        self.by_service[target.service].push_back(Entry { since, due_at, item });
+        self.by_service[target.service].push_back(Entry { since, due_at, work });
         self.len += 1;
     }
 
@@ -94,20 +129,58 @@ impl<T> Queue<T> {
         order.enumerate().filter_map(choice).min()
     }
 
-    /// Takes what was chosen.
-    pub fn pop(&mut self, choice: Choice) -> Option<T> {
-        self.remove(choice.service, 0)
+    /// Takes what [`Self::choose`] would choose.
+    pub fn pop(&mut self, now: Time, order: impl Iterator<Item = usize>) -> Option<Work<T>> {
+        self.remove(self.choose(now, order)?.service, 0)
     }
 
-    /// The requests of one service, oldest first.
-    pub fn of(&self, service: usize) -> impl Iterator<Item = &T> {
-        self.by_service[service].iter().map(|entry| &entry.item)
+    /// When it will be too late to start the oldest request of `service`.
+    pub fn late_at(&self, service: usize) -> Time {
+        self.oldest_job(service).map_or(Time::NEVER, |(_, job)| too_late_at(job, self.wait_max))
     }
 
-    /// Takes one of those out of its turn.
-    pub fn remove(&mut self, service: usize, position: usize) -> Option<T> {
+    /// Takes that request if the time has come, so that it can be refused.
+    pub fn pop_late(&mut self, now: Time, service: usize) -> Option<Work<T>> {
+        let (position, _) = self.oldest_job(service).filter(|_| self.late_at(service) <= now)?;
+        self.remove(service, position)
+    }
+
+    /// Removes the requests of `lane` that have one of these `handles`, which must be sorted, and
+    /// gives each one's claim to `release`.
+    pub(crate) fn remove_jobs(
+        &mut self,
+        (lane, handles): (usize, &[RequestHandle]),
+        mut release: impl FnMut(Claim),
+    ) {
+        let is_named = |entry: &Entry<T>| match &entry.work {
+            Work::Start { lane: its_lane, job } => {
+                *its_lane == lane && handles.binary_search(&job.handle).is_ok()
+            }
+            Work::Resume { .. } => false,
+        };
+        for service in 0..self.by_service.len() {
+            for position in (0..self.by_service[service].len()).rev() {
+                if is_named(&self.by_service[service][position])
+                    && let Some(Work::Start { job, .. }) = self.remove(service, position)
+                {
+                    release(job.claim);
+                }
+            }
+        }
+    }
+
+    fn oldest_job(&self, service: usize) -> Option<(usize, &Job)> {
+        self.by_service[service].iter().enumerate().find_map(|(position, entry)| {
+            match &entry.work {
+                Work::Start { job, .. } => Some((position, job)),
+                Work::Resume { .. } => None,
+            }
+        })
+    }
+
+    fn remove(&mut self, service: usize, position: usize) -> Option<Work<T>> {
         let entry = self.by_service[service].remove(position)?;
         self.len -= 1;
-        Some(entry.item)
+        Some(entry.work)
     }
 }

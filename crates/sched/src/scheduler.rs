@@ -11,6 +11,7 @@ use crate::Lending;
 use crate::cost::Cost;
 use crate::directory::{Describe, Directory};
 use crate::ledger::Ledger;
+use crate::long_turns::LongTurns;
 use crate::rhythm::MERGE_WINDOW;
 use crate::shares::{fixed_pools, shares};
 
@@ -76,6 +77,9 @@ pub struct Scheduler {
     /// For each core, the services that it may run.
     pub(crate) pools: Vec<Vec<usize>>,
     pub(crate) ledger: Ledger,
+    pub(crate) long_turns: LongTurns,
+    /// The longest that a request may wait for a core.
+    pub(crate) wait_max: Duration,
     /// What each service can count on, and what they have between them.
     pub(crate) cores: Vec<Cores>,
     pub(crate) capacity: Cores,
@@ -87,10 +91,17 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Schedules `services` on `cores`. Methods are numbered in the order given, across services.
-    pub fn new(services: &[ServiceSpec], cores: usize, lending: Lending) -> Self {
+    pub fn new(
+        services: &[ServiceSpec],
+        cores: usize,
+        lending: Lending,
+        wait_max: Duration,
+    ) -> Self {
         let directory = Directory::new(services);
         let guarantees: Vec<_> = services.iter().map(|spec| spec.guaranteed_cores).collect();
         let shares = shares(&guarantees, cores);
+        let guaranteed = guarantees.iter().zip(&shares).map(|(asked, share)| asked.min(*share));
+        let long_turns = LongTurns::new(guaranteed.collect(), cores);
         let pools = match lending {
             Lending::Lent => vec![(0..services.len()).collect(); cores],
             Lending::Fixed => fixed_pools(&shares, cores),
@@ -100,7 +111,20 @@ impl Scheduler {
         let costs = (0..directory.methods()).map(|_| Cost::new().into()).collect();
         let names = services.iter().map(|spec| spec.name).collect();
         let is_short = AtomicBool::new(false);
-        Self { lending, shares, pools, ledger, cores, capacity, is_short, names, directory, costs }
+        Self {
+            lending,
+            shares,
+            pools,
+            ledger,
+            long_turns,
+            wait_max,
+            cores,
+            capacity,
+            is_short,
+            names,
+            directory,
+            costs,
+        }
     }
 
     /// Lets calls to any method of `service` in, since its code comes and goes while the host runs.

@@ -3,19 +3,28 @@
 use std::time::Duration;
 
 use oncue_proto::{Commitment, MethodId, Target, Time, Workers};
-use oncue_sched::{Lending, MethodSpec, Picker, Presence, Queue, Reviewer, Scheduler, ServiceSpec};
+use oncue_sched::{
+    Lending, MethodSpec, Picker, Presence, Queue, Reviewer, Scheduler, ServiceSpec, Work,
+};
 
 const COST: Duration = Duration::from_micros(100);
+const WAIT_MAX: Duration = Duration::from_millis(1);
 
-/// Eight cores: six guaranteed to `big` and two to `small`, whose requests take 100 µs.
-fn scheduler(lending: Lending) -> (Scheduler, [Target; 2]) {
+/// Eight cores: six guaranteed to `big` and two to `small`.
+fn untrained(lending: Lending) -> (Scheduler, [Target; 2]) {
     let spec = |name, guaranteed_cores| {
         let methods = vec![MethodSpec { name: "run", is_write: false }];
         ServiceSpec { name, guaranteed_cores, methods }
     };
-    let scheduler = Scheduler::new(&[spec("big", 6.0), spec("small", 2.0)], 8, lending);
+    let scheduler = Scheduler::new(&[spec("big", 6.0), spec("small", 2.0)], 8, lending, WAIT_MAX);
     let targets =
         ["big", "small"].map(|name| scheduler.find(MethodId::new(name, "run"), false).unwrap());
+    (scheduler, targets)
+}
+
+/// The same, having learned that requests take 100 µs.
+fn scheduler(lending: Lending) -> (Scheduler, [Target; 2]) {
+    let (scheduler, targets) = untrained(lending);
     for &target in targets.iter().cycle().take(1000) {
         scheduler.settle(scheduler.claim(0, target, Commitment::Committed), COST);
     }
@@ -110,6 +119,19 @@ fn one_stall_does_not_poison_a_cost() {
 }
 
 #[test]
+fn a_new_methods_cost_is_learned_in_three_runs_and_a_stall_in_its_first_is_forgotten() {
+    let cost_after = |runs_us: &[u64]| {
+        let (scheduler, [big, _]) = untrained(Lending::Lent);
+        for &run_us in runs_us {
+            let claim = scheduler.claim(0, big, Commitment::Committed);
+            scheduler.settle(claim, Duration::from_micros(run_us));
+        }
+        scheduler.cost(big).as_micros()
+    };
+    assert_eq!([cost_after(&[5000; 3]), cost_after(&[27_000, 2])], [5000, 2]);
+}
+
+#[test]
 fn a_core_divides_its_time_by_the_shares_whatever_requests_cost() {
     let mut picker = Picker::new(&scheduler(Lending::Lent).0, 0);
     let costs = [Duration::from_micros(3), Duration::from_micros(300)];
@@ -131,11 +153,12 @@ fn long_requests_run_oldest_first_then_by_share_until_one_is_nearly_too_late() {
     picker.charge(big.service, COST);
     let at = |micros| Time::ZERO + Duration::from_micros(micros);
     let first_at = |micros| {
-        let mut queue = Queue::new(2, Duration::from_millis(1));
+        let mut queue = Queue::new(2, WAIT_MAX);
         for (since_us, target) in [(0, big), (10, small)] {
-            queue.push(at(since_us), scheduler.claim(0, target, Commitment::Committed), |it| it);
+            let claim = scheduler.claim(0, target, Commitment::Committed);
+            queue.push(at(since_us), Work::Resume { task: (), claim });
         }
-        queue.pop(queue.choose(at(micros), picker.order()).unwrap()).unwrap().target
+        queue.pop(at(micros), picker.order()).unwrap().claim().target
     };
     assert_eq!([100, 400, 705].map(first_at), [big, small, big]);
 }

@@ -202,3 +202,15 @@ fn reads_that_a_slow_handler_keeps_in_the_socket_are_refused_and_not_dropped() {
 fn servers_can_build_their_own_pages() {
     assert_eq!(run(&workload("colocated", 0.2, 0.02), &on(4)).setting.builders, 0);
 }
+
+#[test]
+fn long_handlers_at_three_times_their_load_leave_a_cache_its_latency() {
+    let mut workload = workload("slow", 1.0, 0.5);
+    workload.services[1].calls_per_page *= 3.0;
+    let report = run(&workload, &on(1));
+    assert!(
+        report.calls.services["profiles"].latency_us.p999.is_some_and(|it| it < 2000),
+        "{report}"
+    );
+    assert!(report.servers.cpu.handlers > 0.625, "the model is short of its own cores: {report}");
+}

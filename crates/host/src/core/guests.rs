@@ -35,8 +35,7 @@ impl Core<'_> {
             let unfinished = owed(service);
             if unfinished.is_some_and(|it| it.is_blocking) {
                 // What no other core took in time is refused, which needs no worker.
-                let wait_max = shared.config.core_wait_max;
-                let late = shared.lanes[self.home].queue.pop_late(service, now, wait_max);
+                let late = shared.lanes[self.home].queue.with(|it| it.pop_late(now, service));
                 if late.is_some() {
                     return Pick::Queued(late);
                 }

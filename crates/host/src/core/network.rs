@@ -3,27 +3,28 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use oncue_proto::{Direction, Ending, Job, Time};
+use oncue_proto::{Direction, Ending, RequestHandle, Time};
 use oncue_sched::rhythm::SENDS_A_VISIT;
 use oncue_sched::{AfterRead, Visit, lanes_in};
 
 use super::{Core, Shared};
-use crate::lane::{Completion, Half, Station};
+use crate::lane::{Completion, Half, JobNews, Station};
 use crate::os;
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Buffers and timers that a core keeps between its turns at the lanes.
 pub(super) struct Network {
-    jobs: Vec<Job>,
+    jobs: Vec<JobNews>,
+    abandoned: Vec<RequestHandle>,
     endings: Vec<(Completion, Ending)>,
     warn_at: Time,
 }
 
 impl Network {
     pub(super) fn new() -> Self {
-        let (jobs, endings) = (Vec::new(), Vec::new());
-        Self { jobs, endings, warn_at: Time::ZERO }
+        let (jobs, abandoned, endings) = Default::default();
+        Self { jobs, abandoned, endings, warn_at: Time::ZERO }
     }
 }
 
@@ -130,9 +131,15 @@ impl Core<'_> {
         let shared = self.shared;
         self.planner.note_flushed(lane);
         let mut jobs = std::mem::take(&mut self.network.jobs);
-        let queue = |core: &mut Self, job| core.queue_job(lane, job);
+        let queue = |core: &mut Self, news| match news {
+            JobNews::Admitted(job) => core.queue_job(lane, job),
+            JobNews::Abandoned(handle) => core.network.abandoned.push(handle),
+        };
         let had_work = self.drive_station(lane, &shared.lanes[lane].server, &mut jobs, queue);
         self.network.jobs = jobs;
+        if !self.network.abandoned.is_empty() {
+            shared.scheduler.drop_abandoned(lane, &mut self.network.abandoned, &mut &**shared);
+        }
         had_work
     }
 

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use async_task::Runnable;
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Drain, Time};
-use oncue_sched::{Choice, Lanes, Scheduler};
+use oncue_sched::{Lanes, Scheduler};
 
 use super::review::{Presence, Review};
 use crate::direct::Direct;
-use crate::lane::{Lane, Work};
+use crate::lane::{Lane, Queue, Work};
 use crate::service_stats::CoreWaits;
 use crate::sleep::Sources;
 use crate::stats::CoreFigures;
@@ -21,6 +22,8 @@ pub(crate) struct Shared {
     pub(super) config: Config,
     pub(super) dialer: Arc<Dialer>,
     pub(super) lanes: Box<[Lane]>,
+    /// For each service, the work whose turns are long.
+    long_queues: Box<[Queue]>,
     pub(super) direct: Option<Direct>,
     pub(super) scheduler: Arc<Scheduler>,
     /// For each service, the handlers that have started and are waiting for something.
@@ -50,6 +53,10 @@ impl Shared {
         let waits = |_| scheduler.loads().map(|_| CoreWaits::default()).collect();
         Self {
             waits: (0..cores).map(waits).collect(),
+            long_queues: services
+                .iter()
+                .map(|_| Queue::new(services.len(), config.core_wait_max))
+                .collect(),
             tasks: services.iter().map(|_| CachePadded::default()).collect(),
             guests: services.iter().map(|hosted| hosted.guest.clone()).collect(),
             handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
@@ -81,10 +88,27 @@ impl Shared {
         self.lanes.iter().any(|lane| !lane.queue.is_empty())
     }
 
-    /// Queues `work` on `first`, or on the next lane that can take it. Gives it back if none can.
-    pub(super) fn enqueue(&self, now: Time, first: usize, work: Work) -> Option<Work> {
-        let mut lanes = self.lanes[first..].iter().chain(&self.lanes[..first]);
-        lanes.try_fold(work, |work, lane| lane.queue.push(now, work).err())
+    /// When some core should next attend to a long queue.
+    pub(super) fn long_queues_due_at(&self) -> Time {
+        let due_at = |(service, queue): (_, &Queue)| {
+            self.scheduler.long_queue_due_at(service, queue.shared_at())
+        };
+        self.long_queues.iter().enumerate().map(due_at).min().unwrap_or(Time::NEVER)
+    }
+
+    fn queue(&self, index: usize) -> &Queue {
+        let long_queue = || &self.long_queues[index - self.lanes.len()];
+        self.lanes.get(index).map_or_else(long_queue, |lane| &lane.queue)
+    }
+
+    /// Queues work that would run best at `lane`. If its queue cannot take it, it goes on the next
+    /// lane's that can, and is given back if none can.
+    pub(super) fn enqueue(&self, now: Time, lane: usize, work: Work) -> Option<Work> {
+        let lanes = self.lanes.len();
+        let first = self.scheduler.queue_for(now, work.claim(), lane, lanes);
+        let work = self.queue(first).push(now, work).err()?;
+        let mut others = (1..=lanes).map(|step| self.queue((first + step) % lanes));
+        others.try_fold(work, |work, queue| queue.push(now, work).err())
     }
 
     pub(crate) fn drain(&self, stage: Drain) {
@@ -132,23 +156,22 @@ impl Shared {
 }
 
 impl Lanes for &Shared {
-    type Work = Work;
+    type Task = Runnable;
+
+    fn count(&self) -> usize {
+        self.lanes.len()
+    }
 
     fn shared_at(&self, queue: usize) -> Time {
-        self.lanes[queue].queue.shared_at()
+        self.queue(queue).shared_at()
     }
 
-    fn choose(
-        &self,
+    fn with_queue<T>(
+        &mut self,
         queue: usize,
-        now: Time,
-        order: impl Iterator<Item = usize>,
-    ) -> Option<Choice> {
-        self.lanes[queue].queue.choose(now, order)
-    }
-
-    fn pop(&mut self, queue: usize, now: Time, order: impl Iterator<Item = usize>) -> Option<Work> {
-        self.lanes[queue].queue.pop(now, order)
+        action: impl FnOnce(&mut oncue_sched::Queue<Runnable>) -> Option<T>,
+    ) -> Option<T> {
+        self.queue(queue).with(action)
     }
 
     fn take_over(&mut self, lane: usize, now: Time, left_for: Duration) -> bool {

@@ -3,7 +3,6 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Target, Workers};
-use oncue_sched::too_late_at;
 
 use super::guests::Pick;
 use super::meter::Spent;
@@ -23,8 +22,8 @@ impl Shared {
 impl Core<'_> {
     pub(super) fn queue_job(&mut self, lane: usize, job: Job) {
         let (shared, now) = (self.shared, self.meter.now());
-        let first = self.planner.queue_for(now, &job.claim, &shared.scheduler);
-        if let Some(Work::Start { job, .. }) = shared.enqueue(now, first, Work::Start { lane, job })
+        if let Some(Work::Start { job, .. }) =
+            shared.enqueue(now, self.home, Work::Start { lane, job })
         {
             self.figures.refused_after_admission.add(1);
             shared.scheduler.release(job.claim);
@@ -68,20 +67,21 @@ impl Core<'_> {
     }
 
     pub(super) fn pick(&mut self, may_run: impl Fn(&usize) -> bool) -> Option<Work> {
-        self.planner.pick(self.meter.now(), &mut &**self.shared, may_run)
+        self.planner.pick(self.meter.now(), &self.shared.scheduler, &mut &**self.shared, may_run)
     }
 
     /// Runs a request's handler, unless it has waited too long. Says whether it ran.
     fn start(&mut self, lane: usize, job: Job) -> (Claim, bool) {
-        let start_by = too_late_at(&job, self.shared.config.core_wait_max);
+        let start_by = self.planner.start_by(self.meter.now(), &job, &self.shared.scheduler);
         let Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority } = job;
         let (shared, now) = (self.shared, self.meter.now());
         let mut waited = now - arrived_at;
-        if now >= start_by || !shared.has_room_for_task(claim.target.service) {
+        let Some(start_by) = start_by.filter(|_| shared.has_room_for_task(claim.target.service))
+        else {
             self.figures.refused_after_admission.add(1);
             self.answer(lane, handle, Answer::Busy);
             return (claim, false);
-        }
+        };
         let Target { service, is_write, .. } = claim.target;
         let request = Request { payload, is_traced, arrived_at, deadline, priority };
         let started = if let Some(guest) = &shared.guests[service] {

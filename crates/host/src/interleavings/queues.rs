@@ -47,7 +47,7 @@ fn a_queue_hides_nothing() {
         let queue = Queue::new(1, std::time::Duration::from_millis(1));
         assert_each_comes_out_once(
             |number| queue.push(Time::ZERO, work(number)).is_ok(),
-            || queue.pop(Time::ZERO, once(0)).map(|work| work.claim().cost_ns),
+            || queue.with(|it| it.pop(Time::ZERO, once(0))).map(|work| work.claim().cost_ns),
         );
         assert!(queue.is_empty());
     });

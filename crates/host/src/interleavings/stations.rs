@@ -113,7 +113,8 @@ fn one_core_takes_over_a_lane_and_each_drop_is_counted_once() {
     schedules(|| {
         let host = unstarted_host();
         let (settings, link) = (Config::new(loopback()).settings(), &host.dialer().link);
-        let workers = Arc::new(Scheduler::new(&[], 1, Lending::Lent));
+        let workers =
+            Arc::new(Scheduler::new(&[], 1, Lending::Lent, std::time::Duration::from_millis(1)));
         let server = Server::new(settings, 0, workers, Arc::clone(link), [0; 32]);
         let lane = &Lane::new(
             Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap(),

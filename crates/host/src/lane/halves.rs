@@ -57,15 +57,22 @@ impl Half for HostCaller {
     }
 }
 
+pub(crate) enum JobNews {
+    Admitted(Job),
+    Abandoned(RequestHandle),
+}
+
 impl Half for Server {
     type Input = (RequestHandle, Answer);
-    type Output = Job;
+    type Output = JobNews;
 
     fn apply(&mut self, _: Time, (handle, answer): Self::Input) {
         self.answer(handle, answer);
     }
 
-    fn poll_output(&mut self) -> Option<Job> {
+    fn poll_output(&mut self) -> Option<JobNews> {
         self.poll_job()
+            .map(JobNews::Admitted)
+            .or_else(|| self.poll_abandoned().map(JobNews::Abandoned))
     }
 }

@@ -13,7 +13,7 @@ use oncue_sched::rhythm::IDLE_WATCH;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 use socket2::Socket;
 
-pub(crate) use self::halves::{Command, Completion, HostCaller};
+pub(crate) use self::halves::{Command, Completion, HostCaller, JobNews};
 pub(crate) use self::queue::{Queue, Work};
 pub(crate) use self::station::{Half, Station};
 

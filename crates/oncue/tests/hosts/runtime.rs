@@ -278,3 +278,55 @@ fn credit_falls_when_another_task_takes_the_core() {
     });
     wait_until("credit rises again", || cores() > lowest);
 }
+
+#[tokio::test]
+async fn long_handlers_leave_a_neighbour_the_cores_that_it_is_guaranteed() {
+    const THINK: Method<(), ()> = Method::write("model", "think");
+    const TURN: Duration = Duration::from_millis(100);
+    let (running, most) = (AtomicUsize::new(0), Arc::new(AtomicUsize::new(0)));
+    let handler_most = most.clone();
+    let model = Service::new("model").handle(THINK, move |_, ()| {
+        handler_most.fetch_max(running.fetch_add(1, SeqCst) + 1, SeqCst);
+        thread::sleep(TURN);
+        Ok(_ = running.fetch_sub(1, SeqCst))
+    });
+    let config = Config { cores: Cores::Floating(4), core_wait_max: TURN, ..config() };
+    let pair = Pair::with(config, [model, echo().guaranteed_cores(2.0)]);
+    // One call at a time, until the host has learned what they cost.
+    while pair.server.stats().services[0].answered < 5 {
+        let _ = pair.client.call(&pair.shard, THINK, ()).await;
+    }
+    while pair.server.stats().services[0].answered < 15 {
+        pair.client.fan_out(THINK, vec![(&pair.shard, ()); 8]).await;
+    }
+    assert_eq!(most.load(SeqCst), 2);
+}
+
+#[tokio::test]
+async fn a_call_that_is_given_up_leaves_the_queue_and_never_runs() {
+    const WORK: Method<(), ()> = Method::write("work", "run");
+    let gate = Arc::new(Gate::default());
+    let handler_gate = gate.clone();
+    let work = Service::new("work").handle(WORK, move |_, ()| {
+        handler_gate.pass();
+        Ok(())
+    });
+    // Each service has one core, so the other reads what comes while the gate holds the first.
+    let config = Config { cores: Cores::Floating(2), lending: Lending::Fixed, ..config() };
+    let pair = Pair::with(config, [work, echo()]);
+    let (call, echo) = (
+        || pair.client.call(&pair.shard, WORK, ()),
+        || pair.client.call(&pair.shard, ECHO, pattern(0)),
+    );
+    let first = call();
+    gate.wait_for(1);
+    let second = call();
+    echo().await.into_result().unwrap();
+    drop(second);
+    wait_until("the server hears of it", || pair.server.stats().services[0].abandoned == 1);
+    echo().await.into_result().unwrap();
+    gate.open();
+    first.await.into_result().unwrap();
+    call().await.into_result().unwrap();
+    assert_eq!(gate.held.load(SeqCst), 2);
+}

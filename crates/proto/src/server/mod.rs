@@ -70,6 +70,7 @@ pub struct Server {
     stale_reads: StaleReads,
     strain: Strain,
     jobs: VecDeque<Job>,
+    abandoned: Vec<RequestHandle>,
     held_bytes: usize,
     unbooked_in: Unbooked,
     unbooked_out: Unbooked,
@@ -104,6 +105,7 @@ impl Server {
             stale_reads: StaleReads::default(),
             strain: Strain::default(),
             jobs: VecDeque::new(),
+            abandoned: Vec::new(),
             held_bytes: 0,
             unbooked_in: Unbooked::default(),
             unbooked_out: Unbooked::default(),
@@ -117,6 +119,12 @@ impl Server {
     /// The next request that has become whole and was admitted.
     pub fn poll_job(&mut self) -> Option<Job> {
         self.jobs.pop_front()
+    }
+
+    /// A job whose caller has given up. If it has not started, the host should drop it and release
+    /// its claim. It needs no answer.
+    pub fn poll_abandoned(&mut self) -> Option<RequestHandle> {
+        self.abandoned.pop()
     }
 
     /// Ends a job. Returns whether the same caller has more running, in which case a short wait

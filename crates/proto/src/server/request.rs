@@ -8,10 +8,13 @@
 use std::time::Duration;
 
 use super::outflow::Clearance;
-use super::{Claim, Server, Target};
+use super::{Claim, RequestHandle, Server, Target};
 use crate::message::{Inbound, Outbound};
 use crate::wire::Reason;
 use crate::{Buffer, MESSAGE_BYTES_MAX, Status, Time};
+
+/// Beyond this many that the host has not asked for, abandoned jobs are left to run.
+const ABANDONED_MAX: usize = 1 << 12;
 
 /// The record of one of a caller's attempts, from its announcement until it is forgotten.
 pub(super) struct Request {
@@ -132,6 +135,9 @@ impl Server {
             Reason::Declined | Reason::Deflected => tally.redirected += 1,
             Reason::Forgotten => tally.abandoned += u64::from(was_running),
         });
+        if was_running && reason == Reason::Forgotten && self.abandoned.len() < ABANDONED_MAX {
+            self.abandoned.push(RequestHandle { key, serial: self.requests[key].serial });
+        }
         self.hold_bytes(key, 0);
         self.enter(key, Stage::Refused(reason));
     }

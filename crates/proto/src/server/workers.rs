@@ -69,7 +69,7 @@ pub trait Workers: Send + Sync {
 }
 
 /// Names a request to the server that admitted it. It stays harmless after the request is gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestHandle {
     pub(super) key: usize,
     pub(super) serial: u64,

@@ -7,11 +7,10 @@ use oncue_proto::{
     Arrival, Call, Caller, Direction, Downlink, Machine, Server, Settings, Time, address_of,
 };
 use oncue_sched::rhythm::{BUSY_WATCH, RECEIVES_A_READ, SENDS_A_VISIT};
-use oncue_sched::{AfterRead, Queue, Scheduler, Visit};
+use oncue_sched::{AfterRead, Scheduler, Visit};
 use rand::Rng;
 
 use super::turns::{Spent, Step};
-use super::work::Work;
 use super::{Host, Process, Surroundings, Token};
 use crate::NEVER;
 use crate::hardware::{Packet, address_of_host, host_of_address};
@@ -28,7 +27,6 @@ pub(super) struct Lane {
     pub(super) server_due_ns: u64,
     caller_due_ns: u64,
     mail: Vec<(Call, Token)>,
-    pub(super) queue: Queue<Work>,
     pub(super) server: Server,
     pub(super) caller: Caller<Token>,
 }
@@ -48,7 +46,6 @@ impl Lane {
             server_due_ns: NEVER,
             caller_due_ns: NEVER,
             mail: Vec::new(),
-            queue: Queue::new(scheduler.loads().count(), settings.core_wait_max),
             server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random()),
             caller: Caller::new(settings, lane as u8, random.random()),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use oncue_bench::workload::Fault;
 use oncue_proto::Downlink;
-use oncue_sched::{Reviewer, Scheduler};
+use oncue_sched::{Queue, Reviewer, Scheduler};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -41,15 +41,20 @@ fn crowd_cores(world: &World) -> usize {
 
 impl Process {
     fn new(world: &World, cores: usize, random: &mut SmallRng) -> Self {
-        let scheduler = Arc::new(Scheduler::new(&world.services, cores, world.options.lending));
+        let (services, wait_max) = (world.services.len(), world.settings.core_wait_max);
+        let scheduler =
+            Arc::new(Scheduler::new(&world.services, cores, world.options.lending, wait_max));
         let link = Arc::new(Downlink::new(&world.settings, cores));
         let lane = |lane| Lane::new(world.settings, lane, &scheduler, &link, random);
         let lanes = (0..cores).map(lane).collect();
+        let queues = (0..cores + services).map(|_| Queue::new(services, wait_max)).collect();
         let cores: Vec<_> = (0..cores).map(|core| Core::new(&scheduler, core, cores)).collect();
         Self {
             posts: cores.iter().map(Post::new).collect(),
             cores,
             lanes,
+            queues,
+            long_queued: 0,
             link,
             reviewer: Reviewer::new(&scheduler),
             scheduler,

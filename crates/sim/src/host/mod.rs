@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_proto::{Call, Commitment, Downlink, MethodId, Time, Transmit, Workers};
-use oncue_sched::{Reviewer, Scheduler};
+use oncue_sched::{Queue, Reviewer, Scheduler};
 use rand::rngs::SmallRng;
 
 pub(crate) use self::figures::{Figures, Totals};
@@ -22,6 +22,7 @@ use self::lanes::Lane;
 use self::life::State;
 use self::turns::Core;
 use self::watch::Post;
+use self::work::Task;
 pub(crate) use self::work::Ticket;
 use crate::NEVER;
 use crate::books::Books;
@@ -100,6 +101,10 @@ struct Process {
     posts: Vec<Post>,
     cores: Vec<Core>,
     lanes: Vec<Lane>,
+    /// One for each lane, and then each service's long queue.
+    queues: Vec<Queue<Task>>,
+    /// One bit for each service whose long queue has work.
+    long_queued: u64,
     link: Arc<Downlink>,
     scheduler: Arc<Scheduler>,
     reviewer: Reviewer,
@@ -146,7 +151,8 @@ impl Host {
             State::Paused => (NEVER, Actor::Store),
             State::Dead => (pages_ns, Actor::Store),
             State::Running => {
-                let (core_ns, core) = self.process.next_core(self.now_ns, pages_ns);
+                let (core_ns, core) =
+                    self.process.next_core(self.now_ns, pages_ns.min(self.long_queues_due_ns()));
                 match self.server.as_ref().map(Server::due_ns) {
                     Some(store_ns) if store_ns < core_ns => (store_ns, Actor::Store),
                     _ => (core_ns, Actor::Core(core)),

@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use oncue_proto::Time;
 use oncue_sched::rhythm::IDLE_WATCH;
-use oncue_sched::{Choice, Lanes, Queue, Scheduler};
+use oncue_sched::{Lanes, Queue, Scheduler, lanes_in};
 
-use super::lanes::Lane;
 use super::turns::{Core, Step};
-use super::work::Work;
+use super::work::Task;
 use super::{Host, Process};
 use crate::NEVER;
 use crate::hardware::Clock;
@@ -57,8 +56,8 @@ fn next_look_ns(last_ns: u64, every: Duration, at_ns: u64) -> u64 {
 }
 
 impl Process {
-    /// The core that acts next, and when. Any idle core may build a page, or help another.
-    pub(super) fn next_core(&self, now_ns: u64, pages_ns: u64) -> (u64, usize) {
+    /// The core that acts next, and when. Any idle core may do what is due at `common_ns`, or help.
+    pub(super) fn next_core(&self, now_ns: u64, common_ns: u64) -> (u64, usize) {
         let cores = (self.first_core..self.posts.len()).chain(0..self.first_core);
         let (mut best, mut help_ns) = ((NEVER, 0), NEVER);
         for core in cores.clone() {
@@ -66,7 +65,7 @@ impl Process {
             let at_ns = match post.busy_until_ns {
                 Some(until_ns) => until_ns,
                 None if post.queued & post.services != 0 => now_ns,
-                None => post.ready_at_ns.min(pages_ns),
+                None => post.ready_at_ns.min(common_ns),
             };
             if at_ns < best.0 {
                 best = (at_ns, core);
@@ -96,46 +95,51 @@ impl Process {
 /// A host's lanes at one instant.
 pub(super) struct View<'a> {
     posts: &'a mut [Post],
-    lanes: &'a mut [Lane],
+    queues: &'a mut [Queue<Task>],
+    long_queued: &'a mut u64,
     clock: Clock,
     now_ns: u64,
 }
 
 impl View<'_> {
     /// Changes a queue, and keeps its post true.
-    pub(super) fn edit<T>(&mut self, index: usize, edit: impl FnOnce(&mut Queue<Work>) -> T) -> T {
-        let (post, queue) = (&mut self.posts[index], &mut self.lanes[index].queue);
-        let result = edit(queue);
-        post.queued = queue.services().map(|service| 1 << service).sum();
-        post.shared_at = queue.shared_at();
-        post.shared_at_ns = self.clock.reaches(post.shared_at);
+    pub(super) fn edit<T>(&mut self, index: usize, edit: impl FnOnce(&mut Queue<Task>) -> T) -> T {
+        let queue = &mut self.queues[index];
+        let (before, result) = (queue.waiting(), edit(queue));
+        if let Some(service) = index.checked_sub(self.posts.len()) {
+            *self.long_queued &= !(1 << service);
+            *self.long_queued |= u64::from(queue.waiting() > 0) << service;
+        } else if queue.waiting() != before {
+            let post = &mut self.posts[index];
+            post.queued = queue.services().map(|service| 1 << service).sum();
+            post.shared_at = queue.shared_at();
+            post.shared_at_ns = self.clock.reaches(post.shared_at);
+        }
         result
     }
 }
 
 impl Lanes for View<'_> {
-    type Work = Work;
+    type Task = Task;
 
-    fn shared_at(&self, queue: usize) -> Time {
-        self.posts[queue].shared_at
+    fn count(&self) -> usize {
+        self.posts.len()
     }
 
-    fn choose(
-        &self,
-        queue: usize,
-        now: Time,
-        order: impl Iterator<Item = usize>,
-    ) -> Option<Choice> {
-        if self.posts[queue].queued == 0 {
-            None
-        } else {
-            self.lanes[queue].queue.choose(now, order)
+    fn shared_at(&self, queue: usize) -> Time {
+        match queue.checked_sub(self.posts.len()) {
+            None => self.posts[queue].shared_at,
+            Some(service) if *self.long_queued & 1 << service == 0 => Time::NEVER,
+            Some(_) => self.queues[queue].shared_at(),
         }
     }
 
-    fn pop(&mut self, queue: usize, now: Time, order: impl Iterator<Item = usize>) -> Option<Work> {
-        let choice = self.choose(queue, now, order)?;
-        self.edit(queue, |queue| queue.pop(choice))
+    fn with_queue<T>(
+        &mut self,
+        queue: usize,
+        action: impl FnOnce(&mut Queue<Task>) -> Option<T>,
+    ) -> Option<T> {
+        if self.shared_at(queue) == Time::NEVER { None } else { self.edit(queue, action) }
     }
 
     /// Real cores also visit a left lane while it has nothing for them, and each visit puts off the
@@ -156,8 +160,25 @@ impl Lanes for View<'_> {
 impl Host {
     /// What `core` needs to make a decision now.
     pub(super) fn view(&mut self, core: usize) -> (&mut Core, &Scheduler, View<'_>) {
-        let Process { posts, lanes, cores, scheduler, .. } = &mut self.process;
-        (&mut cores[core], scheduler, View { posts, lanes, clock: self.clock, now_ns: self.now_ns })
+        let Process { posts, queues, long_queued, cores, scheduler, .. } = &mut self.process;
+        (
+            &mut cores[core],
+            scheduler,
+            View { posts, queues, long_queued, clock: self.clock, now_ns: self.now_ns },
+        )
+    }
+
+    /// When an idle core would find something to run, or to refuse, in a long queue.
+    pub(super) fn long_queues_due_ns(&self) -> u64 {
+        let Process { posts, queues, scheduler, long_queued, .. } = &self.process;
+        let due_ns = |service| {
+            let queue: &Queue<Task> = &queues[posts.len() + service];
+            match scheduler.long_queue_due_at(service, queue.shared_at()) {
+                Time::ZERO => self.now_ns,
+                due_at => self.clock.reaches(due_at.max(queue.late_at(service))),
+            }
+        };
+        lanes_in(*long_queued).map(due_ns).min().unwrap_or(NEVER)
     }
 
     /// Goes to the first lane that has been left and has work.

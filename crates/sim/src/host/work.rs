@@ -1,7 +1,7 @@
 //! A core's steps at the handlers: queue, pick, run, answer.
 
-use oncue_proto::{Answer, Claim, Commitment, Job, RequestHandle, Target, Time, Workers};
-use oncue_sched::too_late_at;
+use oncue_proto::{Answer, Commitment, RequestHandle, Target, Workers};
+use oncue_sched::Lanes;
 
 use super::turns::{Spent, Step};
 use super::{Host, Surroundings};
@@ -14,55 +14,41 @@ pub(crate) struct Ticket {
     pub(crate) target: Target,
 }
 
-pub(super) enum Work {
-    Start {
-        lane: usize,
-        job: Job,
-    },
-    /// The handler was waiting for the store, which has answered.
-    Resume {
-        ticket: Ticket,
-        answer: Answer,
-        claim: Claim,
-    },
-}
+/// A handler that was waiting for the store, with the store's answer.
+pub(super) type Task = (Ticket, Answer);
 
-impl Work {
-    fn claim(&self) -> &Claim {
-        match self {
-            Self::Start { job, .. } => &job.claim,
-            Self::Resume { claim, .. } => claim,
-        }
-    }
-}
+pub(super) type Work = oncue_sched::Work<Task>;
 
 impl Host {
     pub(super) fn take_jobs(&mut self, core: usize, lane: usize) {
         self.process.cores[core].planner.note_flushed(lane);
         while let Some(job) = self.process.lanes[lane].server.poll_job() {
-            let (planner, now) = (&self.process.cores[core].planner, self.clock.read(self.now_ns));
-            let queue = planner.queue_for(now, &job.claim, &self.process.scheduler);
-            self.queue(job.arrived_at, queue, Work::Start { lane, job });
+            self.queue(core, Work::Start { lane, job });
+        }
+        let server = &mut self.process.lanes[lane].server;
+        let mut abandoned: Vec<_> = std::iter::from_fn(|| server.poll_abandoned()).collect();
+        if !abandoned.is_empty() {
+            let (_, scheduler, mut view) = self.view(core);
+            scheduler.drop_abandoned(lane, &mut abandoned, &mut view);
         }
     }
 
     pub(super) fn resume(&mut self, ticket: Ticket, answer: Answer) {
         let claim = self.process.scheduler.claim(ticket.lane, ticket.target, Commitment::Committed);
-        self.queue(
-            self.clock.read(self.now_ns),
-            ticket.lane,
-            Work::Resume { ticket, answer, claim },
-        );
+        self.queue(ticket.lane, Work::Resume { task: (ticket, answer), claim });
     }
 
-    fn queue(&mut self, since: Time, lane: usize, work: Work) {
-        self.view(lane).2.edit(lane, |queue| queue.push(since, work, Work::claim));
+    fn queue(&mut self, lane: usize, work: Work) {
+        let now = self.clock.read(self.now_ns);
+        let (_, scheduler, mut view) = self.view(lane);
+        let queue = scheduler.queue_for(now, work.claim(), lane, view.count());
+        view.edit(queue, |queue| queue.push(now, work));
     }
 
     pub(super) fn pick(&mut self, core: usize) {
         let now = self.clock.read(self.now_ns);
         let (state, scheduler, mut view) = self.view(core);
-        let work = state.planner.pick(now, &mut view, |_| true);
+        let work = state.planner.pick(now, scheduler, &mut view, |_| true);
         let lanes = state.planner.lanes_to_flush(work.as_ref().map(Work::claim), scheduler);
         state.agenda.extend(work.map(Step::Start));
         lanes.for_each(|lane| self.process.drive_server_next(core, lane));
@@ -83,11 +69,13 @@ impl Host {
         let has_moved = state.planner.begin_turn(now, work.claim(), scheduler, &state.presence);
         self.figures.core_moves += u64::from(has_moved);
         let (ticket, claim, has_run, (work_ns, answer)) = match work {
-            Work::Resume { ticket, answer, claim } => (ticket, claim, true, (0, Some(answer))),
+            Work::Resume { task: (ticket, answer), claim } => {
+                (ticket, claim, true, (0, Some(answer)))
+            }
             Work::Start { lane, job } => {
                 let (ticket, waited) =
                     (Ticket { lane, handle: job.handle, target }, now - job.arrived_at);
-                if now >= too_late_at(&job, surroundings.world.settings.core_wait_max) {
+                if state.planner.start_by(now, &job, scheduler).is_none() {
                     self.figures.refused_after_admission += 1;
                     (ticket, job.claim, false, (0, Some(Answer::Busy)))
                 } else {
