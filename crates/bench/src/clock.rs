@@ -29,8 +29,12 @@ impl RunClock {
 
     /// How long it is until `at_ns`; for ever, while the start is not set.
     pub(crate) fn until(&self, at_ns: u64) -> Duration {
-        let at = self.epoch().map_or(Time::NEVER, |epoch| epoch + Duration::from_nanos(at_ns));
-        at - oncue::now()
+        self.time_of(at_ns) - oncue::now()
+    }
+
+    /// On the machine's monotonic clock; never, while the start is not set.
+    pub(crate) fn time_of(&self, at_ns: u64) -> Time {
+        self.epoch().map_or(Time::NEVER, |epoch| epoch + Duration::from_nanos(at_ns))
     }
 
     pub(crate) fn sleep_until(&self, at_ns: u64) {

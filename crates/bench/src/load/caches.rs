@@ -1,6 +1,7 @@
 //! Reads and writes of the replicated store, checked and recorded.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use oncue::{Batch, Outcome};
 use oncue_cache::{Change, ItemRef, ReadSink, Reader, Reply, Session, Value, Write};
@@ -16,6 +17,7 @@ pub(super) struct CacheSession {
     reader: Reader,
     /// Locked from a write's start time until it is handed over, so that the times give the order.
     session: Mutex<Session>,
+    write_timeout: Duration,
     witness: Arc<Witness>,
 }
 
@@ -25,10 +27,15 @@ struct Witness {
 }
 
 impl CacheSession {
-    pub(super) fn new(session: Session, ledger: &Arc<Ledger>) -> Self {
+    pub(super) fn new(session: Session, write_timeout: Duration, ledger: &Arc<Ledger>) -> Self {
         let witness =
             Arc::new(Witness { ledger: ledger.clone(), client: ledger.recorder.new_id() });
-        Self { reader: session.reader(witness.clone()), session: Mutex::new(session), witness }
+        Self {
+            reader: session.reader(witness.clone()),
+            session: Mutex::new(session),
+            write_timeout,
+            witness,
+        }
     }
 
     pub(super) fn read(&self, batch: &mut Batch, opening: Opening, key: Key, work_ns: u32) {
@@ -51,6 +58,7 @@ impl CacheSession {
         let write = Write::new(key.name(), Change::Set(Value { bytes, flags: id, ttl: None }));
         let Some(token) = ledger.open(opening, Expected::Saved) else { return };
 
+        let deadline = ledger.clock.time_of(opening.offer.intended_ns) + self.write_timeout;
         let session = self.session.lock();
         let start_ns = ledger.clock.now_ns();
         ledger.recorder.add_write(witness.record(
@@ -59,7 +67,7 @@ impl CacheSession {
             u64::MAX,
             Event::Write { id, ending: Ending::Never },
         ));
-        session.start_write(key.shard(), write, move |outcome| {
+        session.with_deadline(deadline).start_write(key.shard(), write, move |outcome| {
             let (ledger, ending) = (&witness.ledger, ending_of(&outcome));
             let end_ns = ledger.clock.now_ns();
             ledger.recorder.add_write(witness.record(

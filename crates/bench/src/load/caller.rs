@@ -16,6 +16,11 @@ use crate::node::{GUEST_SERVICE, NodeSpec, compute_method, shard_map};
 use crate::plan::{Call, Operation, Placement, Plan};
 use crate::workload::ServiceKind;
 
+/// To start a call only queues it, so a core can keep its stream on time even when the host cannot
+/// send it all. The excess is then the host's to end, as it would be under a real application.
+/// This many take about as long as a busy host's turn, so its timers are not held up for long.
+const CALLS_PER_TURN_MAX: usize = 256;
+
 /// Why a call is made.
 #[derive(Clone, Copy)]
 pub(super) enum Origin {
@@ -29,6 +34,9 @@ pub(super) enum Origin {
 pub(super) trait Calls: Send + Sync + 'static {
     /// Starts `calls` together, as part of the page `page_id`.
     fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin);
+
+    /// A core that is behind with its own stream goes back to its sockets after this many calls.
+    fn calls_per_turn_max(&self) -> usize;
 }
 
 impl Opening {
@@ -110,9 +118,10 @@ impl Caller {
                 }
                 Route::Cache(cache) => {
                     let patient = reach.timeout.map(|it| cache.clone().with_timeouts(it, it));
-                    let session = patient.as_ref().unwrap_or(cache).session(client.clone());
+                    let cache = patient.as_ref().unwrap_or(cache);
+                    let session = cache.session(client.clone());
                     reach.position.iter().try_for_each(|position| session.observe(position))?;
-                    Route::Cache(CacheSession::new(session, ledger))
+                    Route::Cache(CacheSession::new(session, cache.write_timeout(), ledger))
                 }
             });
         }
@@ -121,8 +130,14 @@ impl Caller {
 }
 
 impl Calls for Caller {
+    fn calls_per_turn_max(&self) -> usize {
+        CALLS_PER_TURN_MAX
+    }
+
     fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin) {
-        let client = self.client.with_page(page_id);
+        // The time by which the generator is late comes out of the call's own.
+        let deadline = self.ledger.clock.time_of(intended_ns) + self.client.timeout();
+        let client = self.client.with_page(page_id).with_deadline(deadline);
         let mut batch = client.batch();
         for call in calls {
             let opening = Opening::of(call, intended_ns, origin);

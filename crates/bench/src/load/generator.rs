@@ -23,8 +23,9 @@ use crate::workload::Effect;
 const TAKEOVER_NS: u64 = 100_000;
 /// How often a core looks at the others' streams. Each look pulls their cache lines over.
 const SCAN_PERIOD_NS: u64 = 50_000;
-/// A core that is behind still goes back to its sockets after this many calls.
-const CALLS_PER_TURN_MAX: usize = 4;
+/// How many calls a core takes in one turn from an incast, or from another core's stream. It is
+/// small, so that all cores share that work.
+const SHARED_CALLS_PER_TURN_MAX: usize = 4;
 
 /// Offers one builder process's share of the load.
 pub(crate) struct Generator {
@@ -120,11 +121,11 @@ impl Generator {
         self.ledger.pulse()
     }
 
-    /// Call it once every call has had its time. What is still due then counts as never sent.
+    /// Call it once every call has had its time. What is still due then is past its deadline.
     pub(crate) fn finish(&self) -> Result<Tally> {
         let now_ns = self.clock.now_ns();
         for stream in &self.streams {
-            while self.run_stream(stream, now_ns) <= now_ns {}
+            while self.run_stream(stream, now_ns, usize::MAX) <= now_ns {}
         }
         for incast in &self.incasts {
             while self.run_incast(incast, now_ns) <= now_ns {}
@@ -137,15 +138,15 @@ impl Generator {
         Ok(tally)
     }
 
-    /// Starts what is due by `until_ns`, up to a turn's worth. Returns when more is due.
-    fn run_stream(&self, stream: &Stream, until_ns: u64) -> u64 {
+    /// Starts what is due by `until_ns`, up to about `calls_max`. Returns when more is due.
+    fn run_stream(&self, stream: &Stream, until_ns: u64, calls_max: usize) -> u64 {
         let mut started = 0;
         loop {
             let due_ns = stream.due_ns.load(Relaxed);
             if due_ns >= self.plan.end_ns() {
                 return u64::MAX;
             }
-            if due_ns > until_ns || started >= CALLS_PER_TURN_MAX {
+            if due_ns > until_ns || started >= calls_max {
                 return due_ns;
             }
             let (next_ns, random) = stream.arrivals.advance(&self.plan, due_ns);
@@ -202,7 +203,7 @@ impl Generator {
     /// Like [`Self::run_stream`].
     fn run_incast(&self, incast: &Incast, until_ns: u64) -> u64 {
         let senders = incast.senders.len() as u64;
-        for _ in 0..CALLS_PER_TURN_MAX {
+        for _ in 0..SHARED_CALLS_PER_TURN_MAX {
             let next = incast.next.load(Relaxed);
             let (occurrence, sender) = (next / senders, (next % senders) as usize);
             let start = IncastStart { event: incast.event, occurrence, sender };
@@ -235,7 +236,7 @@ impl Generator {
         }
         let next_scan_ns = (due_ns + TAKEOVER_NS).max(now_ns + SCAN_PERIOD_NS);
         own.next_scan_ns.store(next_scan_ns, Relaxed);
-        self.run_stream(stream, now_ns.saturating_sub(TAKEOVER_NS));
+        self.run_stream(stream, now_ns.saturating_sub(TAKEOVER_NS), SHARED_CALLS_PER_TURN_MAX);
         next_scan_ns
     }
 }
@@ -245,7 +246,7 @@ impl Poller for Generator {
         let Some(epoch) = self.clock.epoch() else { return now + Duration::from_millis(10) };
         let Some(now_ns) = now.as_nanos().checked_sub(epoch.as_nanos()) else { return epoch };
         let own = &self.streams[core];
-        let mut next_ns = self.run_stream(own, now_ns);
+        let mut next_ns = self.run_stream(own, now_ns, self.builders[0].calls_per_turn_max());
         // Another's stream costs more than its own, so a core that is behind leaves those alone.
         if next_ns > now_ns {
             if self.plan.size.whole_pages && next_ns < self.plan.end_ns() {

@@ -14,7 +14,7 @@ use crate::clock::RunClock;
 use crate::measure::{Ending, Offer, Tally};
 use crate::node::{BuilderSpec, NodeSpec};
 use crate::payload::Pattern;
-use crate::plan::{IncastStart, Key, OUTCOME_LIMIT_NS, Plan};
+use crate::plan::{IncastStart, Key, Plan};
 
 /// Calls in flight that one thread may have started.
 const SLOTS_PER_LANE: u64 = 1 << 16;
@@ -113,21 +113,29 @@ impl Ledger {
         self.pages.open(calls)
     }
 
-    /// Counts a call as offered, and returns its token. With `None` it must not be sent, and is a
-    /// miss: it is too late to end in time, or the table is full.
-    pub(super) fn open(&self, Opening { offer, page }: Opening, expected: Expected) -> Option<u64> {
+    /// Counts a call as offered, and returns its token. With `None` the table is full, so it must
+    /// not be sent, and is a miss.
+    pub(super) fn open(&self, opening: Opening, expected: Expected) -> Option<u64> {
+        let Opening { offer, page } = opening;
         let (index, now_ns) = (self.lanes.own_index(), self.clock.now_ns());
         let lane = &self.lanes[index];
         let token = lane.opened.fetch_add(1, Relaxed) << LANE_BITS | index as u64;
-        let is_in_time = now_ns < offer.intended_ns + OUTCOME_LIMIT_NS;
-        let slot = self.slot(token).try_lock().filter(|slot| is_in_time && slot.is_none());
-        let call = Pending { token, start_ns: now_ns, offer, page, expected };
-        let is_open = slot.map(|mut slot| *slot = Some(call)).is_some();
-        lane.tally.lock().offer(offer, is_open.then_some(now_ns));
-        if !is_open && let Some(page) = page {
+        let Some(mut slot) = self.slot(token).try_lock().filter(|slot| slot.is_none()) else {
+            self.count_never_sent(opening);
+            return None;
+        };
+        *slot = Some(Pending { token, start_ns: now_ns, offer, page, expected });
+        drop(slot);
+        lane.tally.lock().offer(offer, Some(now_ns));
+        Some(token)
+    }
+
+    /// Counts a call as offered, and as a miss that has no outcome.
+    pub(super) fn count_never_sent(&self, Opening { offer, page }: Opening) {
+        self.lanes.own().tally.lock().offer(offer, None);
+        if let Some(page) = page {
             self.pages.end_call(page, false);
         }
-        is_open.then_some(token)
     }
 
     /// Counts the outcome of the call with this token. `check` says what is wrong with a response.

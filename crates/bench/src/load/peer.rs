@@ -12,7 +12,7 @@ use super::caller::{Calls, Origin};
 use super::ledger::{Expected, Ledger, Opening};
 use crate::clock::RunClock;
 use crate::node::{BuilderSpec, NodeSpec};
-use crate::plan::{Call, Key, Operation, Plan};
+use crate::plan::{Call, Key, OUTCOME_LIMIT_NS, Operation, Plan};
 
 /// The client side of a peer. It plays all the senders of a slice, on polling cores.
 pub trait PeerClient: Send + Sync {
@@ -93,10 +93,20 @@ impl Generator {
 }
 
 impl Calls for PeerCaller {
+    /// A peer's client may do all the work of a send at once, and has no queue to end calls from.
+    fn calls_per_turn_max(&self) -> usize {
+        4
+    }
+
     fn start(&self, calls: &[Call], intended_ns: u64, _page_id: u64, origin: Origin) {
         for call in calls {
             let (request, expected, mut write) = self.prepare(call.operation);
             let opening = Opening::of(call, intended_ns, origin);
+            // A peer's client is not told the intended start, so it would send however late a call.
+            if self.ledger.clock.now_ns() >= intended_ns + OUTCOME_LIMIT_NS {
+                self.ledger.count_never_sent(opening);
+                continue;
+            }
             let Some(token) = self.ledger.open(opening, expected) else { continue };
             if let Some(write) = &mut write {
                 write.start_ns = self.ledger.clock.now_ns();

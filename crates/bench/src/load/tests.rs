@@ -107,8 +107,21 @@ fn one_core_offers_the_load_of_another_that_never_runs() {
     assert_eq!(offered_by(&[0]), both);
 }
 
+/// The host never starts, so only the client library itself can have ended the calls.
 #[test]
-fn a_second_outcome_is_wrong_and_a_call_too_late_to_send_is_a_miss() {
+fn a_call_that_the_generator_reaches_after_its_deadline_ends_at_once_and_counts_as_late() {
+    let builder = Builder::new(([127, 0, 0, 1], 9).into());
+    let (_binding, generator) = builder.generator();
+    let epoch = oncue::now() - Duration::from_secs(2);
+    builder.clock.start_at(epoch);
+    generator.poll(0, epoch + Duration::from_millis(100));
+    let calls = builder.figures(&generator.ledger.tally());
+    assert!(calls.offered > 50 && calls.outcome_max_us > 1_900_000, "{calls:?}");
+    assert_eq!((calls.timeouts, calls.unresolved), (calls.offered, 0));
+}
+
+#[test]
+fn a_second_outcome_is_wrong_and_a_call_that_was_never_sent_is_a_miss() {
     let builder = Builder::new(any_port());
     let ledger =
         Ledger::new(builder.plan.clone(), builder.clock.clone(), &builder.node, &builder.spec);
@@ -118,8 +131,7 @@ fn a_second_outcome_is_wrong_and_a_call_too_late_to_send_is_a_miss() {
     ledger.finish(token, Outcome::Response(Ok(answer.to_vec().into())));
     ledger.finish(token, Outcome::Timeout);
 
-    builder.clock.start_at(oncue::now() - Duration::from_millis(50));
-    assert!(ledger.open(opening, Expected::Answer(answer)).is_none());
+    ledger.count_never_sent(opening);
     let calls = builder.figures(&ledger.tally());
     assert_eq!([calls.offered, calls.responses, calls.timeouts], [2, 1, 0]);
     assert_eq!([calls.wrong, calls.unresolved, calls.never_sent], [1, 1, 1]);

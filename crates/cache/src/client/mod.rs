@@ -91,6 +91,11 @@ impl Cache {
         Self { read_timeout: read, write_timeout: write, ..self }
     }
 
+    /// How long each write is given.
+    pub fn write_timeout(&self) -> Duration {
+        self.write_timeout
+    }
+
     /// How many shards it has.
     pub fn shard_count(&self) -> usize {
         self.shards.len()

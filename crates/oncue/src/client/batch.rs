@@ -7,7 +7,7 @@ use oncue_proto::Call;
 
 use super::pending::{Pending, Slot};
 use super::{Client, Shard};
-use crate::{Buffer, Method, RawMethod, Sink, Time};
+use crate::{Buffer, Method, Outcome, RawMethod, Sink, Time};
 
 /// A long batch does not hold its first calls back while the rest are being made. Smaller waves
 /// than this cost more sends and gain nothing.
@@ -83,6 +83,12 @@ impl<'a> Batch<'a> {
 
     /// Returns the call's ticket.
     fn submit(&mut self, call: Call, sink: Arc<dyn Sink>, token: u64) -> u64 {
+        if call.deadline <= self.now {
+            // A caller that has fallen behind must not load its host's cores further. Nothing
+            // cancels a call that has ended, so its ticket is never used.
+            sink.finish(token, Outcome::Timeout);
+            return 0;
+        }
         let link = &self.client.identity.link;
         let ticket = link.start(call, (sink, token), &mut self.wakeups);
         self.calls += 1;

@@ -77,7 +77,13 @@ impl Client {
         Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
     }
 
+    /// How long each call is given.
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Also ends each call by `deadline`, if that comes before its timeout or an earlier deadline.
+    /// A call whose deadline has already passed is not sent, and ends at once as a timeout.
     #[must_use]
     pub fn with_deadline(&self, deadline: Time) -> Self {
         Self { deadline: deadline.min(self.deadline), ..self.clone() }
