@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use oncue_proto::{Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Settings};
+use oncue_proto::{Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Settings, Time};
 use oncue_sync::atomic::AtomicBool;
 
 use crate::Sink;
@@ -75,6 +75,23 @@ impl Dialer {
         lane
     }
 
+    /// Has a core give `sink` a timeout at `at`, or when the host stops. Returns false, and tells
+    /// the sink nothing, if the host has stopped or has no room.
+    pub fn start_timer(&self, at: Time, (sink, token): (Arc<dyn Sink>, u64)) -> bool {
+        if self.is_stopped() {
+            return false;
+        }
+        let lane = thread_stripe() % self.callers.len();
+        let timer = Command::Timer(at, Completion::new(sink, token));
+        if let Err(Command::Timer(_, completion)) = self.callers[lane].post(thread_stripe(), timer)
+        {
+            completion.dismiss();
+            return false;
+        }
+        self.wake(&mut Wakeups(1 << lane));
+        true
+    }
+
     /// Gives up a call. If this cannot be queued, the call's deadline does the same later.
     pub fn cancel(&self, lane: usize, cancel_id: u64) {
         let lane = lane % self.callers.len();
@@ -112,7 +129,7 @@ impl Dialer {
 }
 
 fn new_caller(settings: Settings, lane: usize) -> HostCaller {
-    Caller::new(settings, lane as u8, crate::runtime::fresh_seed())
+    HostCaller::new(Caller::new(settings, lane as u8, crate::runtime::fresh_seed()))
 }
 
 /// A thread keeps to one stripe, so that its calls stay in order unless that stripe is stuck.

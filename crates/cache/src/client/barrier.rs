@@ -78,7 +78,7 @@ impl Barrier {
         if self.attempts < ATTEMPTS_WITHOUT_PAUSE {
             self.ask(next);
         } else {
-            pause::then(move || self.ask(next));
+            pause::then(&Arc::clone(&self.routes).client, move || self.ask(next));
         }
     }
 }

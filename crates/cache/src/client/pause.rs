@@ -1,21 +1,31 @@
 //! The client's one timer: a short pause before another attempt.
+//!
+//! The host's cores keep it. One thread for the whole process cannot: when a shard is overloaded
+//! there are tens of thousands of pauses a second, and a call cannot end while it is paused. The
+//! thread here is only for a client whose host cannot take the timer.
 
-use std::sync::LazyLock;
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use oncue::{Client, Outcome, Sink};
+use parking_lot::Mutex;
+
+use super::routes::Once;
+
 const PAUSE: Duration = Duration::from_millis(1);
 
-type Paused = (Instant, Box<dyn FnOnce() + Send>);
+type Paused = (Instant, Arc<dyn Sink>);
 
 /// Every pause is as long as the next, so a queue is in order. It holds at most one item for each
 /// call that has not ended.
 static QUEUE: LazyLock<Sender<Paused>> = LazyLock::new(|| {
     let (sender, receiver) = mpsc::channel::<Paused>();
     let run = move || {
-        for (due_at, resume) in receiver {
+        for (due_at, sink) in receiver {
             thread::sleep(due_at.saturating_duration_since(Instant::now()));
+            let resume = || sink.finish(0, Outcome::Timeout);
             // It may end a call, and a caller's callback that panics must not strand all the
             // others.
             let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(resume));
@@ -30,6 +40,9 @@ pub(super) fn start() {
     LazyLock::force(&QUEUE);
 }
 
-pub(super) fn then(resume: impl FnOnce() + Send + 'static) {
-    QUEUE.send((Instant::now() + PAUSE, Box::new(resume))).expect("the timer thread never ends");
+pub(super) fn then(client: &Client, resume: impl FnOnce() + Send + 'static) {
+    let sink: Arc<dyn Sink> = Arc::new(Once(Mutex::new(Some(|_| resume()))));
+    if !client.start_timer(oncue::now() + PAUSE, Arc::clone(&sink), 0) {
+        QUEUE.send((Instant::now() + PAUSE, sink)).expect("the timer thread never ends");
+    }
 }

@@ -180,6 +180,6 @@ impl Call {
             let client = call.routes.client.with_deadline(deadline);
             call.send(&mut client.batch(), to, request, token);
         };
-        if at_once { send() } else { pause::then(send) }
+        if at_once { send() } else { pause::then(&self.routes.client, send) }
     }
 }

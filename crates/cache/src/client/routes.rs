@@ -161,7 +161,7 @@ impl Ways {
     }
 }
 
-struct Once<F>(Mutex<Option<F>>);
+pub(super) struct Once<F>(pub(super) Mutex<Option<F>>);
 
 impl<F: FnOnce(Outcome<Buffer>) + Send> Sink for Once<F> {
     fn finish(&self, _: u64, outcome: Outcome<Buffer>) {

@@ -57,7 +57,7 @@ impl ShardWriter {
             Next::Send { rank, request, deadline } => self.send(rank, request, deadline),
             Next::Pause => {
                 let this = Arc::clone(self);
-                pause::then(move || this.handle(Input::Resume));
+                pause::then(&self.routes.client, move || this.handle(Input::Resume));
             }
             Next::Wait => {}
         }

@@ -3,16 +3,16 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use oncue_proto::{Answer, Call, Caller, Ending, Job, RequestHandle, Server, Time};
+use oncue_proto::{Answer, Call, Ending, Job, RequestHandle, Server, Time};
 
 use super::Half;
 use crate::Sink;
 
-pub(crate) type HostCaller = Caller<Completion>;
-
 pub(crate) enum Command {
     Start(Call, Completion),
     Cancel(u64),
+    /// Ends the completion at that time.
+    Timer(Time, Completion),
 }
 
 /// The duty to tell a sink how its call ended. Dropping it is a timeout, so that even a host
@@ -27,6 +27,11 @@ impl Completion {
         Self { sink: Some(sink), token }
     }
 
+    /// Gives the duty up, without telling the sink.
+    pub(crate) fn dismiss(mut self) {
+        self.sink = None;
+    }
+
     pub(crate) fn end(&mut self, ending: Ending) {
         if let Some(sink) = self.sink.take() {
             // The panic has been printed, and must not take the core with it.
@@ -38,22 +43,6 @@ impl Completion {
 impl Drop for Completion {
     fn drop(&mut self) {
         self.end(Ending::Timeout);
-    }
-}
-
-impl Half for HostCaller {
-    type Input = Command;
-    type Output = (Completion, Ending);
-
-    fn apply(&mut self, now: Time, command: Command) {
-        match command {
-            Command::Start(call, completion) => self.start(now, call, completion),
-            Command::Cancel(cancel_id) => self.cancel(cancel_id),
-        }
-    }
-
-    fn poll_output(&mut self) -> Option<Self::Output> {
-        self.poll_ending()
     }
 }
 

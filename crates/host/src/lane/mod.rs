@@ -1,5 +1,6 @@
 //! A lane: a socket, the protocol state of the sessions that are steered to it, and a queue.
 
+mod caller;
 mod halves;
 mod queue;
 mod station;
@@ -13,7 +14,8 @@ use oncue_sched::rhythm::IDLE_WATCH;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 use socket2::Socket;
 
-pub(crate) use self::halves::{Command, Completion, HostCaller, JobNews};
+pub(crate) use self::caller::HostCaller;
+pub(crate) use self::halves::{Command, Completion, JobNews};
 pub(crate) use self::queue::{Queue, Work};
 pub(crate) use self::station::{Half, Station};
 

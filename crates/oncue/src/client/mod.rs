@@ -22,7 +22,7 @@ use self::link::Link;
 pub use self::pending::{FanOut, Pending};
 use self::shard::Identity;
 pub use self::shard::Shard;
-use crate::{Error, Method, Time, Trace};
+use crate::{Error, Method, Sink, Time, Trace};
 
 /// Leaves room under the promised 50 ms for a core that stalls just as the deadline falls due.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -143,6 +143,20 @@ impl Client {
     {
         let mut batch = self.batch();
         calls.into_iter().map(|(shard, request)| batch.call(shard, method, request)).collect()
+    }
+
+    /// Has one of the host's cores give `sink` a `Timeout` with `token` at `at`, or when the host
+    /// stops. It is for code that pauses between calls: unlike a thread of its own, the cores do
+    /// not fall behind when that thread has no CPU. Beyond 65,536 timers on a core, some end early.
+    ///
+    /// Returns false, and tells the sink nothing, if the host has stopped, has no room, or is in
+    /// another process.
+    #[must_use]
+    pub fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> bool {
+        match &self.identity.link {
+            Link::Own(dialer) => dialer.start_timer(at, (sink, token)),
+            Link::Attached(_) => false,
+        }
     }
 
     /// One method of one shard, as a [`tower_service::Service`].
