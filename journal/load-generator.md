@@ -16,7 +16,32 @@ One stream that stops for 10 ms makes 460 calls late. The SLO allows 600 a secon
 
 Surges would need state too, to integrate a changing rate. Instead candidates come at the highest rate, and each is kept with a chance in proportion to the rate at its time.
 
-A call that is 50 ms late is not sent, and counts as `unresolved`. That bounds the backlog without hiding it.
+## Past capacity
+
+In a surge some outcomes came after 80 ms, and some calls were never sent. There were two causes, and neither was a lane's timers.
+
+**The generator waited for its host.** It started 4 calls in each turn of a core, and a busy core's turns are long. So it fell behind until calls were 50 ms late,
+dropped those as `unresolved`, and gave the others 20 ms more. Now a core starts all that is due on its own stream, up to 256 calls a turn, and a call's deadline
+counts from its intended start. The client library ends a call that is already past its deadline without queueing it. Peers keep the old rule, since their clients are not told the intended start.
+
+**The cache's client paused on one thread.** An overloaded shard refuses writes, and each is tried again after 1 ms. That thread shared a CPU with a polling core,
+and ended its pauses a median of 6 and 12 ms late in two runs, and up to 34 ms. A paused write cannot end. The host's cores now keep these timers.
+
+On a slice, in runs of 1 or 2 s while the machine was otherwise idle:
+
+| | slowest outcome, ms | never sent | responses |
+|---|---|---|---|
+| `peak --scale 2.5`, before | 70 | 4,917 | 43% |
+| after | 22, 22, 22 | 0 | 10, 8, 12% |
+| `writes --scale 2`, with only the generator changed | 43, 50, 39, 58, 51 | 0 | 80% |
+| with the timers too | 32, 27, 25 | 0 | 80% |
+
+Our wrong guess was the allocator: polling cores do sleep on its locks, but a trace of the kernel's scheduler showed no long sleep at the builder.
+
+Two limits remain. With other work on the builders' cores, outcomes still took up to 146 ms, most of which passed before the generator ran.
+And the first change uncovered a collapse. At 1.5 million calls a second the builders' cores cannot send everything. The generator used to hold the excess back.
+Now the caller takes it all in, and most calls time out: in one such run the server answered 702,000 calls, and 218,000 responses were in time.
+A caller that is short of CPU should refuse the excess at once.
 
 ## Checking every byte cheaply
 
@@ -44,7 +69,7 @@ So it adds up the steps between clock readings, and counts no step as more than 
 ## A mistake: taking over every stream
 
 At first a core carried on all overdue streams in one turn, 8 calls from each. At full `peak` all 13 were overdue, so a turn made about 100 sends
-before it read a socket, and the builders counted 70% of their time as stalled. Now a turn carries on only the stream that is furthest behind, and 4 calls of it.
+before it read a socket, and the builders counted 70% of their time as stalled. Now, besides its own, a turn carries on only the stream that is furthest behind, and 4 calls of it.
 
 ## The demo on two cores
 
