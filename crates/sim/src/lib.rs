@@ -20,7 +20,6 @@ mod builder;
 mod fleet;
 mod hardware;
 mod host;
-mod messages;
 mod options;
 mod routes;
 mod run;

@@ -78,3 +78,22 @@ pub(crate) fn plain_call(
         cancel_id: None,
     }
 }
+
+/// One message from its parts.
+pub(crate) fn join(parts: &[&[u8]]) -> Buffer {
+    parts.iter().fold(
+        Buffer::with_capacity(parts.iter().map(|part| part.len()).sum()),
+        |mut message, part| {
+            message.extend_from_slice(part);
+            message
+        },
+    )
+}
+
+/// A message of this length, which `write` fills in.
+pub(crate) fn written(bytes: usize, write: impl FnOnce(&mut [u8])) -> Buffer {
+    let mut message = Buffer::with_capacity(bytes);
+    message.resize(bytes, 0);
+    write(&mut message);
+    message
+}

@@ -3,24 +3,30 @@
 //! A [`Replica`] is one of the (usually three) copies of a shard. It takes the time and an input,
 //! and gives back [`Output`]s: messages to send, things to flush, and answers. Reads do not go
 //! through it: they use an immutable [`View`], which any thread may hold. A [`Writer`] is a
-//! client's half of the write protocol.
+//! client's half of the write protocol, and a [`Reading`] of a read. An [`Engine`] runs all the
+//! replicas of one server.
 //!
 //! `docs/store.md` states the promises and the restart rule.
 
 mod codec;
+mod engine;
 mod epoch;
 pub mod link;
+mod reading;
 mod replica;
 mod request;
 mod roster;
 mod state;
 mod table;
+pub mod wire;
 mod write;
 mod writer;
 
 pub use codec::{Malformed, decode, encode};
+pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
 pub use raft::eraftpb::Entry;
+pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
 pub use replica::{
     Disk, Envelope, Limits, NewEpoch, Output, Problem, Promises, Recovery, Replica, ReplicaChanged,
     Room, Save, Settings, Status, Urgency,

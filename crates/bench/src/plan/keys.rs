@@ -44,6 +44,11 @@ impl Key {
     pub fn name(self) -> [u8; 16] {
         std::array::from_fn(|digit| b"0123456789abcdef"[(self.0 >> (60 - 4 * digit)) as usize & 15])
     }
+
+    /// The key that has this [`name`](Self::name).
+    pub fn from_name(name: &[u8]) -> Option<Self> {
+        u64::from_str_radix(str::from_utf8(name).ok()?, 16).ok().map(Self)
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue::{Buffer, Outcome, Time};
+use oncue_store::wire::Addressed;
 use oncue_store::{Answer, Refusal};
 use zerocopy::IntoBytes;
 
 use super::pause;
 use super::read::{ReadSink, Reader};
 use super::routes::Routes;
-use crate::wire::Addressed;
 
 /// Leaves time to find the new leader when the old one is dead. Each silence adds as much again.
 const ATTEMPT_TIME: Duration = Duration::from_millis(10);

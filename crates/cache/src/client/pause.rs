@@ -7,14 +7,13 @@
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, LazyLock};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use oncue::{Client, Outcome, Sink};
+use oncue_store::PAUSE;
 use parking_lot::Mutex;
 
 use super::routes::Once;
-
-const PAUSE: Duration = Duration::from_millis(1);
 
 type Paused = (Instant, Arc<dyn Sink>);
 

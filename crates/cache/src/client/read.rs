@@ -4,20 +4,14 @@
 use std::sync::Arc;
 
 use oncue::{Batch, Buffer, CallError, ErrorKind, Outcome, Sink, Time};
-use oncue_store::{check_key, decode};
+use oncue_store::wire::{GetRequest, GetResponse};
+use oncue_store::{Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::pause;
-use super::routes::{Routes, Target};
+use super::routes::Routes;
 use crate::ItemRef;
-use crate::wire::{
-    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK, call_error,
-    join, undecodable,
-};
-
-/// Two further calls reach the leader, which is never behind. Later ones wait for an election.
-const CALLS_WITHOUT_PAUSE: u32 = 3;
-const CALLS_MAX: u32 = 8;
+use crate::wire::{call_error, join, undecodable};
 
 /// A stored value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,14 +45,12 @@ pub struct Reader(Arc<Call>);
 struct Call {
     routes: Arc<Routes>,
     sink: Arc<dyn ReadSink>,
-    number: u32,
-    /// The start of the value whose rest this call fetches.
-    start: Option<Item>,
+    reading: Reading,
 }
 
 impl Reader {
     pub(super) fn new(routes: Arc<Routes>, sink: Arc<dyn ReadSink>) -> Self {
-        Self(Arc::new(Call { routes, sink, number: 1, start: None }))
+        Self(Arc::new(Call { routes, sink, reading: Reading::default() }))
     }
 
     /// Adds a read to a batch of the session's client, whose deadline it keeps however many
@@ -124,62 +116,29 @@ impl Call {
         let shard = header.shard.get() as usize;
         let place = self.routes.cache.shards.get(shard)?;
         self.routes.advance(shard, header.position.get());
-        let item = |value| ItemRef { value, flags: header.flags.get(), cas: header.cas.get() };
-        match header.verdict {
-            MISSING => self.end(token, Ok(None)),
-            FOUND => self.end(token, Ok(Some(item(rest)))),
-            _ => {
-                let (again, rest) = Again::read_from_prefix(rest).ok()?;
-                let (key, part) = rest.split_at_checked(again.key_bytes.into())?;
-                let here = Target::Only(again.rank.into());
-                let (target, start) = match (header.verdict, &self.start) {
-                    (ELSEWHERE, _) if decode(part).is_ok_and(|it| place.take_from_server(it)) => {
-                        (Target::Any, None)
-                    }
-                    (ELSEWHERE, _) => (self.elsewhere(&again), None),
-                    (FOUND_START, _) => (here, Some(item(part).into())),
-                    (_, Some(start)) if start.cas == header.cas.get() => {
-                        self.end(token, Ok(Some(item(&[&start.value, part].concat()))));
-                        return Some(());
-                    }
-                    // The value changed between its two parts.
-                    _ => (here, None),
-                };
-                self.ask_again((shard, target), (again.request, key), start, token);
+        let has_moved =
+            |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));
+        match self.reading.hear(&header, rest, has_moved)? {
+            Heard::Missing => self.end(token, Ok(None)),
+            Heard::Found(value) => {
+                let (flags, cas) = (header.flags.get(), header.cas.get());
+                self.end(token, Ok(Some(ItemRef { value: &value, flags, cas })));
             }
+            Heard::Again(next) => self.ask_again(shard, next, token),
+            Heard::Busy => self.sink.finish(token, Outcome::Busy),
         }
         Some(())
     }
 
-    /// The others are tried first, since the transport knows which of them is alive.
-    fn elsewhere(&self, again: &Again) -> Target {
-        if self.number > 1 && again.leader != NO_RANK && again.leader != again.rank {
-            Target::Only(again.leader.into())
-        } else {
-            Target::AllBut(again.rank.into())
-        }
-    }
-
-    fn ask_again(
-        &self,
-        to: (usize, Target),
-        (mut request, key): (GetRequest, &[u8]),
-        start: Option<Item>,
-        token: u64,
-    ) {
-        if self.number == CALLS_MAX {
-            return self.sink.finish(token, Outcome::Busy);
-        }
-        request.wants_rest = start.is_some().into();
+    fn ask_again(&self, shard: usize, next: NextCall<'_>, token: u64) {
+        let NextCall { target, request, key, needs_pause, reading } = next;
         let deadline = Time::from_nanos(request.deadline_ns.get());
         let request = join(&[request.as_bytes(), key]);
-        let (routes, sink, number) = (self.routes.clone(), self.sink.clone(), self.number + 1);
-        let at_once = number <= CALLS_WITHOUT_PAUSE || start.is_some();
-        let call = Arc::new(Self { routes, sink, number, start });
+        let call = Arc::new(Self { routes: self.routes.clone(), sink: self.sink.clone(), reading });
         let send = move || {
             let client = call.routes.client.with_deadline(deadline);
-            call.send(&mut client.batch(), to, request, token);
+            call.send(&mut client.batch(), (shard, target), request, token);
         };
-        if at_once { send() } else { pause::then(&self.routes.client, send) }
+        if needs_pause { pause::then(&self.routes.client, send) } else { send() }
     }
 }

@@ -7,20 +7,13 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, RawMethod, Shard, Sink, Time};
+use oncue_store::Target;
 use parking_lot::Mutex;
 
 use super::{Cache, ShardPlace};
 use crate::wire::{Whereabouts, call_error};
 
 type Route<'a> = Cow<'a, Shard>;
-
-/// Which of a shard's replicas a call may go to, by rank.
-#[derive(Clone, Copy)]
-pub(super) enum Target {
-    Any,
-    Only(usize),
-    AllBut(usize),
-}
 
 /// What a session shares with its siblings.
 pub(super) struct Routes {
@@ -141,12 +134,7 @@ impl Ways {
         only: Option<SocketAddr>,
     ) -> Result<&Shard, CallError> {
         let confined = addresses.iter().position(|&address| Some(address) == only);
-        let all = (1 << addresses.len()) - 1;
-        let ranks: usize = match confined.map_or(target, Target::Only) {
-            Target::Only(rank) if rank < addresses.len() => 1 << rank,
-            Target::AllBut(rank) if rank < addresses.len() && all > 1 => all ^ (1 << rank),
-            _ => all,
-        };
+        let ranks = confined.map_or(target, Target::Only).ranks(addresses.len());
         let cell = match target {
             Target::Any => &self.usual,
             _ => &self.subsets.get_or_init(Box::default)[ranks],

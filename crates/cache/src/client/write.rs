@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
+use oncue_store::wire::{Addressed, PART_BYTES_MAX};
 use oncue_store::{Answer, Ending, Refusal, Step, Writer, encode};
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
 use super::pause;
 use super::routes::Routes;
-use crate::wire::{Addressed, PART_BYTES_MAX, join};
+use crate::wire::join;
 use crate::{Reply, Write};
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;

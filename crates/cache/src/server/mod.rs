@@ -36,7 +36,7 @@ mod holdings;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod links;
-mod resident;
+mod outlets;
 mod roll_call;
 mod scrubber;
 mod services;
@@ -61,9 +61,10 @@ use parking_lot::Mutex;
 pub use scrubber::ScrubStats;
 
 use self::disk::Disk;
-use self::engine::{Engine, Queues};
+use self::engine::Engine;
 use self::holdings::{Holding, Keeper, holdings, load};
 use self::links::Links;
+use self::outlets::Queues;
 use self::scrubber::Scrubber;
 use self::shared::Shared;
 pub(crate) use self::status::STOPPED;

@@ -5,16 +5,14 @@ use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
+use oncue_store::wire::{Addressed, Get};
 use oncue_store::{Answer, Malformed, Refusal, Roster, decode, encode};
-use zerocopy::{FromBytes, FromZeros, IntoBytes};
+use zerocopy::FromBytes;
 
 use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::{ReadHook, status};
-use crate::wire::{
-    Addressed, Again, BEGIN_EPOCH, COMPARE, ELSEWHERE, FOUND, FOUND_REST, FOUND_START, GetRequest,
-    GetResponse, MISSING, Methods, PART_BYTES_MAX, REPLICATE, STATUS, STORE_SERVICE, join,
-};
+use crate::wire::{BEGIN_EPOCH, COMPARE, Methods, REPLICATE, STATUS, STORE_SERVICE, join};
 
 /// More than the end of the largest request.
 const STAGED_BYTES_MAX: usize = 4096;
@@ -65,45 +63,23 @@ fn get(
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
-    let (request, key) = GetRequest::read_from_prefix(request).map_err(malformed)?;
-    let key_bytes = u8::try_from(key.len()).map_err(malformed)?;
+    let get @ Get { request, key } = Get::parse(request).map_err(malformed)?;
     let slot = shared.slots.get(first_slot + request.shard.get() as usize);
     let slot = slot.filter(|slot| slot.id == request.shard_id.get()).ok_or_else(not_here)?;
-    let mut header = GetResponse { shard: request.shard, ..GetResponse::new_zeroed() };
-    let with_again = |header: GetResponse, part: &[u8]| {
-        let [rank, leader] = [&slot.rank, &slot.leader].map(|it| it.load(Ordering::Relaxed));
-        let again = Again { request, rank, leader, key_bytes };
-        Ok(join(&[header.as_bytes(), again.as_bytes(), key, part]))
-    };
+    let ranks = || [&slot.rank, &slot.leader].map(|it| it.load(Ordering::Relaxed));
 
     // In this order: a view is published before the time that allows it to be read.
     let (readable, view) = (slot.is_readable(), slot.view.load());
-    let Some(view) =
-        view.as_ref().filter(|view| readable && view.position() >= request.position.get())
-    else {
+    let Some(view) = view.as_ref().filter(|view| readable && get.may_read(view)) else {
         if slot.was_never_here() {
             return Err(not_here());
         }
-        return with_again(
-            GetResponse { verdict: ELSEWHERE, ..header },
-            &whereabouts(shared, slot),
-        );
+        return Ok(get.send_elsewhere(&whereabouts(shared, slot), ranks(), join));
     };
     if let Some(hook) = hook {
         hook(context, request.work.get());
     }
-    header.position = view.position().into();
-    let Some(item) = view.get(key) else {
-        return Ok(GetResponse { verdict: MISSING, ..header }.as_bytes().into());
-    };
-    (header.cas, header.flags) = (item.cas.into(), item.flags.into());
-    match item.value.split_at_checked(PART_BYTES_MAX) {
-        None => Ok(join(&[GetResponse { verdict: FOUND, ..header }.as_bytes(), item.value])),
-        Some((start, _)) if request.wants_rest == 0 => {
-            with_again(GetResponse { verdict: FOUND_START, ..header }, start)
-        }
-        Some((_, rest)) => with_again(GetResponse { verdict: FOUND_REST, ..header }, rest),
-    }
+    Ok(get.respond((view.position(), view.get(key)), ranks, join))
 }
 
 fn whereabouts(shared: &Shared, slot: &Slot) -> Vec<u8> {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use oncue_store::wire::NO_RANK;
 use oncue_store::{Roster, Status, View};
 
-use crate::wire::{Methods, NO_RANK, Whereabouts};
+use crate::wire::{Methods, Whereabouts};
 use crate::{CacheEntry, ServerEntry, ShardMap};
 
 /// The map's servers, by the ids that rosters use.

@@ -84,6 +84,7 @@ impl Builder {
 
     pub(super) fn close(&mut self, pending: usize, verdict: Verdict, context: &mut Context) {
         let Pending { offer, page, .. } = self.pending.remove(pending);
+        self.rereads.remove(&pending);
         let Some(offer) = offer else { return };
         let (now_ns, is_right, books) =
             (context.plan_ns(), verdict == Verdict::Right, &mut *context.books);

@@ -17,12 +17,8 @@ use self::ledger::{Expected, Page, Pending};
 use self::writes::{Probe, WriteLane};
 use crate::NEVER;
 use crate::host::Context;
-use crate::messages::compose;
-use crate::routes::Routes;
+use crate::routes::{Routes, written};
 use crate::world::World;
-
-/// How long a cache's client waits before it asks again, when a shard seems to have no leader.
-const PAUSE_NS: u64 = 1_000_000;
 
 /// What a call on the transport, or a pause, is for.
 #[derive(Clone, Copy)]
@@ -56,6 +52,8 @@ pub(crate) struct Builder {
     probes_due_ns: u64,
     /// All pauses are as long, so these are in order.
     pauses: VecDeque<(u64, Errand)>,
+    /// The few reads that are past their first call, by their keys in `pending`.
+    rereads: BTreeMap<usize, reads::Reread>,
     /// One, or on a slice thousands. Each is made when it is first used.
     clients: Vec<Option<Client>>,
     pending: Slab<Pending>,
@@ -90,6 +88,7 @@ impl Builder {
             probes,
             probes_due_ns,
             pauses: VecDeque::new(),
+            rereads: BTreeMap::new(),
             clients: (0..clients).map(|_| None).collect(),
             pending: Slab::new(),
             pages: Slab::new(),
@@ -165,7 +164,7 @@ impl Builder {
             Operation::Compute(request) => {
                 let mut answer = None;
                 let payload =
-                    compose(&[], request.body.bytes, |body| answer = Some(request.write(body)));
+                    written(request.body.bytes, |body| answer = Some(request.write(body)));
                 let key = self.pending.insert(pending(Expected::Answer(answer.expect("just set"))));
                 self.send_compute(key, call, payload, context);
             }
@@ -215,7 +214,7 @@ impl Builder {
     }
 
     fn pause(&mut self, errand: Errand, context: &Context) {
-        self.pauses.push_back((context.now_ns + PAUSE_NS, errand));
+        self.pauses.push_back((context.now_ns + oncue_store::PAUSE.as_nanos() as u64, errand));
     }
 
     fn new_id(&mut self, context: &Context) -> u32 {

@@ -1,4 +1,4 @@
-//! Reads and compute calls. A read goes on to other replicas as that of `oncue-cache` does.
+//! Reads and compute calls. A read is the store's own `Reading`, put on the transport.
 
 use std::time::Duration;
 
@@ -6,6 +6,8 @@ use oncue_bench::measure::{Class, Ending as Verdict};
 use oncue_bench::plan::{self, Key, REPLICAS};
 use oncue_history::Event;
 use oncue_proto::{Buffer, Call, Ending, Status, Time};
+use oncue_store::wire::{GetRequest, GetResponse};
+use oncue_store::{Heard, NextCall, Reading, Target};
 use rand::Rng;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -13,41 +15,40 @@ use super::ledger::Expected;
 use super::{Builder, Errand};
 use crate::Balance;
 use crate::host::{Context, Token};
-use crate::messages::{ReadRequest, ReadResponse};
-use crate::routes::plain_call;
+use crate::routes::{join, plain_call};
 
 const TIMEOUT: Duration = Duration::from_millis(20);
 
-/// Two further calls reach the leader, which is never behind. Later ones wait for an election.
-const CALLS_WITHOUT_PAUSE: u8 = 3;
-const CALLS_MAX: u8 = 8;
-
 /// One bit for each rank.
-const ALL_RANKS: u8 = (1 << REPLICAS) - 1;
+const ALL_RANKS: usize = (1 << REPLICAS) - 1;
 
 /// A read of a cache, which may take several calls.
 #[derive(Clone, Copy)]
 pub(super) struct Read {
     key: Key,
     work_ns: u32,
-    calls: u8,
-    /// Those that the next call may go to.
-    ranks: u8,
     /// Of all its calls together.
     deadline: Time,
 }
 
 impl Read {
     pub(super) fn new(key: Key, work_ns: u32, now: Time) -> Self {
-        Self { key, work_ns, calls: 1, ranks: ALL_RANKS, deadline: now + TIMEOUT }
+        Self { key, work_ns, deadline: now + TIMEOUT }
     }
+}
+
+/// A read's latest call, if that is not its first.
+pub(super) struct Reread {
+    reading: Reading,
+    target: Target,
+    request: GetRequest,
 }
 
 /// Where a call goes.
 struct Destination {
     service: usize,
     shard: usize,
-    ranks: u8,
+    ranks: usize,
 }
 
 impl Builder {
@@ -66,16 +67,25 @@ impl Builder {
         let Expected::Value(read) = self.pending[pending].expected else {
             unreachable!("it is a read")
         };
-        let positions = &self.client(self.pending[pending].client, context).positions;
-        let request = ReadRequest {
-            key: read.key.0.into(),
-            position: positions[context.world.shard_id(read.key) as usize].into(),
-            work_ns: read.work_ns.into(),
-            padding: [0; _],
+        let (key, shard_id) = (read.key, context.world.shard_id(read.key));
+        let first = GetRequest {
+            shard_id: u64::from(shard_id).into(),
+            position: self.client(self.pending[pending].client, context).positions
+                [shard_id as usize]
+                .into(),
+            work: u64::from(read.work_ns).into(),
+            shard: (key.shard() as u32).into(),
+            deadline_ns: read.deadline.as_nanos().into(),
+            wants_rest: 0,
         };
-        let to =
-            Destination { service: read.key.service(), shard: read.key.shard(), ranks: read.ranks };
-        self.send(pending, to, (request.as_bytes().into(), read.deadline), context);
+        let (target, request) =
+            self.rereads.get(&pending).map_or((Target::Any, first), |it| (it.target, it.request));
+        let to = Destination {
+            service: key.service(),
+            shard: key.shard(),
+            ranks: target.ranks(REPLICAS),
+        };
+        self.send(pending, to, (join(&[request.as_bytes(), &key.name()]), read.deadline), context);
     }
 
     fn send(
@@ -143,40 +153,28 @@ impl Builder {
         context: &mut Context,
     ) -> Option<Verdict> {
         let wrong = || Some(Verdict::Wrong(format!("a read of {:x?} got other bytes", read.key)));
-        let Ok((header, value)) = ReadResponse::ref_from_prefix(body) else { return wrong() };
-        if header.ask_elsewhere != 0 {
-            return self.ask_elsewhere(pending, read, header, context);
-        }
-        let (saw, version) = (header.write_id.get(), header.version.get());
-        if !context.world.value(read.key, saw).matches(value) {
-            return wrong();
-        }
+        let Ok((header, rest)) = GetResponse::ref_from_prefix(body) else { return wrong() };
         let positions = &mut self.client(self.pending[pending].client, context).positions;
         let position = &mut positions[context.world.shard_id(read.key) as usize];
         *position = header.position.get().max(*position);
-        self.record(pending, read.key, Event::Read { saw, version }, context);
-        Some(Verdict::Right)
-    }
-
-    fn ask_elsewhere(
-        &mut self,
-        pending: usize,
-        read: Read,
-        header: &ReadResponse,
-        context: &mut Context,
-    ) -> Option<Verdict> {
-        if read.calls == CALLS_MAX {
-            return Some(Verdict::Refused);
+        let reading = self.rereads.remove(&pending).map(|it| it.reading).unwrap_or_default();
+        let (saw, version) = (header.flags.get(), header.cas.get());
+        match reading.hear(header, rest, |_| false) {
+            Some(Heard::Found(value)) if context.world.value(read.key, saw).matches(&value) => {
+                self.record(pending, read.key, Event::Read { saw, version }, context);
+                Some(Verdict::Right)
+            }
+            Some(Heard::Again(NextCall { target, request, needs_pause, reading, .. })) => {
+                self.rereads.insert(pending, Reread { reading, target, request });
+                if needs_pause {
+                    self.pause(Errand::Read(pending), context);
+                } else {
+                    self.send_read(pending, context);
+                }
+                None
+            }
+            Some(Heard::Busy) => Some(Verdict::Refused),
+            Some(Heard::Found(_) | Heard::Missing) | None => wrong(),
         }
-        let trusts_hint = read.calls > 1 && header.leader != header.rank;
-        let ranks = if trusts_hint { 1 << header.leader } else { ALL_RANKS ^ 1 << header.rank };
-        self.pending[pending].expected =
-            Expected::Value(Read { calls: read.calls + 1, ranks, ..read });
-        if read.calls < CALLS_WITHOUT_PAUSE {
-            self.send_read(pending, context);
-        } else {
-            self.pause(Errand::Read(pending), context);
-        }
-        None
     }
 }

@@ -7,6 +7,7 @@ use oncue_bench::plan::{Key, REPLICAS};
 use oncue_bench::workload::Effect;
 use oncue_history::{Ending as Outcome, Event, Record};
 use oncue_proto::{Call, Ending, Time};
+use oncue_store::wire::Addressed;
 use oncue_store::{Answer, Change, Refusal, Reply, Step, Value, Write, Writer, decode, encode};
 use rand::Rng;
 use zerocopy::IntoBytes;
@@ -15,8 +16,7 @@ use super::ledger::{Expected, Pending};
 use super::{Builder, Errand};
 use crate::NEVER;
 use crate::host::{Context, Token};
-use crate::messages::{WriteHeader, compose};
-use crate::routes::plain_call;
+use crate::routes::{join, plain_call};
 use crate::world::World;
 
 const TIMEOUT: Duration = Duration::from_millis(22);
@@ -155,14 +155,13 @@ impl Builder {
                 let (request, deadline) = (encode(attempt.request), Time::ZERO + attempt.deadline);
                 let number = self.new_id(context);
                 self.lane(client, shard_id).call = Some((number, context.now_ns));
-                let header = WriteHeader {
-                    shard_id: shard_id.into(),
-                    call_number: number.into(),
-                    padding: [0; _],
+                // Nothing is staged here, so that field carries the call's number, which is unique
+                // in the run. A call that runs twice then shows.
+                let header = Addressed {
+                    shard_id: u64::from(shard_id).into(),
+                    staged: u64::from(number).into(),
                 };
-                let payload = compose(header.as_bytes(), request.len(), |body| {
-                    body.copy_from_slice(&request)
-                });
+                let payload = join(&[header.as_bytes(), &request]);
                 let route = self.client(client, context).routes.to([server], context.random);
                 let call = plain_call(
                     route,

@@ -1,19 +1,24 @@
-//! The thread that runs all of a server's replicas, as `oncue-cache` has one.
+//! The store's own `Engine`, on a simulated disk and network.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
-use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace, pieces};
-use oncue_store::{Output, Replica, Settings, TableBuilder, View, decode, encode};
+use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace};
+use oncue_store::wire::Addressed;
+use oncue_store::{
+    Conditions, Replica, Save, Settings, Snapshot, Surroundings, TableBuilder, View, decode, encode,
+};
 use rand::Rng;
 use zerocopy::FromBytes;
 
 use crate::hardware::Disk;
 use crate::host::{Context, Ticket, Token};
-use crate::messages::WriteHeader;
 use crate::routes::{Routes, plain_call};
+
+/// A simulated server never fills up, and is never asked to stop.
+const CONDITIONS: Conditions =
+    Conditions { memory_limit_bytes: u64::MAX, disk_has_room: true, is_handing_over: false };
 
 pub(super) enum Input {
     Frame(Buffer),
@@ -21,37 +26,17 @@ pub(super) enum Input {
     Receipt { link: usize, is_delivered: bool },
 }
 
-/// One replica, and what the cores may know of it.
+/// What the cores may know of one replica.
 pub(super) struct Member {
-    shard_id: u32,
     pub(super) rank: usize,
-    /// Its own rank, if it knows of no leader.
-    pub(super) leader: usize,
+    pub(super) leader: Option<usize>,
     pub(super) view: Option<View>,
     readable_until: Time,
-    is_stirred: bool,
-    /// The link to each other rank.
-    links: [usize; REPLICAS],
-    waiting: BTreeMap<u64, Ticket>,
-    replica: Box<Replica>,
 }
 
 impl Member {
     pub(super) fn readable(&self, now: Time) -> Option<&View> {
         self.view.as_ref().filter(|_| now < self.readable_until)
-    }
-
-    fn stir(&mut self) -> &mut Replica {
-        self.is_stirred = true;
-        &mut self.replica
-    }
-
-    fn publish(&mut self) {
-        if self.view.as_ref().map(View::position) != Some(self.replica.progress().position) {
-            self.view = self.replica.view().or(self.view.take());
-        }
-        self.readable_until = host_time(self.replica.readable_until());
-        self.leader = self.replica.leader().unwrap_or(self.rank);
     }
 }
 
@@ -69,7 +54,7 @@ pub(super) struct Engine {
     peers: Vec<Peer>,
     snapshot_pace: SnapshotPace,
     inbox: Vec<Input>,
-    last_ticket: u64,
+    replicas: oncue_store::Engine<Ticket>,
 }
 
 impl Engine {
@@ -81,61 +66,49 @@ impl Engine {
     ) -> Self {
         let (world, mut peers) = (context.world, Vec::<Peer>::new());
         let mut routes = Routes::new(world, Arc::clone(context.link), context.random);
-        let mut members = Vec::new();
+        let (mut members, mut shard_ids) = (Vec::new(), Vec::new());
+        let mut engine = oncue_store::Engine::default();
         let rank_in = |shard| world.placement.replicas(shard).iter().position(|&it| it == server);
         let shards =
             (0..world.plan.size.servers).filter_map(|shard| Some((shard, rank_in(shard)?)));
         let shards: Vec<_> = shards.collect();
         for (service, _) in world.plan.workload.caches() {
             for &(shard, rank) in &shards {
-                let links = world.placement.replicas(shard).map(|server| {
-                    peers.iter().position(|peer| peer.server == server).unwrap_or_else(|| {
+                let servers = world.placement.replicas(shard);
+                for server in servers {
+                    if peers.iter().all(|peer| peer.server != server) {
                         let route = routes.to([server], context.random);
                         peers.push(Peer {
                             server,
                             route,
                             link: Link::new(context.random.random()),
                         });
-                        peers.len() - 1
-                    })
-                });
+                    }
+                }
                 let preloaded = TableBuilder::new(context.random.random()).build();
                 let limits = world.options.limits;
-                // Shards never move here, so a member's server can simply be its rank.
-                let roster = oncue_store::Roster::founding(0..REPLICAS as u32);
+                let roster = oncue_store::Roster::founding(servers.map(|server| server as u32));
                 let (replicas, member) = (REPLICAS, roster.members[rank]);
                 let settings = Settings { rank, replicas, member, roster, preloaded, limits };
                 let files = disk.files.get(&members.len()).cloned().unwrap_or_default();
                 // Drawing fewer bits would shift every later draw, and so what each seed means.
                 let (start_id, now) = (context.random.random::<u128>() as u64, context.store_now());
-                let mut replica = Box::new(Replica::new(files.recover(settings), start_id, now));
+                let mut replica = Replica::new(files.recover(settings), start_id, now);
                 if is_founding && rank == 0 {
                     replica.begin_epoch(oncue_store::NewEpoch::FIRST, now).expect("it is new");
                 }
-                members.push(Member {
-                    shard_id: world.shard_id(Key::new(service, shard, 0)),
-                    rank,
-                    leader: rank,
-                    view: None,
-                    readable_until: Time::ZERO,
-                    is_stirred: true,
-                    links,
-                    waiting: BTreeMap::new(),
-                    replica,
-                });
+                let shard_id = world.shard_id(Key::new(service, shard, 0));
+                engine.join(members.len(), (shard_id.into(), rank), replica);
+                members.push(Member { rank, leader: None, view: None, readable_until: Time::ZERO });
+                shard_ids.push(shard_id);
             }
         }
-        let shard_ids = members.iter().map(|member| member.shard_id).collect();
         let (snapshot_pace, inbox) = Default::default();
-        Self { due_ns: 0, members, shard_ids, peers, snapshot_pace, inbox, last_ticket: 0 }
-    }
-
-    fn slot(&self, shard_id: u32) -> usize {
-        self.shard_ids.binary_search(&shard_id).expect("every host has the same placement")
+        Self { due_ns: 0, members, shard_ids, peers, snapshot_pace, inbox, replicas: engine }
     }
 
     pub(super) fn member(&self, shard_id: u32) -> &Member {
-        &self.members[self.slot(shard_id)]
+        &self.members[slot_of(&self.shard_ids, shard_id.into())]
     }
 
     pub(super) fn submit(&mut self, input: Input, context: &Context) {
@@ -146,86 +119,24 @@ impl Engine {
     pub(super) fn run(&mut self, disk: &mut Disk, context: &mut Context) -> Vec<(Ticket, Answer)> {
         let now = context.store_now();
         for (slot, number) in disk.take_flushed(context.now_ns) {
-            self.members[slot].stir().handle_saved(number, now);
+            self.replicas.handle_saved(slot, number, now);
         }
         while let Some(slot) = disk.take_snapshot(context.now_ns) {
-            self.members[slot].stir().handle_snapshot_saved(true, now);
+            self.replicas.handle_snapshot_saved(slot, true, now);
         }
-        for input in std::mem::take(&mut self.inbox) {
-            self.handle(input, now);
+        let Self { members, shard_ids, peers, .. } = self;
+        let mut outlets = Outlets { members, shard_ids, peers, disk, context, answers: Vec::new() };
+        for input in self.inbox.drain(..) {
+            outlets.handle(input, &mut self.replicas, now);
         }
-        let mut answers = Vec::new();
-        let wake_times =
-            (0..self.members.len()).map(|slot| self.advance(slot, disk, &mut answers, context));
-        let wake_at =
-            wake_times.fold(oncue_store::Time::MAX, Ord::min).min(self.send_frames(context));
+        let wake_at = self.replicas.advance(CONDITIONS, &mut outlets, now);
+        let answers = outlets.answers;
+        let wake_at = wake_at.min(self.send_frames(context));
         let hardware = &context.world.options.hardware;
         disk.flush(context.now_ns, hardware, context.random);
         let due_ns = context.clock.reaches(host_time(wake_at)).min(disk.due_ns());
         self.due_ns = due_ns.max(context.now_ns).saturating_add(hardware.wake_ns);
         answers
-    }
-
-    fn handle(&mut self, input: Input, now: oncue_store::Time) {
-        match input {
-            Input::Receipt { link, is_delivered } => {
-                self.peers[link].link.handle_receipt(is_delivered)
-            }
-            Input::Frame(frame) => {
-                for piece in pieces(&frame) {
-                    let slot = self.slot(piece.shard_id as u32);
-                    let member = &mut self.members[slot];
-                    if let Some(envelope) =
-                        self.peers[member.links[piece.from]].link.assemble(&piece)
-                    {
-                        member.stir().handle_envelope(piece.from, envelope, now);
-                    }
-                }
-            }
-            Input::Write(ticket, payload) => {
-                let (header, body) =
-                    WriteHeader::ref_from_prefix(&payload).expect("it was checked");
-                let slot = self.slot(header.shard_id.get());
-                let request = decode(body).expect("the transport delivers what was sent");
-                self.last_ticket += 1;
-                self.members[slot].waiting.insert(self.last_ticket, ticket);
-                self.members[slot].stir().handle_write(self.last_ticket, request, now);
-            }
-        }
-    }
-
-    /// Lets a replica act, carries out what it asks, and says when it next wants a turn.
-    fn advance(
-        &mut self,
-        slot: usize,
-        disk: &mut Disk,
-        answers: &mut Vec<(Ticket, Answer)>,
-        context: &Context,
-    ) -> oncue_store::Time {
-        let (member, now) = (&mut self.members[slot], context.store_now());
-        if !std::mem::take(&mut member.is_stirred) && now < member.replica.wake_at() {
-            return member.replica.wake_at();
-        }
-        member.replica.advance(now);
-        member.publish();
-        while let Some(output) = member.replica.poll_output() {
-            match output {
-                Output::Send(to, envelope) => {
-                    let sender = (member.shard_id.into(), member.rank);
-                    self.peers[member.links[to.server as usize]].link.push(sender, &envelope);
-                }
-                Output::Save(save) => disk.write(slot, save),
-                Output::SaveSnapshot(snapshot) => {
-                    let flush_ns = context.world.options.hardware.flush_ns;
-                    disk.write_snapshot(context.now_ns + flush_ns, slot, snapshot);
-                }
-                Output::Answer(ticket, answer) => {
-                    let ticket = member.waiting.remove(&ticket).expect("a write is answered once");
-                    answers.push((ticket, Answer::Response(Status::Ok, encode(&answer).into())));
-                }
-            }
-        }
-        member.replica.wake_at()
     }
 
     /// Sends whatever may go now, and says when more may.
@@ -253,6 +164,77 @@ impl Engine {
         }
         wake_at
     }
+}
+
+/// Where the replicas' outputs go, during one turn.
+struct Outlets<'a> {
+    members: &'a mut [Member],
+    shard_ids: &'a [u32],
+    peers: &'a mut [Peer],
+    disk: &'a mut Disk,
+    context: &'a Context<'a>,
+    answers: Vec<(Ticket, Answer)>,
+}
+
+impl Outlets<'_> {
+    fn handle(
+        &mut self,
+        input: Input,
+        replicas: &mut oncue_store::Engine<Ticket>,
+        now: oncue_store::Time,
+    ) {
+        match input {
+            Input::Receipt { link, is_delivered } => {
+                self.peers[link].link.handle_receipt(is_delivered)
+            }
+            Input::Frame(frame) => replicas.handle_frame(&frame, self, now),
+            Input::Write(ticket, payload) => {
+                let (header, body) = Addressed::ref_from_prefix(&payload).expect("it was checked");
+                let slot = slot_of(self.shard_ids, header.shard_id.get());
+                let request = decode(body).expect("the transport delivers what was sent");
+                replicas
+                    .ask((slot, ticket), self, |it, ticket| it.handle_write(ticket, request, now));
+            }
+        }
+    }
+}
+
+impl Surroundings for Outlets<'_> {
+    type Waiter = Ticket;
+
+    fn slot_of(&self, shard_id: u64) -> Option<usize> {
+        Some(slot_of(self.shard_ids, shard_id))
+    }
+
+    fn link_to(&mut self, server: u32) -> Option<&mut Link> {
+        self.peers.iter_mut().find(|peer| peer.server == server as usize).map(|peer| &mut peer.link)
+    }
+
+    fn publish(&mut self, slot: usize, replica: Option<&Replica>, _: oncue_store::Time) {
+        let (member, replica) = (&mut self.members[slot], replica.expect("a replica has panicked"));
+        if member.view.as_ref().map(View::position) != Some(replica.progress().position) {
+            member.view = replica.view().or(member.view.take());
+        }
+        (member.readable_until, member.leader) =
+            (host_time(replica.readable_until()), replica.leader());
+    }
+
+    fn save(&mut self, slot: usize, save: Save) {
+        self.disk.write(slot, save);
+    }
+
+    fn save_snapshot(&mut self, slot: usize, snapshot: Box<Snapshot>) {
+        let flush_ns = self.context.world.options.hardware.flush_ns;
+        self.disk.write_snapshot(self.context.now_ns + flush_ns, slot, snapshot);
+    }
+
+    fn answer(&mut self, ticket: Ticket, answer: oncue_store::Answer) {
+        self.answers.push((ticket, Answer::Response(Status::Ok, encode(&answer).into())));
+    }
+}
+
+fn slot_of(shard_ids: &[u32], shard_id: u64) -> usize {
+    shard_ids.binary_search(&(shard_id as u32)).expect("every host has the same placement")
 }
 
 fn host_time(time: oncue_store::Time) -> Time {

@@ -8,14 +8,15 @@ use oncue_bench::payload::ComputeRequest;
 use oncue_bench::plan::{Key, PRELOADED, Window};
 use oncue_bench::workload::{self, ServiceKind};
 use oncue_proto::{Answer, Buffer, Ending, Status, Time};
-use oncue_store::View;
+use oncue_store::wire::{Addressed, Get, NO_RANK};
+use oncue_store::{ItemRef, View};
 use rand::Rng;
-use zerocopy::{FromBytes, FromZeros, IntoBytes};
+use zerocopy::FromBytes;
 
 use self::engine::{Engine, Input};
 use crate::hardware::{Disk, Files};
 use crate::host::{Context, Ticket};
-use crate::messages::{ReadRequest, ReadResponse, WriteHeader, compose};
+use crate::routes::{join, written};
 use crate::world::World;
 
 /// The version that the store gives a preloaded value.
@@ -82,8 +83,8 @@ impl Server {
             }
             Some(_) if ticket.target.is_write => {
                 let (header, _) =
-                    WriteHeader::ref_from_prefix(&request).expect("a write has a header");
-                context.books.write_calls_run.push(header.call_number.get());
+                    Addressed::ref_from_prefix(&request).expect("a write has a header");
+                context.books.write_calls_run.push(header.staged.get() as u32);
                 self.engine().submit(Input::Write(ticket, request), context);
                 return (look_up_ns, None);
             }
@@ -104,25 +105,20 @@ impl Server {
 
     /// A key that the store does not hold has its preloaded value, which follows from the key.
     fn read(&mut self, request: &[u8], context: &Context) -> (u32, Buffer) {
-        let request = ReadRequest::ref_from_bytes(request).expect("a read has one size");
-        let key = Key(request.key.get());
-        let member = self.engine().member(context.world.shard_id(key));
-        let mut header = ReadResponse { rank: member.rank as u8, ..ReadResponse::new_zeroed() };
-        let view = member.readable(context.now());
-        let Some(view) = view.filter(|view| view.position() >= request.position.get()) else {
-            (header.ask_elsewhere, header.leader) = (1, member.leader as u8);
-            return (0, header.as_bytes().into());
+        let get = Get::parse(request).expect("the transport delivers what was sent");
+        let member = self.engine().member(get.request.shard_id.get() as u32);
+        let ranks = [member.rank as u8, member.leader.map_or(NO_RANK, |rank| rank as u8)];
+        let Some(view) = member.readable(context.now()).filter(|view| get.may_read(view)) else {
+            return (0, get.send_elsewhere(&[], ranks, join));
         };
-        header.position = view.position().into();
-        let response = if let Some(item) = view.get(&key.name()) {
-            (header.version, header.write_id) = (item.cas.into(), item.flags.into());
-            compose(header.as_bytes(), item.value.len(), |body| body.copy_from_slice(item.value))
-        } else {
-            (header.version, header.write_id) = (PRELOADED_VERSION.into(), PRELOADED.into());
+        let mut preloaded = Buffer::new();
+        let item = view.get(get.key).unwrap_or_else(|| {
+            let key = Key::from_name(get.key).expect("a builder named it");
             let value = context.world.value(key, PRELOADED);
-            compose(header.as_bytes(), value.bytes, |body| value.write(body))
-        };
-        (request.work_ns.get(), response)
+            preloaded = written(value.bytes, |bytes| value.write(bytes));
+            ItemRef { value: &preloaded, flags: PRELOADED, cas: PRELOADED_VERSION }
+        });
+        (get.request.work.get() as u32, get.respond((view.position(), Some(item)), || ranks, join))
     }
 
     fn engine(&mut self) -> &mut Engine {
@@ -150,7 +146,10 @@ impl Server {
 
     /// Whether each of its replicas follows, or is, the preferred leader.
     pub(crate) fn is_settled(&self) -> bool {
-        self.engine.iter().flat_map(|engine| &engine.members).all(|member| member.leader == 0)
+        self.engine
+            .iter()
+            .flat_map(|engine| &engine.members)
+            .all(|member| member.leader.unwrap_or(member.rank) == 0)
     }
 
     pub(crate) fn view(&self, shard_id: u32) -> Option<&View> {
@@ -160,5 +159,5 @@ impl Server {
 
 fn compute(request: &[u8]) -> (u32, Buffer) {
     let (work_ns, answer) = ComputeRequest::answer(request).expect("a request has a header");
-    (work_ns, compose(&[], answer.bytes, |body| answer.write(body)))
+    (work_ns, written(answer.bytes, |bytes| answer.write(bytes)))
 }

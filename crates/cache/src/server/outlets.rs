@@ -1,0 +1,133 @@
+//! Where the replicas' outputs go: to the cores, the links, the disk's threads and the callers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender, SyncSender};
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use oncue_store::link::Link;
+use oncue_store::wire::NO_RANK;
+use oncue_store::{Answer, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time};
+
+use super::holdings::Order;
+use super::links::Links;
+use super::shared::Shared;
+use super::turned_away::Bound;
+use super::workers::{Finished, Retired};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The engine's ends of the queues to and from its workers. Each replica bounds what it puts in.
+pub(super) struct Queues {
+    pub(super) saves: Sender<Vec<(usize, Save)>>,
+    pub(super) snapshots: Sender<(usize, Box<Snapshot>)>,
+    pub(super) retired: SyncSender<Retired>,
+    pub(super) finished: Receiver<Finished>,
+    pub(super) orders: Receiver<Order>,
+}
+
+/// What has been published of one replica.
+#[derive(Default)]
+struct Published {
+    position: Option<u64>,
+    status_at: Time,
+}
+
+pub(super) struct Outlets {
+    pub(super) shared: Arc<Shared>,
+    pub(super) links: Links,
+    pub(super) queues: Queues,
+    /// For each replica that is leaving, what to drop once the disk has finished its work.
+    pub(super) farewells: BTreeMap<usize, Sender<()>>,
+    published: BTreeMap<usize, Published>,
+    /// The saves of one turn go to the disk together.
+    saves: Vec<(usize, Save)>,
+}
+
+impl Outlets {
+    pub(super) fn new(shared: Arc<Shared>, links: Links, queues: Queues) -> Self {
+        let (farewells, published, saves) = Default::default();
+        Self { shared, links, queues, farewells, published, saves }
+    }
+
+    /// Has another thread free this memory, if that thread has room.
+    pub(super) fn free(&self, memory: Option<Retired>) {
+        if memory.is_some_and(|memory| self.queues.retired.try_send(memory).is_err()) {
+            self.shared.turned_away.add(Bound::Retired, 1);
+        }
+    }
+
+    pub(super) fn send_saves(&mut self) {
+        if !self.saves.is_empty() {
+            drop(self.queues.saves.send(std::mem::take(&mut self.saves)));
+        }
+    }
+}
+
+impl Surroundings for Outlets {
+    type Waiter = oneshot::Sender<Answer>;
+
+    fn slot_of(&self, shard_id: u64) -> Option<usize> {
+        self.shared.find(shard_id)
+    }
+
+    fn link_to(&mut self, server: u32) -> Option<&mut Link> {
+        self.links.to(server)
+    }
+
+    fn publish(&mut self, index: usize, replica: Option<&Replica>, now: Time) {
+        let slot = &self.shared.slots[index];
+        let Some(replica) = replica else {
+            slot.readable_until_ns.store(0, Ordering::Release);
+            slot.leader.store(NO_RANK, Ordering::Relaxed);
+            slot.status.store(None);
+            return self.free(slot.view.swap(None).map(Retired::View));
+        };
+        let (published, mut retired) = (self.published.entry(index).or_default(), None);
+        if published.position != Some(replica.progress().position)
+            && let Some(view) = replica.view()
+        {
+            published.position = Some(view.position());
+            retired = slot.view.swap(Some(Arc::new(view)));
+        }
+        slot.readable_until_ns.store(replica.readable_until().as_nanos() as u64, Ordering::Release);
+        slot.leader.store(replica.leader().map_or(NO_RANK, |rank| rank as u8), Ordering::Relaxed);
+        let is_outdated = |status: &Arc<oncue_store::Status>| {
+            !status.ready || status.roster.version != replica.roster().version
+        };
+        if now >= published.status_at || slot.status.load().as_ref().is_some_and(is_outdated) {
+            published.status_at = now + STATUS_INTERVAL;
+            slot.status.store(Some(Arc::new(replica.status(now))));
+        }
+        self.free(retired.map(Retired::View));
+    }
+
+    fn save(&mut self, slot: usize, save: Save) {
+        self.saves.push((slot, save));
+    }
+
+    fn save_snapshot(&mut self, slot: usize, snapshot: Box<Snapshot>) {
+        drop(self.queues.snapshots.send((slot, snapshot)));
+    }
+
+    fn answer(&mut self, waiter: Self::Waiter, answer: Answer) {
+        match answer {
+            Answer::Refused(Refusal::Overloaded) => self.shared.turned_away.add(Bound::Waiting, 1),
+            Answer::Refused(Refusal::NoRoom) => self.shared.turned_away.add(Bound::Room, 1),
+            _ => {}
+        }
+        // This fails only if the caller has stopped waiting.
+        drop(waiter.send(answer));
+    }
+
+    fn retire(&mut self, table: Table) {
+        self.free(Some(Retired::Table(table)));
+    }
+
+    fn note_gone(&mut self, slot: usize) {
+        self.published.remove(&slot);
+        self.farewells.remove(&slot);
+    }
+}

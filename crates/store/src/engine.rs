@@ -1,0 +1,245 @@
+//! All of one server's replicas: which of them acts when, and where its outputs go.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use crate::link::{Link, pieces};
+use crate::{Answer, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time};
+
+/// What an [`Engine`] needs from the server around it. A *slot* is the server's number for a shard.
+pub trait Surroundings {
+    /// Whoever waits for an answer. One that is dropped unanswered cannot know what happened.
+    type Waiter;
+
+    /// The slot of a shard.
+    fn slot_of(&self, shard_id: u64) -> Option<usize>;
+
+    /// The link to a server, unless that is unknown.
+    fn link_to(&mut self, server: u32) -> Option<&mut Link>;
+
+    /// Shows readers what they may answer from. There is no replica once it has panicked or left.
+    fn publish(&mut self, slot: usize, replica: Option<&Replica>, now: Time);
+
+    /// Starts a save, whose end goes to [`Engine::handle_saved`].
+    fn save(&mut self, slot: usize, save: Save);
+
+    /// Starts to save a snapshot, whose end goes to [`Engine::handle_snapshot_saved`].
+    fn save_snapshot(&mut self, slot: usize, snapshot: Box<Snapshot>);
+
+    /// Gives a waiter its answer.
+    fn answer(&mut self, waiter: Self::Waiter, answer: Answer);
+
+    /// Takes a table that is no longer needed, and may be slow to free.
+    fn retire(&mut self, _: Table) {}
+
+    /// Hears that a replica has left, and that nothing more of it is on its way to the disk.
+    fn note_gone(&mut self, _slot: usize) {}
+}
+
+/// The state of the server, which all its replicas heed.
+#[derive(Clone, Copy, Debug)]
+pub struct Conditions {
+    /// What the replicas may hold together.
+    pub memory_limit_bytes: u64,
+    /// Whether the disk has space.
+    pub disk_has_room: bool,
+    /// Whether the server is about to stop, so that others should lead.
+    pub is_handing_over: bool,
+}
+
+/// One replica, and what the engine keeps beside it.
+struct Resident<Waiter> {
+    /// `None` once it has panicked or left. The server's other shards go on.
+    replica: Option<Replica>,
+    shard_id: u64,
+    rank: usize,
+    /// It has had an input since it last advanced.
+    is_stirred: bool,
+    is_leaving: bool,
+    /// By ticket.
+    waiting: BTreeMap<u64, Waiter>,
+    last_ticket: u64,
+    /// The number of its last save, until that is flushed.
+    unflushed: Option<u64>,
+    is_saving_snapshot: bool,
+}
+
+impl<Waiter> Resident<Waiter> {
+    /// Gives the replica to `work`. A panic in there stops this replica alone.
+    fn run<T>(&mut self, work: impl FnOnce(&mut Replica) -> T) -> Option<T> {
+        let replica = self.replica.as_mut()?;
+        self.is_stirred = true;
+        let result = catch_unwind(AssertUnwindSafe(|| work(replica))).ok();
+        if result.is_none() {
+            self.replica = None;
+            self.waiting.clear();
+        }
+        result
+    }
+
+    fn wake_at(&self) -> Time {
+        self.replica.as_ref().map_or(Time::MAX, Replica::wake_at)
+    }
+
+    fn carry_out(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>) {
+        let Some(replica) = &mut self.replica else { return };
+        replica.take_garbage().into_iter().for_each(|table| server.retire(table));
+        while let Some(output) = replica.poll_output() {
+            match output {
+                Output::Send(to, envelope) => {
+                    if let Some(link) = server.link_to(to.server) {
+                        link.push((self.shard_id, self.rank), &envelope);
+                    }
+                }
+                Output::Save(save) => {
+                    self.unflushed = Some(save.number);
+                    server.save(slot, save);
+                }
+                Output::SaveSnapshot(snapshot) => {
+                    self.is_saving_snapshot = true;
+                    server.save_snapshot(slot, snapshot);
+                }
+                Output::Answer(ticket, answer) => {
+                    if let Some(waiter) = self.waiting.remove(&ticket) {
+                        server.answer(waiter, answer);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// A server's replicas. Give it the inputs that have come, then [`advance`](Self::advance) it.
+pub struct Engine<Waiter> {
+    /// By slot.
+    residents: BTreeMap<usize, Resident<Waiter>>,
+}
+
+impl<Waiter> Default for Engine<Waiter> {
+    fn default() -> Self {
+        Self { residents: BTreeMap::new() }
+    }
+}
+
+impl<Waiter> Engine<Waiter> {
+    /// Adds the replica of this `rank` in a shard.
+    pub fn join(&mut self, slot: usize, (shard_id, rank): (u64, usize), replica: Replica) {
+        let resident = Resident {
+            replica: Some(replica),
+            shard_id,
+            rank,
+            is_stirred: true,
+            is_leaving: false,
+            waiting: BTreeMap::new(),
+            last_ticket: 0,
+            unflushed: None,
+            is_saving_snapshot: false,
+        };
+        self.residents.insert(slot, resident);
+    }
+
+    /// Takes a replica out. Its slot is in use until [`Surroundings::note_gone`].
+    pub fn leave(&mut self, slot: usize) -> Option<Replica> {
+        let resident = self.residents.get_mut(&slot).expect("it joined");
+        (resident.is_leaving, resident.is_stirred) = (true, true);
+        resident.waiting.clear();
+        resident.replica.take()
+    }
+
+    /// Gives an input to the replica in `slot`, if there is one.
+    pub fn with_replica<T>(&mut self, slot: usize, work: impl FnOnce(&mut Replica) -> T) {
+        self.residents.get_mut(&slot).and_then(|resident| resident.run(work));
+    }
+
+    /// Gives one to every replica.
+    pub fn with_replicas(&mut self, work: impl Fn(&mut Replica)) {
+        self.residents.values_mut().for_each(|resident| _ = resident.run(&work));
+    }
+
+    /// Puts a `question` to a replica, with the ticket under which it must answer.
+    pub fn ask(
+        &mut self,
+        (slot, waiter): (usize, Waiter),
+        server: &mut impl Surroundings<Waiter = Waiter>,
+        question: impl FnOnce(&mut Replica, u64),
+    ) {
+        let Some(resident) = self.residents.get_mut(&slot).filter(|it| !it.is_leaving) else {
+            return server.answer(waiter, Answer::Refused(Refusal::NotLeader(None)));
+        };
+        resident.last_ticket += 1;
+        let ticket = resident.last_ticket;
+        if resident.run(|replica| question(replica, ticket)).is_some() {
+            resident.waiting.insert(ticket, waiter);
+        }
+    }
+
+    /// Takes the news that the save of this `number` is flushed.
+    pub fn handle_saved(&mut self, slot: usize, number: u64, now: Time) {
+        let resident = self.residents.get_mut(&slot).expect("it stays for its disk work");
+        resident.unflushed.take_if(|last| *last == number);
+        resident.run(|replica| replica.handle_saved(number, now));
+    }
+
+    /// Takes the end of a snapshot's saving.
+    pub fn handle_snapshot_saved(&mut self, slot: usize, is_saved: bool, now: Time) {
+        let resident = self.residents.get_mut(&slot).expect("it stays for its disk work");
+        resident.is_saving_snapshot = false;
+        resident.run(|replica| replica.handle_snapshot_saved(is_saved, now));
+    }
+
+    /// Takes a frame from another server's link.
+    pub fn handle_frame(&mut self, frame: &[u8], server: &mut impl Surroundings, now: Time) {
+        for piece in pieces(frame) {
+            let slot = server.slot_of(piece.shard_id);
+            let Some(resident) = slot.and_then(|slot| self.residents.get_mut(&slot)) else {
+                continue;
+            };
+            let roster = resident.replica.as_ref().map(Replica::roster).unwrap_or_default();
+            let link = roster.members.get(piece.from).and_then(|from| server.link_to(from.server));
+            if let Some(envelope) = link.and_then(|link| link.assemble(&piece)) {
+                resident.run(|replica| replica.handle_envelope(piece.from, envelope, now));
+            }
+        }
+    }
+
+    /// Lets each replica act, carries out what it asks, and says when the first next wants a turn.
+    pub fn advance(
+        &mut self,
+        conditions: Conditions,
+        server: &mut impl Surroundings<Waiter = Waiter>,
+        now: Time,
+    ) -> Time {
+        let replicas = self.residents.values().filter_map(|resident| resident.replica.as_ref());
+        let mut recipients: Vec<_> =
+            replicas.clone().flat_map(Replica::snapshot_recipients).collect();
+        let memory_bytes: u64 = replicas.map(Replica::memory_bytes).sum();
+        let memory = memory_bytes < conditions.memory_limit_bytes;
+        let room = Room { disk: conditions.disk_has_room, memory };
+        let mut wake_at = Time::MAX;
+        self.residents.retain(|&slot, resident| {
+            if resident.is_stirred || resident.wake_at() <= now {
+                resident.run(|replica| {
+                    replica.set_room(room);
+                    if conditions.is_handing_over {
+                        replica.prepare_to_stop();
+                    }
+                    replica.defer_snapshots_to(&recipients);
+                    replica.advance(now);
+                    recipients.extend(replica.snapshot_recipients());
+                });
+                resident.is_stirred = false;
+                // Before any answer, so that a client finds its own write on the leader.
+                server.publish(slot, resident.replica.as_ref(), now);
+                resident.carry_out(slot, server);
+            }
+            wake_at = wake_at.min(resident.wake_at());
+            let has_disk_work = resident.unflushed.is_some() || resident.is_saving_snapshot;
+            let is_gone = resident.is_leaving && !has_disk_work;
+            if is_gone {
+                server.note_gone(slot);
+            }
+            !is_gone
+        });
+        wake_at
+    }
+}

@@ -1,0 +1,124 @@
+//! A client's half of a read: what a response means, and where to ask next.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use zerocopy::FromBytes;
+
+use crate::wire::{
+    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK,
+};
+
+/// How long a client waits when a read or a write has to pause for an election.
+pub const PAUSE: Duration = Duration::from_millis(1);
+
+/// Two further calls reach the leader, which is never behind. Later ones wait for an election.
+const CALLS_WITHOUT_PAUSE: u32 = 3;
+const CALLS_MAX: u32 = 8;
+
+/// Which of a shard's replicas a call may go to, by rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// Whichever the transport prefers.
+    Any,
+    /// This one.
+    Only(usize),
+    /// Any other.
+    AllBut(usize),
+}
+
+impl Target {
+    /// One bit for each rank, in a shard of this many `replicas`. Some bit is always set.
+    pub fn ranks(self, replicas: usize) -> usize {
+        let all = (1 << replicas) - 1;
+        match self {
+            Self::Only(rank) if rank < replicas => 1 << rank,
+            Self::AllBut(rank) if rank < replicas && all > 1 => all ^ (1 << rank),
+            _ => all,
+        }
+    }
+}
+
+/// How far a read has come. The default is every read's first call, so that needs no memory.
+#[derive(Debug, Default)]
+pub struct Reading {
+    earlier_calls: u32,
+    /// The version and the start of the value whose rest this call fetches.
+    start: Option<(u64, Vec<u8>)>,
+}
+
+/// What follows from a response.
+#[derive(Debug)]
+pub enum Heard<'a> {
+    /// The read is over: there is no such key.
+    Missing,
+    /// The read is over, with this value. Its flags and its version are in the header.
+    Found(Cow<'a, [u8]>),
+    /// It takes another call.
+    Again(NextCall<'a>),
+    /// It has had all its calls.
+    Busy,
+}
+
+/// A read's next call.
+#[derive(Debug)]
+pub struct NextCall<'a> {
+    /// Where it goes.
+    pub target: Target,
+    /// What it starts with.
+    pub request: GetRequest,
+    /// What follows that.
+    pub key: &'a [u8],
+    /// Whether it should wait for a [`PAUSE`] first.
+    pub needs_pause: bool,
+    /// What hears its response.
+    pub reading: Reading,
+}
+
+impl Reading {
+    /// Takes a response, as its `header` and the `rest`, and returns `None` if that is malformed.
+    /// `has_moved` is given what a replica says of where the shard is, and says if that is news.
+    #[inline]
+    pub fn hear<'a>(
+        &self,
+        header: &GetResponse,
+        rest: &'a [u8],
+        has_moved: impl FnOnce(&[u8]) -> bool,
+    ) -> Option<Heard<'a>> {
+        match header.verdict {
+            MISSING => return Some(Heard::Missing),
+            FOUND => return Some(Heard::Found(rest.into())),
+            _ => {}
+        }
+        let (again, rest) = Again::read_from_prefix(rest).ok()?;
+        let (key, part) = rest.split_at_checked(again.key_bytes.into())?;
+        let here = Target::Only(again.rank.into());
+        let (target, start) = match (header.verdict, &self.start) {
+            (ELSEWHERE, _) if has_moved(part) => (Target::Any, None),
+            (ELSEWHERE, _) => (self.elsewhere(&again), None),
+            (FOUND_START, _) => (here, Some((header.cas.get(), part.to_vec()))),
+            (_, Some((cas, start))) if *cas == header.cas.get() => {
+                return Some(Heard::Found([start, part].concat().into()));
+            }
+            // The value changed between its two parts.
+            _ => (here, None),
+        };
+        let earlier_calls = self.earlier_calls + 1;
+        if earlier_calls == CALLS_MAX {
+            return Some(Heard::Busy);
+        }
+        let request = GetRequest { wants_rest: start.is_some().into(), ..again.request };
+        let needs_pause = earlier_calls >= CALLS_WITHOUT_PAUSE && start.is_none();
+        let reading = Self { earlier_calls, start };
+        Some(Heard::Again(NextCall { target, request, key, needs_pause, reading }))
+    }
+
+    /// The others are tried first, since the transport knows which of them is alive.
+    fn elsewhere(&self, again: &Again) -> Target {
+        if self.earlier_calls > 0 && again.leader != NO_RANK && again.leader != again.rank {
+            Target::Only(again.leader.into())
+        } else {
+            Target::AllBut(again.rank.into())
+        }
+    }
+}

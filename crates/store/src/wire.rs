@@ -1,0 +1,155 @@
+//! The layout of what clients and servers say, and a replica's response to a read.
+
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::{ItemRef, Malformed, View};
+
+/// The most of a value or a request in one message. The largest are a little more, and take two.
+pub const PART_BYTES_MAX: usize = (1 << 20) - 1024;
+
+/// The start of a read. The key follows.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct GetRequest {
+    /// The shard, by the id that it keeps for life.
+    pub shard_id: U64,
+    /// The replica must have come this far.
+    pub position: U64,
+    /// For the server's read hook.
+    pub work: U64,
+    /// Comes back in the response, so that the caller need remember nothing.
+    pub shard: U32,
+    /// On the caller's clock. It comes back too, so that further calls get only the time that is
+    /// left.
+    pub deadline_ns: U64,
+    /// Asks for what did not fit in [`FOUND_START`].
+    pub wants_rest: u8,
+}
+
+/// What follows it depends on `verdict`.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct GetResponse {
+    /// How far the replica has come.
+    pub position: U64,
+    /// The value's version.
+    pub cas: U64,
+    /// The flags that were stored with it.
+    pub flags: U32,
+    /// As in the request.
+    pub shard: U32,
+    /// [`FOUND`], or one of the others below.
+    pub verdict: u8,
+}
+
+/// There is no such key.
+pub const MISSING: u8 = 0;
+/// The whole value follows.
+pub const FOUND: u8 = 1;
+/// The first [`PART_BYTES_MAX`] of the value, after an [`Again`].
+pub const FOUND_START: u8 = 2;
+/// The rest of such a value, after an [`Again`].
+pub const FOUND_REST: u8 = 3;
+/// This replica is suspect, behind the caller, or gone. An [`Again`] follows, and then
+/// where the shard is, if it has moved.
+pub const ELSEWHERE: u8 = 4;
+
+/// What a caller needs in order to ask again. The key follows.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Again {
+    /// What it asked.
+    pub request: GetRequest,
+    /// The rank of the replica that answers, or [`NO_RANK`].
+    pub rank: u8,
+    /// The rank of its leader, or [`NO_RANK`].
+    pub leader: u8,
+    /// The key's length.
+    pub key_bytes: u8,
+}
+
+/// In place of a rank, for no replica.
+pub const NO_RANK: u8 = u8::MAX;
+
+/// The start of every request for the engine.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Addressed {
+    /// The shard, by the id that it keeps for life.
+    pub shard_id: U64,
+    /// Random, and the same in a `stage` and its `write`. Zero if nothing is staged.
+    pub staged: U64,
+}
+
+/// A read, at the replica that is asked. Each response is given to `join` as parts, so that the
+/// value is copied only once.
+#[derive(Clone, Copy, Debug)]
+pub struct Get<'a> {
+    /// Its start.
+    pub request: GetRequest,
+    /// Its key, which is at most 255 bytes.
+    pub key: &'a [u8],
+}
+
+impl<'a> Get<'a> {
+    /// Reads a request.
+    #[inline]
+    pub fn parse(request: &'a [u8]) -> Result<Self, Malformed> {
+        let (request, key) = GetRequest::read_from_prefix(request).map_err(|_| Malformed)?;
+        if key.len() > u8::MAX.into() { Err(Malformed) } else { Ok(Self { request, key }) }
+    }
+
+    /// Whether `view` has come as far as the caller has seen.
+    #[inline]
+    pub fn may_read(&self, view: &View) -> bool {
+        view.position() >= self.request.position.get()
+    }
+
+    /// The response of a replica that has this `item` at `position`. `ranks` gives its own rank
+    /// and its leader's.
+    #[inline]
+    pub fn respond<T>(
+        &self,
+        (position, item): (u64, Option<ItemRef<'_>>),
+        ranks: impl FnOnce() -> [u8; 2],
+        join: impl FnOnce(&[&[u8]]) -> T,
+    ) -> T {
+        let mut header = GetResponse { position: position.into(), ..self.header(MISSING) };
+        let Some(item) = item else { return join(&[header.as_bytes()]) };
+        (header.cas, header.flags) = (item.cas.into(), item.flags.into());
+        let (verdict, part) = match item.value.split_at_checked(PART_BYTES_MAX) {
+            None => {
+                return join(&[GetResponse { verdict: FOUND, ..header }.as_bytes(), item.value]);
+            }
+            Some((start, _)) if self.request.wants_rest == 0 => (FOUND_START, start),
+            Some((_, rest)) => (FOUND_REST, rest),
+        };
+        self.with_again(GetResponse { verdict, ..header }, ranks(), part, join)
+    }
+
+    /// The response of a replica that cannot answer.
+    pub fn send_elsewhere<T>(
+        &self,
+        whereabouts: &[u8],
+        ranks: [u8; 2],
+        join: impl FnOnce(&[&[u8]]) -> T,
+    ) -> T {
+        self.with_again(self.header(ELSEWHERE), ranks, whereabouts, join)
+    }
+
+    fn header(&self, verdict: u8) -> GetResponse {
+        GetResponse { shard: self.request.shard, verdict, ..GetResponse::new_zeroed() }
+    }
+
+    fn with_again<T>(
+        &self,
+        header: GetResponse,
+        [rank, leader]: [u8; 2],
+        part: &[u8],
+        join: impl FnOnce(&[&[u8]]) -> T,
+    ) -> T {
+        let again = Again { request: self.request, rank, leader, key_bytes: self.key.len() as u8 };
+        join(&[header.as_bytes(), again.as_bytes(), self.key, part])
+    }
+}
