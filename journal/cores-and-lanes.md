@@ -84,6 +84,28 @@ We expected to need a faster hand-over of a lane whose core starts a long turn. 
 A method's cost used to start at 10 µs and move by a 32nd of each run, which was cut to 400 µs. The first runs now make a plain average,
 in which a run that was cut has no weight, so 5 ms is learned in three runs.
 
+## Fewer constants
+
+The scheduler had about 30 numbers. We took each away, or moved it onto another, in the simulator. These are the calls within 2 ms, in
+percent, for two seeds: `hot-cpu` on one server at 1.1 and 1.6 times its rate, and on 32 servers.
+
+| change | × 1.1 | × 1.6 | 32 servers | |
+|---|---|---|---|---|
+| none | 99.23, 99.45 | 80.9, 80.8 | 99.56, 98.78 | |
+| no look at every queue after a handler | 93.37, 93.60 | 77.4, 77.1 | 98.94, 97.85 | the look stays |
+| always by share, never oldest first | 98.85, 99.10 | 80.2, 80.3 | 99.59, 98.68 | both stay |
+| oldest first for 500 µs, not 300 | 99.34, 99.41 | 81.0, 81.0 | 99.64, 98.78 | now half of the wait |
+| nothing is urgent | 99.32, 99.38 | 80.8, 80.6 | 99.62, 98.77 | stays, for what [real bursts](page-latency.md) showed |
+| savings of 2 ms, not 3 | 99.26, 99.41 | 80.9, 80.8 | 99.62, 98.77 | now the memory of usage |
+| visits of 50 µs, not 40 | 99.36, 99.45 | 80.9, 80.8 | 99.64, 98.78 | now half of a takeover |
+| all that we kept, with no floor under a cost, and a cost's limit and sampling derived | 99.45, 99.47 | 80.8, 81.2 | 99.64, 98.78 | |
+
+`peak` on 1 and 32 servers, `colocated` and `herd` on 100 stayed within the spread between seeds. On `contended` the worst neighbour's p99.9 rose
+from about 1,360 µs to 1,400. Twelve numbers are left, in `crates/sched/src/tuning.rs`, and the others follow from them.
+
+The simulator has no caches and no kernel scheduler, so it cannot judge the times for scanning and takeover, or the memory of availability.
+Those keep their values. Standing in sooner on a host that is short of cores made no difference on 100 servers, but was found on 1,000, and stays.
+
 ## Sleeping
 
 Waking costs up to 1 ms, so pinned cores poll above 5,000 calls a second and for 200 ms after. Below that

@@ -5,18 +5,8 @@ use std::time::Duration;
 
 use oncue_proto::{Commitment, Time};
 
+use crate::tuning::{HALF_WAIT, SHORT_AT_ONE_IN, USAGE_MEMORY};
 use crate::{Lending, Presence, Scheduler};
-
-/// How far back a service's use of cores is remembered.
-const USAGE_MEMORY: Duration = Duration::from_millis(2);
-
-/// A service is taken to want its backlog gone within this.
-const BACKLOG_HORIZON_NS: f64 = 500_000.0;
-
-/// A host is short of cores while one in this many is overdue, and at least two are: one alone is
-/// more likely in a long handler.
-const SHORT_AT_ONE_IN: usize = 4;
-const SHORT_CORES_MIN: usize = 2;
 
 #[derive(Clone, Default)]
 struct Usage {
@@ -62,8 +52,9 @@ impl Reviewer {
             scheduler.ledger.set_stuck(service, stuck_ns);
         }
         let overdue = presences.filter(|core| core.is_overdue(now)).count();
-        let least = self.availability.len().div_ceil(SHORT_AT_ONE_IN).max(SHORT_CORES_MIN);
-        scheduler.is_short.store(overdue >= least, Relaxed);
+        // One core alone is more likely in a long handler.
+        let is_short = overdue > 1 && overdue * SHORT_AT_ONE_IN >= self.availability.len();
+        scheduler.is_short.store(is_short, Relaxed);
         self.measure(now, scheduler);
         let availability = &self.availability;
         scheduler.capacity.set(availability.iter().sum());
@@ -99,7 +90,7 @@ impl Reviewer {
                 has_long_turns: is_in_long_turn || usage.was_in_long_turn || has_had_no_other,
             };
             let backlog_ns = f64::from(scheduler.ledger.backlog_ns(service, Commitment::Committed));
-            self.demands[service] = usage.cores.max(backlog_ns / BACKLOG_HORIZON_NS);
+            self.demands[service] = usage.cores.max(backlog_ns / HALF_WAIT.as_nanos() as f64);
         }
     }
 

@@ -8,7 +8,7 @@ use oncue_sync::atomic::{AtomicI64, AtomicU64};
 
 /// A lane keeps changes smaller than this to itself. One cheap request coming and going then
 /// touches no shared memory, and a sum is out by at most this much for each lane that has work.
-const UNPUBLISHED_NS_MAX: i64 = 30_000;
+const UNPUBLISHED_NS_MAX: i64 = crate::tuning::MERGE_WINDOW.as_nanos() as i64;
 
 /// Eight numbers that move between cores together, so that reading all services is one miss.
 type Line<T> = CachePadded<[T; 8]>;

@@ -17,9 +17,9 @@ mod planner;
 mod presence;
 mod queue;
 mod queues;
-pub mod rhythm;
 mod scheduler;
 mod shares;
+pub mod tuning;
 mod visit;
 
 pub use capacity::Reviewer;
@@ -31,4 +31,4 @@ pub use queue::{Choice, Queue, Work};
 pub use queues::Lanes;
 pub use scheduler::{MethodSpec, Scheduler, ServiceLoad, ServiceSpec};
 pub use shares::Lending;
-pub use visit::{AfterRead, Visit};
+pub use visit::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit};

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use crate::Scheduler;
+use crate::tuning::{USAGE_MEMORY, WAIT};
 
 /// A service that uses less than its share saves up, for at most this long, and goes first while
 /// it has savings. With little room to save, a neighbour near its share would wait out a flooding
 /// service's long request at every round.
-const SAVINGS_MAX_NS: f64 = 3_000_000.0;
+const SAVINGS_MAX_NS: f64 = USAGE_MEMORY.as_nanos() as f64;
 
 struct Turn {
     service: usize,
@@ -51,7 +52,7 @@ impl Picker {
         let start_ns = turn.served_ns.max(self.frontier_ns - SAVINGS_MAX_NS);
         self.frontier_ns = self.frontier_ns.max(start_ns);
         // A stall in the middle of a handler should not cost its service many turns.
-        let took_ns = took.min(Duration::from_millis(1)).as_nanos() as f64;
+        let took_ns = took.min(WAIT).as_nanos() as f64;
         turn.served_ns = start_ns + took_ns / turn.weight;
         let position = self.turns.partition_point(|other| other.served_ns <= turn.served_ns);
         self.turns.insert(position, turn);

@@ -6,13 +6,14 @@ use oncue_proto::{Claim, Job, Time, Workers};
 
 use crate::picker::Picker;
 use crate::queue::too_late_at;
-use crate::rhythm::{BUSY_WATCH, IDLE_WATCH, MERGE_WINDOW, VISIT_MAX, Watch};
+use crate::tuning::{BUSY_TAKE_OVER_AFTER, IDLE_SCAN_EVERY, MERGE_WINDOW, TAKE_OVER_AFTER};
 use crate::{Choice, Lanes, Presence, Scheduler, Work};
 
 /// One pass over the other lanes, to find those that need help.
 pub struct Scan {
     now: Time,
-    watch: Watch,
+    /// Whether the core has work of its own, and leaves the others' to idle cores for longer.
+    may_leave_it: bool,
     /// The lane that was looked at last, and how many are still to come.
     lane: usize,
     remaining: usize,
@@ -69,8 +70,8 @@ impl Planner {
 
     /// When after `now` the core will next try to scan the other lanes, if it stays idle.
     pub fn idle_scan_at(&self, now: Time) -> Time {
-        let due_at = self.scanned_at + IDLE_WATCH.every;
-        if due_at > now { due_at } else { now + IDLE_WATCH.every }
+        let due_at = self.scanned_at + IDLE_SCAN_EVERY;
+        if due_at > now { due_at } else { now + IDLE_SCAN_EVERY }
     }
 
     /// Begins a scan if one is due. `had_work` says whether the core's own lane had any this turn.
@@ -90,24 +91,25 @@ impl Planner {
         }
         let is_busy = had_work || lanes.shared_at(self.home) != Time::NEVER;
         let may_leave_it = is_busy && !was_away && !scheduler.is_short_of_cores();
-        let watch = if may_leave_it { BUSY_WATCH } else { IDLE_WATCH };
-        (now - self.scanned_at >= watch.every).then(|| {
+        let every = if may_leave_it { TAKE_OVER_AFTER } else { IDLE_SCAN_EVERY };
+        (now - self.scanned_at >= every).then(|| {
             self.scanned_at = now;
-            Scan { now, watch, lane: self.stood_in_at, remaining: self.lanes }
+            Scan { now, may_leave_it, lane: self.stood_in_at, remaining: self.lanes }
         })
     }
 
     /// The next lane that has been left, which the core should visit. On the way it notes a queue
     /// to help with. A scan ends at the first visit that finds work: see [`Self::note_stood_in`].
     pub fn next_left_lane(&mut self, scan: &mut Scan, lanes: &mut impl Lanes) -> Option<usize> {
+        let left_for = if scan.may_leave_it { BUSY_TAKE_OVER_AFTER } else { TAKE_OVER_AFTER };
         while scan.remaining > 0 {
             scan.remaining -= 1;
             scan.lane = if scan.lane + 1 == self.lanes { 0 } else { scan.lane + 1 };
             if scan.lane == self.home {
                 continue;
             }
-            let is_left = lanes.take_over(scan.lane, scan.now, scan.watch.left_for);
-            let may_help = (is_left || scan.watch == IDLE_WATCH) && self.helping.is_none();
+            let is_left = lanes.take_over(scan.lane, scan.now, left_for);
+            let may_help = (is_left || !scan.may_leave_it) && self.helping.is_none();
             if may_help && lanes.shared_at(scan.lane) <= scan.now {
                 self.helping = Some(scan.lane);
             }
@@ -128,7 +130,7 @@ impl Planner {
     /// what has been admitted, until nothing was answered.
     #[inline]
     pub fn handlers_until(began_at: Time, now: Time) -> Time {
-        now + (now - began_at).min(2 * VISIT_MAX)
+        now + (now - began_at).min(TAKE_OVER_AFTER)
     }
 
     /// Takes the work to run next, of the services for which `may_run` holds. Helping does not

@@ -6,14 +6,7 @@ use std::time::Duration;
 
 use oncue_proto::{Claim, Time};
 
-/// How far back the kernel's view of a core is remembered: a few of its time slices.
-const AVAILABILITY_MEMORY: Duration = Duration::from_millis(10);
-
-/// A core that is this much later than it said counts as gone.
-const MISSED_AFTER: Duration = Duration::from_micros(500);
-
-/// One that is this much later is suspect. That says little of one core, and much of several.
-const OVERDUE_AFTER: Duration = Duration::from_micros(200);
+use crate::tuning::{AVAILABILITY_MEMORY, HALF_WAIT, REVIEW_EVERY};
 
 /// What one core tells the [`Reviewer`](crate::Reviewer). Only that core writes it.
 pub struct Presence {
@@ -35,7 +28,7 @@ impl Presence {
     /// Says when the core should next be heard from; [`Time::NEVER`] while it sleeps.
     #[inline]
     pub fn expect_back_at(&self, at: Time) {
-        self.missed_at_ns.store((at + MISSED_AFTER).as_nanos(), Relaxed);
+        self.missed_at_ns.store((at + HALF_WAIT).as_nanos(), Relaxed);
     }
 
     /// Says which claim the core is running, if any.
@@ -51,8 +44,9 @@ impl Presence {
         if self.is_missed(now) && (running >> 32) as usize == service { running as u32 } else { 0 }
     }
 
+    /// Whether it is a review later than it said. That says little of one core, and much of many.
     pub(crate) fn is_overdue(&self, now: Time) -> bool {
-        self.is_missed(now + (MISSED_AFTER - OVERDUE_AFTER))
+        self.is_missed(now + (HALF_WAIT - REVIEW_EVERY))
     }
 
     fn is_missed(&self, now: Time) -> bool {
@@ -63,8 +57,8 @@ impl Presence {
     pub fn note_sample(&self, ran: Duration, awake: Duration) {
         let before = f64::from_bits(self.availability.load(Relaxed));
         let sample = ran.div_duration_f64(awake).min(1.0);
-        // A long stall is over by the time it is sampled, so it weighs no more than a slice.
-        let weight = awake.div_duration_f64(AVAILABILITY_MEMORY).min(0.4);
+        // A long stall is over by the time it is sampled, so it never outweighs the past.
+        let weight = awake.div_duration_f64(AVAILABILITY_MEMORY).min(0.5);
         self.availability.store((before + weight * (sample - before)).to_bits(), Relaxed);
     }
 

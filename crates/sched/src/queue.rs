@@ -5,16 +5,7 @@ use std::time::Duration;
 
 use oncue_proto::{Claim, Job, RequestHandle, Time};
 
-use crate::rhythm::{MERGE_WINDOW, SHARE_QUEUE_AFTER};
-
-/// Long requests run oldest first, which spreads a passing queue over all services. Those that
-/// have waited this long, and all brief ones, go ahead of them in the order of the shares.
-const BY_AGE_FOR: Duration = Duration::from_micros(300);
-
-/// After this share of the longest wait a request goes ahead of all others. A burst of pages would
-/// otherwise starve the service that is furthest over its share, until its requests were refused.
-/// A flood gains little by it, since admission keeps its backlog to what its own share could run.
-const URGENT_WAIT_SHARE: f32 = 0.7;
+use crate::tuning::{HALF_WAIT, MERGE_WINDOW, SHARE_QUEUE_AFTER, URGENT_WAIT_SHARE};
 
 /// What a core can be given to run. `T` is whatever the host needs to carry on with a handler.
 pub enum Work<T> {
@@ -74,9 +65,12 @@ pub struct Choice {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
+    /// It is nearly too late. A flood gains little by going first then, since admission keeps its
+    /// backlog to what its own share could run.
     Urgent,
-    /// With its service's place in the core's order.
+    /// It is brief, or has waited half its time. This is its service's place in the core's order.
     ByShare(usize),
+    /// Oldest first, which spreads a passing queue over all services.
     ByAge,
 }
 
@@ -102,7 +96,7 @@ impl<T> Queue<T> {
         let &Claim { target, cost_ns, .. } = work.claim();
         let since = if let Work::Start { job, .. } = &work { job.arrived_at } else { now };
         let is_brief = Duration::from_nanos(cost_ns) <= MERGE_WINDOW;
-        let due_at = if is_brief { Time::ZERO } else { since + BY_AGE_FOR };
+        let due_at = if is_brief { Time::ZERO } else { since + HALF_WAIT };
         self.by_service[target.service].push_back(Entry { since, due_at, work });
         self.len += 1;
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use oncue_proto::{Claim, RequestHandle, Time, Workers};
 
-use crate::rhythm::SHARE_QUEUE_AFTER;
+use crate::tuning::SHARE_QUEUE_AFTER;
 use crate::{Lending, Queue, Scheduler};
 
 /// A host's lanes and queues, as one core sees them. Others may change them between any two calls.

@@ -12,8 +12,8 @@ use crate::cost::Cost;
 use crate::directory::{Describe, Directory};
 use crate::ledger::Ledger;
 use crate::long_turns::LongTurns;
-use crate::rhythm::MERGE_WINDOW;
 use crate::shares::{fixed_pools, shares};
+use crate::tuning::MERGE_WINDOW;
 
 /// A prediction divides by the cores, so they never reach zero.
 const CORES_MIN: f64 = 0.01;

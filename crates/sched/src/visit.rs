@@ -2,7 +2,16 @@
 
 use oncue_proto::Time;
 
-use crate::rhythm::{READS_A_VISIT, RECEIVES_A_READ, VISIT_MAX};
+use crate::tuning::VISIT_MAX;
+
+/// The most sends of its peers that a core takes from a socket at once.
+pub const RECEIVES_A_READ: usize = 8;
+
+/// The most reads in one visit, so that handlers get their turn too.
+const READS_A_VISIT: usize = 4;
+
+/// The most sends after each read.
+pub const SENDS_A_VISIT: usize = 8;
 
 /// One core's stay at one lane.
 #[derive(Clone, Copy)]

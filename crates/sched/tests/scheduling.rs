@@ -160,5 +160,5 @@ fn long_requests_run_oldest_first_then_by_share_until_one_is_nearly_too_late() {
         }
         queue.pop(at(micros), picker.order()).unwrap().claim().target
     };
-    assert_eq!([100, 400, 705].map(first_at), [big, small, big]);
+    assert_eq!([100, 600, 705].map(first_at), [big, small, big]);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use oncue_proto::Time;
 use oncue_sched::Presence;
-use oncue_sched::rhythm::SAMPLE_EVERY;
+use oncue_sched::tuning::WAIT;
 
 use crate::os;
 use crate::stats::CoreFigures;
@@ -92,7 +92,8 @@ impl<'a> Meter<'a> {
 
     /// Publishes the share of its time awake that this thread really ran, and had for requests.
     pub(super) fn sample(&mut self) {
-        if self.awake >= SAMPLE_EVERY {
+        // Asking for a thread's CPU time is a system call.
+        if self.awake >= WAIT {
             let cpu_time = os::thread_cpu_time();
             let ran = cpu_time - std::mem::replace(&mut self.sampled_cpu_time, cpu_time);
             let ran = ran + std::mem::take(&mut self.lent);

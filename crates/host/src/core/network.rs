@@ -4,8 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use oncue_proto::{Direction, Ending, RequestHandle, Time};
-use oncue_sched::rhythm::SENDS_A_VISIT;
-use oncue_sched::{AfterRead, Visit, lanes_in};
+use oncue_sched::{AfterRead, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
 use crate::lane::{Completion, Half, JobNews, Station};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::Time;
-use oncue_sched::rhythm::REVIEW_EVERY;
+use oncue_sched::tuning::REVIEW_EVERY;
 use oncue_sched::{Reviewer, Scheduler};
 use parking_lot::Mutex;
 

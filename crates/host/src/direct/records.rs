@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use oncue_proto::{Arrival, Time};
-use oncue_sched::rhythm::RECEIVES_A_READ;
+use oncue_sched::RECEIVES_A_READ;
 use zerocopy::network_endian::U16;
 use zerocopy::{FromBytes, Immutable, KnownLayout};
 

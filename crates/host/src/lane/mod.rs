@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Server, Time};
-use oncue_sched::rhythm::IDLE_WATCH;
+use oncue_sched::tuning::TAKE_OVER_AFTER;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 use socket2::Socket;
 
@@ -43,7 +43,7 @@ impl Lane {
     /// Says that the lane is being looked after. Every other core reads this, so it is not
     /// written on every turn.
     pub(crate) fn note_attended(&self, now: Time) {
-        if now - Time::from_nanos(self.attended_at_ns.load(Relaxed)) > IDLE_WATCH.left_for / 4 {
+        if now - Time::from_nanos(self.attended_at_ns.load(Relaxed)) > TAKE_OVER_AFTER / 4 {
             self.attended_at_ns.store(now.as_nanos(), Relaxed);
         }
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use oncue_proto::{Arrival, Time};
-use oncue_sched::rhythm::RECEIVES_A_READ;
+use oncue_sched::RECEIVES_A_READ;
 
 /// Datagrams from one sender that the kernel delivered as one.
 pub(crate) struct Received {

@@ -12,7 +12,7 @@ use socket2::{SockAddr, Socket};
 
 use super::{Batch, Received};
 
-const BATCH: usize = oncue_sched::rhythm::RECEIVES_A_READ;
+const BATCH: usize = oncue_sched::RECEIVES_A_READ;
 const SLOT_BYTES: usize = Batch::SLOT_BYTES;
 
 /// Room for a timestamp, a drop count, a segment size and an address, aligned for `cmsghdr`.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use oncue_proto::{
     Arrival, Call, Caller, Direction, Downlink, Machine, Server, Settings, Time, address_of,
 };
-use oncue_sched::rhythm::{BUSY_WATCH, RECEIVES_A_READ, SENDS_A_VISIT};
-use oncue_sched::{AfterRead, Scheduler, Visit};
+use oncue_sched::tuning::BUSY_TAKE_OVER_AFTER;
+use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Scheduler, Visit};
 use rand::Rng;
 
 use super::turns::{Spent, Step};
@@ -126,7 +126,7 @@ impl Host {
 
     /// Offers the lane to the next core that scans.
     pub(super) fn hand_on(&mut self, lane: usize) {
-        let left_ns = BUSY_WATCH.left_for.as_nanos() as u64;
+        let left_ns = BUSY_TAKE_OVER_AFTER.as_nanos() as u64;
         self.process.posts[lane].attended_at_ns = self.now_ns.saturating_sub(left_ns);
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use oncue_proto::{Answer, Call, Claim, Direction, Time};
-use oncue_sched::rhythm::{REVIEW_EVERY, SAMPLE_EVERY};
+use oncue_sched::tuning::{REVIEW_EVERY, WAIT};
 use oncue_sched::{Planner, Presence, Scheduler, Visit};
 
 use super::work::{Ticket, Work};
@@ -203,7 +203,7 @@ impl Host {
         let (process, now_ns) = (&mut self.process, self.now_ns);
         let state = &mut process.cores[core];
         let awake = Duration::from_nanos(now_ns - state.sampled_at_ns);
-        if awake >= SAMPLE_EVERY {
+        if awake >= WAIT {
             let lost_ns = self.cpus[core].lost_ns(now_ns);
             let lost = Duration::from_nanos(
                 lost_ns - state.sampled_lost_ns + std::mem::take(&mut state.network_ns),

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use oncue_proto::Time;
-use oncue_sched::rhythm::IDLE_WATCH;
+use oncue_sched::tuning::{IDLE_SCAN_EVERY, TAKE_OVER_AFTER};
 use oncue_sched::{Lanes, Queue, Scheduler, lanes_in};
 
 use super::turns::{Core, Step};
@@ -73,8 +73,7 @@ impl Process {
             help_ns = help_ns.min(post.shared_at_ns);
             if post.ready_at_ns < at_ns.min(help_ns) {
                 // A lane that has been left is looked at regularly, work or no work.
-                let look_ns =
-                    next_look_ns(post.attended_at_ns, IDLE_WATCH.left_for, post.ready_at_ns);
+                let look_ns = next_look_ns(post.attended_at_ns, TAKE_OVER_AFTER, post.ready_at_ns);
                 help_ns = help_ns.min(look_ns);
             }
         }
@@ -84,7 +83,7 @@ impl Process {
         let idle = cores.filter(|&core| self.posts[core].busy_until_ns.is_none());
         let look = |core: usize| {
             let (first_ns, every_ns) =
-                (self.posts[core].scan_at_ns, IDLE_WATCH.every.as_nanos() as u64);
+                (self.posts[core].scan_at_ns, IDLE_SCAN_EVERY.as_nanos() as u64);
             let wait_ns = help_ns.max(now_ns).saturating_sub(first_ns);
             (first_ns + wait_ns.next_multiple_of(every_ns), core)
         };
