@@ -26,6 +26,8 @@ pub struct ReplicaStatus {
     pub disk: Disk,
     /// The epoch of its log. The default means that it has never been part of a shard.
     pub epoch: Epoch,
+    /// The epoch that its server's map names.
+    pub epoch_in_map: Epoch,
     /// It is stopped, and stays so unless a server or a disk comes back, or an operator acts.
     pub needs_operator: bool,
     /// The term and index of its last entry. Within an epoch, the greatest is the most advanced.

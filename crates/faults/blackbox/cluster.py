@@ -109,7 +109,7 @@ class Node:
 class Cluster:
     def __init__(self, program, folder):
         self.program, self.folder, self.nodes, self.up = program, folder, [], None
-        self.has_etcd_lost_its_disk = False
+        self.has_etcd_lost_its_disk = self.expects_damage = False
 
     def start(self, server_count, flags_of):
         folder = self.folder
@@ -146,9 +146,12 @@ class Cluster:
         address = getattr(node, "http", None) or node.memcached
         self.filter(*[f"ip {end} {address.split(':')[0]} drop" for end in ends])
 
-    def oncue(self, words, map=None):
+    def command(self, words, map=None):
         command = ["ip", "netns", "exec", self.gateways[0].netns, self.program, *words.split()]
-        done = subprocess.run(command + ["--map", map or f"{self.folder}/map.toml"], capture_output=True, text=True)
+        return command + ["--map", map or f"{self.folder}/map.toml"]
+
+    def oncue(self, words, map=None):
+        done = subprocess.run(self.command(words, map), capture_output=True, text=True)
         return done.returncode == 0, done.stdout + done.stderr
 
     def order(self, words):
@@ -177,7 +180,8 @@ class Cluster:
     def accidents(self):
         ended = [it for it in self.nodes if it.child and it.child.poll() is not None]
         logs = [open(it.log).read() for it in self.nodes if os.path.exists(it.log)]
-        lines = [line for log in logs for line in log.splitlines() if re.search("panicked|damaged \(|^error", line)]
+        signs = "panicked|^error" + r"|damaged \(" * (not self.expects_damage)
+        lines = [line for log in logs for line in log.splitlines() if re.search(signs, line)]
         return [f"{it.name} ended by itself" for it in ended] + lines
 
     def stop(self):

@@ -11,15 +11,18 @@ sys.dont_write_bytecode = True
 import check
 from clients import KEYS_A_SECOND, LARGE_KEYS, Client, Connection, large_value, list_key
 from cluster import Cluster
-from setbacks import Setbacks
+from mishaps import Mishaps
 
 SCENARIOS = {
     "restarts": "kill kill pause cut lose_packets terminate terminate_all kill_all kill_gateway cut_gateway"
     " start_alone bounce_interface",
     "moves": "move repair",
-    "stale-maps": "forget_founders forget_replicas",
+    "stale-maps": "forget_founders rewind_founders forget_replicas",
     "bad-disks": "spoil_two_disks spoil_two_disks power_cut interrupt_recovery",
     "old-homes": "believe_old_file believe_alone believe_during_repair believe_old_etcd trust_founders",
+    "odd-disks": "harm_beside_a_dead_server " * 8 + "mix_up_disks restart_beside_a_dead_server",
+    "odd-moves": "harm_a_mover",
+    "mistakes": "blunder trust_clumsily trust_clumsily power_cut",
     # For a quiet machine: it also holds the record against the promised times.
     "times": "kill pause cut deafen cut_gateway terminate terminate rotate",
 }
@@ -39,7 +42,7 @@ def parse():
     parser.add_argument("--oncue", default="target/release/oncue")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
     parser.add_argument("--seconds", type=int, default=45)
-    parser.add_argument("--faults", help="names from faults.py or setbacks.py, instead of the scenario's")
+    parser.add_argument("--faults", help="names from faults.py, setbacks.py or mishaps.py, instead of the scenario's")
     parser.add_argument("--direct-from", type=int, metavar="CPU", help="pins each server to two CPUs, on the direct path")
     parser.add_argument("--link-gbit", help="tells servers that their links are this slow, and adds clients that fill them")
     return parser.parse_args()
@@ -122,7 +125,7 @@ def record(cluster, arguments):
     time.sleep(check.STALE_SECONDS)
 
     kinds = ["pipeline"] * 4 + ["single"] * 4 + ["watcher"] * 2 + ["large"] + ["hog"] * (4 if arguments.link_gbit else 0)
-    faults, stop = Setbacks(cluster, arguments.seed, time.monotonic()), multiprocessing.Event()
+    faults, stop = Mishaps(cluster, arguments.seed, time.monotonic()), multiprocessing.Event()
     paths, processes = [f"{cluster.folder}/calls-{number}" for number in range(len(kinds))], []
     for number, kind in enumerate(kinds):
         client = Client(number, kind, cluster.gateways[number % 2], arguments.seed, faults.began)

@@ -88,7 +88,8 @@ class Setbacks(Faults):
 
     def haunt(self, founders, map, frozen, frozen_seconds):
         """Half of the clients get the same map as the founders, so the record shows any second shard."""
-        disk, gateway = self.random.choice(["old", "empty"]), self.cluster.gateways[1]
+        # Empty disks found nothing, so only old ones put the witnesses to the test.
+        disk, gateway = "old", self.cluster.gateways[1]
         for node in founders:
             node.kill()
             node.change_disk(disk)

@@ -47,17 +47,35 @@ fn members<'a>(
     (heard, silent)
 }
 
-/// The shards whose replicas all answer and all are empty, and the servers that keep others from
-/// being founded by not answering.
+/// Every replica of a shard that answered, whether or not the map lists it.
+fn all_replicas<'a>(
+    survey: &'a Survey,
+    (cache, shard): (&str, usize),
+) -> impl Iterator<Item = &'a ReplicaStatus> + Clone {
+    survey.servers.keys().filter_map(move |server| survey.replica(server, cache, shard))
+}
+
+/// Even the map in etcd may be from a backup, so all who could know of a later move must answer.
+fn silent_witnesses<'a>(map: &'a ShardMap, survey: &Survey) -> impl Iterator<Item = &'a String> {
+    let witnesses = map.servers.iter().filter(|it| it.state.takes_shards());
+    witnesses.map(|it| &it.name).filter(|name| !survey.hears(name))
+}
+
+/// The shards whose replicas all answer and all are empty, and the silent servers that may have
+/// data of some shard. Nothing may be founded until there are none of those.
 pub fn empty_shards(map: &ShardMap, survey: &Survey) -> (Vec<Choice>, Vec<String>) {
     let (mut choices, mut awaited) = (Vec::new(), Vec::new());
     for cache in &map.caches {
         for (shard, servers) in cache.shards.iter().enumerate() {
             let in_map = (cache.epoch(shard), map.roster(cache, shard));
             let (heard, silent) = members(map, survey, (&cache.name, shard), in_map.1);
-            if heard.iter().any(|it| it.log_end.1 > 0 || it.roster.version > in_map.1.version) {
+            let mut all = all_replicas(survey, (&cache.name, shard));
+            if heard.iter().any(|it| it.log_end.1 > 0)
+                || all.any(|it| it.roster.version > in_map.1.version)
+            {
                 continue;
             }
+            awaited.extend(silent_witnesses(map, survey).cloned());
             let first = heard.iter().find(|it| it.server == map.servers[servers[0]].name);
             match first.filter(|_| silent.is_empty()) {
                 Some(first) => choices.extend(Choice::new(first, &heard, silent, in_map)),
@@ -84,7 +102,7 @@ pub fn choose(
     };
     map.server_index(server)?;
     let in_map = (cache.epoch(shard), map.roster(cache, shard));
-    let all = survey.servers.keys().filter_map(|server| survey.replica(server, name, shard));
+    let all = all_replicas(survey, (name, shard));
     // The shard may have made the move that the map asks for, but no other.
     let version_max = in_map.1.version + u32::from(map.wish(cache, shard).is_some());
     if let Some(witness) = all.clone().find(|it| it.roster.version > version_max) {
@@ -93,10 +111,7 @@ pub fn choose(
     let rosters = all.clone().map(|it| it.roster).chain([in_map.1]);
     let roster = rosters.max_by_key(|roster| roster.version).unwrap_or(in_map.1);
     let (heard, silent) = members(map, survey, (name, shard), roster);
-    // Even the map in etcd may be from a backup, so all who could know better must answer.
-    let witnesses = map.servers.iter().filter(|it| it.state.takes_shards());
-    let mut unheard = witnesses.map(|it| &it.name).filter(|name| !survey.hears(name));
-    if let Some(witness) = unheard.find(|name| !silent.contains(name)) {
+    if let Some(witness) = silent_witnesses(map, survey).find(|name| !silent.contains(name)) {
         return decline(format!(
             "may have moved to {witness}, which is silent; start that, or if it is dead for good, \
              run `oncue cluster drain {witness} --no-wait`"
@@ -108,7 +123,9 @@ pub fn choose(
     if all.clone().any(|it| it.ready) || heard.iter().any(|it| !it.needs_operator) {
         return decline("can go on by itself; wait, and look at its status again".into());
     }
-    if let Some(better) = heard.iter().find(|it| it.last_entry() > chosen.last_entry()) {
+    // A replica that has joined an epoch, and was never filled, is ahead of none that has data.
+    let merit = |it: &ReplicaStatus| (it.log_end.1 > 0, it.last_entry());
+    if let Some(better) = heard.iter().find(|it| merit(it) > merit(chosen)) {
         return decline(format!("has a more advanced log on {}; trust that one", better.server));
     }
     if heard.len() <= replicas / 2 || chosen.log_end.1 == 0 && !silent.is_empty() {
@@ -128,8 +145,9 @@ impl Choice {
         silent: Vec<String>,
         in_map: (Epoch, Roster),
     ) -> Option<Self> {
-        // A replica is ahead of a map that was restored from a backup.
-        let latest = heard.iter().map(|it| it.epoch).fold(in_map.0, Epoch::max);
+        // A replica, or its server's map, is ahead of a map that is an old copy.
+        let latest =
+            heard.iter().map(|it| it.epoch.max(it.epoch_in_map)).fold(in_map.0, Epoch::max);
         let (epoch, is_lossy) = (latest.next(rand::random())?, latest != Epoch::default());
         Some(Self { replica: replica.clone(), silent, is_lossy, in_map, epoch })
     }
@@ -183,4 +201,82 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
     block_on(join_all(choices.iter().map(|choice| choice.tell(&map, &client))))
         .into_iter()
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue_cache::{Disk, ServerEntry};
+
+    use super::*;
+
+    /// One shard on the first three of four servers.
+    fn map() -> ShardMap {
+        let entry = |it: u16| ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into());
+        let mut map = ShardMap::spread((0..3).map(entry).collect(), &["a"], 1);
+        map.servers.push(entry(3));
+        map
+    }
+
+    /// The first servers answer, each with a stopped replica of this epoch and last index.
+    fn survey(map: &ShardMap, logs: &[(u16, u64)]) -> Survey {
+        let mut survey = Survey::default();
+        for (server, &(number, index)) in map.servers.iter().zip(logs) {
+            let replica = ReplicaStatus {
+                cache: "a".into(),
+                shard: 0,
+                server: server.name.clone(),
+                ready: false,
+                leads: false,
+                disk: if index == 0 { Disk::Empty } else { Disk::Whole },
+                epoch: Epoch { number, nonce: 0 },
+                epoch_in_map: Epoch::FIRST,
+                needs_operator: true,
+                log_end: (index.min(1), index),
+                applied: index,
+                lag: 0,
+                snapshot_chunks: 0,
+                keys: index,
+                memory_bytes: 0,
+                roster: map.roster(&map.caches[0], 0),
+                is_member: true,
+                unheard: Vec::new(),
+                is_filling: false,
+                problem: None,
+            };
+            survey.servers.insert(server.name.clone(), vec![replica]);
+        }
+        survey
+    }
+
+    /// s0 was trusted, and lost its disk before it had filled s1. Then s2 came back.
+    #[test]
+    fn an_empty_replica_of_a_later_epoch_is_not_trusted_over_an_intact_one() {
+        let map = map();
+        let mut survey = survey(&map, &[(2, 0), (2, 0), (1, 50)]);
+        survey.servers.insert("s3".into(), Vec::new());
+        let accepted = ["s0", "s1", "s2"].map(|it| choose(&map, &survey, ("a", 0), it).is_ok());
+        assert_eq!(accepted, [false, false, true]);
+    }
+
+    #[test]
+    fn no_replica_is_trusted_in_a_shard_that_can_go_on() {
+        let map = map();
+        for (ready, needs_operator) in [(true, true), (false, false)] {
+            let mut survey = survey(&map, &[(1, 50); 3]);
+            survey.servers.insert("s3".into(), Vec::new());
+            assert!(choose(&map, &survey, ("a", 0), "s0").is_ok());
+            let other = &mut survey.servers.get_mut("s1").unwrap()[0];
+            (other.ready, other.needs_operator) = (ready, needs_operator);
+            assert!(choose(&map, &survey, ("a", 0), "s0").is_err());
+        }
+    }
+
+    #[test]
+    fn former_servers_are_not_founded_while_another_is_silent_or_knows_of_a_move() {
+        let map = map();
+        assert_eq!(empty_shards(&map, &survey(&map, &[(0, 0); 3])).1, ["s3"]);
+        let mut survey = survey(&map, &[(0, 0), (0, 0), (0, 0), (1, 50)]);
+        survey.servers.get_mut("s3").unwrap()[0].roster.version = 3;
+        assert!(empty_shards(&map, &survey).0.is_empty());
+    }
 }

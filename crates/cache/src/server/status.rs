@@ -64,6 +64,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         leads: status.leads,
         disk: status.disk,
         epoch: status.epoch,
+        epoch_in_map: status.epoch_in_map,
         needs_operator: status.problem.as_ref().is_some_and(Problem::needs_operator),
         log_end: (status.last_term, status.last_index),
         applied: status.applied,

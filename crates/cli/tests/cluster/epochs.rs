@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
@@ -114,6 +114,20 @@ impl Story {
             wait_until("it is saved", || client.first_line(&set) == "STORED\r\n");
             self.saved.insert(key, value);
         }
+    }
+
+    /// Writes until the server has a snapshot, and returns that file.
+    fn await_snapshot(&self, server: usize) -> PathBuf {
+        let (mut client, ballast) = (self.cluster.connect(0), "x".repeat(1_000_000));
+        let find = || {
+            let files = fs::read_dir(self.disk(server).path().join("snapshots")).unwrap();
+            files.map(|it| it.unwrap().path()).find(|path| path.extension().is_none())
+        };
+        wait_until("it has a snapshot", || {
+            client.first_line(&format!("set ballast 0 0 1000000\r\n{ballast}\r\n"));
+            find().is_some()
+        });
+        find().unwrap()
     }
 
     /// A gateway that remembers a later state would hide a loss by refusing, so this one is new.
@@ -244,13 +258,9 @@ fn writes_that_are_given_up_are_set_aside_and_can_be_exported() {
     let mut story = Story::begin("kept");
     story.stop(2, SIGKILL);
     // Enough for a snapshot, so that what is set aside is in both that and the log.
-    let (mut client, ballast) = (story.cluster.connect(0), "x".repeat(1_000_000));
-    let snapshots = story.disk(0).path().join("snapshots");
     story.save("early", "given-up");
-    wait_until("s0 has a snapshot", || {
-        client.first_line(&format!("set ballast 0 0 1000000\r\n{ballast}\r\n"));
-        fs::read_dir(&snapshots).unwrap().any(|it| it.unwrap().path().extension().is_none())
-    });
+    story.await_snapshot(0);
+    let mut client = story.cluster.connect(0);
     client.expect("delete ballast\r\nset brief 7 500 1\r\nx\r\n", "DELETED\r\nSTORED\r\n");
     story.save("late", "given-up");
     story.stop(0, SIGKILL);
@@ -305,6 +315,88 @@ fn a_disk_from_before_the_cluster_was_begun_again_is_set_aside() {
     story.stop(1, SIGKILL);
     story.assert_all_are_read();
     assert!(story.export(0).contains("set k0 0 0 5\r\nold-0\r\n"));
+}
+
+/// The chosen replica is the one that did not give up its data for the new epoch.
+fn restore_a_snapshot_of_an_earlier_epoch(disk: DiskState, begin_again: fn(&Story)) {
+    let mut story = Story::begin("kept");
+    story.stop(0, SIGTERM);
+    story.disk(0).keep_copy().unwrap();
+    story.restart(0, Kept);
+    (0..5).for_each(|_| story.save("k", "given-up"));
+    let path = story.await_snapshot(0);
+    let snapshot = fs::read(&path).unwrap();
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    story.reboot(0, disk);
+    (1..3).for_each(|server| story.reboot(server, Empty));
+    begin_again(&story);
+    story.save("k", "new");
+    (0..3).for_each(|server| story.await_ready(server));
+
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    fs::write(path, snapshot).unwrap();
+    (0..3).for_each(|server| story.reboot(server, Kept));
+    story.assert_all_are_read();
+    (0..3).for_each(|server| story.await_ready(server));
+    story.stop(1, SIGKILL);
+    story.assert_all_are_read();
+}
+
+#[test]
+fn a_snapshot_from_before_the_cluster_was_begun_again_is_void_on_its_founder() {
+    restore_a_snapshot_of_an_earlier_epoch(Empty, |story| {
+        printed(story.run("cluster found --force"));
+    });
+}
+
+#[test]
+fn a_snapshot_of_writes_that_were_given_up_is_void_on_the_trusted_replica() {
+    restore_a_snapshot_of_an_earlier_epoch(Old, |story| {
+        story.trust_one_of(&[0]);
+        let snapshots = story.disk(0).path().join("snapshots");
+        wait_until("it has a snapshot of the new epoch", || {
+            fs::read_dir(&snapshots).unwrap().any(|it| it.unwrap().path().extension().is_none())
+        });
+    });
+}
+
+/// Two volumes are lost, their servers start again by themselves, and then backups are restored.
+/// The third server knows of nothing later than the backups, so only the proofs can tell.
+#[test]
+fn a_start_on_an_empty_disk_does_not_hide_that_the_next_one_is_old() {
+    let mut story = Story::begin("old");
+    (0..3).rev().for_each(|server| story.stop(server, SIGKILL));
+    (0..2).for_each(|server| story.disk(server).keep_copy().unwrap());
+    (0..2).for_each(|server| story.restart(server, Kept));
+    story.save("k", "new");
+    (0..2).for_each(|server| story.stop(server, SIGKILL));
+    story.restart(2, Kept);
+    for _ in 0..2 {
+        (0..2).for_each(|server| story.restart(server, Empty));
+        (0..2).for_each(|server| story.await_page(server, "were empty"));
+    }
+    (0..2).for_each(|server| story.stop(server, SIGKILL));
+    (0..2).for_each(|server| story.restart(server, Old));
+    story.assert_stands_still();
+    story.await_page(2, "old copies");
+}
+
+/// A script that sets the cluster up is run again with its own copy of the map, on a day when no
+/// volume is mounted. It is run many times, since each draws another nonce for its epoch.
+#[test]
+fn a_map_from_before_the_founding_founds_nothing_again_without_force() {
+    let mut story = Story::begin("saved");
+    let mut unfounded = ShardMap::load(Path::new(&story.cluster.map)).unwrap();
+    (unfounded.caches[0].epochs, unfounded.version) = (Vec::new(), 1);
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    (0..3).for_each(|server| story.reboot(server, Empty));
+    let path = story.folder.path().join("copy.toml");
+    for _ in 0..20 {
+        unfounded.save(&path).unwrap();
+        let output = oncue(&["cluster", "found", "--map", path.to_str().unwrap()]);
+        assert!(complaint(output).contains("were founded before"));
+    }
+    story.assert_stands_still();
 }
 
 #[test]

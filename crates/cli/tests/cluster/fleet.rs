@@ -149,7 +149,7 @@ fn a_shard_that_runs_elsewhere_is_not_trusted_by_an_old_map() {
     };
     wait_until("the old map is found out", || {
         let errors = ["default/0", "default/1", "default/2"].map(trust).concat();
-        String::from_utf8_lossy(&errors).contains("get the latest map")
+        String::from_utf8_lossy(&errors).contains("has moved, as")
     });
 }
 

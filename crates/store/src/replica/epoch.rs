@@ -67,6 +67,9 @@ impl Replica {
         roster.into_iter().for_each(|roster| self.adopt(roster));
         self.become_suspect();
         self.promises = Promises { epoch, disk: Disk::Whole, marks: [0; _], ..self.promises };
+        if self.log_end().index == 0 {
+            self.promises.snapshot_epoch_min = epoch;
+        }
         self.recovery_election = RecoveryElection::default();
         // An operator's choice gets past a replica that is away. A new shard waits for all, so that
         // it does not begin with a disk that counts as lost.
@@ -95,7 +98,7 @@ impl Replica {
             term: self.term(),
             vote: self.node.raft.vote,
             epoch: sender.epoch,
-            emptied_for: sender.epoch,
+            snapshot_epoch_min: sender.epoch,
             roster: self.roster(),
             ..Promises::default()
         };

@@ -36,8 +36,9 @@ pub struct Promises {
     /// Admissions of earlier terms no longer make this replica trusted.
     pub(super) admission_term_min: u64,
     pub(super) epoch: Epoch,
-    /// The epoch for which this replica last gave up its data. Snapshots from before it are void.
-    pub(super) emptied_for: Epoch,
+    /// Snapshots of earlier epochs are void. It is behind `epoch` only on a replica that an operator
+    /// chose, until that has replaced the snapshot that its log began with.
+    pub(super) snapshot_epoch_min: Epoch,
     pub(super) disk: Disk,
     /// The latest that it has heard of.
     pub(super) roster: Roster,
@@ -62,6 +63,11 @@ impl Promises {
     #[must_use]
     pub fn damaged(self) -> Self {
         Self { disk: Disk::Damaged, ..self.unproved() }
+    }
+
+    /// Whether the replica has seen a term. If not, it has never voted or acknowledged an entry.
+    pub fn has_term(&self) -> bool {
+        self.term > 0
     }
 
     /// The epoch that the log belongs to.
@@ -108,7 +114,7 @@ impl Recovery {
     /// Starts from what the disk holds, if anything. The log follows, through [`Recovery::push`].
     pub fn new(settings: Settings, promises: Option<Promises>, snapshot: Option<Snapshot>) -> Self {
         let mut promises = promises.unwrap_or_default();
-        let snapshot = snapshot.filter(|snapshot| snapshot.epoch >= promises.emptied_for);
+        let snapshot = snapshot.filter(|snapshot| snapshot.epoch >= promises.snapshot_epoch_min);
         let epoch = snapshot.as_ref().map(|snapshot| snapshot.epoch).unwrap_or_default();
         let log_is_void = epoch > promises.epoch;
         if log_is_void {

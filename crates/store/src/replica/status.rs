@@ -15,6 +15,8 @@ pub struct Status {
     pub disk: Disk,
     /// The epoch of its log.
     pub epoch: Epoch,
+    /// The epoch that its host's map names.
+    pub epoch_in_map: Epoch,
     /// The term of its last entry.
     pub last_term: u64,
     /// The index of its last entry.
@@ -96,6 +98,7 @@ impl Replica {
             leads: self.leads(),
             disk: self.promises.disk,
             epoch: self.promises.epoch,
+            epoch_in_map: self.epoch_in_map,
             last_term: self.log_end().term,
             last_index: self.log_end().index,
             applied: self.state.summary.index,

@@ -58,6 +58,8 @@ struct Written {
     /// All those hashes, combined by exclusive or.
     digest: u64,
     proof: Option<Proof>,
+    /// Until some replica has had a term here, the log has promised nothing, and needs no proof.
+    has_been_used: bool,
 }
 
 impl Log {
@@ -88,8 +90,10 @@ impl Log {
         let hash = |id| Some((id, xxh3_64_with_seed(&engine.get(id, PROMISES)?, id)));
         let hashes: BTreeMap<_, _> = engine.raft_groups().into_iter().filter_map(hash).collect();
         let digest = hashes.values().fold(0, |digest, hash| digest ^ hash);
-        let written =
-            Written { count: FlushCount { series, flushes }, hashes, digest, proof: None };
+        let mut promises = hashes.keys().filter_map(|&id| decode(&engine.get(id, PROMISES)?).ok());
+        let has_been_used = promises.any(|promises: Promises| promises.has_term());
+        let count = FlushCount { series, flushes };
+        let written = Written { count, hashes, digest, proof: None, has_been_used };
         let (engine, purging) = (ArcSwap::from_pointee(engine), Mutex::default());
         Ok(Self {
             engine,
@@ -108,6 +112,10 @@ impl Log {
         self.written.lock().count
     }
 
+    pub(super) fn has_been_used(&self) -> bool {
+        self.written.lock().has_been_used
+    }
+
     /// Flushes `batch` together with new promises for some shards. `None` is for a shard whose
     /// promises the batch erases.
     fn flush(
@@ -116,6 +124,7 @@ impl Log {
         promises: BTreeMap<u64, Option<Promises>>,
     ) -> io::Result<()> {
         let mut written = self.written.lock();
+        written.has_been_used |= promises.values().flatten().any(Promises::has_term);
         let (mut digest, mut hashes) = (written.digest, Vec::new());
         for (shard_id, promises) in promises {
             let bytes = promises.as_ref().map(encode);
@@ -133,7 +142,9 @@ impl Log {
             .map_err(convert)?;
         (written.count, written.digest) = (count, digest);
         written.hashes.extend(hashes);
-        written.proof.as_ref().map_or(Ok(()), |proof| proof.write(count))
+        // A start on an empty folder must leave the record of the disk that belongs there.
+        let proof = written.proof.as_ref().filter(|_| written.has_been_used);
+        proof.map_or(Ok(()), |proof| proof.write(count))
     }
 
     /// Begins a new series of flushes, and applies `mark` to the promises of all the shards at

@@ -262,7 +262,7 @@ fn compare_with_records(
     });
     let (count, proof) = (log.count(), proof.ok());
     // A new log after a record in memory is just an empty disk.
-    let proved_flushes = proof.as_ref().filter(|_| count.flushes > 0).map_or(0, Proof::flushes);
+    let proved_flushes = proof.as_ref().filter(|_| log.has_been_used()).map_or(0, Proof::flushes);
     let has_lost = log.has_a_hole || count.flushes < stamped_flushes.max(proved_flushes);
     if has_lost {
         let folder = config.data_dir.display();

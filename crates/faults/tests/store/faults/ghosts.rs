@@ -112,9 +112,12 @@ fn former_servers_decline_to_be_trusted_while_etcd_is_down() {
         let choice = epochs::choose(&first, &Survey::take(&client, &first), (CACHE, 0), server)?;
         epochs::begin(&source, &client, &[choice])
     };
+    // For long enough that s2 is missed.
+    let started = std::time::Instant::now();
     oncue_testing::wait_until("only etcd is in the way", || {
         let errors = ["s0", "s1"].map(|it| trust(it).expect_err("a former server was trusted"));
-        errors.iter().any(|error| matches!(error, Error::Etcd(_)))
+        started.elapsed().as_secs() >= 2
+            && errors.iter().any(|error| matches!(error, Error::Etcd(_)))
     });
     trial.cluster.reboot(2, Old);
     assert_no_ghost(&mut trial, 1);
