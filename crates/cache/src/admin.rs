@@ -134,7 +134,17 @@ pub async fn begin_epoch(
     shard_id: u64,
     order: NewEpoch,
 ) -> Outcome<()> {
-    call(client, server, BEGIN_EPOCH, &encode(&(shard_id, order))).await.and_then(|_| Ok(()))
+    call(client, server, BEGIN_EPOCH, &encode(&(shard_id, order, true))).await.and_then(|_| Ok(()))
+}
+
+/// Stops a server's replica until it can join a new epoch, which another replica is about to begin.
+pub async fn await_epoch(
+    client: &Client,
+    server: SocketAddr,
+    shard_id: u64,
+    order: NewEpoch,
+) -> Outcome<()> {
+    call(client, server, BEGIN_EPOCH, &encode(&(shard_id, order, false))).await.and_then(|_| Ok(()))
 }
 
 async fn call(

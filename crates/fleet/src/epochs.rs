@@ -24,6 +24,8 @@ pub struct Choice {
     pub silent: Vec<String>,
     /// The shard has had an epoch before, so saved writes may be lost.
     pub is_lossy: bool,
+    /// The other replicas that answered and have data, as they were seen.
+    others: Vec<ReplicaStatus>,
     /// What the map said of the shard. The choice is void if that changes.
     in_map: (Epoch, Roster),
     epoch: Epoch,
@@ -149,7 +151,9 @@ impl Choice {
         let latest =
             heard.iter().map(|it| it.epoch.max(it.epoch_in_map)).fold(in_map.0, Epoch::max);
         let (epoch, is_lossy) = (latest.next(rand::random())?, latest != Epoch::default());
-        Some(Self { replica: replica.clone(), silent, is_lossy, in_map, epoch })
+        let others = heard.iter().filter(|it| it.server != replica.server && it.log_end.1 > 0);
+        let others = others.copied().cloned().collect();
+        Some(Self { replica: replica.clone(), others, silent, is_lossy, in_map, epoch })
     }
 
     /// Writes the epoch in the map, and cancels any move. It may be shown its own result.
@@ -172,13 +176,31 @@ impl Choice {
         Ok(())
     }
 
-    async fn tell(&self, map: &ShardMap, client: &Client) -> Result<(), Error> {
-        let ReplicaStatus { cache: name, shard, server, .. } = &self.replica;
+    /// The chosen replica comes last, so that no majority is left in the old epoch when it begins.
+    async fn tell_all(&self, map: &ShardMap, client: &Client) -> Result<(), Error> {
+        for replica in self.others.iter().chain([&self.replica]) {
+            self.tell(replica, map, client).await?;
+        }
+        Ok(())
+    }
+
+    async fn tell(
+        &self,
+        replica: &ReplicaStatus,
+        map: &ShardMap,
+        client: &Client,
+    ) -> Result<(), Error> {
+        let ReplicaStatus { cache: name, shard, server, .. } = replica;
         let (cache, address) = (map.cache(name)?, map.servers[map.server_index(server)?].address);
-        let (roster, seen) = (Some(map.roster(cache, *shard)), self.replica.last_entry());
+        let (roster, seen) = (Some(map.roster(cache, *shard)), replica.last_entry());
         let (order, started) = (NewEpoch { epoch: self.epoch, roster, seen }, Instant::now());
+        let shard_id = map.shard_id(cache, *shard);
         let why = loop {
-            match admin::begin_epoch(client, address, map.shard_id(cache, *shard), order).await {
+            let outcome = match *server == self.replica.server {
+                true => admin::begin_epoch(client, address, shard_id, order).await,
+                false => admin::await_epoch(client, address, shard_id, order).await,
+            };
+            match outcome {
                 Outcome::Response(Ok(())) => return Ok(()),
                 Outcome::Response(Err(error)) => break error.to_string(),
                 // After a timeout it may have begun the epoch, and even lost its disk since.
@@ -187,7 +209,7 @@ impl Choice {
             }
         };
         Err(invalid(format!(
-            "{server} may not have begun the new epoch of {name}/{shard} ({why}); \
+            "{server} may not have taken the new epoch of {name}/{shard} ({why}); \
              if `oncue shard status` shows it stopped, run this again with --force"
         )))
     }
@@ -198,7 +220,7 @@ impl Choice {
 pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<(), Error> {
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
     let client = client.with_timeout(ORDER_TIME);
-    block_on(join_all(choices.iter().map(|choice| choice.tell(&map, &client))))
+    block_on(join_all(choices.iter().map(|choice| choice.tell_all(&map, &client))))
         .into_iter()
         .collect()
 }

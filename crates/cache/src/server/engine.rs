@@ -148,9 +148,11 @@ impl Engine {
             Input::Roster { slot, roster } => {
                 self.replicas.with_replica(slot, |replica| replica.adopt(roster));
             }
-            Input::BeginEpoch { slot, order, answer } => {
-                self.replicas
-                    .with_replica(slot, |replica| answer.send(replica.begin_epoch(order, now)));
+            Input::NewEpoch { slot, order, is_chosen, answer } => {
+                self.replicas.with_replica(slot, |replica| match is_chosen {
+                    true => answer.send(replica.begin_epoch(order, now)),
+                    false => answer.send(replica.await_epoch(order)),
+                });
             }
         }
     }

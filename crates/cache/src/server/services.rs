@@ -128,10 +128,15 @@ fn compare_rosters(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
 }
 
 async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {
-    let (shard_id, order) = decode(&request).map_err(malformed)?;
+    let (shard_id, order, is_chosen) = decode(&request).map_err(malformed)?;
     let slot = shared.find(shard_id).filter(|&slot| shared.slots[slot].is_held());
     let (answer, receiver) = oneshot::channel();
-    shared.submit(Input::BeginEpoch { slot: slot.ok_or_else(not_here)?, order, answer })?;
+    shared.submit(Input::NewEpoch {
+        slot: slot.ok_or_else(not_here)?,
+        order,
+        is_chosen,
+        answer,
+    })?;
     let result = receiver.await.map_err(|_| Failure::Error(status::STOPPED.into()))?;
     result.map(|()| Buffer::new()).map_err(|error| Failure::Error(error.to_string()))
 }

@@ -27,10 +27,25 @@ const VISITED_BYTES_MAX: usize = 32 << 10;
 pub(super) enum Input {
     Frame(Buffer),
     Stage(Buffer),
-    Write { slot: usize, payload: Buffer, answer: oneshot::Sender<Answer> },
-    Barrier { slot: usize, answer: oneshot::Sender<Answer> },
-    Roster { slot: usize, roster: Roster },
-    BeginEpoch { slot: usize, order: NewEpoch, answer: oneshot::Sender<Result<(), ReplicaChanged>> },
+    Write {
+        slot: usize,
+        payload: Buffer,
+        answer: oneshot::Sender<Answer>,
+    },
+    Barrier {
+        slot: usize,
+        answer: oneshot::Sender<Answer>,
+    },
+    Roster {
+        slot: usize,
+        roster: Roster,
+    },
+    NewEpoch {
+        slot: usize,
+        order: NewEpoch,
+        is_chosen: bool,
+        answer: oneshot::Sender<Result<(), ReplicaChanged>>,
+    },
 }
 
 impl Input {
@@ -39,7 +54,7 @@ impl Input {
             Self::Frame(payload) | Self::Stage(payload) | Self::Write { payload, .. } => {
                 payload.len()
             }
-            Self::Barrier { .. } | Self::Roster { .. } | Self::BeginEpoch { .. } => 0,
+            Self::Barrier { .. } | Self::Roster { .. } | Self::NewEpoch { .. } => 0,
         }
     }
 }

@@ -239,6 +239,33 @@ fn a_server_that_was_trusted_earlier_erases_nothing_when_it_returns() {
     story.assert_all_are_read();
 }
 
+/// The operator's change reaches the servers' own copy of the map only after the dead one is back.
+#[test]
+fn writes_after_a_trust_survive_although_the_servers_read_a_copy_of_the_map() {
+    let mut story = Story::begin("first");
+    let copy = story.folder.path().join("copy.toml").display().to_string();
+    fs::copy(&story.cluster.map, &copy).unwrap();
+    for server in 0..3 {
+        let words = story.cluster.nodes.servers[server].command.iter_mut();
+        words.filter(|word| **word == story.cluster.map).for_each(|word| word.clone_from(&copy));
+        story.restart(server, Kept);
+        story.await_ready(server);
+    }
+    // The leader has the longest log, and is the one that reboots.
+    wait_until("s0 leads", || {
+        String::from_utf8_lossy(&story.run("shard status").stdout).contains("on s0: leader")
+    });
+    story.stop(2, SIGKILL);
+    story.reboot(0, Kept);
+    let trust = |server| story.run(&format!("shard trust default/0 --server s{server} --force"));
+    wait_until("one is trusted", || (0..2).any(|server| trust(server).status.success()));
+    story.restart(2, Kept);
+    story.save("later", "second");
+    ShardMap::load(Path::new(&story.cluster.map)).unwrap().save(Path::new(&copy)).unwrap();
+    (0..3).for_each(|server| story.await_ready(server));
+    story.assert_all_are_read();
+}
+
 #[test]
 fn an_empty_replica_is_not_trusted_over_an_intact_one() {
     let mut story = Story::begin("intact");

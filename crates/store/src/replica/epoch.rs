@@ -54,6 +54,18 @@ impl Replica {
         self.promises.epoch >= self.epoch_in_map.max(self.roster().epoch).max(Epoch::FIRST)
     }
 
+    /// Takes the map's new epoch from the operator who is about to choose another replica for it.
+    /// Its host's own map may be a copy that names the epoch only much later, and until then this
+    /// replica could go on saving writes together with one that was away.
+    pub fn await_epoch(&mut self, order: NewEpoch) -> Result<(), ReplicaChanged> {
+        let NewEpoch { epoch, seen, .. } = order;
+        if self.promises.epoch != seen.0 || epoch < self.epoch_in_map {
+            return Err(ReplicaChanged);
+        }
+        self.handle_epoch(epoch);
+        Ok(())
+    }
+
     /// Makes this replica's log the start of an epoch. **Writes that it lacks are lost.**
     pub fn begin_epoch(&mut self, order: NewEpoch, now: Time) -> Result<(), ReplicaChanged> {
         let NewEpoch { epoch, roster, seen } = order;
