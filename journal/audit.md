@@ -383,3 +383,34 @@ which backs off. On the simulated wire of the protocol's tests, with 24,000 call
 | 5% | 14,602 and 13,941 | 17 and 44 |
 
 The rest were `Busy`. With idle cores the counts did not change. That is within the stated limit on heavy loss.
+
+## The seventh audit
+
+It followed the new restart rule, epochs, learners and scrubbing, at commit `957584e`.
+
+**Under load it found nothing.** Every scenario of the black box but `times` was clean, and so were three new ones (`mishaps.py`): `odd-disks`
+restores or removes parts of a folder beside a dead server, with and without the proof; `odd-moves` does so during moves; and in `mistakes` an
+operator founds and trusts wrongly, twice, or with the command killed half way. The control found its ghost.
+
+**Reading found six bugs**, all where the model has nothing: in the parts of one disk, and in the operator's commands. Each has a test that failed.
+
+| what happened | the fix |
+|---|---|
+| A snapshot from before `found --force` or `trust`, restored on the chosen replica, became the state of all three. One bad disk gave wrong answers. | A founder voids earlier snapshots at once. A trusted replica writes a snapshot of the new epoch, and voids them then. |
+| A start on an empty folder overwrote the proof, so backups that were restored next passed for a reboot. | A log that has seen no term leaves the proof alone. |
+| With a map from before the founding, `found` began empty disks again without `--force`, whenever it drew the higher nonce. | Servers report their own map's epoch. |
+| Where servers read copies of the map, two replicas went on in the old epoch after a `trust`, and what they saved was then set aside. | `trust` first tells the epoch to the other replicas that answer. The model does not have this step. |
+| `trust` refused an intact replica, and advised an empty one of a later epoch. | An empty log is ahead of none that has data. |
+| `found` did not ask the witnesses that `trust` asks. | It does. |
+
+**Left open.** Former servers that made a second shard erase its writes when they learn of the move, and could set them aside. A file that is deleted
+under a running server is not missed until the next start. A snapshot of given-up writes still passes if it is restored before the trusted replica has written its own.
+
+### Changed tests
+
+Four had become weaker, and are as strict as before again.
+
+- Nothing checked any more that `trust` declines a shard that can go on. `no_replica_is_trusted_in_a_shard_that_can_go_on` does.
+- `former_servers_decline_to_be_trusted_while_etcd_is_down` stopped at the first refusal by etcd. It tries for two seconds again.
+- The black box's former servers had empty disks half of the time, or always, and those can no longer make a second shard. They have old ones now.
+- `a_shard_that_runs_elsewhere_is_not_trusted_by_an_old_map` no longer required the refusal to say that the shard has moved.
