@@ -403,7 +403,10 @@ operator founds and trusts wrongly, twice, or with the command killed half way. 
 | `trust` refused an intact replica, and advised an empty one of a later epoch. | An empty log is ahead of none that has data. |
 | `found` did not ask the witnesses that `trust` asks. | It does. |
 
-**Left open.** Former servers that made a second shard erase its writes when they learn of the move, and could set them aside. A file that is deleted
+A seventh bug showed as a test that failed once. A client that took a server with another cluster's map for the leader kept asking it, and all its writes
+to the shard failed. It now starts the next write elsewhere.
+
+**Left open.** Reads that go to such a server still get its error. Former servers that made a second shard erase its writes when they learn of the move, and could set them aside. A file that is deleted
 under a running server is not missed until the next start. A snapshot of given-up writes still passes if it is restored before the trusted replica has written its own.
 
 ### Changed tests

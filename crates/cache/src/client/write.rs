@@ -91,7 +91,10 @@ impl ShardWriter {
                 self.routes.advance(self.shard, writer.progress().position);
                 place.share(writer.hints());
             }
-            Input::Error(_) => writer.handle_answer(Answer::Refused(Refusal::Invalid)),
+            Input::Error(_) => {
+                writer.handle_answer(Answer::Refused(Refusal::Invalid));
+                place.share(writer.hints());
+            }
             Input::Resume => writer.resume(),
         }
         let next = match writer.poll(now) {

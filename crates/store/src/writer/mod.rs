@@ -252,7 +252,12 @@ impl<Tag> Writer<Tag> {
             Answer::Refused(Refusal::Overloaded | Refusal::TooHeavy(_)) => {
                 self.phase = Phase::MustPause
             }
-            Answer::Refused(Refusal::NoRoom | Refusal::Invalid) => self.give_up(),
+            Answer::Refused(Refusal::NoRoom) => self.give_up(),
+            Answer::Refused(Refusal::Invalid) => {
+                // The fault may be that one server's, so the next write starts with another.
+                self.leader = after(self.leader);
+                self.give_up();
+            }
         }
     }
 

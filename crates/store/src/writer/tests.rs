@@ -49,3 +49,16 @@ fn the_caller_chooses_the_next_replica_unless_one_names_the_leader() {
         writer.handle_answer_choosing(answer, |replica| 2 - replica);
     }
 }
+
+/// A server that was started with another cluster's map declines every call.
+#[test]
+fn a_replica_that_declines_the_call_is_not_asked_first_again() {
+    let mut writer = Writer::new(1, 3);
+    for replica in [0, 1] {
+        writer.push(Write::delete("k"), Time::from_millis(22), ());
+        let Step::Send(attempt) = writer.poll(Time::ZERO) else { panic!("it should send") };
+        assert_eq!(attempt.replica, replica);
+        writer.handle_answer(Answer::Refused(Refusal::Invalid));
+        assert_eq!(writer.take_ended(), [((), Ending::Busy)]);
+    }
+}
