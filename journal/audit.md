@@ -388,7 +388,7 @@ The rest were `Busy`. With idle cores the counts did not change. That is within 
 
 It followed the new restart rule, epochs, learners and scrubbing, at commit `957584e`.
 
-**Under load it found nothing.** Every scenario of the black box but `times` was clean, and so were three new ones (`mishaps.py`): `odd-disks`
+**Under load, the first run found nothing.** Every scenario of the black box but `times` was clean, and so were three new ones (`mishaps.py`): `odd-disks`
 restores or removes parts of a folder beside a dead server, with and without the proof; `odd-moves` does so during moves; and in `mistakes` an
 operator founds and trusts wrongly, twice, or with the command killed half way. The control found its ghost.
 
@@ -405,6 +405,9 @@ operator founds and trusts wrongly, twice, or with the command killed half way. 
 
 A seventh bug showed as a test that failed once. A client that took a server with another cluster's map for the leader kept asking it, and all its writes
 to the shard failed. It now starts the next write elsewhere.
+
+**The second run of `odd-disks` had a read that was 1.4 s stale.** A follower had taken a new leader's commit index as a sign that it was up to date, but
+that index lags until the leader has committed in its own term. Followers now wait for that, as leaders did.
 
 **Left open.** Reads that go to such a server still get its error. Former servers that made a second shard erase its writes when they learn of the move, and could set them aside. A file that is deleted
 under a running server is not missed until the next start. A snapshot of given-up writes still passes if it is restored before the trusted replica has written its own.

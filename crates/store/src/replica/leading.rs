@@ -199,6 +199,10 @@ impl Replica {
     /// to date.
     pub(super) fn refresh(&mut self) {
         let applied = &self.state.summary;
+        // Until a leader has committed in its own term, its commit index may lack saved writes.
+        if applied.term != self.term() {
+            return;
+        }
         let current_at = if !self.leads() {
             self.leading
                 .target
@@ -206,7 +210,7 @@ impl Replica {
                 .map(|(_, heard_at)| heard_at)
         } else {
             let followed = self.majority_with(|peer| peer.followed_within(PRESENCE, self.now));
-            (followed && applied.term == self.term()).then_some(self.now)
+            followed.then_some(self.now)
         };
         if let Some(current_at) = current_at.filter(|_| self.life.caught_up) {
             self.serving.allow_reads_until(current_at + FRESHNESS);

@@ -97,3 +97,21 @@ fn a_rank_that_changes_machines_at_random_loses_nothing() {
         world.check();
     }
 }
+
+/// A leader that has just restarted does not yet know that its last entries were committed.
+#[test]
+fn a_follower_answers_no_read_on_a_new_leaders_old_commit() {
+    for seed in 0..40 {
+        let mut world = World::new(seed, 3);
+        world.network.severed.extend([(0, 2), (1, 2)]);
+        world.run_ms(100);
+        world.await_write();
+        let saved = world.status(0).unwrap().applied;
+        (0..2).for_each(|rank| world.kill(rank));
+        world.run_ms(1_000);
+        world.network.severed.clear();
+        world.start(0);
+        world.run_until("it answers again", |world| world.status(2).unwrap().ready);
+        assert!(world.status(2).unwrap().applied >= saved, "seed {seed}");
+    }
+}
