@@ -36,8 +36,8 @@ pub struct Promises {
     /// Admissions of earlier terms no longer make this replica trusted.
     pub(super) admission_term_min: u64,
     pub(super) epoch: Epoch,
-    /// Snapshots of earlier epochs are void. It is behind `epoch` only on a replica that an operator
-    /// chose, until that has replaced the snapshot that its log began with.
+    /// Snapshots of earlier epochs are void. It is behind `epoch` only on a replica that an
+    /// operator chose, until that has replaced the snapshot that its log began with.
     pub(super) snapshot_epoch_min: Epoch,
     pub(super) disk: Disk,
     /// The latest that it has heard of.
