@@ -420,3 +420,6 @@ Four had become weaker, and are as strict as before again.
 - `former_servers_decline_to_be_trusted_while_etcd_is_down` stopped at the first refusal by etcd. It tries for two seconds again.
 - The black box's former servers had empty disks half of the time, or always, and those can no longer make a second shard. They have old ones now.
 - `a_shard_that_runs_elsewhere_is_not_trusted_by_an_old_map` no longer required the refusal to say that the shard has moved.
+
+`a_newcomer_that_dies_for_good_*` failed once, on its list of servers. It expected the first three, but a move that is over before the test catches it
+stays made, and with learners there is far less time to catch one. It now expects exactly the servers from before the move that it caught.

@@ -238,11 +238,14 @@ fn a_newcomer_that_dies_for_good_is_given_up_and_the_leaver_takes_its_place_agai
     let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
     let Cast { newcomer, leaver, .. } = catch_move(&mut trial, Stage::Agreed);
     trial.cluster.nodes.kill(newcomer);
+    // Not always the first three, since a move that was over before it was caught stays made.
+    let holders_before = trial.cluster.holders();
+    assert!(holders_before.contains(&leaver) && !holders_before.contains(&newcomer));
     trial.cluster.add(leaver);
     repair_soon(&trial);
     trial.await_map("it is given up", |map| map.servers[newcomer].state == ServerState::Gone);
     trial.await_rest();
-    assert_eq!(trial.cluster.holders(), [0, 1, 2]);
+    assert_eq!(trial.cluster.holders(), holders_before);
     trial.finish();
 }
 
