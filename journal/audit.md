@@ -409,6 +409,8 @@ to the shard failed. It now starts the next write elsewhere.
 **The second run of `odd-disks` had a read that was 1.4 s stale.** A follower had taken a new leader's commit index as a sign that it was up to date, but
 that index lags until the leader has committed in its own term. Followers now wait for that, as leaders did.
 
+**After the last of these fixes, at `4a41e1f`, the same eight scenarios were clean**, in one run of 90 s each.
+
 **Left open.** Reads that go to such a server still get its error. Former servers that made a second shard erase its writes when they learn of the move, and could set them aside. A file that is deleted
 under a running server is not missed until the next start. A snapshot of given-up writes still passes if it is restored before the trusted replica has written its own.
 
