@@ -115,7 +115,7 @@ fn an_attached_service_is_granted_and_refused_by_its_queue() {
     ];
     let report = measure(&events, "--on slice --attached");
     assert_eq!(report["attached"], true);
-    for counter in ["grants", "refused_early"] {
+    for counter in ["grants", "deferred"] {
         assert!(report["server_counters"][counter].as_u64() > Some(0), "{counter}");
     }
     // With under four cores the rig's processes share them, and it sets the limit to 10 ms.

@@ -33,7 +33,7 @@ RESUME_MS = 200
 # A leader that is heard but cannot hear has not died. It holds up writes for "about half a second", and reads no longer
 # than a dead one.
 DEAF_RESUME_MS = 550
-COUNTERS = ["deflected", "refused_responses", "unauthentic"]
+COUNTERS = ["deflected", "deferred", "refused", "unauthentic"]
 
 
 def parse():

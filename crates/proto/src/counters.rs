@@ -35,16 +35,14 @@ macro_rules! with_counters {
             grants,
             /// Grants whose credit was taken back because no data followed.
             leases_expired,
-            /// Requests refused before the rest of their bytes were asked for.
-            refused_early,
+            /// Requests whose bytes were dropped, to wait at their sender for a core.
+            deferred,
             /// Reads sent on to another replica because they would have waited long.
             deflected,
-            /// Requests refused once they were whole.
-            refused_whole,
-            /// Small reads dropped unanswered because they had waited too long in the socket.
-            stale_reads,
-            /// Reads refused because their responses would have waited long for the outgoing link.
-            refused_responses,
+            /// Requests refused: their deadline could not be met, or the overload was lasting.
+            refused,
+            /// Hedges that were not run, because their service had no capacity to spare.
+            hedges_ignored,
             /// Requests, calls and sessions turned away because a table, or their peer's share of
             /// it, was full.
             turned_away,

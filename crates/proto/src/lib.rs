@@ -14,6 +14,7 @@ mod method;
 mod server;
 mod settings;
 mod support;
+mod tuning;
 mod wire;
 
 use std::net::{IpAddr, SocketAddr};
@@ -41,6 +42,8 @@ pub struct Arrival {
     pub local: Option<IpAddr>,
     /// When it reached this host's kernel, which may be well before it was read.
     pub at: Time,
+    /// Whether the read that brought it was full, so that the socket probably holds more.
+    pub has_more: bool,
 }
 
 /// How a [`Caller`] or a [`Server`] is driven.

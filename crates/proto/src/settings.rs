@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::credit::{Grants, Prefix};
+use crate::tuning::{INCAST_SENDERS, QUEUE_TARGET_SHARE};
 
 /// The largest request or response.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 20;
@@ -15,20 +16,13 @@ pub const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 /// The MTUs that the protocol works with.
 pub const MTU_RANGE: RangeInclusive<usize> = 576..=9216;
 
-/// The burst of simultaneous senders whose prefixes must fit in the switch port's buffer.
-const INCAST_SENDERS: usize = 500;
-
 /// What a lone announcement takes in that buffer, from the Ethernet header to the trailer.
-pub(crate) const ANNOUNCEMENT_WIRE_BYTES: usize = 164;
+pub(crate) const ANNOUNCEMENT_WIRE_BYTES: usize = 170;
 
 /// What a packet of a message's bytes takes besides them.
 const DATA_OVERHEAD_BYTES: u32 = 117;
 
-/// An announcement is held for at most this share of the longest wait. It is over one because those
-/// bytes are still at their sender, and once granted they wait little more.
-pub(crate) const HELD_WAIT_SHARE: f32 = 1.3;
-
-/// The protocol's settings. Every host of a fleet should use the same ones.
+/// The protocol's settings. Each is about this host, and none has to agree with its peers'.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// How receivers rank and time their grants.
@@ -71,7 +65,9 @@ impl Settings {
 
     /// The same for `bytes` of a message, with the headers of the packets that they fill.
     pub(crate) fn wire_time(&self, bytes: u32) -> Duration {
-        self.transfer_time(bytes + bytes.div_ceil(self.mtu as u32) * DATA_OVERHEAD_BYTES)
+        self.transfer_time(
+            bytes + bytes.div_ceil(self.mtu as u32 - DATA_OVERHEAD_BYTES) * DATA_OVERHEAD_BYTES,
+        )
     }
 
     /// The part of the port's buffer for granted bytes: how far grants may run ahead of the link.
@@ -84,10 +80,19 @@ impl Settings {
         3 * self.granted_burst_bytes()
     }
 
-    /// The responses that open calls may be expected to bring. The rest of the port's buffer is for
-    /// those that turn out larger.
+    /// How far the expected responses to a host's calls may run ahead of its link.
     pub(crate) fn expected_bytes_max(&self) -> u32 {
         5 * self.granted_burst_bytes() / 2
+    }
+
+    /// The bytes that the link carries in `time`.
+    pub(crate) fn bytes_in(&self, time: Duration) -> u32 {
+        (time.as_nanos() as f64 * self.link_gbit / 8.0).min(f64::from(1 << 28)) as u32
+    }
+
+    /// The queue for a core that grants aim for.
+    pub(crate) fn queue_target(&self) -> Duration {
+        self.core_wait_max.mul_f32(QUEUE_TARGET_SHARE)
     }
 
     /// The prefix that any sender may use toward a service with no queue.

@@ -10,6 +10,9 @@ use oncue_sync::atomic::{AtomicI64, AtomicU64};
 /// touches no shared memory, and a sum is out by at most this much for each lane that has work.
 const UNPUBLISHED_NS_MAX: i64 = crate::tuning::MERGE_WINDOW.as_nanos() as i64;
 
+pub(crate) const COMMITMENTS: [Commitment; 4] =
+    [Commitment::Deferred, Commitment::Announced, Commitment::Granted, Commitment::Committed];
+
 /// Eight numbers that move between cores together, so that reading all services is one miss.
 type Line<T> = CachePadded<[T; 8]>;
 
@@ -26,15 +29,15 @@ impl<T: Default> Row<T> {
 }
 
 struct LaneBook {
-    held_ns: [Row<AtomicI64>; 2],
+    held_ns: [Row<AtomicI64>; COMMITMENTS.len()],
     /// What the published sums take this lane to hold.
-    shown_ns: [Row<AtomicI64>; 2],
+    shown_ns: [Row<AtomicI64>; COMMITMENTS.len()],
     used_ns: Row<AtomicU64>,
 }
 
-/// For each service: the work announced, the work committed, and the core time used.
+/// For each service: the work at each stage of commitment, and the core time used.
 pub(crate) struct Ledger {
-    published_ns: [Row<AtomicI64>; 2],
+    published_ns: [Row<AtomicI64>; COMMITMENTS.len()],
     /// The part of the committed work that is in the hands of missing cores. No other waits for it.
     stuck_ns: Row<AtomicI64>,
     lanes: Box<[LaneBook]>,
@@ -42,7 +45,7 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub(crate) fn new(services: usize, lanes: usize) -> Self {
-        let rows = || [Row::new(services), Row::new(services)];
+        let rows = || COMMITMENTS.map(|_| Row::new(services));
         let book = |_| LaneBook { held_ns: rows(), shown_ns: rows(), used_ns: Row::new(services) };
         let lanes = (0..lanes).map(book).collect();
         Self { published_ns: rows(), stuck_ns: Row::new(services), lanes }
@@ -67,8 +70,8 @@ impl Ledger {
 
     pub(crate) fn backlog_ns(&self, service: usize, commitment: Commitment) -> f32 {
         let stuck_ns = match commitment {
-            Commitment::Announced => 0,
             Commitment::Committed => self.stuck_ns.at(service).load(Relaxed),
+            _ => 0,
         };
         (self.published_ns[commitment as usize].at(service).load(Relaxed) - stuck_ns).max(0) as f32
     }

@@ -10,10 +10,9 @@ use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
 use crate::Lending;
 use crate::cost::Cost;
 use crate::directory::{Describe, Directory};
-use crate::ledger::Ledger;
+use crate::ledger::{COMMITMENTS, Ledger};
 use crate::long_turns::LongTurns;
 use crate::shares::{fixed_pools, shares};
-use crate::tuning::MERGE_WINDOW;
 
 /// A prediction divides by the cores, so they never reach zero.
 const CORES_MIN: f64 = 0.01;
@@ -138,6 +137,12 @@ impl Scheduler {
         Duration::from_nanos(self.costs[target.method].mean_ns())
     }
 
+    /// Whether something else holds many of the host's cores, so that its queues are about to grow.
+    #[inline]
+    pub fn is_short_of_cores(&self) -> bool {
+        self.is_short.load(Relaxed)
+    }
+
     /// A core that may run `service`. Different `spread`s give different ones.
     pub fn core_for(&self, service: usize, spread: usize) -> usize {
         let cores = (0..self.pools.len()).filter(|&core| self.pools[core].contains(&service));
@@ -165,17 +170,15 @@ impl Scheduler {
             backlog: Duration::from_nanos(
                 self.ledger.backlog_ns(service, Commitment::Committed) as u64
             ),
-            start_in: self.predict(service, 0.0, Commitment::Announced),
+            start_in: self.predict(service, 0.0, Commitment::Deferred),
             used: Duration::from_nanos(self.ledger.used_ns(service)),
         })
     }
 
     /// When a request would start, if those before it take `cost_ns` each.
     fn predict(&self, service: usize, cost_ns: f32, behind: Commitment) -> Duration {
-        let mut backlog_ns = self.ledger.backlog_ns(service, Commitment::Committed);
-        if behind == Commitment::Announced {
-            backlog_ns += self.ledger.backlog_ns(service, Commitment::Announced);
-        }
+        let ahead = COMMITMENTS.into_iter().filter(|&commitment| commitment >= behind);
+        let backlog_ns = ahead.map(|commitment| self.ledger.backlog_ns(service, commitment)).sum();
         let start_ns = |work_ns, cores| start_ns(work_ns, cores, cost_ns);
         let mut latest_ns = start_ns(backlog_ns, self.cores[service].get());
         if self.lending == Lending::Lent && latest_ns > 0.0 {
@@ -211,19 +214,12 @@ impl Workers for Scheduler {
         self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind)
     }
 
-    fn shared_start_in(&self, target: Target) -> Duration {
-        let cost = self.cost(target);
-        if self.lending == Lending::Fixed || cost <= MERGE_WINDOW {
-            return Duration::ZERO;
-        }
-        let backlog_ns = |service| self.ledger.backlog_ns(service, Commitment::Committed);
-        let work_ns = (0..self.shares.len()).map(backlog_ns).sum();
-        Duration::from_nanos(start_ns(work_ns, self.capacity.get(), cost.as_nanos() as f32) as u64)
+    fn cost(&self, target: Target) -> Duration {
+        Scheduler::cost(self, target)
     }
 
-    #[inline]
-    fn is_short_of_cores(&self) -> bool {
-        self.is_short.load(Relaxed)
+    fn interval(&self, target: Target) -> Duration {
+        self.cost(target).div_f32(self.cores[target.service].get())
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

@@ -44,12 +44,13 @@ fn main() -> ExitCode {
         }
         coverage
     };
-    let Coverage { calls, unanswered, faults, disks_lost } =
+    let Coverage { calls, unanswered, deferred, faults, disks_lost } =
         (from..from + seeds).into_par_iter().map(run).sum();
     let failed = failed.into_inner();
     println!(
         "{failed} of {seeds} seeds failed. The rest made {calls} calls, {unanswered} of them \
-         refused or timed out, through {faults} faults, {disks_lost} of them lost disks."
+         refused or timed out and {deferred} deferred, \
+         through {faults} faults, {disks_lost} of them lost disks."
     );
     ExitCode::from(u8::from(failed > 0))
 }

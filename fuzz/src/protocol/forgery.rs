@@ -49,7 +49,7 @@ struct Frame {
     kind: u8,
     attempt: Number,
     code: u8,
-    numbers: [Number; 4],
+    numbers: [Number; 6],
 }
 
 impl Forgery {
@@ -81,12 +81,12 @@ impl Frame {
         if name.starts_with("Announce") {
             let method = [READ, WRITE][usize::from(self.code & 1)];
             out.extend([method.service, method.method].map(u32::to_le_bytes).as_flattened());
-            out.extend([self.code % 5, self.code]);
+            out.extend([self.code / 2 % 3, self.code]);
         } else if name == "Reply" || name == "Refuse" {
             out.push(self.code % 6);
         }
         let length = words[1] % (DATA_BYTES_MAX as u32 + 1);
-        let words = if name == "Data" { [words[0], length, 0, 0] } else { words };
+        let words = if name == "Data" { [words[0], length, 0, 0, 0, 0] } else { words };
         out.extend(words.map(u32::to_le_bytes).as_flattened());
         out.resize(end, 0);
         if name == "Data" {

@@ -55,6 +55,8 @@ enum Step {
         start_us: u16,
     },
     Restart,
+    /// Sockets fall behind, or catch up.
+    Backlog,
 }
 
 /// Mostly small, and up to two windows.
@@ -69,13 +71,17 @@ impl Size {
 
 /// The first byte chooses the settings, and the rest are steps.
 pub(crate) fn run(input: &[u8]) {
-    let Some((&choice, steps)) = input.split_first() else { return };
+    play(input).into_iter().for_each(World::assert_drains);
+}
+
+fn play(input: &[u8]) -> Option<World> {
+    let (&choice, steps) = input.split_first()?;
     let choice = usize::from(choice);
     let mut world = World::new(Settings {
         grants: [Grants::Cpu, Grants::Size, Grants::SizeEarly, Grants::None][choice % 4],
         mtu: [1500, 576, 9216, 1280][choice / 4 % 4],
         port_buffer_bytes: [512 << 10, 64 << 10][choice / 16 % 2],
-        prefix: [Prefix::Adaptive, Prefix::Fixed][choice / 32 % 2],
+        prefix: [Prefix::Adaptive, Prefix::Fixed, Prefix::Allowance, Prefix::None][choice / 32 % 4],
         ..Settings::default()
     });
     let mut steps = Unstructured::new(steps);
@@ -87,7 +93,7 @@ pub(crate) fn run(input: &[u8]) {
             break;
         }
     }
-    world.assert_drains();
+    Some(world)
 }
 
 fn take(world: &mut World, step: Step) {
@@ -107,6 +113,7 @@ fn take(world: &mut World, step: Step) {
         Step::Wait { micros } => world.wait(Duration::from_micros(u64::from(micros.get() as u32))),
         Step::Queue { start_us } => world.set_queue(start_us),
         Step::Restart => world.restart(),
+        Step::Backlog => world.is_behind ^= true,
     }
 }
 
@@ -127,4 +134,16 @@ pub(crate) fn run_one_datagram(datagram: &[u8]) {
     world.settle();
     world.finish(0, None);
     world.assert_drains();
+}
+
+#[cfg(test)]
+mod tests {
+    /// A change to the steps gives every stored input a new meaning.
+    #[test]
+    fn the_corpus_reaches_deferral() {
+        let inputs = include_str!("../../corpus/protocol.hex").lines();
+        let worlds = inputs.filter_map(|line| super::play(&hex::decode(line).unwrap()));
+        let deferring = worlds.filter(|world| world.deferred() > 0).count();
+        assert!(deferring >= 5, "run `cargo xtask fuzz protocol`, and then with --keep");
+    }
 }

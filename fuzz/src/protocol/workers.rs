@@ -29,6 +29,14 @@ impl Workers for Service {
         Duration::from_micros(self.start_us.load(Relaxed).into())
     }
 
+    fn cost(&self, _: Target) -> Duration {
+        Duration::from_micros(100)
+    }
+
+    fn interval(&self, target: Target) -> Duration {
+        self.cost(target)
+    }
+
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         self.claims.fetch_add(1, Relaxed);
         Claim { lane, target, commitment, cost_ns: 0 }

@@ -32,6 +32,8 @@ pub(super) struct World {
     now: Time,
     server: Server,
     life: u8,
+    /// Whether every read is full, and of datagrams that have waited.
+    pub(super) is_behind: bool,
     link: Arc<Downlink>,
     service: Arc<Service>,
     jobs: Vec<(usize, Job)>,
@@ -67,6 +69,7 @@ impl World {
             server: Server::new(settings, 0, service.clone(), link.clone(), [0; 32]),
             now: Time::from_nanos(1_000_000_000),
             life: 0,
+            is_behind: false,
             jobs: Vec::new(),
             records: Vec::new(),
             wire: VecDeque::new(),
@@ -121,6 +124,11 @@ impl World {
         self.jobs.clear();
     }
 
+    #[cfg(test)]
+    pub(super) fn deferred(&self) -> u64 {
+        self.server.counters().deferred
+    }
+
     pub(super) fn datagrams_sent(&self) -> usize {
         self.nonces.len()
     }
@@ -145,7 +153,9 @@ impl World {
     }
 
     pub(super) fn receive(&mut self, caller: usize, datagram: &[u8]) {
-        let arrival = Arrival { remote: address(caller), local: None, at: self.now };
+        let at = self.now - Duration::from_micros(if self.is_behind { 300 } else { 0 });
+        let arrival =
+            Arrival { remote: address(caller), local: None, at, has_more: self.is_behind };
         match address_of(datagram).map(|address| address.direction) {
             Some(Direction::ToCaller) => {
                 self.callers[caller].0.handle_datagram(self.now, arrival, datagram)
@@ -155,7 +165,7 @@ impl World {
         self.jobs.extend(std::iter::from_fn(|| Some((caller, self.server.poll_job()?))));
     }
 
-    /// Runs a job, or refuses it as busy or as declined.
+    /// Runs a job, or finds it too late to start, or declines it.
     pub(super) fn finish(&mut self, index: usize, refusal: Option<bool>) {
         let Some(index) = index.checked_rem(self.jobs.len()) else { return };
         let (caller, job) = self.jobs.remove(index);
@@ -164,7 +174,7 @@ impl World {
             Some(false) => Answer::Declined,
             None => Answer::Response(Status::Ok, self.run(caller, &job.payload).into()),
         };
-        self.server.answer(job.handle, answer);
+        self.server.answer(self.now, job.handle, answer);
         self.service.release(job.claim);
     }
 

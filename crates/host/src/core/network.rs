@@ -3,8 +3,8 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use oncue_proto::{Direction, Ending, RequestHandle, Time};
-use oncue_sched::{AfterRead, SENDS_A_VISIT, Visit, lanes_in};
+use oncue_proto::{Arrival, Direction, Ending, RequestHandle, Time};
+use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
 use crate::lane::{Completion, Half, JobNews, Station};
@@ -99,20 +99,22 @@ impl Core<'_> {
         };
         self.restore.exit_if_restored();
         let (now, mut addressed_lanes) = (batch.read_at, 0);
+        let has_more = batch.received.len() >= RECEIVES_A_READ;
         for received in &batch.received {
+            let arrival = Arrival { has_more, ..received.arrival };
             if let Some(drops @ 1..) = received.drops.map(|total| lane.note_drops(total)) {
                 self.figures.socket_drops.add(drops.into());
                 shared.dialer.link.note_drops(now);
             }
             for sealed in batch.datagrams(received) {
-                let opened = self.cipher.open(received.arrival, sealed, self.figures);
+                let opened = self.cipher.open(arrival, sealed, self.figures);
                 let Some((address, datagram)) = opened else { continue };
                 let lane = address.lane % shared.lanes.len();
                 addressed_lanes |= 1 << lane;
                 if address.direction == Direction::ToCaller {
-                    shared.dialer.callers[lane].deliver(now, received.arrival, datagram);
+                    shared.dialer.callers[lane].deliver(now, arrival, datagram);
                 } else {
-                    shared.lanes[lane].server.deliver(now, received.arrival, datagram);
+                    shared.lanes[lane].server.deliver(now, arrival, datagram);
                 }
             }
         }

@@ -79,7 +79,11 @@ impl Core<'_> {
         let Some(start_by) = start_by.filter(|_| shared.has_room_for_task(claim.target.service))
         else {
             self.figures.refused_after_admission.add(1);
-            self.answer(lane, handle, Answer::Busy);
+            self.answer(
+                lane,
+                handle,
+                if start_by.is_none() { Answer::Busy } else { Answer::Declined },
+            );
             return (claim, false);
         };
         let Target { service, is_write, .. } = claim.target;
@@ -134,7 +138,7 @@ impl Core<'_> {
             self.urgent_lanes |= 1 << lane;
             return;
         };
-        let has_company = server.answer(handle, answer);
+        let has_company = server.answer(self.meter.now(), handle, answer);
         station.due_by(self.planner.hold_answer(self.meter.now(), lane));
         drop(server);
         if !has_company {

@@ -72,6 +72,7 @@ fn received(
     let arrival = Arrival {
         remote: SocketAddr::from((Ipv4Addr::from(head.source), head.source_port.get())),
         local: notes_destination.then(|| head.destination.into()),
+        has_more: false,
         at: match head.arrived_at_ns {
             0 => now,
             stamp_ns => now - wall.saturating_sub(Duration::from_nanos(stamp_ns)),

@@ -71,7 +71,7 @@ fn a_station_stays_due_until_it_has_taken_everything() {
                 station.post(0, 1).unwrap();
                 station.kick();
             });
-            let arrival = Arrival { remote: loopback(), local: None, at: NOW };
+            let arrival = Arrival { remote: loopback(), local: None, at: NOW, has_more: false };
             let station = &station;
             scope.spawn(move || station.deliver(NOW, arrival, &[2]));
             let cores = [(); 2].map(|()| scope.spawn(|| step(station)));

@@ -55,8 +55,8 @@ impl Half for Server {
     type Input = (RequestHandle, Answer);
     type Output = JobNews;
 
-    fn apply(&mut self, _: Time, (handle, answer): Self::Input) {
-        self.answer(handle, answer);
+    fn apply(&mut self, now: Time, (handle, answer): Self::Input) {
+        self.answer(now, handle, answer);
     }
 
     fn poll_output(&mut self) -> Option<JobNews> {

@@ -59,7 +59,8 @@ impl Inbox {
 
     fn received(&self, slot: usize, now: Time, wall: Duration) -> Received {
         let (start, bytes) = (slot * SLOT_BYTES, self.headers[slot].msg_len as usize);
-        let arrival = Arrival { remote: address(&self.names[slot]), local: None, at: now };
+        let arrival =
+            Arrival { remote: address(&self.names[slot]), local: None, at: now, has_more: false };
         let mut received =
             Received { arrival, drops: None, range: start..start + bytes, datagram_bytes: bytes };
         let header = &self.headers[slot].msg_hdr;

@@ -91,22 +91,25 @@ async fn the_sockets_queues_and_timers_of_a_frozen_core_are_carried_on() {
 }
 
 #[tokio::test]
-async fn a_read_in_the_hands_of_a_frozen_core_is_answered_by_another() {
-    let gate = Arc::new(Gate::default());
-    let (handler_gate, is_first) = (gate.clone(), AtomicBool::new(true));
-    let pair = Pair::new(Service::new("test").handle(ECHO, move |_, request| {
-        if is_first.swap(false, SeqCst) {
-            handler_gate.pass();
-        }
-        Ok(request)
-    }));
-    let outcome = pair.client.call(&pair.shard, ECHO, pattern(10)).await;
+async fn a_read_in_the_hands_of_a_frozen_core_is_answered_by_another_replica() {
+    let (gate, is_first) = (Arc::new(Gate::default()), Arc::new(AtomicBool::new(true)));
+    let [pair, other] = [(); 2].map(|()| {
+        let (gate, is_first) = (gate.clone(), is_first.clone());
+        Pair::new(Service::new("test").handle(ECHO, move |_, request| {
+            if is_first.swap(false, SeqCst) {
+                gate.pass();
+            }
+            Ok(request)
+        }))
+    });
+    let shard = pair.client.shard(&[pair.server.address(), other.server.address()]).unwrap();
+    let outcome = pair.client.call(&shard, ECHO, pattern(10)).await;
     gate.open();
     assert_eq!(outcome.into_result().unwrap(), pattern(10));
 }
 
 #[tokio::test]
-async fn a_request_that_cannot_start_in_time_is_refused_and_never_runs() {
+async fn a_request_that_cannot_start_in_time_is_deferred_or_refused_and_never_starts_late() {
     const COUNT: Method<(), ()> = Method::write("test", "count");
     const SLEEP_US: u64 = 400;
     let runs = Arc::new(AtomicU64::new(0));
@@ -124,7 +127,15 @@ async fn a_request_that_cannot_start_in_time_is_refused_and_never_runs() {
             *(if outcome == Outcome::Busy { &mut refused } else { &mut answered }) += 1;
         }
     }
-    assert!(refused > 0 && runs.load(SeqCst) == answered, "{answered} answered, {refused} refused");
+    assert_eq!(runs.swap(0, SeqCst), answered, "{refused} were refused");
+    assert!(pair.server.stats().deferred > 0);
+
+    // This is four times what the core can do by the deadline.
+    let hurried = pair.client.with_timeout(Duration::from_micros(SLEEP_US * 250));
+    let outcomes = hurried.fan_out(COUNT, vec![(&pair.shard, ()); 1000]).await;
+    let refused = outcomes.iter().filter(|&outcome| *outcome == Outcome::Busy).count() as u64;
+    while pair.client.call(&pair.shard, COUNT, ()).await == Outcome::Busy {}
+    assert!(refused > 0 && runs.load(SeqCst) <= 1001 - refused, "{refused} were refused");
     assert!(pair.server.stats().core_wait_max_ns <= 1_000_000);
 }
 

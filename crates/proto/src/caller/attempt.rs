@@ -2,21 +2,12 @@
 
 use std::time::Duration;
 
-use super::origin::FirstGrant;
-use super::{Call, Caller, Route};
-use crate::credit::prefix_budget;
+use super::session::Session;
+use super::{Call, Caller};
+use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Inbound, Outbound};
-use crate::settings::HELD_WAIT_SHARE;
-use crate::wire::Kind;
+use crate::tuning::PING_EVERY;
 use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
-
-/// Probes slow down by halves, to this many times the first wait.
-const BACKOFF_MAX: u32 = 8;
-
-const DEFLECTIONS_MAX: u32 = 2;
-
-/// Time for the refusal of an announcement that was held for too long to come back.
-const HELD_SLACK: Duration = Duration::from_micros(200);
 
 /// `call` and `session` are slab keys, and `number` is its name on the wire.
 pub(super) struct Attempt {
@@ -24,13 +15,15 @@ pub(super) struct Attempt {
     pub(super) replica: usize,
     pub(super) session: usize,
     pub(super) number: u64,
-    /// How many lanes past the route's own it reaches the server on.
-    detour: u8,
-    pub(super) kind: Kind,
+    /// An earlier attempt may yet answer, so this one asks only for spare capacity.
+    pub(super) is_hedge: bool,
+    /// The wait at which its server should send it on to another replica, if it has one.
+    pub(super) moves_after: Option<Duration>,
 
     pub(super) prefix_bytes: u32,
     pub(super) request: Outbound,
-    pub(super) first_grant: FirstGrant,
+    pub(super) clearance: Clearance,
+    pub(super) first_grant_bytes: u32,
     pub(super) response: Option<(Status, Inbound)>,
 
     pub(super) owes_announce: bool,
@@ -38,13 +31,11 @@ pub(super) struct Attempt {
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
     pub(super) is_in_line: bool,
-    pub(super) is_paced: bool,
 
     /// How long it may make no progress before it is overdue.
-    pub(super) patience: Duration,
+    pub(super) timeout: Duration,
     pub(super) progress_at: Time,
     pub(super) probe_at: Time,
-    pub(super) has_progressed: bool,
     /// Whether a probe may have repaired a loss, so that the wait says nothing of the server.
     pub(super) may_be_repaired: bool,
     /// How often it has been overdue since the last progress.
@@ -52,66 +43,47 @@ pub(super) struct Attempt {
     first_gap: Option<u32>,
 }
 
-impl Attempt {
-    pub(super) fn note_progress(&mut self, now: Time) {
-        (self.progress_at, self.probe_at) = (now, now + self.patience);
-        (self.has_progressed, self.rounds) = (true, 0);
-    }
-}
-
 impl<T> Caller<T> {
     pub(super) fn open_attempt(&mut self, now: Time, call_key: usize, replica: usize) {
         let open = &mut self.calls[call_key];
         let (call, origin) = (&open.call, &open.call.replicas.origin);
-        let route = &call.replicas.routes[replica];
-        // A hedge to the same server takes another of its lanes, in case the first is stuck.
-        let others = || open.attempts.iter().map(|&other| &self.attempts[other]);
-        let is_free =
-            |&detour: &u8| others().all(|it| (it.replica, it.detour) != (replica, detour));
-        let detour = (0..u8::MAX).find(is_free).expect("a call has few attempts");
         let from = (origin.source, self.lane);
-        let session_key = self.sessions.find_or_open(now, (route, detour), from, &mut self.random);
+        let route = &call.replicas.routes[replica];
+        let session_key = self.sessions.find_or_open(now, route, from, &mut self.random);
+        let (round_trip, time_left) = (self.sessions.round_trip(session_key), call.deadline - now);
+        // Until a first answer has come, the path may be any length.
+        let path =
+            if self.sessions.has_measured() { round_trip } else { PING_EVERY.min(time_left / 8) };
         let session = &mut self.sessions[session_key];
 
-        let (prefix_bytes, mut first_grant) = unscheduled(&self.settings, now, call, route);
-        if !session.is_bound() && !call.is_write {
-            // A server cannot tell a first contact from a recording of one, with any source
-            // address.
-            first_grant.bytes =
-                first_grant.bytes.min(prefix_budget(&self.settings, Duration::ZERO));
-        }
-        if open.attempts_made > 0 {
-            origin.discount_first_grant(&mut first_grant);
-        }
-        let patience = origin.patience(call.method, call.deadline - now);
-        // A server may hold an announcement without a word, and then it is least in need of a
-        // hedge.
-        let is_held = (prefix_bytes as usize) < call.payload.len();
-        let held = (self.settings.core_wait_max.mul_f32(HELD_WAIT_SHARE) + HELD_SLACK)
-            .min((call.deadline - now) / 8);
-        let kind = kind(call, open.tried | 1 << replica, open.attempts_made);
-        // One that can move is deflected instead, well within any patience.
-        let is_held = is_held && kind != Kind::MovableRead;
+        let prefix_bytes = prefix_bytes(&self.settings, now, call, session);
+        let (first_grant_bytes, expected_bytes) = first_grant(&self.settings, call, session);
+        origin.expect_response(now, expected_bytes);
+        let estimate = origin.estimate(call.method);
+        let timeout = estimate.retransmission_timeout(now, path, time_left);
+        (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
+        // In a large fleet a caller knows nothing recent of any one server, so it is the server that
+        // tells a read to look further. Each move leaves fewer replicas, and so less to gain.
+        let may_move = !call.is_write && call.may_retry && call.replicas.has_untried(open.tried);
         let key = self.attempts.insert(Attempt {
             call: call_key,
             replica,
             session: session_key,
             number: session.next_attempt,
-            detour,
-            kind,
+            is_hedge: !open.attempts.is_empty(),
+            moves_after: may_move.then(|| estimate.moves_after(round_trip) * open.attempts_made),
             prefix_bytes,
             request: Outbound::new(call.payload.len() as u32, prefix_bytes),
-            first_grant,
+            clearance: Clearance::Unasked,
+            first_grant_bytes,
             response: None,
             owes_announce: true,
             was_announced: false,
             is_sending: false,
             is_in_line: false,
-            is_paced: false,
-            patience,
+            timeout,
             progress_at: now,
-            probe_at: now + if is_held { patience.max(held) } else { patience },
-            has_progressed: false,
+            probe_at: now + timeout,
             may_be_repaired: false,
             rounds: 0,
             first_gap: None,
@@ -119,8 +91,6 @@ impl<T> Caller<T> {
         session.attempts.insert(session.next_attempt, key);
         session.next_attempt += 1;
         open.attempts.push(key);
-        open.attempts_made += 1;
-        open.tried |= 1 << replica;
         self.send(key);
         self.set_timer(call_key);
     }
@@ -131,38 +101,36 @@ impl<T> Caller<T> {
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);
         self.sessions[attempt.session].attempts.remove(attempt.number);
-        let origin = &open.call.replicas.origin;
-        origin.release_first_grant(&mut attempt.first_grant);
         if let Some((_, inbound)) = &mut attempt.response {
-            inbound.release(&origin.link);
+            inbound.release(&open.call.replicas.origin.link);
         }
         if attempt.is_in_line {
             self.line.keys.retain(|&other| other != key);
         }
-        if attempt.is_paced {
-            self.paced.leave(key);
+        if attempt.clearance == Clearance::Waiting {
+            self.send_queue.leave(key);
         }
         attempt
     }
 
-    /// Closes an attempt that the server still thinks is wanted.
-    pub(super) fn abandon_attempt(&mut self, key: usize) {
+    /// Closes an attempt that the server still thinks is wanted, so that it leaves the queue there.
+    /// A server knows the deadline, so news of that can wait for the next datagram.
+    pub(super) fn abandon_attempt(&mut self, key: usize, is_past_deadline: bool) {
         let attempt = self.close_attempt(key);
         if attempt.was_announced {
             self.sessions[attempt.session].cancel(attempt.number);
-            // News that frees only a little memory can wait for the next datagram.
-            if !attempt.request.is_all_sent() || attempt.response.is_some() {
+            if !is_past_deadline {
                 self.sessions.ready.join(attempt.session);
             }
         }
     }
 
-    /// Ends any backing off, which brings the next probe forward.
-    pub(super) fn note_progress(&mut self, now: Time, key: usize) {
+    /// The attempt is not overdue until a timeout after `at`.
+    pub(super) fn note_progress(&mut self, at: Time, key: usize) {
         let attempt = &mut self.attempts[key];
-        let had_backed_off = attempt.rounds > 0;
-        attempt.note_progress(now);
-        if had_backed_off {
+        let is_sooner = at + attempt.timeout < attempt.probe_at;
+        (attempt.progress_at, attempt.probe_at, attempt.rounds) = (at, at + attempt.timeout, 0);
+        if is_sooner {
             self.set_timer(self.attempts[key].call);
         }
     }
@@ -179,16 +147,21 @@ impl<T> Caller<T> {
     /// Backs off, and notes if the whole server is silent. Returns which round this is, from 1.
     pub(super) fn note_overdue(&mut self, now: Time, key: usize) -> u32 {
         let attempt = &mut self.attempts[key];
+        let open = &self.calls[attempt.call];
         attempt.rounds += 1;
-        attempt.probe_at = now + attempt.patience * BACKOFF_MAX.min(1 << attempt.rounds.min(16));
+        // The gaps double, but leave a call a few more tries before its deadline.
+        let longest = attempt.timeout.max((open.call.deadline - open.started_at) / 8);
+        attempt.probe_at = now + longest.min(attempt.timeout * (1 << attempt.rounds.min(16)));
         let session = &self.sessions[attempt.session];
-        if session.heard_at + attempt.patience <= now {
+        // A server with no capacity to spare ignores a hedge.
+        if session.heard_at + attempt.timeout <= now && !attempt.is_hedge {
             session.route.note_silence(now);
         }
         attempt.rounds
     }
 
-    /// Asks the server for whatever has been lost, in either direction.
+    /// Asks the server for whatever has been lost, in either direction. The server knows a repeat
+    /// by its number, so a probe never makes it run anything twice.
     pub(super) fn probe(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];
         self.counters.probes += 1;
@@ -227,33 +200,30 @@ impl<T> Caller<T> {
     }
 }
 
-/// In a large fleet a caller knows nothing recent of any one server, so it is the server that tells
-/// a read to look further. It may do that only if the read has somewhere new to go.
-fn kind(call: &Call, tried: u8, attempts_made: u32) -> Kind {
-    let routes = &call.replicas.routes;
-    let is_fresh = |other: usize| tried & 1 << other == 0 && !routes[other].is_silent();
-    let is_movable = || {
-        call.may_retry
-            && attempts_made < DEFLECTIONS_MAX
-            && (0..routes.len()).any(is_fresh)
-            && call.replicas.origin.moves(call.method).may_invite()
-    };
-    match call.is_write {
-        true => Kind::Write,
-        false if is_movable() && attempts_made == 0 => Kind::MovableRead,
-        false if is_movable() => Kind::MovedRead,
-        false if tried.count_ones() > 1 => Kind::LastRead,
-        false => Kind::Read,
+/// How much of a request goes without a grant.
+fn prefix_bytes(settings: &Settings, now: Time, call: &Call, session: &Session) -> u32 {
+    let size = call.payload.len() as u32;
+    if !settings.grants.is_scheduled() {
+        return size;
     }
+    let allowance = call.replicas.origin.estimate(call.method).allowance.get() as usize;
+    if (1..u8::MAX.into()).contains(&allowance) && session.attempts.len() >= allowance {
+        return 0;
+    }
+    let own_budget = prefix_budget(settings, Duration::ZERO);
+    size.min(own_budget).min(session.route.prefix_bytes(now, call.method.service).unwrap_or(size))
 }
 
-/// What goes without a grant of its own: the request's prefix, and the start of the response.
-fn unscheduled(settings: &Settings, now: Time, call: &Call, route: &Route) -> (u32, FirstGrant) {
-    let size = call.payload.len() as u32;
-    if !settings.grants.policy().is_scheduled() {
-        return (size, FirstGrant { bytes: MESSAGE_BYTES_MAX as u32, charge: 0 });
+/// How much of a response comes without a grant of its own, and how much of that is expected.
+fn first_grant(settings: &Settings, call: &Call, session: &Session) -> (u32, u32) {
+    if !settings.grants.is_scheduled() {
+        return (MESSAGE_BYTES_MAX as u32, 0);
     }
-    let standing = prefix_budget(settings, Duration::ZERO);
-    let budget = route.prefix_bytes(now, call.method.service).unwrap_or(standing);
-    (size.min(budget), call.replicas.origin.take_first_grant(call.method))
+    let (bytes, expected) = call.replicas.origin.first_grant(call.method);
+    if session.is_bound() || call.is_write {
+        return (bytes, expected);
+    }
+    // A server cannot tell a first contact from a recording of one, with any source address.
+    let limit = settings.standing_prefix_bytes();
+    (bytes.min(limit), expected.min(limit))
 }

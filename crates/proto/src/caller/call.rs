@@ -3,27 +3,19 @@
 //! A write has one attempt open at a time, and gets another only after a definite refusal. That,
 //! and a server running each attempt at most once, is all there is to at-most-once.
 
-use std::time::Duration;
-
 use arrayvec::ArrayVec;
 use rand::Rng;
 
 use super::attempt::Attempt;
 use super::{Call, Caller, Ending};
+use crate::credit::Clearance;
+use crate::tuning::RECONSIDER_AFTER;
 use crate::wire::Reason;
 use crate::{MESSAGE_BYTES_MAX, Time};
 
 const CALLS_MAX: usize = 1 << 16;
 const OPEN_ATTEMPTS_MAX: usize = 3;
 const ATTEMPTS_MAX: u32 = 6;
-
-/// A second copy of a larger request costs the link more than waiting costs the call.
-const HEDGED_BYTES_MAX: usize = 128 << 10;
-
-/// By the round after these, about 5 ms by default, even an overloaded server would have refused.
-const BUDGETED_ROUNDS: u32 = 2;
-
-const RETRY_AFTER_MIN: Duration = Duration::from_micros(50);
 
 /// A call that has not ended, and its attempts that are open.
 pub(super) struct OpenCall<T> {
@@ -35,6 +27,12 @@ pub(super) struct OpenCall<T> {
     pub(super) tried: u8,
     pub(super) started_at: Time,
     retry_at: Time,
+}
+
+impl<T> OpenCall<T> {
+    pub(super) fn is_half_over(&self, now: Time) -> bool {
+        now - self.started_at > self.call.deadline - now
+    }
 }
 
 impl<T> Caller<T> {
@@ -53,10 +51,6 @@ impl<T> Caller<T> {
             return self.endings.push_back((token, Ending::Busy));
         }
         self.ping_silent_replicas(now, &call);
-        call.replicas.origin.extras(call.method).earn(now);
-        if call.replicas.routes.len() > 1 {
-            call.replicas.origin.moves(call.method).earn(now);
-        }
         let cancel_id = call.cancel_id;
         let (attempts, started_at, retry_at) = (ArrayVec::new(), now, Time::NEVER);
         let open =
@@ -71,7 +65,7 @@ impl<T> Caller<T> {
     fn ping_silent_replicas(&mut self, now: Time, call: &Call) {
         let from = (call.replicas.origin.source, self.lane);
         for route in call.replicas.routes.iter().filter(|route| route.take_ping(now)) {
-            let session = self.sessions.find_or_open(now, (route, 0), from, &mut self.random);
+            let session = self.sessions.find_or_open(now, route, from, &mut self.random);
             self.sessions[session].owes_ping = true;
             self.sessions.ready.join(session);
         }
@@ -79,7 +73,7 @@ impl<T> Caller<T> {
 
     pub(super) fn end(&mut self, key: usize, ending: Ending) {
         while let Some(&attempt) = self.calls[key].attempts.last() {
-            self.abandon_attempt(attempt);
+            self.abandon_attempt(attempt, false);
         }
         if self.calls[key].attempts_made == 0 {
             self.stop_holding(key);
@@ -92,14 +86,17 @@ impl<T> Caller<T> {
         self.endings.push_back((open.token, ending));
     }
 
-    pub(super) fn set_timer(&mut self, key: usize) {
-        let open = &self.calls[key];
-        let probes = open.attempts.iter().map(|&attempt| self.overdue_at(attempt));
-        self.timers.set(key, probes.fold(open.call.deadline.min(open.retry_at), Time::min));
+    /// Refuses a call that has used half its time and has not left this host. A host that sent all
+    /// it was given, however late, would have every answer come just after its deadline.
+    pub(super) fn shed(&mut self, key: usize) {
+        self.counters.shed += 1;
+        self.end(key, Ending::Busy);
     }
 
-    fn overdue_at(&self, attempt: usize) -> Time {
-        self.attempts[attempt].probe_at + self.lag.waited
+    pub(super) fn set_timer(&mut self, key: usize) {
+        let open = &self.calls[key];
+        let probes = open.attempts.iter().map(|&attempt| self.attempts[attempt].probe_at);
+        self.timers.set(key, probes.fold(open.call.deadline.min(open.retry_at), Time::min));
     }
 
     pub(super) fn on_call_timer(&mut self, now: Time, key: usize) {
@@ -112,123 +109,110 @@ impl<T> Caller<T> {
             let replica = self.next_replica(now, key);
             return self.open_attempt(now, key, replica);
         }
+        let is_unsent = |&attempt: &usize| {
+            self.attempts[attempt].is_sending && !self.attempts[attempt].was_announced
+        };
+        if open.attempts_made == 1 && open.attempts.iter().all(is_unsent) && open.is_half_over(now)
+        {
+            return self.shed(key);
+        }
         for attempt in open.attempts.clone() {
-            if self.overdue_at(attempt) <= now {
+            if self.attempts[attempt].probe_at <= now {
                 self.on_overdue(now, key, attempt);
             }
         }
         self.set_timer(key);
     }
 
-    /// A server that is heard from, and yet does not answer in time, is behind a congested path.
-    /// Its reports are too late to say so.
     fn time_out(&mut self, now: Time, key: usize) {
-        let OpenCall { call, attempts, .. } = &self.calls[key];
-        let Some(&attempt) = attempts.last() else { return self.end(key, Ending::Busy) };
-        if self.sessions[self.attempts[attempt].session].backoff.is_congested(now) {
-            call.replicas.origin.note_report(now, call.method, None);
+        let open = &self.calls[key];
+        let Some(&last) = open.attempts.last() else { return self.end(key, Ending::Busy) };
+        // Behind a congested path the server's own reports say nothing of the overload.
+        if 2 * self.sessions.round_trip(self.attempts[last].session) > now - open.started_at {
+            open.call.replicas.origin.note_load(now, open.call.method, 1.0);
+        }
+        while let Some(&attempt) = self.calls[key].attempts.last() {
+            self.abandon_attempt(attempt, true);
         }
         self.end(key, Ending::Timeout);
     }
 
-    /// An attempt has made no progress for too long. The likeliest cause is an overloaded server,
-    /// to which more datagrams are fuel, so one that has heard nothing leaves the probing to a
-    /// newer one if it can, and at first it spends budget.
+    /// An attempt has made no progress for too long. It may be lost, which a probe repairs, or in
+    /// the hands of a stalled core or a dead server, which only another replica gets past.
     fn on_overdue(&mut self, now: Time, key: usize, attempt: usize) {
-        if self.attempts[attempt].is_paced {
-            // The wait is ours, so it is no reason to probe or hedge.
-            return self.attempts[attempt].note_progress(now);
+        let this = &mut self.attempts[attempt];
+        if this.clearance == Clearance::Waiting || this.is_sending || self.backlog.is_present(now) {
+            // The delay is ours, and the answer may be waiting unread.
+            return this.probe_at = now + this.timeout / 4 + RECONSIDER_AFTER;
         }
         let rounds = self.note_overdue(now, attempt);
-        let is_long_overdue = rounds > BUDGETED_ROUNDS;
-        self.hedge(now, key, attempt, is_long_overdue);
-        let (this, newest) = (&self.attempts[attempt], self.calls[key].attempts.last());
-        let is_superseded = newest.is_some_and(|&newest| {
-            newest != attempt && (!is_long_overdue || self.attempts[newest].replica == this.replica)
-        });
-        let is_wanted = this.has_progressed || !is_superseded;
-        let session = this.session;
-        let may_probe = match is_long_overdue {
-            _ if !is_wanted => false,
-            true => self.sessions[session].backoff.take(now),
-            false => this.has_progressed || !self.is_overloaded(now, this) && self.take_extra(key),
+        let open = &self.calls[key];
+        let is_heard = |&other: &usize| {
+            other != attempt && !open.call.replicas.routes[self.attempts[other].replica].is_silent()
         };
-        if may_probe {
+        // Leaving a dead server moves load and adds none, so that needs no spare capacity.
+        self.attempts[attempt].is_hedge &= open.attempts.iter().any(is_heard);
+        if !self.hedge(now, key, attempt, rounds) || rounds > 1 {
             self.probe(now, attempt);
         }
     }
 
-    /// Whether there are signs that an attempt is late because of a queue.
-    fn is_overloaded(&self, now: Time, attempt: &Attempt) -> bool {
-        let call = &self.calls[attempt.call].call;
-        self.sessions[attempt.session].backoff.is_congested(now)
-            || call.replicas.origin.is_strained(now, call.method)
-    }
-
-    /// Starts a read again beside its `slow` attempt. A probe repairs losses, but it cannot help
-    /// a request that is in the hands of a stalled core or a dead server.
-    fn hedge(&mut self, now: Time, key: usize, slow: usize, is_long_overdue: bool) {
-        let open = &self.calls[key];
-        let is_useful = !open.call.is_write
-            && open.call.may_hedge
-            && open.attempts.last() == Some(&slow)
-            && !open.attempts.is_full()
-            && (open.call.payload.len() <= HEDGED_BYTES_MAX || is_long_overdue);
-        if !is_useful {
-            return;
-        }
-        let replica = self.next_replica(now, key);
-        let (open, slow) = (&self.calls[key], &self.attempts[slow]);
-        // Leaving a dead server moves load and adds none. Only the rounds' backoff limits that.
-        let is_failover = is_long_overdue
-            && replica != slow.replica
-            && open.call.replicas.routes[slow.replica].is_silent();
-        let is_fuel = replica == slow.replica && self.is_overloaded(now, slow);
-        if is_failover || (!is_fuel && open.attempts_made < ATTEMPTS_MAX && self.take_extra(key)) {
+    /// Starts a read again on another replica, beside its `slow` attempt. Says whether it did.
+    fn hedge(&mut self, now: Time, key: usize, slow: usize, rounds: u32) -> bool {
+        let OpenCall { call, attempts, tried, .. } = &self.calls[key];
+        // A second copy of a long request costs the link more than a first probe costs the call.
+        let is_cheap = call.payload.len() <= call.replicas.origin.link.window_bytes() as usize;
+        let has_spare_room =
+            call.replicas.origin.estimate(call.method).shedding.has_spare_room(now);
+        let is_useful = !call.is_write
+            && call.may_hedge
+            && attempts.last() == Some(&slow)
+            && !attempts.is_full()
+            && call.replicas.has_untried(*tried)
+            && (is_cheap && has_spare_room || rounds > 1);
+        if is_useful {
             self.counters.hedges += 1;
+            let replica = self.next_replica(now, key);
             self.open_attempt(now, key, replica);
         }
+        is_useful
     }
 
-    pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, after: Duration) {
-        let key = self.close_attempt(attempt).call;
-        let open = &self.calls[key];
-        if open.call.is_write && why == Reason::Forgotten {
+    pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason) {
+        let Attempt { call: key, timeout, .. } = self.close_attempt(attempt);
+        let OpenCall { call, attempts, attempts_made, tried, .. } = &self.calls[key];
+        if call.is_write && why == Reason::Forgotten {
             return self.end(key, Ending::Timeout);
         }
-        let replica = self.next_replica(now, key);
-        let open = &self.calls[key];
-        let is_untried = open.tried & (1 << replica) == 0;
-        // A hedge that is deflected goes on, since the attempt beside it is still stuck.
-        let is_sent_on = why == Reason::Deflected && is_untried && open.call.may_retry;
-        if !(open.attempts.is_empty() || is_sent_on && open.attempts_made < ATTEMPTS_MAX) {
+        let may_retry = call.may_retry && *attempts_made < ATTEMPTS_MAX;
+        let has_spare_room =
+            call.replicas.origin.estimate(call.method).shedding.has_spare_room(now);
+        let may_move = match why {
+            // A hedge that is deflected goes on, since the attempt beside it is still stuck.
+            Reason::Deflected => true,
+            Reason::Busy => attempts.is_empty() && has_spare_room,
+            Reason::Declined | Reason::Forgotten => attempts.is_empty(),
+        };
+        if may_retry && may_move && call.replicas.has_untried(*tried) {
+            self.counters.retries += 1;
+            let replica = self.next_replica(now, key);
+            return self.open_attempt(now, key, replica);
+        }
+        if let Some(&other) = attempts.first() {
+            // A hedge that was ignored is the call's only hope now.
+            if std::mem::take(&mut self.attempts[other].is_hedge) {
+                self.probe(now, other);
+            }
             return;
         }
-        let retry_at = if is_untried {
-            now
-        } else {
-            // Callers that were refused together must not come back together.
-            let wait =
-                after.max(RETRY_AFTER_MIN * (1 << (open.attempts_made.min(ATTEMPTS_MAX) - 1)));
-            now + wait.mul_f32(self.random.random_range(0.5..1.5))
-        };
-        let is_useful = open.call.may_retry
-            && retry_at < open.call.deadline
-            && open.attempts_made < ATTEMPTS_MAX;
-        // A handler that declines is not overloaded, and may do so for as long as it catches up.
-        let moves = open.call.replicas.origin.moves(open.call.method);
-        let may_move =
-            || is_untried && (why == Reason::Declined || moves.take(why == Reason::Deflected));
-        if !(is_useful && (may_move() || self.take_extra(key))) {
+        // A server says `Busy` only if waiting would not help. Any other refusal may soon pass.
+        let retry_at = now + (timeout * *attempts_made).mul_f32(self.random.random_range(0.0..1.0));
+        if !may_retry || why == Reason::Busy || retry_at >= call.deadline {
             return self.end(key, Ending::Busy);
         }
         self.counters.retries += 1;
-        if retry_at == now {
-            self.open_attempt(now, key, replica);
-        } else {
-            self.calls[key].retry_at = retry_at;
-            self.set_timer(key);
-        }
+        self.calls[key].retry_at = retry_at;
+        self.set_timer(key);
     }
 
     /// The server is not the incarnation that `session` was with, so nothing sent on it will be
@@ -248,11 +232,6 @@ impl<T> Caller<T> {
                 self.end(attempt.call, Ending::Timeout);
             }
         }
-    }
-
-    fn take_extra(&self, key: usize) -> bool {
-        let call = &self.calls[key].call;
-        call.replicas.origin.extras(call.method).take()
     }
 
     fn next_replica(&mut self, now: Time, key: usize) -> usize {

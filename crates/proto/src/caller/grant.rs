@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::Caller;
 use crate::Time;
-use crate::credit::RECONSIDER_AFTER;
+use crate::tuning::RECONSIDER_AFTER;
 
 /// What waits for room on the link, first come first served.
 pub(super) struct Line {
@@ -42,13 +42,14 @@ impl<T> Caller<T> {
         self.line.reconsider_at = if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
     }
 
+    /// Returns whether the response has all the credit that it wants.
     fn try_grant(&mut self, now: Time, key: usize) -> bool {
         let attempt = &mut self.attempts[key];
         let link = &self.calls[attempt.call].call.replicas.origin.link;
         let (_, inbound) = attempt.response.as_mut().expect("only responses are in line");
         if !inbound.holds_credit() {
             // The wait is ours, so it is no reason to probe or hedge.
-            attempt.probe_at = attempt.probe_at.max(now + attempt.patience);
+            attempt.probe_at = attempt.probe_at.max(now + attempt.timeout);
         }
         if !link.has_room(now, inbound.credit_wanted(link)) {
             return false;
@@ -56,15 +57,17 @@ impl<T> Caller<T> {
         if !inbound.holds_credit() {
             // A server on probation gets one grant at a time: the last has had its lease.
             let session = &mut self.sessions[attempt.session];
-            if session.probation.is_on(now) && now < session.granted_at + attempt.patience {
+            if session.probation.is_on(now) && now < session.granted_at + attempt.timeout {
                 return false;
             }
             session.granted_at = now;
         }
         inbound.grant(now, link);
-        attempt.is_in_line = false;
+        link.note_round_trip(self.sessions.round_trip(attempt.session));
+        attempt.is_in_line = inbound.wants_grant(link);
+        let is_done = !attempt.is_in_line;
         self.counters.grants += 1;
         self.send(key);
-        true
+        is_done
     }
 }

@@ -4,17 +4,14 @@
 
 use super::Caller;
 use crate::Time;
-use crate::credit::RECONSIDER_AFTER;
+use crate::tuning::RECONSIDER_AFTER;
 
 impl<T> Caller<T> {
     /// Makes a call's first attempt, now or once there is room.
     pub(super) fn open_or_hold(&mut self, now: Time, key: usize) {
-        let open = &mut self.calls[key];
-        let (origin, method) = (&open.call.replicas.origin, open.call.method);
-        if origin.expects_little(method)
-            || (self.line.held.is_empty() && origin.admits(now, method))
-        {
-            let replica = open.call.first_replica;
+        let call = &self.calls[key].call;
+        if call.replicas.origin.has_room_for(now, call.method) {
+            let replica = call.first_replica;
             return self.open_attempt(now, key, replica);
         }
         self.counters.held += 1;
@@ -25,8 +22,12 @@ impl<T> Caller<T> {
 
     pub(super) fn open_held(&mut self, now: Time) {
         while let Some(&key) = self.line.held.front() {
+            if self.calls[key].is_half_over(now) {
+                self.shed(key);
+                continue;
+            }
             let call = &self.calls[key].call;
-            if !call.replicas.origin.admits(now, call.method) {
+            if !call.replicas.origin.has_room_for(now, call.method) {
                 return;
             }
             self.line.held.pop_front();

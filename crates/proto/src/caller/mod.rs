@@ -8,26 +8,20 @@
 //! | `call`, `attempt` | when to make another attempt; opening and closing one |
 //! | `session`, `receive`, `transmit` | speaking to one server |
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
-//! | `pace` | pacing what goes out |
 //! | `replicas`, `route` | choosing a server, by what is known of each |
-//! | `extras`, `backoff`, `shedding`, `lag` | not making an overload worse |
-//! | `origin`, `table` | what all lanes share of budgets and estimates |
+//! | `origin` | what all lanes have learned of each method |
+//! | `shedding` | giving up whole pages while an overload lasts |
 
 mod attempt;
-mod backoff;
 mod call;
-mod extras;
 mod grant;
 mod hold;
-mod lag;
 mod origin;
-mod pace;
 mod receive;
 mod replicas;
 mod route;
 mod session;
 mod shedding;
-mod table;
 mod transmit;
 
 use std::collections::VecDeque;
@@ -41,14 +35,12 @@ use slab::Slab;
 use self::attempt::Attempt;
 use self::call::OpenCall;
 use self::grant::Line;
-use self::lag::Lag;
 pub use self::origin::Origin;
-use self::pace::Paced;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
 pub use self::route::Route;
 use self::session::Sessions;
-use crate::credit::Unbooked;
-use crate::support::Timers;
+use crate::credit::{SendQueue, Unbooked};
+use crate::support::{Backlog, Timers};
 use crate::{Arrival, Buffer, Counters, Machine, MethodId, Settings, Status, Time, Transmit};
 
 /// A call to make.
@@ -69,7 +61,7 @@ pub struct Call {
     pub deadline: Time,
     /// The page's priority. The lowest are refused first.
     pub priority: u8,
-    /// Whether a slow read may be started again elsewhere.
+    /// Whether a slow read may be started again on another replica.
     pub may_hedge: bool,
     /// Whether a refused call may be tried again.
     pub may_retry: bool,
@@ -107,11 +99,11 @@ pub struct Caller<T> {
     calls: Slab<OpenCall<T>>,
     attempts: Slab<Attempt>,
     key_of_cancel_id: FxHashMap<u64, usize>,
-    lag: Lag,
+    backlog: Backlog,
     /// One for each call, never later than the first thing that it has due.
     timers: Timers,
     line: Line,
-    paced: Paced,
+    send_queue: SendQueue,
     unbooked_sent: Unbooked,
     endings: VecDeque<(T, Ending)>,
     counters: Counters,
@@ -129,10 +121,10 @@ impl<T> Caller<T> {
             calls: Slab::new(),
             attempts: Slab::new(),
             key_of_cancel_id: FxHashMap::default(),
-            lag: Lag::default(),
+            backlog: Backlog::default(),
             timers: Timers::default(),
             line: Line::default(),
-            paced: Paced::default(),
+            send_queue: SendQueue::default(),
             unbooked_sent: Unbooked::default(),
             endings: VecDeque::new(),
             counters: Counters::default(),
@@ -159,14 +151,13 @@ impl<T> Caller<T> {
 
 impl<T> Machine for Caller<T> {
     fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) {
-        self.lag.note_read(now, arrival.at);
+        self.backlog.note_read(now, arrival);
         if self.receive(now, datagram).is_none() {
             self.counters.ignored += 1;
         }
     }
 
     fn handle_timers(&mut self, now: Time) {
-        self.lag.expire(now);
         while let Some(key) = self.timers.pop_due(now) {
             self.on_call_timer(now, key);
         }
@@ -175,8 +166,10 @@ impl<T> Machine for Caller<T> {
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         self.grant(now);
-        self.send_paced(now);
-        self.pack(now, transmit)
+        self.pack(now, transmit) || {
+            self.release_request(now);
+            self.pack(now, transmit)
+        }
     }
 
     fn due_at(&self) -> Time {
@@ -184,7 +177,7 @@ impl<T> Machine for Caller<T> {
             .next()
             .min(self.line.reconsider_at)
             .min(self.sessions.due_at())
-            .min(self.paced.due_at)
+            .min(self.send_queue.reconsider_at)
     }
 
     fn counters(&self) -> Counters {

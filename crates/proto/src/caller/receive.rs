@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use super::{Caller, Ending};
 use crate::message::{Inbound, Piece};
-use crate::wire::{self, Direction, Frame, Reason, Report};
+use crate::wire::{self, Direction, Frame, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
-
-/// A refusal counts against its replica at least as much as a queue this long.
-const REFUSAL_START_US: u16 = 1000;
 
 /// The server is told at once that it may free a response larger than this.
 const LARGE_RESPONSE_BYTES: usize = 64 << 10;
@@ -44,11 +41,15 @@ impl<T> Caller<T> {
                 // It is avoided like a dead server, until it answers a ping without saying this.
                 self.sessions[key].route.note_silence(now);
             }
+            // Even an answer that comes too late says how long the path is.
+            if let Frame::Reply { report, .. } | Frame::Refuse { report, .. } = frame
+                && report != Report::NONE
+            {
+                self.sessions.measure(key, now.since_stamp(report.echo));
+            }
             let attempts = &self.sessions[key].attempts;
             if let Some(attempt) = frame.attempt().and_then(|number| attempts.get(number)) {
                 self.on_frame(now, attempt, frame, bytes);
-            } else if matches!(frame, Frame::Reply { .. }) {
-                self.sessions[key].backoff.note_answer(false);
             }
         }
         Some(())
@@ -68,19 +69,25 @@ impl<T> Caller<T> {
         match frame {
             _ if !attempt.was_announced => {}
             Frame::Grant { limit, .. } => {
-                if let bytes @ 1.. = attempt.request.grant(limit) {
-                    self.send_granted(now, key, bytes);
+                let was_sent = attempt.request.is_all_sent();
+                let is_empty = self.calls[attempt.call].call.payload.is_empty();
+                attempt.request.grant(limit);
+                attempt.owes_announce |= is_empty;
+                // A grant that a probe has drawn out again is no sign that data is getting through.
+                if attempt.request.ready_bytes() > 0
+                    || was_sent && attempt.progress_at > now
+                    || is_empty
+                {
+                    self.note_progress(now, key);
+                    self.send(key);
                 }
             }
             // The request was there before the probe was.
             Frame::Running { .. } => attempt.may_be_repaired = false,
-            // Its response is waiting for the server's link, which a hedge would only fill.
+            // It has its place in a line there, and neither a probe nor a hedge would help.
             Frame::Delayed { by, .. } => {
-                // Its response is not on its way, and must not hold back calls to other servers.
-                let origin = &self.calls[attempt.call].call.replicas.origin;
-                origin.release_first_grant(&mut attempt.first_grant);
                 let time_left = self.calls[attempt.call].call.deadline - now;
-                attempt.note_progress(now + by.min(time_left / 2));
+                self.note_progress(now + by.min(time_left * 3 / 4), key);
             }
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
@@ -91,8 +98,8 @@ impl<T> Caller<T> {
                 self.counters.oversized += 1;
             }
             Frame::Reply { status, size, report, .. } if attempt.response.is_none() => {
-                self.note_report(now, key, report, None);
-                self.on_reply(now, key, status, size);
+                self.note_report(now, key, report);
+                self.on_reply(now, key, (status, size), report);
             }
             Frame::Data { offset, .. } => {
                 let link = &self.calls[attempt.call].call.replicas.origin.link;
@@ -102,43 +109,41 @@ impl<T> Caller<T> {
                     Some(Piece::Repeated) | None => {}
                 }
             }
-            Frame::Refuse { reason, retry_after, report, .. } => {
-                self.note_report(now, key, report, Some(reason));
-                self.on_refusal(now, key, reason, retry_after);
+            Frame::Refuse { reason, report, .. } => {
+                self.note_report(now, key, report);
+                self.on_refusal(now, key, reason);
             }
             _ => {}
         }
     }
 
-    fn note_report(&self, now: Time, key: usize, mut report: Report, refusal: Option<Reason>) {
+    fn note_report(&self, now: Time, key: usize, report: Report) {
         let attempt = &self.attempts[key];
         let call = &self.calls[attempt.call].call;
-        let start = Duration::from_micros(report.start_us.into());
-        let wait_share = start.div_duration_f32(self.settings.core_wait_max);
-        let unless_busy = (refusal != Some(Reason::Busy)).then_some(wait_share);
-        call.replicas.origin.note_report(now, call.method, unless_busy);
-        if refusal.is_some_and(|reason| reason != Reason::Deflected) {
-            report.start_us = report.start_us.max(REFUSAL_START_US);
+        let estimate = call.replicas.origin.estimate(call.method);
+        if report != Report::NONE {
+            call.replicas.origin.note_load(now, call.method, report.load());
+            estimate.allowance.set(report.allowance.into());
+            self.sessions[attempt.session].route.note_report(now, call.method.service, report);
         }
-        self.sessions[attempt.session].route.note_report(now, call.method.service, report);
     }
 
-    fn on_reply(&mut self, now: Time, key: usize, status: Status, size: u32) {
+    fn on_reply(&mut self, now: Time, key: usize, (status, size): (Status, u32), report: Report) {
         let attempt = &mut self.attempts[key];
         let call = &self.calls[attempt.call].call;
-        let origin = &call.replicas.origin;
-        origin.learn_size(call.method, size);
-        let waited = now - attempt.progress_at;
-        self.sessions[attempt.session].backoff.note_answer(waited <= attempt.patience);
-        origin.learn_quickest(call.method, waited, attempt.patience);
+        let (link, estimate) =
+            (&call.replicas.origin.link, call.replicas.origin.estimate(call.method));
+        let round_trip = self.sessions.round_trip(attempt.session);
+        estimate.learn_response(size, Duration::from_micros(report.wait_us.into()));
         if !attempt.may_be_repaired {
-            origin.learn_wait(call.method, waited, attempt.patience);
+            let quiet = (now - attempt.progress_at).saturating_sub(now.since_stamp(report.echo));
+            estimate.learn_quiet(quiet, attempt.timeout.saturating_sub(round_trip));
         }
-        origin.release_first_grant(&mut attempt.first_grant);
         if size as usize > self.settings.mtu {
-            origin.link.book_unscheduled(now, size.min(attempt.first_grant.bytes));
+            link.book(now, size.min(attempt.first_grant_bytes).min(link.window_bytes()));
         }
-        attempt.response = Some((status, Inbound::new(size, attempt.first_grant.bytes)));
+        let (first, window) = (attempt.first_grant_bytes, link.window_bytes_at(round_trip));
+        attempt.response = Some((status, Inbound::new(size, (first, first), window)));
         self.on_response_progress(now, key);
     }
 
@@ -149,7 +154,7 @@ impl<T> Caller<T> {
         if inbound.is_whole() {
             let (status, body) = (*status, inbound.take_bytes());
             let attempt = self.close_attempt(key);
-            if body.len() > attempt.first_grant.bytes as usize {
+            if body.len() > attempt.first_grant_bytes as usize {
                 self.sessions[attempt.session].probation.note_granted_message_whole();
             }
             if body.len() > LARGE_RESPONSE_BYTES {
@@ -159,7 +164,7 @@ impl<T> Caller<T> {
             return self.end(attempt.call, Ending::Response(status, body));
         }
         let link = &self.calls[attempt.call].call.replicas.origin.link;
-        if !inbound.is_all_granted() && inbound.credit_wanted(link) > 0 {
+        if inbound.wants_grant(link) {
             self.join_line(now, key);
         }
     }

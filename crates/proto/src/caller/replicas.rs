@@ -46,9 +46,16 @@ impl Replicas {
         self.routes[replica].lane
     }
 
-    /// The better of two, at random, among the best class: those that answer and have not been
-    /// tried, or else those that are only late. Always taking the best of all would send every
-    /// caller to the same one.
+    /// Whether a replica that answers is not among the `tried`, which has a bit for each.
+    pub(super) fn has_untried(&self, tried: u8) -> bool {
+        self.routes
+            .iter()
+            .enumerate()
+            .any(|(replica, it)| tried & 1 << replica == 0 && !it.is_silent())
+    }
+
+    /// Draws one from the best class: those that answer and have not been tried, or else those that
+    /// are only late. A load is old news, so it only tilts the odds, and no crowd moves at once.
     pub(super) fn choose_untried(&self, now: Time, service: u32, entropy: u32, tried: u8) -> usize {
         if self.routes.len() == 1 {
             return 0;
@@ -59,25 +66,18 @@ impl Replicas {
             })
             .collect();
         let best_class = classes.iter().min();
-        let mut pool: ArrayVec<_, REPLICAS_MAX> =
-            (0..classes.len()).filter(|&replica| Some(&classes[replica]) == best_class).collect();
-        let first = pool.swap_remove(self.draw_by_weight(now, &pool, entropy as u16));
-        let second = pool.get((entropy >> 16) as usize % pool.len().max(1)).copied();
-        let start_us = |replica: usize| self.routes[replica].start_us(now, service);
-        second.filter(|&second| start_us(second) < start_us(first)).unwrap_or(first)
-    }
-
-    /// A place in `pool`. Strain is old news, so it only tilts the odds, and no crowd moves at
-    /// once.
-    fn draw_by_weight(&self, now: Time, pool: &[usize], entropy: u16) -> usize {
+        let weight = |(route, class): (&Arc<Route>, _)| {
+            if Some(class) == best_class { route.weight(now, service) } else { 0.0 }
+        };
         let weights: ArrayVec<_, REPLICAS_MAX> =
-            pool.iter().map(|&replica| self.routes[replica].weight(now)).collect();
-        let mut left = weights.iter().sum::<f32>() * f32::from(entropy) / 65_536.0;
+            self.routes.iter().zip(&classes).map(weight).collect();
+        let mut left = weights.iter().sum::<f32>() * f32::from(entropy as u16) / 65_536.0;
         let is_drawn = |weight: &f32| {
             left -= weight;
             left < 0.0
         };
-        weights.iter().position(is_drawn).unwrap_or(0)
+        let last = || weights.iter().rposition(|&weight| weight > 0.0);
+        weights.iter().position(is_drawn).or_else(last).expect("the best class has a member")
     }
 }
 

@@ -11,10 +11,10 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::Route;
-use super::backoff::Backoff;
 use crate::Time;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
+use crate::tuning::RETRANSMISSION_MARGIN;
 use crate::wire::{Header, Incarnation, new_incarnation};
 
 /// Shorter than a server keeps an idle session.
@@ -37,17 +37,20 @@ pub(super) struct Session {
     pub(super) owes_ping: bool,
     pub(super) heard_at: Time,
     pub(super) seen: Seen,
-    pub(super) backoff: Backoff,
+    /// `None` until it has been measured.
+    round_trip: Option<Duration>,
     pub(super) probation: Probation,
     /// When a response that held no credit was last granted.
     pub(super) granted_at: Time,
-    /// How many lanes past the route's own this session reaches the server on.
-    detour: u8,
 }
 
 impl Session {
     pub(super) fn is_bound(&self) -> bool {
         self.header.server != 0
+    }
+
+    pub(super) fn has_something_to_say(&self) -> bool {
+        self.owes_ping || !self.sending.is_empty() || !self.cancels.is_empty()
     }
 
     pub(super) fn cancel(&mut self, attempt: u64) {
@@ -61,10 +64,12 @@ impl Session {
 #[derive(Default)]
 pub(super) struct Sessions {
     slab: Slab<Session>,
-    /// By the route's address in memory, which the session's `Arc` keeps unique, and the detour.
-    key_of_route: FxHashMap<(usize, u8), usize>,
+    /// By the route's address in memory, which the session's `Arc` keeps unique.
+    key_of_route: FxHashMap<usize, usize>,
     key_of_incarnation: FxHashMap<Incarnation, usize>,
     expiries: Timers,
+    /// The mean over all sessions, which stands in for those that have not been measured.
+    round_trip: Option<Duration>,
     /// Sessions with something to send, served in turn.
     pub(super) ready: Rota,
 }
@@ -74,16 +79,35 @@ impl Sessions {
         self.key_of_incarnation.get(&caller).copied()
     }
 
+    /// The time from a send until its answer is read, less what the server held the call for.
+    pub(super) fn round_trip(&self, key: usize) -> Duration {
+        self[key].round_trip.or(self.round_trip).unwrap_or_default()
+    }
+
+    pub(super) fn has_measured(&self) -> bool {
+        self.round_trip.is_some()
+    }
+
+    pub(super) fn measure(&mut self, key: usize, sample: Duration) {
+        // A stall at either end makes one long sample, and says nothing of the path. So the mean
+        // falls faster than it rises, and a sample counts for no more than a doubling.
+        let blend = |mean: Duration| match sample < mean {
+            true => (mean + sample) / 2,
+            false => (mean * 7 + sample.min(2 * mean + RETRANSMISSION_MARGIN)) / 8,
+        };
+        let all = *self.round_trip.insert(self.round_trip.map_or(sample, blend));
+        self[key].round_trip = Some(blend(self[key].round_trip.unwrap_or(all)));
+    }
+
     pub(super) fn find_or_open(
         &mut self,
         now: Time,
-        (route, detour): (&Arc<Route>, u8),
+        route: &Arc<Route>,
         (source, reply_lane): (Option<IpAddr>, u8),
         random: &mut impl Rng,
     ) -> usize {
-        *self.key_of_route.entry((Arc::as_ptr(route).addr(), detour)).or_insert_with(|| {
-            let lane = route.server_lane.wrapping_add(detour);
-            let header = Header::first(new_incarnation(random), lane, reply_lane);
+        *self.key_of_route.entry(Arc::as_ptr(route).addr()).or_insert_with(|| {
+            let header = Header::first(new_incarnation(random), route.server_lane, reply_lane);
             let key = self.slab.insert(Session {
                 header,
                 route: Arc::clone(route),
@@ -95,10 +119,9 @@ impl Sessions {
                 owes_ping: false,
                 heard_at: Time::ZERO,
                 seen: Seen::default(),
-                backoff: Backoff::default(),
+                round_trip: None,
                 probation: Probation::default(),
                 granted_at: Time::ZERO,
-                detour,
             });
             self.key_of_incarnation.insert(header.caller, key);
             self.expiries.set(key, now + IDLE_MAX);
@@ -110,7 +133,7 @@ impl Sessions {
     pub(super) fn close(&mut self, key: usize) {
         let session = self.slab.remove(key);
         assert_eq!(session.attempts.len(), 0);
-        self.key_of_route.remove(&(Arc::as_ptr(&session.route).addr(), session.detour));
+        self.key_of_route.remove(&Arc::as_ptr(&session.route).addr());
         self.key_of_incarnation.remove(&session.header.caller);
         self.expiries.cancel(key);
         self.ready.leave(key);

@@ -1,17 +1,60 @@
 //! Puts all that is owed to one server into one send.
 
+use std::time::Duration;
+
 use super::attempt::Attempt;
 use super::{Call, Caller};
-use crate::wire::{Announce, Frame, Packer};
+use crate::credit::{Clearance, Message};
+use crate::wire::{Announce, Frame, Kind, Packer, short_micros};
 use crate::{Time, Transmit};
 
 impl<T> Caller<T> {
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
-        let session = self.sessions.ready.next();
-        session.inspect(|&session| self.pack_session(now, session, transmit)).is_some()
+        while let Some(session) = self.sessions.ready.next() {
+            self.hold_back_granted_bytes(now, session);
+            if self.sessions[session].has_something_to_say() {
+                self.pack_session(now, session, transmit);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// A hundred servers can grant a page's large requests at once. Those wait in the send queue,
+    /// or they would hold up every small request and grant behind them on the link.
+    fn hold_back_granted_bytes(&mut self, now: Time, session: usize) {
+        let session = &mut self.sessions[session];
+        session.sending.retain(|&number| {
+            let Some(key) = session.attempts.get(number) else { return false };
+            let attempt = &mut self.attempts[key];
+            if attempt.owes_announce || attempt.response.is_some() {
+                return true;
+            }
+            let call = &self.calls[attempt.call].call;
+            let message = Message { key, service: None, bytes: attempt.request.ready_bytes() };
+            let uplink = &call.replicas.origin.link.uplink;
+            attempt.is_sending = !self.send_queue.holds(
+                now,
+                (message, &mut attempt.clearance),
+                uplink,
+                &self.settings,
+            );
+            attempt.is_sending
+        });
+    }
+
+    pub(super) fn release_request(&mut self, now: Time) {
+        let uplink =
+            |key: usize| &self.calls[self.attempts[key].call].call.replicas.origin.link.uplink;
+        if let Some(key) = self.send_queue.release(now, uplink) {
+            self.attempts[key].clearance = Clearance::Given;
+            self.note_progress(now, key);
+            self.send(key);
+        }
     }
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
+        let round_trip = self.sessions.round_trip(key);
         let session = &mut self.sessions[key];
         let (is_bound, remote) = (session.is_bound(), session.route.address);
         let datagram_bytes = self.settings.datagram_bytes(remote);
@@ -34,7 +77,13 @@ impl<T> Caller<T> {
             if call.is_write && !is_bound {
                 // It goes once the answer to this ping names the incarnation that it is for.
                 owes_ping = true;
-            } else if !pack_attempt(now, attempt, call, &mut packer, &mut self.counters.resends) {
+            } else if !pack_attempt(
+                (now, round_trip),
+                attempt,
+                call,
+                &mut packer,
+                &mut self.counters.resends,
+            ) {
                 attempt.is_sending = true;
                 session.sending.push_back(number);
             }
@@ -57,7 +106,7 @@ impl<T> Caller<T> {
 
 /// Returns whether all that the attempt had to say fitted.
 fn pack_attempt(
-    now: Time,
+    (now, round_trip): (Time, Duration),
     attempt: &mut Attempt,
     call: &Call,
     packer: &mut Packer<'_>,
@@ -72,12 +121,19 @@ fn pack_attempt(
         let announce = Announce {
             attempt: attempt.number,
             method: call.method,
-            kind: attempt.kind,
+            kind: match (call.is_write, attempt.is_hedge) {
+                (true, _) => Kind::Write,
+                (false, true) => Kind::Hedge,
+                (false, false) => Kind::Read,
+            },
             priority: call.priority,
             size: call.payload.len() as u32,
             prefix: attempt.prefix_bytes,
-            response_grant: attempt.first_grant.bytes,
+            response_grant: attempt.first_grant_bytes,
             timeout: call.deadline - now,
+            sent_at: now.stamp(),
+            round_trip_us: short_micros(round_trip),
+            moves_after_us: attempt.moves_after.map_or(u16::MAX, short_micros),
         };
         let frame = match call.is_traced {
             true => Frame::AnnounceTraced { announce },

@@ -7,15 +7,11 @@ use crossbeam_utils::CachePadded;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 
 use super::Rank;
+use super::load::ServiceState;
 use super::uplink::Uplink;
-use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
-use crate::{Settings, Time};
-
-/// A lane that has not renewed its bid for this long has stalled, and is not waited for.
-const BID_LIFETIME: Duration = Duration::from_micros(200);
-
-/// How long prefixes stay bare after the kernel dropped a datagram for want of room.
-const DROP_MEMORY: Duration = Duration::from_millis(2);
+use crate::support::{Gauge, Table};
+use crate::tuning::{LEASE_MARGIN, MEAN_RESPONSES};
+use crate::{Settings, Target, Time};
 
 /// The cap, in bursts. If all of it came at once it would fit the port's buffer, though not beside
 /// a full incast of prefixes.
@@ -26,6 +22,8 @@ struct Granted {
     bytes: AtomicU32,
     /// When the link would have carried all grants so far, had each been answered at once.
     carried_at_ns: AtomicU64,
+    /// The mean of those that were granted, in seconds.
+    round_trip: Gauge,
 }
 
 /// The best request that a lane could not grant for lack of room.
@@ -51,6 +49,7 @@ pub struct Downlink {
     bidders: AtomicU64,
     bids: Box<[CachePadded<Bid>]>,
     dropping_until_ns: AtomicU64,
+    services: Table<CachePadded<ServiceState>, 16>,
     /// The other direction of the same link.
     pub(crate) uplink: Uplink,
 }
@@ -68,6 +67,7 @@ impl Downlink {
             bidders: AtomicU64::new(0),
             bids: (0..lanes).map(|_| CachePadded::default()).collect(),
             dropping_until_ns: AtomicU64::new(0),
+            services: Table::default(),
             uplink: Uplink::default(),
         }
     }
@@ -79,7 +79,7 @@ impl Downlink {
 
     /// Tells the link that the kernel has dropped datagrams from a full socket.
     pub fn note_drops(&self, now: Time) {
-        self.dropping_until_ns.store((now + DROP_MEMORY).as_nanos(), Relaxed);
+        self.dropping_until_ns.store((now + self.settings.core_wait_max).as_nanos(), Relaxed);
     }
 
     /// Tells the link that the kernel is slower to send than its speed says. Other traffic may
@@ -92,30 +92,55 @@ impl Downlink {
         now.as_nanos() < self.dropping_until_ns.load(Relaxed)
     }
 
-    /// The most that one message may hold, so that a silent sender cannot idle the link.
+    pub(crate) fn service(&self, target: Target) -> &ServiceState {
+        self.services.get(target.service as u32 + 1)
+    }
+
+    /// The most that a message may have on its way: enough to fill the link for a round trip.
+    pub(crate) fn window_bytes_at(&self, round_trip: Duration) -> u32 {
+        self.window_bytes().max(self.settings.bytes_in(round_trip))
+    }
+
+    /// Takes the round trip of a peer that is being granted.
+    pub(crate) fn note_round_trip(&self, round_trip: Duration) {
+        self.granted.round_trip.blend(round_trip.as_secs_f32(), 1.0 / MEAN_RESPONSES);
+    }
+
+    /// The most that one grant may add, so that a silent sender cannot idle the link.
     pub(crate) fn window_bytes(&self) -> u32 {
         self.settings.granted_burst_bytes() / 2
     }
 
     pub(crate) fn has_room(&self, now: Time, bytes: u32) -> bool {
-        let burst = self.settings.granted_burst_bytes();
-        let ahead = Time::from_nanos(self.granted.carried_at_ns.load(Relaxed)) - now;
-        self.granted_bytes() + bytes <= BURSTS_ON_THEIR_WAY_MAX * burst
-            && bytes <= burst
-            && ahead <= self.settings.transfer_time(burst - bytes)
+        let cap =
+            (BURSTS_ON_THEIR_WAY_MAX * self.settings.granted_burst_bytes()).max(self.pipe_bytes());
+        self.granted_bytes() + bytes <= cap && self.has_time_for(now, bytes)
     }
 
-    /// Books the link for `bytes` that have just been granted.
+    /// Whether more can be granted without a standing queue in the port, however slow senders are.
+    pub(crate) fn has_spare_room(&self) -> bool {
+        self.granted_bytes() + self.window_bytes() <= self.pipe_bytes()
+    }
+
+    /// What keeps the link full: a round trip's worth, and a burst.
+    fn pipe_bytes(&self) -> u32 {
+        let round_trip = Duration::from_secs_f32(self.granted.round_trip.get());
+        self.settings.granted_burst_bytes() + self.settings.bytes_in(round_trip)
+    }
+
+    /// Whether `bytes` more would leave what was asked for within a burst of the link's speed.
+    fn has_time_for(&self, now: Time, bytes: u32) -> bool {
+        let ahead = Time::from_nanos(self.granted.carried_at_ns.load(Relaxed)) - now;
+        let room = self.settings.granted_burst_bytes().checked_sub(bytes);
+        room.is_some_and(|room| ahead <= self.settings.transfer_time(room))
+    }
+
+    /// Books the link for `bytes` that have been asked for, or have come unasked. If grants took
+    /// all of the link besides, the port's queue could only grow.
     pub(crate) fn book(&self, now: Time, bytes: u32) {
         let time = self.settings.wire_time(bytes);
         let extend = |at| Some((now.max(Time::from_nanos(at)) + time).as_nanos());
         let _ = self.granted.carried_at_ns.fetch_update(Relaxed, Relaxed, extend);
-    }
-
-    /// Books the link for the start of a message, which came without a grant of its own. If grants
-    /// took all of the link besides, the port's queue could only grow.
-    pub(crate) fn book_unscheduled(&self, now: Time, bytes: u32) {
-        self.book(now, bytes.min(self.window_bytes()) + ANNOUNCEMENT_WIRE_BYTES as u32);
     }
 
     /// Changes one message's holding from `before` to `after`.
@@ -138,7 +163,7 @@ impl Downlink {
         let bid = &self.bids[lane];
         bid.rank.store(rank, Relaxed);
         bid.bytes.store(bytes, Relaxed);
-        bid.expires_at_ns.store((now + BID_LIFETIME).as_nanos(), Relaxed);
+        bid.expires_at_ns.store((now + LEASE_MARGIN).as_nanos(), Relaxed);
         self.bidders.fetch_or(1 << lane, Relaxed);
         false
     }
@@ -175,6 +200,6 @@ mod tests {
         link.exchange(window, 0);
         assert!(!link.bid(now, 0, 20, window));
         assert!(link.bid(now, 1, 10, window));
-        assert!(link.bid(now + BID_LIFETIME, 0, 20, window));
+        assert!(link.bid(now + LEASE_MARGIN, 0, 20, window));
     }
 }

@@ -3,20 +3,31 @@
 mod downlink;
 #[cfg(all(test, shuttle))]
 mod interleavings;
+mod load;
 mod policy;
 mod prefix;
 mod probation;
+mod send_queue;
 mod uplink;
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use downlink::Downlink;
 pub use policy::Grants;
-pub(crate) use policy::{Candidate, Outlook, Rank};
+pub(crate) use policy::{Class, Rank};
 pub use prefix::{Prefix, prefix_budget};
 pub(crate) use probation::Probation;
-pub(crate) use uplink::{UPLINK_LEAD, Unbooked, Uplink};
+pub(crate) use send_queue::{Clearance, Message, SendQueue};
+pub(crate) use uplink::{Unbooked, Uplink};
 
-/// How soon a lane looks again at messages that it could not grant. What they wait for, a core or
-/// room on the link, is freed on other lanes without a word.
-pub(crate) const RECONSIDER_AFTER: Duration = Duration::from_micros(20);
+use crate::Time;
+
+/// Adds `time` to a clock that says when a resource is next free. Returns its new reading.
+pub(crate) fn book(free_at_ns: &AtomicU64, now: Time, time: Duration) -> Time {
+    let end = |at| now.max(Time::from_nanos(at)) + time;
+    let (Ok(before) | Err(before)) =
+        free_at_ns.fetch_update(Relaxed, Relaxed, |at| Some(end(at).as_nanos()));
+    end(before)
+}

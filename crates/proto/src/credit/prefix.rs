@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use crate::Settings;
-
-/// A request this small is little more than its announcement, so holding it back saves nothing
-/// and costs two sends.
-const BARE_PREFIX_BYTES: u32 = 96;
+use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 
 /// How the unscheduled prefix is sized.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,19 +11,26 @@ pub enum Prefix {
     /// Small enough for 500 senders at once, and smaller as the destination's queue grows.
     #[default]
     Adaptive,
+    /// The same, and only for as many calls at once as the destination can start within its limit.
+    Allowance,
+    /// None at all: every request waits for a grant. There to compare with.
+    None,
     /// Always one full packet. There to compare with.
     Fixed,
 }
 
-crate::spelled!(Prefix { Adaptive => "adaptive", Fixed => "fixed" });
+crate::spelled!(Prefix { Adaptive => "adaptive", Allowance => "allowance", None => "none", Fixed => "fixed" });
 
 /// The prefix for a service whose next request would start in `start_in`.
 pub fn prefix_budget(settings: &Settings, start_in: Duration) -> u32 {
-    if settings.prefix == Prefix::Fixed {
-        return settings.packet_prefix_bytes();
+    match settings.prefix {
+        Prefix::Fixed => settings.packet_prefix_bytes(),
+        Prefix::None => 0,
+        Prefix::Adaptive | Prefix::Allowance => {
+            let share = 1.0 - start_in.div_duration_f32(settings.core_wait_max);
+            // Holding back less than the announcement itself takes would save nothing.
+            ((settings.standing_prefix_bytes() as f32 * share) as u32)
+                .max(ANNOUNCEMENT_WIRE_BYTES as u32)
+        }
     }
-    // Whole until the queue is a tenth of the longest wait, and bare from six tenths on.
-    let pressure = start_in.div_duration_f32(settings.core_wait_max);
-    let share = ((0.6 - pressure) * 2.0).clamp(0.0, 1.0);
-    BARE_PREFIX_BYTES.max((settings.standing_prefix_bytes() as f32 * share) as u32)
 }

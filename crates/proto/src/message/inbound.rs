@@ -34,10 +34,17 @@ pub(crate) struct Inbound {
     owes_grant: bool,
     /// Gaps before this are to be asked for again.
     repair_before: u32,
+    /// Bytes before this were sent and dropped, so a grant alone would not bring them.
+    dropped_before: u32,
+    /// Dropped bytes that have been granted, and are yet to be asked for.
+    recall: Range<u32>,
+    /// The most that it may have on its way.
+    window_bytes: u32,
 }
 
 impl Inbound {
-    pub(crate) fn new(size: u32, unscheduled: u32) -> Self {
+    /// Of the `sent` bytes that its sender has sent or is sending, it takes the first `unscheduled`.
+    pub(crate) fn new(size: u32, (unscheduled, sent): (u32, u32), window_bytes: u32) -> Self {
         Self {
             bytes: Buffer::new(),
             size,
@@ -47,6 +54,9 @@ impl Inbound {
             credit: 0,
             owes_grant: false,
             repair_before: 0,
+            dropped_before: if sent > unscheduled { sent } else { 0 },
+            recall: 0..0,
+            window_bytes,
         }
     }
 
@@ -54,8 +64,13 @@ impl Inbound {
         self.contiguous == self.size
     }
 
-    pub(crate) fn is_all_granted(&self) -> bool {
-        self.granted == self.size
+    /// How much its sender may have sent.
+    pub(crate) fn sent_bytes(&self) -> u32 {
+        self.granted.max(self.dropped_before)
+    }
+
+    pub(crate) fn wants_grant(&self, link: &Downlink) -> bool {
+        self.granted < self.size && self.credit_wanted(link) > 0
     }
 
     pub(crate) fn holds_credit(&self) -> bool {
@@ -99,18 +114,23 @@ impl Inbound {
     /// The credit that a grant would take now; zero while a further grant is not worth a send.
     pub(crate) fn credit_wanted(&self, link: &Downlink) -> u32 {
         let missing = self.missing_bytes();
-        let wanted = missing.min(link.window_bytes()).saturating_sub(self.credit);
-        let is_last = missing <= link.window_bytes();
-        if is_last || wanted >= link.window_bytes() / 3 { wanted } else { 0 }
+        let wanted = missing.min(self.window_bytes).saturating_sub(self.credit);
+        let is_worthwhile = missing <= self.window_bytes || wanted >= link.window_bytes() / 3;
+        if is_worthwhile { wanted.min(link.window_bytes()) } else { 0 }
     }
 
-    /// Grants a full window.
+    /// Grants what [`Inbound::credit_wanted`] said.
     pub(crate) fn grant(&mut self, now: Time, link: &Downlink) {
-        link.book(now, self.credit_wanted(link));
-        let received = self.size - self.missing_bytes();
-        self.granted = self.granted.max(self.size.min(received + link.window_bytes()));
+        let (wanted, before) = (self.credit_wanted(link), self.granted);
+        link.book(now, wanted);
+        let (credit, received) = (self.credit + wanted, self.size - self.missing_bytes());
+        self.granted = before.max(self.size.min(received + credit));
         self.owes_grant = true;
-        self.hold(self.outstanding_bytes().min(link.window_bytes()), link);
+        if before < self.dropped_before {
+            let start = if self.recall.is_empty() { before } else { self.recall.start };
+            self.recall = start..self.granted.min(self.dropped_before);
+        }
+        self.hold(self.outstanding_bytes().min(credit), link);
     }
 
     /// Gives the credit back. Bytes that were granted are still taken if they come.
@@ -128,6 +148,11 @@ impl Inbound {
     pub(crate) fn pack(&mut self, packer: &mut Packer<'_>, attempt: u64) -> u64 {
         if std::mem::take(&mut self.owes_grant) {
             packer.frame(Frame::Grant { attempt, limit: self.granted });
+        }
+        if let Range { start, end } = std::mem::take(&mut self.recall)
+            && start < end
+        {
+            packer.frame(Frame::Resend { attempt, start, end });
         }
         let repair_before = std::mem::take(&mut self.repair_before);
         let gaps = self.gaps_before(repair_before).take(RESENDS_MAX);
@@ -187,7 +212,7 @@ mod tests {
             const SIZE: usize = 250;
             let link = Downlink::new(&Settings::default(), 1);
             let message: Vec<u8> = (0..=255).cycle().take(400).collect();
-            let (mut inbound, mut arrived) = (Inbound::new(SIZE as u32, 0), [false; SIZE]);
+            let (mut inbound, mut arrived) = (Inbound::new(SIZE as u32, (0, 0), link.window_bytes()), [false; SIZE]);
             inbound.grant(Time::ZERO, &link);
             for (start, length) in pieces {
                 let range = start..start + length;

@@ -28,15 +28,18 @@ impl Outbound {
         self.size - self.sent
     }
 
+    /// What [`Outbound::pack`] would send now.
+    pub(crate) fn ready_bytes(&self) -> u32 {
+        self.granted - self.sent + self.resends.iter().map(|it| it.end - it.start).sum::<u32>()
+    }
+
     pub(crate) fn is_all_sent(&self) -> bool {
         self.sent == self.size
     }
 
-    /// Grants are cumulative, so a late or repeated one does nothing. Returns what it adds.
-    pub(crate) fn grant(&mut self, limit: u32) -> u32 {
-        let before = self.granted;
-        self.granted = before.max(limit.min(self.size));
-        self.granted - before
+    /// Grants are cumulative, so a late or repeated one does nothing.
+    pub(crate) fn grant(&mut self, limit: u32) {
+        self.granted = self.granted.max(limit.min(self.size));
     }
 
     /// Sends `range` again. What was never sent goes out under its grant instead.

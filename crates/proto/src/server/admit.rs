@@ -1,50 +1,28 @@
-//! Whether a request may go on: once at its announcement, and again when it is whole.
+//! Whether a request may go on now: once at its announcement, and again when it is whole. One that
+//! may not is passed to `defer`.
 
 use std::time::Duration;
 
 use super::peers::is_within_share;
 use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
+use crate::credit::Class;
 use crate::message::Inbound;
-use crate::settings::HELD_WAIT_SHARE;
-use crate::wire::{Announce, Kind, Reason};
-use crate::{MESSAGE_BYTES_MAX, MethodId, Settings, Status, TIMEOUT_MAX, Time};
+use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
+use crate::tuning::{ADMISSION_SHARE, LOAD_TARGET};
+use crate::wire::{Announce, Kind, Reason, short_micros};
+use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
 const REQUESTS_MAX: usize = 1 << 16;
 const REQUESTS_A_SESSION_MAX: usize = 1 << 14;
 const HELD_BYTES_MAX: usize = 128 << 20;
 const TURNED_AWAY_MAX: usize = 8;
 
-/// What a request takes on the link besides its prefix, between a datagram of its own and a shared
-/// one.
-const SMALL_CALL_BYTES: usize = 150;
-
 /// Forgetting an attempt also shuts out older ones that have not arrived yet. They get this long.
 const MEMORY_MIN: Duration = Duration::from_millis(50);
 
-/// The share of the longest wait that a prediction may use. The rest is for its error.
-const WHOLE_WAIT_SHARE: f32 = 0.8;
-
-/// The share for an announcement to a service that is flooded.
-const FLOODED_WAIT_SHARE: f32 = 0.6;
-
-/// How much less the lowest pages get than the highest.
-const PRIORITY_WAIT_SHARE: f32 = 0.15;
-
-/// A read that has another replica goes there if it would wait for more than this share of the
-/// longest wait. Even a queue that then loses half its cores is run in time.
-const MOVE_WAIT_SHARE: f32 = 0.3;
-
-/// Its last replica may well be worse than its second, so there it puts up with more.
-const SECOND_MOVE_WAIT_SHARE: f32 = 0.55;
-
-/// The same two on a host that is short of cores. It keeps those nearly all for the reads whose
-/// other replicas are as badly off.
-const SHORT_MOVE_WAIT_SHARE: f32 = 0.05;
-const SHORT_SECOND_MOVE_WAIT_SHARE: f32 = 0.25;
-
 impl Server {
-    /// Takes an attempt's first announcement.
+    /// Takes an attempt's first announcement, which reached the kernel `at` that time.
     pub(super) fn open(
         &mut self,
         now: Time,
@@ -53,79 +31,100 @@ impl Server {
         announce: &Announce,
         is_traced: bool,
     ) {
-        let Some(key) = self.record(at, session, announce) else { return };
-        let is_write = announce.kind == Kind::Write;
-        let Some(target) = self.requests[key].target.filter(|it| it.is_write == is_write) else {
+        let target = self.workers.find(announce.method, announce.kind == Kind::Write);
+        if announce.kind == Kind::Hedge && target.is_some_and(|it| !self.has_spare_room(now, it)) {
+            // Even a refusal would cost about as much as a cache's answer.
+            self.counters.hedges_ignored += 1;
+            return;
+        }
+        let Some(key) = self.record(at, session, announce, (target, is_traced)) else { return };
+        let Some(target) = target.filter(|it| it.is_write == (announce.kind == Kind::Write)) else {
             return self.reject_method(key, announce.method);
         };
         if self.drain == Drain::Closed {
-            self.discard(key, Reason::Declined);
-            return self.send(key);
+            return self.turn_down(key, Reason::Declined);
         }
         let (size, prefix) = (announce.size as usize, announce.prefix.min(self.prefix_bytes_max()));
         let needs_grant = prefix < announce.size;
         if !self.has_room_for(session, size) || needs_grant && !self.may_claim(now, session) {
-            return self.refuse(key);
+            return self.turn_down(key, Reason::Busy);
         }
-        if let Some(bytes) = self.unbooked_in.add(prefix as usize + SMALL_CALL_BYTES) {
-            self.link.book_unscheduled(now, bytes);
-        }
-        if self.requests[key].moves_after.is_some_and(|wait| self.deflects(now, key, target, wait))
-        {
-            return;
-        }
-        if needs_grant && self.is_hopeless(now, target, announce.priority) {
-            self.counters.refused_early += 1;
-            self.floods.note_refused(now, target.service);
-            return self.refuse(key);
+        if let Some(bytes) = self.unbooked_in.add(prefix as usize + ANNOUNCEMENT_WIRE_BYTES) {
+            self.link.book(now, bytes.min(self.link.window_bytes()));
         }
         self.hold_bytes(key, size);
-        self.requests[key].stage = Stage::Arriving(Arriving {
-            inbound: Inbound::new(announce.size, prefix),
-            target,
-            method: announce.method.method,
-            is_traced,
-            is_granted_early: !matches!(announce.kind, Kind::Read | Kind::Write),
-            priority: announce.priority,
-            announced_at: now,
-            deadline: at + announce.timeout,
-            claim: None,
-            is_in_line: false,
-            was_granted: false,
-            granted_at: Time::ZERO,
-            held: Duration::ZERO,
-            timed_grant: None,
+        let window_bytes = self.link.window_bytes_at(announce.round_trip());
+        let inbound = Inbound::new(announce.size, (prefix, announce.prefix), window_bytes);
+        self.requests[key].stage = Stage::Arriving(Arriving::new(inbound));
+        self.link.service(target).sample(now, &self.settings, || {
+            self.predict_wait(now, key, Commitment::Deferred) + self.uplink_wait(now, target)
         });
         if needs_grant {
-            self.join_line(now, key);
+            self.await_grant(now, key, target);
         } else if size == 0 {
             self.admit(now, at, key);
         }
     }
 
+    /// A hedge runs only on capacity that nobody else is waiting for. So no number of callers can
+    /// turn a stall into an overload.
+    fn has_spare_room(&self, now: Time, target: Target) -> bool {
+        !self.backlog.is_present(now) && self.link.service(target).load(now) <= LOAD_TARGET
+    }
+
+    /// How long a request will have waited when it starts, if it takes its turn `behind` that work.
+    /// The time that a grant and its bytes are in flight is not a wait.
+    pub(super) fn predict_wait(&self, now: Time, key: usize, behind: Commitment) -> Duration {
+        let request = &self.requests[key];
+        let start_in = self.workers.start_in(request.target(), behind);
+        (now - request.announced_at) + start_in.saturating_sub(request.announce.round_trip())
+    }
+
+    /// How long a service's responses are waiting for the outgoing link.
+    pub(super) fn uplink_wait(&self, now: Time, target: Target) -> Duration {
+        let in_queue = self.send_queue.wait(now, target.service as u32);
+        self.link.uplink.wait_to_report(now).max(in_queue)
+    }
+
+    /// Whether a request would wait for over `limit`, or for so long that it should move.
+    fn is_too_long(&self, now: Time, key: usize, wait: Duration, limit: Duration) -> bool {
+        let request = &self.requests[key];
+        let should_move = |after| wait + self.uplink_wait(now, request.target()) > after;
+        wait > limit || request.moves_after(&self.settings).is_some_and(should_move)
+    }
+
+    fn await_grant(&mut self, now: Time, key: usize, target: Target) {
+        let wait = self.predict_wait(now, key, Commitment::Announced);
+        if self.settings.grants.admits_early()
+            && self.is_too_long(now, key, wait, self.settings.core_wait_max)
+        {
+            return self.defer(now, key);
+        }
+        let start_at = now + self.workers.start_in(target, Commitment::Announced);
+        self.join_line(now, key, Class::Prompt, start_at);
+    }
+
     /// Turns a whole request into a job, if that can start in time.
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
-        let serial = self.requests[key].serial;
-        let arriving = self.requests[key].arriving();
-        let Arriving { target, method, is_traced, priority, deadline, held, .. } = *arriving;
-        let payload = arriving.inbound.take_bytes();
-        self.enter(key, Stage::Running);
-
-        let start = now + self.workers.start_in(target, Commitment::Committed);
-        self.requests[key].start_in = (start - arrived_at).max(held);
-        let latest = arrived_at + self.patience(WHOLE_WAIT_SHARE, priority);
-        if start > latest.min(deadline) {
-            self.counters.refused_whole += 1;
-            self.floods.note_refused(now, target.service);
-            return self.refuse(key);
+        let (target, limit) = (self.requests[key].target(), self.settings.core_wait_max);
+        let wait = (now - arrived_at) + self.workers.start_in(target, Commitment::Committed);
+        let is_too_long = match self.requests[key].was_granted {
+            true => wait > limit,
+            false => self.is_too_long(now, key, wait, limit.mul_f32(ADMISSION_SHARE)),
+        };
+        let request = &mut self.requests[key];
+        if is_too_long || arrived_at + wait > request.deadline() {
+            return self.defer(now, key);
         }
-        self.floods.note_admitted(target.service);
-        let claim = self.workers.claim(self.lane, target, Commitment::Committed);
-        let handle = RequestHandle { key, serial };
+        request.wait += wait;
+        let Request { serial, is_traced, announce: Announce { method, priority, .. }, .. } =
+            *request;
+        let (payload, deadline) = (request.arriving().inbound.take_bytes(), request.deadline());
+        self.enter(key, Stage::Running);
         self.jobs.push_back(Job {
-            handle,
-            claim,
-            method,
+            handle: RequestHandle { key, serial },
+            claim: self.workers.claim(self.lane, target, Commitment::Committed),
+            method: method.method,
             payload,
             is_traced,
             arrived_at,
@@ -134,16 +133,16 @@ impl Server {
         });
     }
 
-    /// The most that a caller with these settings would send unasked. The rest needs a grant,
-    /// whatever the announcement claims.
+    /// The most that a caller with these settings would send unasked. The rest is asked for again
+    /// under a grant, whatever the announcement claims.
     fn prefix_bytes_max(&self) -> u32 {
-        if !self.settings.grants.policy().is_scheduled() {
+        if !self.settings.grants.is_scheduled() {
             return u32::MAX;
         }
         self.settings.standing_prefix_bytes().max(self.settings.packet_prefix_bytes())
     }
 
-    fn has_room_for(&mut self, session: usize, bytes: usize) -> bool {
+    pub(super) fn has_room_for(&mut self, session: usize, bytes: usize) -> bool {
         if bytes > MESSAGE_BYTES_MAX {
             self.counters.oversized += 1;
             return false;
@@ -154,62 +153,14 @@ impl Server {
         has_room
     }
 
-    /// How long a call would rather wait here than go to another replica, if it has one.
-    fn moves_after(&self, kind: Kind) -> Option<Duration> {
-        let share = match kind {
-            Kind::MovableRead if self.workers.is_short_of_cores() => SHORT_MOVE_WAIT_SHARE,
-            Kind::MovedRead if self.workers.is_short_of_cores() => SHORT_SECOND_MOVE_WAIT_SHARE,
-            Kind::MovableRead => MOVE_WAIT_SHARE,
-            Kind::MovedRead => SECOND_MOVE_WAIT_SHARE,
-            Kind::Read | Kind::LastRead | Kind::Write => return None,
-        };
-        let Settings { grants, core_wait_max, .. } = self.settings;
-        grants.policy().refuses_early().then(|| core_wait_max.mul_f32(share))
-    }
-
-    /// Sends a read on to another replica, if it would `wait` longer here.
-    fn deflects(&mut self, now: Time, key: usize, target: Target, wait: Duration) -> bool {
-        let link_wait =
-            self.link.uplink.wait_to_report(now).max(self.outflow.wait(now, Some(target.service)));
-        let mut start_in = self.workers.start_in(target, Commitment::Announced);
-        // A service that is within its share would take cores from reads that cannot move.
-        if self.workers.is_short_of_cores() && !self.floods.has_any(now) {
-            start_in = start_in.max(self.workers.shared_start_in(target));
-        }
-        let is_long = start_in + link_wait > wait;
-        if is_long {
-            self.strain.note_deflected(now);
-            self.deflect(key, start_in + link_wait);
-        } else {
-            self.strain.note_kept();
-        }
-        is_long
-    }
-
-    pub(super) fn deflect(&mut self, key: usize, start_in: Duration) {
-        self.counters.deflected += 1;
-        self.requests[key].start_in = start_in;
-        self.discard(key, Reason::Deflected);
-        self.send(key);
-    }
-
-    fn is_hopeless(&self, now: Time, target: Target, priority: u8) -> bool {
-        let is_flooded = self.floods.has(now, target.service);
-        let share = if is_flooded { FLOODED_WAIT_SHARE } else { HELD_WAIT_SHARE };
-        self.settings.grants.policy().refuses_early()
-            && self.workers.start_in(target, Commitment::Announced) > self.patience(share, priority)
-    }
-
-    /// A `share` of the longest wait. Low priorities run out of it first, so that every host sheds
-    /// the same pages.
-    fn patience(&self, share: f32, priority: u8) -> Duration {
-        self.settings
-            .core_wait_max
-            .mul_f32(share - PRIORITY_WAIT_SHARE * f32::from(!priority) / 255.0)
-    }
-
     /// Makes the attempt's record, or turns it away if it may not have one.
-    fn record(&mut self, at: Time, session_key: usize, announce: &Announce) -> Option<usize> {
+    fn record(
+        &mut self,
+        at: Time,
+        session_key: usize,
+        announce: &Announce,
+        (target, is_traced): (Option<Target>, bool),
+    ) -> Option<usize> {
         let held = self.sessions.peer(session_key).requests;
         let has_room = is_within_share(held, 1, (self.requests.len(), REQUESTS_MAX));
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
@@ -223,20 +174,29 @@ impl Server {
             return self.turn_away(session_key, attempt, Reason::Busy);
         }
         let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);
+        // The other replicas have their part of this caller's burst too, so only a queue beyond
+        // that is a reason to move.
+        let own_queue = match (target, session.requests.len() as u32) {
+            (Some(target), open @ 1..) => open * self.workers.interval(target),
+            _ => Duration::ZERO,
+        };
+        let moves_after_us = announce.moves_after_us.saturating_add(short_micros(own_queue));
         self.next_serial += 1;
         let key = self.requests.insert(Request {
             session: session_key,
-            attempt,
             serial: self.next_serial,
-            target: self.workers.find(announce.method, announce.kind == Kind::Write),
-            moves_after: self.moves_after(announce.kind),
-            start_in: Duration::ZERO,
-            response_grant: announce.response_grant,
-            timed_from: Some(at),
+            announce: Announce { moves_after_us, ..*announce },
+            announced_at: at,
+            is_traced,
+            target,
+            was_granted: false,
+            wait: Duration::ZERO,
+            is_timed: false,
             forget_at,
             held_bytes: 0,
             is_sending: false,
             told_at: Time::ZERO,
+            notice_of_delay: None,
             stage: Stage::Refused(Reason::Busy),
         });
         self.sessions[session_key].requests.insert(attempt, key);

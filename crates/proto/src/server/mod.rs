@@ -6,24 +6,21 @@
 //! |---|---|
 //! | `request` | a request's stages, and what each holds |
 //! | `session`, `receive`, `transmit` | speaking to one caller |
-//! | `admit`, `floods` | whether a request may run |
+//! | `admit` | whether a request may go on now |
+//! | `defer` | what becomes of one that may not |
 //! | `grant` | when its bytes may come |
-//! | `outflow` | when its response may leave |
 //! | `peers` | keeping any one caller from taking it all |
 //! | `workers` | what it asks of the host's scheduler, and hands to its cores |
 //! | `drain`, `tally` | stopping; counting |
 
 mod admit;
+mod defer;
 mod drain;
-mod floods;
 mod grant;
-mod outflow;
 mod peers;
 mod receive;
 mod request;
 mod session;
-mod stale;
-mod strain;
 mod tally;
 mod transmit;
 mod workers;
@@ -37,18 +34,14 @@ use rand::rngs::StdRng;
 use slab::Slab;
 
 pub use self::drain::Drain;
-use self::floods::Floods;
 use self::grant::Line;
-use self::outflow::Outflow;
 use self::request::{Request, Stage};
 use self::session::Sessions;
-use self::stale::StaleReads;
-use self::strain::Strain;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
 pub use self::workers::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
-use crate::credit::Unbooked;
-use crate::support::Timers;
+use crate::credit::{Class, SendQueue, Unbooked};
+use crate::support::{Backlog, Timers};
 use crate::wire::Reason;
 use crate::{Arrival, Counters, Downlink, Machine, Settings, Time, Transmit};
 
@@ -65,10 +58,8 @@ pub struct Server {
     requests: Slab<Request>,
     timers: Timers,
     line: Line,
-    outflow: Outflow,
-    floods: Floods,
-    stale_reads: StaleReads,
-    strain: Strain,
+    send_queue: SendQueue,
+    backlog: Backlog,
     jobs: VecDeque<Job>,
     abandoned: Vec<RequestHandle>,
     held_bytes: usize,
@@ -100,10 +91,8 @@ impl Server {
             requests: Slab::new(),
             timers: Timers::default(),
             line: Line::default(),
-            outflow: Outflow::default(),
-            floods: Floods::default(),
-            stale_reads: StaleReads::default(),
-            strain: Strain::default(),
+            send_queue: SendQueue::default(),
+            backlog: Backlog::default(),
             jobs: VecDeque::new(),
             abandoned: Vec::new(),
             held_bytes: 0,
@@ -129,7 +118,7 @@ impl Server {
 
     /// Ends a job. Returns whether the same caller has more running, in which case a short wait
     /// before the next transmit may put their answers in one send.
-    pub fn answer(&mut self, handle: RequestHandle, answer: Answer) -> bool {
+    pub fn answer(&mut self, now: Time, handle: RequestHandle, answer: Answer) -> bool {
         let is_awaited = |request: &&Request| {
             request.serial == handle.serial && matches!(request.stage, Stage::Running)
         };
@@ -137,11 +126,8 @@ impl Server {
         let session = request.session;
         match answer {
             Answer::Response(status, body) => self.respond(handle.key, status, body),
-            Answer::Busy => self.refuse(handle.key),
-            Answer::Declined => {
-                self.discard(handle.key, Reason::Declined);
-                self.send(handle.key);
-            }
+            Answer::Busy => self.defer(now, handle.key),
+            Answer::Declined => self.turn_down(handle.key, Reason::Declined),
         }
         self.sessions[session].running > 0
     }
@@ -160,8 +146,9 @@ impl Server {
     pub fn creditors(&self) -> impl Iterator<Item = (SocketAddr, Time)> {
         self.requests.iter().filter_map(|(_, request)| {
             let Stage::Arriving(arriving) = &request.stage else { return None };
-            let holds = arriving.claim.is_some() || arriving.inbound.holds_credit();
-            let since = arriving.granted_at.max(arriving.announced_at);
+            let is_deferred = matches!(arriving.place, Some((Class::Deferred, _)));
+            let holds = arriving.claim.is_some() && !is_deferred || arriving.inbound.holds_credit();
+            let since = arriving.granted_at.max(request.announced_at);
             holds.then(|| (self.sessions[request.session].path.0, since))
         })
     }
@@ -174,6 +161,7 @@ impl Server {
 
 impl Machine for Server {
     fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) {
+        self.backlog.note_read(now, arrival);
         if self.receive(now, arrival, datagram).is_none() {
             self.counters.ignored += 1;
         }
@@ -181,10 +169,19 @@ impl Machine for Server {
 
     fn handle_timers(&mut self, now: Time) {
         while let Some(key) = self.timers.pop_due(now) {
-            if self.requests[key].forget_at <= now {
+            let request = &self.requests[key];
+            if request.forget_at <= now {
                 self.forget(key);
-            } else {
-                self.stop_waiting(now, key);
+                continue;
+            }
+            self.timers.set(key, request.forget_at);
+            match &request.stage {
+                Stage::Arriving(arriving) => match arriving.place {
+                    Some((Class::Prompt, _)) => self.defer(now, key),
+                    Some((Class::Deferred, _)) => self.review(now, key),
+                    Some((Class::Continuing, _)) | None => self.end_lease(now, key),
+                },
+                _ => self.review_response(now, key),
             }
         }
         self.sessions.expire(now);
@@ -193,13 +190,14 @@ impl Machine for Server {
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         self.grant(now);
         self.pack(now, transmit) || {
-            self.release_response(now);
+            let released = self.send_queue.release(now, |_| &self.link.uplink);
+            released.into_iter().for_each(|key| self.clear_response(key));
             self.pack(now, transmit)
         }
     }
 
     fn due_at(&self) -> Time {
-        let lines_at = self.line.reconsider_at().min(self.outflow.reconsider_at);
+        let lines_at = self.line.reconsider_at.min(self.send_queue.reconsider_at);
         self.timers.next().min(lines_at).min(self.sessions.due_at())
     }
 

@@ -1,18 +1,12 @@
 //! What each of a caller's frames does.
 
-use std::time::Duration;
-
 use super::Server;
-use super::outflow::Clearance;
-use super::request::{Answered, Stage};
+use super::request::{Answered, Request, Stage};
 use super::session::Lookup;
+use crate::credit::{Class, Clearance};
 use crate::message::Piece;
 use crate::wire::{self, Announce, Direction, Frame, Kind, Reason};
 use crate::{Arrival, Time};
-
-/// Of the longest wait for a core. A lower one ends a backlog sooner, but loses more reads that
-/// could still have run.
-const STALE_WAIT_PERCENT: u32 = 50;
 
 impl Server {
     pub(super) fn receive(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) -> Option<()> {
@@ -63,7 +57,9 @@ impl Server {
             (Frame::Data { offset, .. }, Stage::Arriving(arriving)) => {
                 let piece = arriving.inbound.insert(offset, bytes, &self.link);
                 if piece != Piece::New {
-                    self.counters.stray_pieces += u64::from(piece == Piece::Stray);
+                    // The bytes that follow a deferred announcement are dropped on purpose.
+                    let is_deferred = matches!(arriving.place, Some((Class::Deferred, _)));
+                    self.counters.stray_pieces += u64::from(piece == Piece::Stray && !is_deferred);
                     return None;
                 }
                 let is_whole = arriving.inbound.is_whole();
@@ -94,10 +90,6 @@ impl Server {
         announce: &Announce,
         is_traced: bool,
     ) {
-        if self.stale_reads.drops(now, self.is_stale_read(now - arrival.at, announce)) {
-            self.counters.stale_reads += 1;
-            return;
-        }
         match self.sessions[session].requests.get(announce.attempt) {
             Some(key) => self.on_probe(now, arrival.at, key),
             None if announce.attempt < self.sessions[session].floor => {}
@@ -105,29 +97,37 @@ impl Server {
         }
     }
 
-    fn is_stale_read(&self, waited: Duration, announce: &Announce) -> bool {
-        waited > self.settings.core_wait_max * STALE_WAIT_PERCENT / 100
-            && announce.kind != Kind::Write
-            && announce.prefix >= announce.size
-    }
-
     /// A repeated announcement asks for whatever its caller has missed.
     fn on_probe(&mut self, now: Time, arrived_at: Time, key: usize) {
-        let has_crossed = arrived_at < self.requests[key].told_at;
+        let Request { session, announced_at, told_at, .. } = self.requests[key];
+        if let Stage::Arriving(arriving) = &self.requests[key].stage
+            && arriving.has_grant()
+            && arriving.inbound.is_whole()
+        {
+            // An empty request has no bytes to send again, so it answers its grant in this way.
+            return self.admit(now, arrived_at, key);
+        }
+        // A lane that is behind has many probes that are out of date, and to answer each would keep
+        // it behind. So does one whose answer left while the probe was waiting here.
+        if self.backlog.is_present(now) || arrived_at < told_at {
+            return;
+        }
         match &mut self.requests[key].stage {
-            // It waited here while the answer left. A server that is behind has many of these,
-            // and to answer each again would keep it behind.
-            Stage::Answered(_) | Stage::Refused(_) if has_crossed => {}
-            Stage::Answered(Answered { clearance: Clearance::Waiting(_), .. }) => {
-                self.pong(self.requests[key].session);
+            Stage::Answered(Answered { clearance: Clearance::Waiting, .. }) => {
+                self.give_notice(now, key, now)
+            }
+            Stage::Arriving(arriving) if arriving.place.is_some() && !arriving.has_grant() => {
+                self.give_notice(now, key, now);
             }
             Stage::Arriving(arriving) => {
                 arriving.inbound.ask_again();
                 if arriving.inbound.holds_credit() {
                     self.send(key);
+                } else if arriving.claim.is_some() || self.may_claim(now, session) {
+                    self.pong(session);
+                    self.join_line(now, key, Class::Continuing, announced_at);
                 } else {
-                    self.pong(self.requests[key].session);
-                    self.join_line(now, key);
+                    self.turn_down(key, Reason::Busy);
                 }
             }
             Stage::Answered(answered) => {

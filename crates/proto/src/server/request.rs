@@ -1,17 +1,19 @@
 //! A request's stages, and the one place where it gives up what a stage holds.
 //!
 //! ```text
+//!     ┌── late ───┐
+//!     ▼           │
 //! Arriving ──► Running ──► Answered
 //!     └───────────┴───────────┴──► Refused        any stage ──► forgotten
 //! ```
 
 use std::time::Duration;
 
-use super::outflow::Clearance;
 use super::{Claim, RequestHandle, Server, Target};
+use crate::credit::{Class, Clearance, Rank};
 use crate::message::{Inbound, Outbound};
-use crate::wire::Reason;
-use crate::{Buffer, MESSAGE_BYTES_MAX, Status, Time};
+use crate::wire::{Announce, Reason};
+use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
 
 /// Beyond this many that the host has not asked for, abandoned jobs are left to run.
 const ABANDONED_MAX: usize = 1 << 12;
@@ -19,25 +21,28 @@ const ABANDONED_MAX: usize = 1 << 12;
 /// The record of one of a caller's attempts, from its announcement until it is forgotten.
 pub(super) struct Request {
     pub(super) session: usize,
-    pub(super) attempt: u64,
     /// Tells this request from others that have had its slab key.
     pub(super) serial: u64,
+    pub(super) announce: Announce,
+    /// When that reached the kernel.
+    pub(super) announced_at: Time,
+    pub(super) is_traced: bool,
     /// `None` if the host has no such method.
     pub(super) target: Option<Target>,
-    /// How long it would rather wait here than go to another replica, if it has one.
-    pub(super) moves_after: Option<Duration>,
-    /// Its wait for a grant or, if longer, the wait for a core that was predicted for it. Its
-    /// response reports that, which saves a second look at what all cores share.
-    pub(super) start_in: Duration,
-    pub(super) response_grant: u32,
-    /// When its announcement reached the kernel, until its latency has been counted.
-    pub(super) timed_from: Option<Time>,
+    pub(super) was_granted: bool,
+    /// Its wait for a grant, and the wait for a core that was predicted for it. Its response
+    /// reports that, which saves a second look at what all cores share.
+    pub(super) wait: Duration,
+    /// Whether its latency has been counted.
+    pub(super) is_timed: bool,
     pub(super) forget_at: Time,
     pub(super) held_bytes: usize,
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
     /// When its caller was last sent anything about it.
     pub(super) told_at: Time,
+    /// How much longer it may wait, if its caller is yet to be told.
+    pub(super) notice_of_delay: Option<Duration>,
     pub(super) stage: Stage,
 }
 
@@ -53,22 +58,21 @@ pub(super) enum Stage {
 /// A request that still lacks bytes.
 pub(super) struct Arriving {
     pub(super) inbound: Inbound,
-    pub(super) target: Target,
-    pub(super) method: u32,
-    pub(super) is_traced: bool,
-    pub(super) is_granted_early: bool,
-    pub(super) priority: u8,
-    pub(super) announced_at: Time,
-    pub(super) deadline: Time,
     pub(super) claim: Option<Claim>,
-    pub(super) is_in_line: bool,
-    pub(super) was_granted: bool,
-    /// When it was last granted.
+    /// Where it stands in line, if it wants a grant.
+    pub(super) place: Option<(Class, Rank)>,
+    /// When it was last granted. Zero if it has not been since its bytes were last dropped.
     pub(super) granted_at: Time,
-    /// How long it waited for its first grant.
-    pub(super) held: Duration,
-    /// When the first grant was given, until the first byte answers it.
-    pub(super) timed_grant: Option<Time>,
+}
+
+impl Arriving {
+    pub(super) fn new(inbound: Inbound) -> Self {
+        Self { inbound, claim: None, place: None, granted_at: Time::ZERO }
+    }
+
+    pub(super) fn has_grant(&self) -> bool {
+        self.granted_at != Time::ZERO
+    }
 }
 
 /// A response, and how much of it has been sent.
@@ -81,15 +85,19 @@ pub(super) struct Answered {
 }
 
 impl Request {
-    pub(super) fn service(&self) -> Option<usize> {
-        self.target.map(|target| target.service)
+    pub(super) fn target(&self) -> Target {
+        self.target.expect("a request for an unknown method is answered at once")
     }
 
-    pub(super) fn take_notice_of_delay(&mut self) -> Option<Duration> {
-        match &mut self.stage {
-            Stage::Answered(Answered { clearance: Clearance::Waiting(by), .. }) => by.take(),
-            _ => None,
-        }
+    pub(super) fn deadline(&self) -> Time {
+        self.announced_at + self.announce.timeout
+    }
+
+    /// How long it would rather wait here than go to another replica, if it has one.
+    pub(super) fn moves_after(&self, settings: &Settings) -> Option<Duration> {
+        let micros = self.announce.moves_after_us;
+        let is_invited = micros != u16::MAX && settings.grants.admits_early();
+        is_invited.then(|| Duration::from_micros(micros.into()))
     }
 
     pub(super) fn arriving(&mut self) -> &mut Arriving {
@@ -114,7 +122,7 @@ impl Server {
             Status::Ok => tally.answered += 1,
             _ => tally.failed += 1,
         });
-        let outbound = Outbound::new(body.len() as u32, self.requests[key].response_grant);
+        let outbound = Outbound::new(body.len() as u32, self.requests[key].announce.response_grant);
         self.hold_bytes(key, body.len());
         let clearance = Clearance::Unasked;
         let answered = Answered { status, body, outbound, owes_reply: true, clearance };
@@ -122,8 +130,10 @@ impl Server {
         self.send(key);
     }
 
-    pub(super) fn refuse(&mut self, key: usize) {
-        self.discard(key, Reason::Busy);
+    pub(super) fn turn_down(&mut self, key: usize, reason: Reason) {
+        self.counters.refused += u64::from(reason == Reason::Busy);
+        self.counters.deflected += u64::from(reason == Reason::Deflected);
+        self.discard(key, reason);
         self.send(key);
     }
 
@@ -149,35 +159,33 @@ impl Server {
         let request = self.requests.remove(key);
         self.sessions.peer(request.session).requests -= 1;
         let session = &mut self.sessions[request.session];
-        session.requests.remove(request.attempt);
-        session.forgotten_before = session.forgotten_before.max(request.attempt.saturating_add(1));
+        session.requests.remove(request.announce.attempt);
+        session.forgotten_before =
+            session.forgotten_before.max(request.announce.attempt.saturating_add(1));
     }
 
     pub(super) fn enter(&mut self, key: usize, stage: Stage) {
+        if let Stage::Arriving(_) = self.requests[key].stage {
+            self.leave_line(key);
+        }
         let request = &mut self.requests[key];
         if matches!(stage, Stage::Running) {
             self.sessions[request.session].running += 1;
         }
+        request.notice_of_delay = None;
         match std::mem::replace(&mut request.stage, stage) {
             Stage::Arriving(mut arriving) => {
-                self.timers.set(key, request.forget_at);
-                self.release(key, &mut arriving);
+                arriving.inbound.release(&self.link);
+                if let Some(claim) = arriving.claim {
+                    self.timers.set(key, request.forget_at);
+                    self.release_claim(key, claim);
+                }
             }
             Stage::Running => self.sessions[request.session].running -= 1,
-            Stage::Answered(Answered { clearance: Clearance::Waiting(_), .. }) => {
-                self.outflow.leave(key)
+            Stage::Answered(Answered { clearance: Clearance::Waiting, .. }) => {
+                self.send_queue.leave(key)
             }
             Stage::Answered(_) | Stage::Refused(_) => {}
-        }
-    }
-
-    fn release(&mut self, key: usize, arriving: &mut Arriving) {
-        arriving.inbound.release(&self.link);
-        if let Some(claim) = arriving.claim.take() {
-            self.release_claim(key, claim);
-        }
-        if arriving.is_in_line {
-            self.line.leave(key);
         }
     }
 
@@ -198,7 +206,7 @@ impl Server {
     pub(super) fn send(&mut self, key: usize) {
         let request = &mut self.requests[key];
         if !std::mem::replace(&mut request.is_sending, true) {
-            self.sessions[request.session].sending.push_back(request.attempt);
+            self.sessions[request.session].sending.push_back(request.announce.attempt);
             self.sessions.ready.join(request.session);
         }
     }

@@ -1,56 +1,43 @@
 //! Puts all that is owed to one caller into one send.
 
-use std::time::Duration;
-
-use super::floods::Floods;
 use super::request::{Request, Stage};
-use super::{Commitment, Drain, Server, Target, Workers};
-use crate::credit::{Uplink, prefix_budget};
-use crate::wire::{Frame, Packer, Reason, Report};
-use crate::{Settings, Time, Transmit};
+use super::{Drain, Server, Workers};
+use crate::credit::{Clearance, Message, prefix_budget};
+use crate::tuning::ADMISSION_SHARE;
+use crate::wire::{Frame, Packer, Report, short_micros};
+use crate::{Downlink, Prefix, Settings, Time, Transmit};
 
-/// A read that is refused in a flood is told to stay away for this long: past a usual deadline.
-const FLOODED_RETRY_AFTER: Duration = Duration::from_millis(50);
+/// More responses than this do not wait on one lane. The rest join the link's own queue.
+const WAITING_RESPONSES_MAX: usize = 1024;
 
 /// Writes the report of a service's queue that rides on each answer.
 struct Reporter<'a> {
     settings: &'a Settings,
     workers: &'a dyn Workers,
-    floods: &'a Floods,
-    uplink: &'a Uplink,
+    link: &'a Downlink,
     now: Time,
-    is_dropping: bool,
-    strain: u8,
-    uplink_wait: Duration,
 }
 
 impl Reporter<'_> {
-    fn report(&self, start_in: Duration, line_wait: Duration) -> Report {
-        let pressure = if self.is_dropping { self.settings.core_wait_max } else { start_in };
-        let wait = start_in.max(self.uplink_wait).max(line_wait);
+    fn report(&self, request: &Request) -> Report {
+        let Self { settings, workers, link, now } = *self;
+        let wait = request.wait.max(link.uplink.wait_to_report(now));
+        let pressure = if link.is_dropping(now) { settings.core_wait_max } else { request.wait };
+        let load = request.target.map_or(0.0, |target| link.service(target).load(now));
+        let allowance = match request.target.filter(|_| settings.prefix == Prefix::Allowance) {
+            Some(it) => {
+                ADMISSION_SHARE * settings.core_wait_max.div_duration_f32(workers.interval(it))
+            }
+            None => f32::MAX,
+        };
+        let held = Time::ZERO + (now - request.announced_at);
         Report {
-            start_us: wait.as_micros().try_into().unwrap_or(u16::MAX),
-            prefix_bytes: prefix_budget(self.settings, pressure) as u16,
-            strain: self.strain,
+            wait_us: short_micros(wait),
+            prefix_bytes: prefix_budget(settings, pressure) as u16,
+            load: (load * 255.0) as u8,
+            allowance: (allowance as u8).max(1),
+            echo: request.announce.sent_at.wrapping_add(held.stamp()),
         }
-    }
-
-    fn refusal(
-        &self,
-        attempt: u64,
-        reason: Reason,
-        target: Option<Target>,
-        line_wait: Duration,
-    ) -> Frame {
-        let start_in = |target| self.workers.start_in(target, Commitment::Announced);
-        let start_in = target.map(start_in).unwrap_or_default().max(self.uplink_wait);
-        let is_stuck =
-            line_wait > self.settings.core_wait_max && !self.uplink.has_crowd_passed(self.now);
-        let is_flooded =
-            |it: Target| !it.is_write && (is_stuck || self.floods.has(self.now, it.service));
-        let stays_away = reason == Reason::Busy && target.is_some_and(is_flooded);
-        let retry_after = if stays_away { FLOODED_RETRY_AFTER } else { start_in };
-        Frame::Refuse { attempt, reason, retry_after, report: self.report(start_in, line_wait) }
     }
 }
 
@@ -72,16 +59,8 @@ impl Server {
     }
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) -> bool {
-        let reporter = Reporter {
-            settings: &self.settings,
-            workers: &*self.workers,
-            floods: &self.floods,
-            uplink: &self.link.uplink,
-            now,
-            is_dropping: self.link.is_dropping(now),
-            strain: self.strain.level(now),
-            uplink_wait: self.link.uplink.wait_to_report(now),
-        };
+        let (settings, workers, link) = (&self.settings, &*self.workers, &*self.link);
+        let reporter = Reporter { settings, workers, link, now };
         let session = &mut self.sessions[key];
         let datagram_bytes = self.settings.datagram_bytes(session.path.0);
         let mut packer = Packer::new(transmit, &mut session.header, session.path, datagram_bytes);
@@ -92,7 +71,7 @@ impl Server {
             packer.frame(Frame::Pong {});
         }
         for (attempt, reason) in session.turned_away.drain(..) {
-            packer.frame(reporter.refusal(attempt, reason, None, Duration::ZERO));
+            packer.frame(Frame::Refuse { attempt, reason, report: Report::NONE });
         }
         while packer.has_room()
             && let Some(attempt) = session.sending.pop_front()
@@ -100,22 +79,38 @@ impl Server {
             let Some(key) = session.requests.get(attempt) else { continue };
             let request = &mut self.requests[key];
             request.is_sending = false;
-            if self.outflow.holds(now, (key, request), &self.link.uplink, &self.settings) {
-                if let Some(by) = request.take_notice_of_delay() {
-                    packer.frame(Frame::Delayed { attempt, by });
-                }
-                continue;
+            if let Some(by) = request.notice_of_delay.take() {
+                request.told_at = now;
+                packer.frame(Frame::Delayed { attempt, by });
             }
-            if matches!(request.stage, Stage::Answered(_))
-                && let Some(from) = request.timed_from.take()
-            {
-                self.tallies.count(request.target, |tally| tally.latency.record(now - from));
+            if let Stage::Answered(answered) = &mut request.stage {
+                let service = request.target.map(|target| target.service as u32);
+                let message = Message { key, service, bytes: answered.outbound.unsent_bytes() };
+                let was_waiting = answered.clearance == Clearance::Waiting;
+                let may_wait = was_waiting || self.send_queue.len() < WAITING_RESPONSES_MAX;
+                if may_wait
+                    && self.send_queue.holds(
+                        now,
+                        (message, &mut answered.clearance),
+                        &link.uplink,
+                        settings,
+                    )
+                {
+                    if !was_waiting {
+                        // That is before its caller would probe or hedge.
+                        let review_at = now + 2 * settings.queue_target();
+                        self.timers.set(key, request.forget_at.min(review_at));
+                    }
+                    continue;
+                }
+                if !std::mem::replace(&mut request.is_timed, true) {
+                    let latency = now - request.announced_at;
+                    self.tallies.count(request.target, |tally| tally.latency.record(latency));
+                }
             }
             request.told_at = now;
-            let line_wait = self.outflow.wait(now, request.service());
             let resends = &mut self.counters.resends;
-            request.is_sending =
-                !pack_request(request, &mut packer, (&reporter, line_wait), resends);
+            request.is_sending = !pack_request(request, &mut packer, &reporter, resends);
             if request.is_sending {
                 session.sending.push_back(attempt);
             }
@@ -132,20 +127,19 @@ impl Server {
 fn pack_request(
     request: &mut Request,
     packer: &mut Packer<'_>,
-    (reporter, line_wait): (&Reporter<'_>, Duration),
+    reporter: &Reporter<'_>,
     resends: &mut u64,
 ) -> bool {
-    let Request { attempt, target, start_in, .. } = *request;
+    let attempt = request.announce.attempt;
+    let is_ending = matches!(request.stage, Stage::Answered(_) | Stage::Refused(_));
+    let report = if is_ending { reporter.report(request) } else { Report::NONE };
     match &mut request.stage {
         Stage::Arriving(arriving) => *resends += arriving.inbound.pack(packer, attempt),
         Stage::Running => packer.frame(Frame::Running { attempt }),
-        Stage::Refused(reason) => {
-            packer.frame(reporter.refusal(attempt, *reason, target, line_wait))
-        }
+        &mut Stage::Refused(reason) => packer.frame(Frame::Refuse { attempt, reason, report }),
         Stage::Answered(answered) => {
             if std::mem::take(&mut answered.owes_reply) {
                 let (status, size) = (answered.status, answered.body.len() as u32);
-                let report = reporter.report(start_in, line_wait);
                 packer.head(Frame::Reply { attempt, status, size, report }, size);
             }
             return answered.outbound.pack(packer, attempt, &answered.body);

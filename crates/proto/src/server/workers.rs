@@ -16,11 +16,15 @@ pub struct Target {
 }
 
 /// How sure it is that a request will need its worker time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Commitment {
+    /// It is late already, and waits at its sender for what the others leave.
+    Deferred,
     /// It is waiting for its first grant.
     Announced,
-    /// It is granted, queued or running.
+    /// It is on its way.
+    Granted,
+    /// It is queued or running.
     Committed,
 }
 
@@ -50,16 +54,11 @@ pub trait Workers: Send + Sync {
     /// When one more request would start, behind all work that is at least as sure as `behind`.
     fn start_in(&self, target: Target, behind: Commitment) -> Duration;
 
-    /// When one more request would start behind the committed work of all services. Zero for one
-    /// that is so brief that it need not take its turn.
-    fn shared_start_in(&self, _: Target) -> Duration {
-        Duration::ZERO
-    }
+    /// How long a request is expected to hold a core.
+    fn cost(&self, target: Target) -> Duration;
 
-    /// Whether something else holds many of the host's cores, so that its queues are about to grow.
-    fn is_short_of_cores(&self) -> bool {
-        false
-    }
+    /// The time from one start to the next, when the service has all the cores that it can get.
+    fn interval(&self, target: Target) -> Duration;
 
     /// Sets aside the time that a request is expected to take.
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim;
@@ -101,7 +100,7 @@ pub struct Job {
 pub enum Answer {
     /// It ran, and this is the result.
     Response(Status, Buffer),
-    /// It could not start in time.
+    /// It had waited too long to be started. It goes back to wait at its sender.
     Busy,
     /// Its handler did nothing, and another replica may do better.
     Declined,

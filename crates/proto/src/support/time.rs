@@ -7,6 +7,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(u64);
 
+const STAMP_NS: u64 = 16_000;
+
 impl Time {
     /// Before every other time.
     pub const ZERO: Self = Self(0);
@@ -32,6 +34,19 @@ impl Time {
     /// wraps every 71 minutes, so use it only where believing an old stamp briefly does no harm.
     pub(crate) fn micros_from(self, stamp: u32) -> u32 {
         (self.wrapping_micros().wrapping_sub(stamp) as i32).unsigned_abs()
+    }
+}
+
+impl Time {
+    /// A stamp for the wire, in units of 16 µs. It wraps about once a second.
+    pub(crate) fn stamp(self) -> u16 {
+        (self.0 / STAMP_NS) as u16
+    }
+
+    /// The time since such a stamp. Rounding can put an echoed one a unit ahead.
+    pub(crate) fn since_stamp(self, stamp: u16) -> Duration {
+        let units = self.stamp().wrapping_sub(stamp) as i16;
+        Duration::from_nanos(units.max(0) as u64 * STAMP_NS)
     }
 }
 

@@ -40,16 +40,12 @@ code! {
 code! {
     /// What a server must know of a call to treat it rightly.
     pub(crate) enum Kind {
-        /// A read that would rather wait than be refused.
+        /// It may run more than once.
         Read = 0,
         /// It must run at most once.
         Write = 1,
-        /// A read that would rather go to another replica than wait long.
-        MovableRead = 2,
-        /// The same on its second try, when it has less to gain by going on.
-        MovedRead = 3,
-        /// A read that has lost time at other replicas, and can go no further.
-        LastRead = 4,
+        /// A second copy of a read that is late elsewhere. It runs only on spare capacity.
+        Hedge = 2,
     }
 }
 
@@ -59,7 +55,7 @@ record! {
         attempt: u64,
         method: MethodId,
         kind: Kind,
-        /// The page's priority. Under overload the lowest are refused first, on every host alike.
+        /// The page's priority. A handler passes it on to the calls that it makes.
         priority: u8,
         size: u32,
         /// How much of the request is being sent without a grant.
@@ -67,17 +63,50 @@ record! {
         /// The response's first grant.
         response_grant: u32,
         timeout: Duration,
+        /// The caller's clock, for the reply to echo.
+        sent_at: u16,
+        /// What the caller has measured of the path.
+        round_trip_us: u16,
+        /// A longer wait is worth the trip to another replica. The maximum means that it has none.
+        moves_after_us: u16,
     }
+}
+
+impl Announce {
+    pub(crate) fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.round_trip_us.into())
+    }
+}
+
+/// A time for a field of 16 bits.
+pub(crate) fn short_micros(time: Duration) -> u16 {
+    time.as_micros().try_into().unwrap_or(u16::MAX)
 }
 
 record! {
     /// How busy a service is. It rides on every answer.
     struct Report {
-        start_us: u16,
+        /// How long the request waited for a core, or would have.
+        wait_us: u16,
         prefix_bytes: u16,
-        /// The share of reads that its host has lately deflected, in 255ths.
-        strain: u8,
+        /// The share of recent time in which the service had a queue, in 255ths.
+        load: u8,
+        /// How many calls at once the service can start within its limit.
+        allowance: u8,
+        /// The announcement's `sent_at`, plus the time since it arrived. So the caller learns the
+        /// round trip without the queue.
+        echo: u16,
     }
+}
+
+impl Report {
+    pub(crate) fn load(&self) -> f32 {
+        f32::from(self.load) / 255.0
+    }
+
+    /// For a refusal of an attempt that the server has no record of.
+    pub(crate) const NONE: Self =
+        Self { wait_us: 0, prefix_bytes: 0, load: 0, allowance: 0, echo: 0 };
 }
 
 macro_rules! frames {
@@ -125,7 +154,7 @@ frames! {
     3 => Data { attempt: u64, offset: u32, length: u16 },
     4 => Grant { attempt: u64, limit: u32 },
     5 => Resend { attempt: u64, start: u32, end: u32 },
-    6 => Refuse { attempt: u64, reason: Reason, retry_after: Duration, report: Report },
+    6 => Refuse { attempt: u64, reason: Reason, report: Report },
     7 => Cancel { attempt: u64 },
     8 => Floor { attempt: u64 },
     9 => Ping {},

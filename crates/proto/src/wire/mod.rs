@@ -6,7 +6,7 @@ mod header;
 mod packer;
 mod seal;
 
-pub(crate) use frame::{Announce, Frame, Frames, Kind, Reason, Report};
+pub(crate) use frame::{Announce, Frame, Frames, Kind, Reason, Report, short_micros};
 pub use frame::{Status, frame_table};
 pub use header::{
     Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION as WIRE_VERSION, address_of,

@@ -55,6 +55,33 @@ fn announcements_that_no_data_follows() {
 }
 
 #[test]
+fn a_round_trip_that_is_claimed_in_order_to_keep_grants_for_longer() {
+    for size in [5000, LARGEST] {
+        let (mut world, mut rogue) = world();
+        rogue.round_trip_us = u16::MAX;
+        assert_others_are_served(&mut world, |world| {
+            (0..8).for_each(|_| _ = rogue.announce(size, 0));
+            rogue.send(world);
+        });
+        assert_recovers(&mut world);
+    }
+}
+
+#[test]
+fn deferred_requests_that_never_come_when_they_are_called() {
+    for size in [5000, LARGEST] {
+        let (mut world, mut rogue) = world();
+        world.host.workers.set_cost_us(20);
+        assert_others_are_served(&mut world, |world| {
+            (0..8).for_each(|_| _ = rogue.announce(size, 0));
+            rogue.send(world);
+        });
+        assert!(world.counters().deferred > 0);
+        assert_recovers(&mut world);
+    }
+}
+
+#[test]
 fn probes_for_grants_that_are_never_used() {
     let (mut world, mut rogue) = world();
     assert_others_are_served(&mut world, |world| {
@@ -187,7 +214,12 @@ fn a_server_whose_replies_no_data_follows_leaves_its_caller_most_of_the_link() {
         world.run_for(micros(100));
         let size = if attempt == 0 { u32::MAX } else { LARGEST };
         let reply = empty_promise(&world.recording.as_ref().unwrap()[0], attempt, size);
-        let arrival = Arrival { remote: ([10, 6, 6, 6], 1).into(), local: None, at: world.now };
+        let arrival = Arrival {
+            remote: ([10, 6, 6, 6], 1).into(),
+            local: None,
+            at: world.now,
+            has_more: false,
+        };
         world.clients[0].caller.handle_datagram(world.now, arrival, &reply);
         assert!(attempt < 300 || world.clients[0].link.granted_bytes() <= 128 << 10);
     }

@@ -1,9 +1,9 @@
-//! A network whose round trip is longer than an eighth of the timeout.
+//! A network whose round trip is milliseconds long.
 
-use oncue_proto::Settings;
+use oncue_proto::{MESSAGE_BYTES_MAX, Settings};
 
 use crate::workers::{READ, WRITE};
-use crate::world::{World, micros};
+use crate::world::{TIMEOUT, World, micros};
 
 #[test]
 fn a_long_round_trip_is_not_mistaken_for_loss() {
@@ -17,4 +17,55 @@ fn a_long_round_trip_is_not_mistaken_for_loss() {
     assert!((0..2000).all(|call| world.is_answered(call)));
     let counters = world.counters();
     assert!(counters.probes + counters.hedges < 30, "{counters:?}");
+}
+
+/// Its caller has measured a round trip of 2 ms.
+fn far_world() -> World {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.one_way = micros(1000);
+    world.warm_up();
+    world
+}
+
+#[test]
+fn at_a_round_trip_of_2_ms_nothing_is_refused_or_probed() {
+    let mut world = far_world();
+    world.host.workers.set_cost_us(30);
+    for page in 0..100 {
+        // Every tenth page is a burst of 3 ms.
+        for call in 0..if page % 10 == 9 { 100 } else { 9 } {
+            let sizes = [(50, 50), (5000, 50), (50, 5000)][call % 3];
+            world.call(0, [READ, WRITE][call % 2], sizes);
+        }
+        world.run_for(micros(5000));
+        assert!(page >= 9 || world.counters().probes == 0);
+    }
+    world.assert_drains();
+    assert!((0..world.records.len()).all(|call| world.is_answered(call)));
+    let counters = world.counters();
+    assert!(
+        counters.refused + counters.leases_expired == 0 && counters.deferred > 0,
+        "{counters:?}"
+    );
+    // The last call of a burst to be admitted waits for as long as its caller does, at any
+    // distance.
+    assert!(counters.probes <= 10, "{counters:?}");
+}
+
+#[test]
+fn at_a_round_trip_of_2_ms_the_largest_message_fills_the_link() {
+    for sizes in [(MESSAGE_BYTES_MAX, 8), (8, MESSAGE_BYTES_MAX)] {
+        let mut world = far_world();
+        // A link learns its peers' round trip from its first grants.
+        let calls = [(); 3].map(|()| {
+            let call = world.call(0, READ, sizes);
+            world.run_for(TIMEOUT);
+            call
+        });
+        assert!(calls.iter().all(|&call| world.is_answered(call)));
+        // A round trip for the call, one for the grant, and 0.9 ms on the link.
+        let latencies = calls.map(|call| world.latency(call));
+        assert!(latencies[2] < micros(5100), "{latencies:?}");
+        assert_eq!(world.counters().probes, 0);
+    }
 }

@@ -87,9 +87,24 @@ fn a_write_that_the_server_has_forgotten_is_not_tried_again() {
 
 #[test]
 fn promises_hold_through_restarts_overload_and_a_terrible_network() {
+    assert_promises_through_everything(|_| {});
+}
+
+#[test]
+fn promises_hold_when_reads_are_hedged_and_moved_between_replicas_of_one_core() {
+    let total = assert_promises_through_everything(|world| {
+        (0..CLIENTS).for_each(|client| world.clients[client].replicas = world.replicas(client, 3));
+        world.host.workers.set_cost_us(100);
+    });
+    let reached = [total.hedges, total.hedges_ignored, total.deflected];
+    assert!(seeds(2).count() == 1 || !reached.contains(&0), "some path was never taken: {total:?}");
+}
+
+fn assert_promises_through_everything(prepare: fn(&mut World)) -> Counters {
     let mut counters = Vec::new();
     for seed in seeds(300) {
         let mut world = world(seed);
+        prepare(&mut world);
         let mut chance = || *[0.0, 0.02, 0.3].choose(&mut world.random).unwrap();
         world.weather =
             Weather { loss: chance(), duplicate: chance(), delay: chance(), decline: chance() };
@@ -120,9 +135,35 @@ fn promises_hold_through_restarts_overload_and_a_terrible_network() {
         }
     }
     let total: Counters = counters.iter().copied().sum();
-    let Counters { leases_expired, refused_early, resends, hedges, retries, resets, .. } = total;
-    let reached = [leases_expired, refused_early, resends, hedges, retries, resets];
+    let Counters { leases_expired, deferred, refused, resends, probes, retries, resets, .. } =
+        total;
+    let reached = [leases_expired, deferred, refused, resends, probes, retries, resets];
     assert!(counters.len() == 1 || !reached.contains(&0), "some path was never taken: {total:?}");
+    total
+}
+
+#[test]
+fn a_deferred_write_runs_once_whatever_is_lost_repeated_or_late() {
+    let (mut deferred, mut answered) = (0, 0);
+    for seed in seeds(200) {
+        let mut world = World::new(seed, Settings::default(), CLIENTS);
+        world.warm_up();
+        world.host.workers.set_cost_us(100);
+        let chance = [0.01, 0.1, 0.3][seed as usize % 3];
+        world.weather = Weather { loss: chance, duplicate: chance, delay: chance, decline: 0.0 };
+        for call in 0..60 {
+            match [0, 50, 2000, 100_000][call % 4] {
+                0 => world.call_empty(call % CLIENTS, WRITE),
+                bytes => world.call(call % CLIENTS, WRITE, (bytes, 50)),
+            };
+        }
+        assert_promises(&mut world);
+        if chance == 0.01 {
+            answered += (CLIENTS..CLIENTS + 60).filter(|&call| world.is_answered(call)).count();
+        }
+        deferred += world.counters().deferred;
+    }
+    assert!(seeds(2).count() == 1 || deferred > 200 * 20 && answered > 67 * 60 * 99 / 100);
 }
 
 #[test]
@@ -131,7 +172,8 @@ fn damaged_datagrams_never_panic_or_leak_credit() {
 
     for seed in seeds(200) {
         let (mut world, mut transmit) = (world(seed), Transmit::default());
-        let arrival = Arrival { remote: transmit.remote, local: None, at: world.now };
+        let arrival =
+            Arrival { remote: transmit.remote, local: None, at: world.now, has_more: false };
         (0..20).for_each(|_| _ = random_call(&mut world));
         let World { now, random, host, clients, .. } = &mut world;
         let (caller, server) = (&mut clients[0].caller, &mut host.lanes[0]);
@@ -150,6 +192,7 @@ fn damaged_datagrams_never_panic_or_leak_credit() {
             while let Some(job) = server.poll_job() {
                 let body = vec![0; job.payload.len()].into();
                 server.answer(
+                    *now,
                     job.handle,
                     oncue_proto::Answer::Response(oncue_proto::Status::Ok, body),
                 );

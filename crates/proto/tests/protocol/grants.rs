@@ -58,11 +58,11 @@ fn the_prefix_shrinks_with_the_queue_and_recovers() {
         world.run_for(micros(2000));
         bytes
     };
-    let [idle, busy, full, idle_again] = [0, 350, 700, 0].map(&mut prefix_at);
+    let [idle, busy, full, idle_again] = [0, 250, 500, 0].map(&mut prefix_at);
     assert!(idle > busy && busy > full && idle_again == idle, "{idle} {busy} {full} {idle_again}");
     assert!(500 * (idle + 42) <= 384 << 10, "500 prefixes fit beside the granted bytes");
 
-    assert_eq!(prefix_at(700), full);
+    assert_eq!(prefix_at(500), full);
     world.run_for(micros(5000));
     assert_eq!(unscheduled_bytes(&mut world), idle, "a small budget expires too");
 
@@ -111,23 +111,13 @@ fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
         (Grants::None, false),
     ] {
         let mut world = world(grants, 1);
-        world.host.workers.set_start_us(READ, 1500);
+        world.host.workers.set_start_us(READ, 25_000);
         let call = world.call_with(0, READ, (50_000, 8), once);
         world.assert_drains();
         assert!(matches!(world.records[call].ending, Some((_, Ending::Busy))));
         assert!(world.records[call].runs.is_empty());
         assert_eq!(world.sent[0].1 < 1000, is_early, "{grants}");
     }
-}
-
-#[test]
-fn the_lowest_pages_are_refused_first() {
-    let mut world = world(Grants::Cpu, 1);
-    world.host.workers.set_start_us(READ, 700);
-    let calls = [0, 255]
-        .map(|priority| world.call_with(0, READ, (8, 8), |it| Call { priority, ..once(it) }));
-    world.assert_drains();
-    assert_eq!(calls.map(|call| world.is_answered(call)), [false, true]);
 }
 
 #[test]
@@ -164,38 +154,20 @@ fn overloaded_methods_shed_the_same_pages_and_a_healthy_one_sheds_none() {
         world.call_with(0, OTHER_READ, (8, 8), |call| Call { priority: 128, ..once(call) });
         world.counters().shed > before
     };
-    assert_eq!([0, 40].map(is_shed), [false, true]);
+    assert_eq!([0, 40, 80].map(is_shed), [false, false, true]);
 }
 
 #[test]
-fn retries_stay_within_their_budget() {
+fn a_server_that_says_busy_is_not_asked_again() {
     let mut world = world(Grants::Cpu, 1);
-    world.host.workers.set_start_us(READ, 2000);
+    world.host.workers.set_start_us(READ, 25_000);
     for _ in 0..10_000 {
         world.call(0, WRITE, (8, 8));
         world.run_for(micros(10));
     }
     world.assert_drains();
-    assert!((500..=5 + 10_000 / 20).contains(&world.counters().retries));
-}
-
-#[test]
-fn a_flood_ends_retries_and_patience_until_it_is_over() {
-    let mut world = world(Grants::Cpu, 1);
-    world.host.workers.set_start_us(READ, 2000);
-    for _ in 0..1000 {
-        world.call(0, READ, (5000, 8));
-        world.run_for(micros(10));
-    }
-    assert!(world.counters().retries <= 5);
-    let mut is_held_at = |start_us, pause_us| {
-        world.host.workers.set_start_us(READ, start_us);
-        world.run_for(micros(pause_us));
-        let call = world.call_with(0, READ, (5000, 8), once);
-        world.run_for(micros(200));
-        world.records[call].ending.is_none()
-    };
-    assert_eq!([is_held_at(1000, 0), is_held_at(1000, 3000)], [false, true]);
+    assert!((0..10_000).all(|call| world.is_refused(call)));
+    assert_eq!((world.counters().refused, world.counters().retries), (10_000, 0));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What a host does about its own link, in both directions.
 
-use oncue_proto::{Call, Ending, Settings};
+use oncue_proto::{Call, Settings};
 
 use crate::workers::{OTHER_READ, READ, WRITE};
 use crate::world::{Record, World, micros};
@@ -74,22 +74,22 @@ fn large_reads_pay_for_a_full_outgoing_link_and_small_ones_do_not() {
     let link_bytes = 12_000 * 1250;
     assert!((link_bytes * 95 / 100..link_bytes).contains(&(world.sent[1].1 - before)));
     world.assert_drains();
-    assert!(world.records.iter().any(|it| matches!(it.ending, Some((_, Ending::Busy)))));
-    assert!(small.iter().all(|&call| world.is_answered(call)));
+    assert!(world.records.iter().any(|it| !is_prompt(it)));
+    assert!((0..world.records.len()).all(|call| world.is_answered(call)));
 }
 
 #[test]
-fn a_read_that_waited_in_vain_is_tried_again_only_once_the_large_ones_stop_coming() {
+fn a_read_that_waited_in_vain_for_the_link_is_refused_in_time_and_not_tried_again() {
     let mut world = warm_world(20, 30_000);
-    // Twice what the link can carry, for 12 ms.
-    for call in 0..1000 {
+    // Twice what the link can carry, for 24 ms.
+    for call in 0..2000 {
         world.call(call % 20, READ, (8, 30_000));
         world.run_for(micros(12));
     }
-    assert!(world.counters().refused_responses > 100);
-    assert_eq!(world.counters().retries, 0);
     world.assert_drains();
-    assert!(world.counters().retries > 50);
+    assert!(world.counters().refused > 100);
+    assert_eq!(world.counters().retries, 0);
+    assert!((0..2020).all(|call| world.is_answered(call) || world.is_refused(call)));
 }
 
 #[test]

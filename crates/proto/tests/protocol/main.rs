@@ -1,13 +1,16 @@
 //! Callers and a server on a simulated wire. A seed repeats a run exactly.
 
 mod broken_peers;
+mod deferral;
 mod distance;
 mod faults;
 mod grants;
+mod hedges;
 mod links;
 mod moves;
 mod replays;
 mod rogue;
+mod settings;
 mod workers;
 mod world;
 

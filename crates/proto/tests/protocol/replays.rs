@@ -9,8 +9,8 @@ use crate::workers::{READ, WRITE};
 use crate::world::{TIMEOUT, Weather, World, micros};
 
 /// A header, a `Reply`, the head of a `Data` and a trailer.
-const REPLY_OVERHEAD_BYTES: usize = 44 + 19 + 15 + 16;
-const PREFIX_BYTES: usize = 622;
+const REPLY_OVERHEAD_BYTES: usize = 44 + 22 + 15 + 16;
+const PREFIX_BYTES: usize = 616;
 
 /// A first-contact read, and then large and small calls of both kinds.
 fn recorded() -> World {

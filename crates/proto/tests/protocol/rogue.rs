@@ -17,12 +17,14 @@ const TIMEOUT_US: u32 = 60_000_000;
 pub(crate) fn empty_promise(datagram: &[u8], attempt: u64, size: u32) -> Vec<u8> {
     let (number, server) = (attempt.to_le_bytes(), 1_u128.to_le_bytes());
     let header = [&[oncue_proto::WIRE_VERSION, 2, 0, 0], &number[..], &datagram[12..28], &server];
-    let reply = [&[2], &number[..], &[0], &size.to_le_bytes(), &[0; 5], &[0; 16]];
+    let reply = [&[2], &number[..], &[0], &size.to_le_bytes(), &[0; 8], &[0; 16]];
     [header.concat(), reply.concat()].concat()
 }
 
 #[derive(Default)]
 pub(crate) struct Rogue {
+    /// What it says that it has measured.
+    pub(crate) round_trip_us: u16,
     incarnation: u128,
     number: u64,
     attempt: u64,
@@ -46,6 +48,7 @@ impl Rogue {
         self.frames.extend([READ.service, READ.method].map(u32::to_le_bytes).as_flattened());
         self.frames.extend([0, u8::MAX]);
         self.frames.extend([size, prefix, 0, TIMEOUT_US].map(u32::to_le_bytes).as_flattened());
+        self.frames.extend([0, self.round_trip_us, u16::MAX].map(u16::to_le_bytes).as_flattened());
     }
 
     pub(crate) fn data(&mut self, attempt: u64, offset: u32, bytes: &[u8]) {
@@ -64,7 +67,7 @@ impl Rogue {
         let parts =
             [&start, &self.number.to_le_bytes()[..], names.as_flattened(), &frames, &[0; 16]];
         let remote = ([10, 6, 6, 6], DEAF_CLIENT).into();
-        let arrival = Arrival { remote, local: None, at: world.now };
+        let arrival = Arrival { remote, local: None, at: world.now, has_more: false };
         world.host.lanes[0].handle_datagram(world.now, arrival, &parts.concat());
     }
 

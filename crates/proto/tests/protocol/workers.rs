@@ -1,7 +1,7 @@
-//! Workers whose queues a test sets by hand.
+//! Workers whose queues a test sets by hand, or one core that has a queue of its own.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
@@ -14,12 +14,20 @@ pub(crate) const OTHER_READ: MethodId = MethodId::new("second", "read");
 pub(crate) struct FakeWorkers {
     start_in_us: [AtomicU64; 2],
     claims: AtomicI64,
-    pub(crate) is_short: AtomicBool,
+    /// Zero stands for any number of cores.
+    cost_ns: AtomicU64,
+    /// By commitment.
+    claimed_ns: [AtomicU64; 4],
 }
 
 impl FakeWorkers {
     pub(crate) fn set_start_us(&self, method: MethodId, micros: u64) {
         self.start_in_us[self.find(method, false).unwrap().service].store(micros, Relaxed);
+    }
+
+    /// Leaves one core, which each request holds for this long.
+    pub(crate) fn set_cost_us(&self, micros: u64) {
+        self.cost_ns.store(1000 * micros, Relaxed);
     }
 
     pub(crate) fn open_claims(&self) -> i64 {
@@ -37,20 +45,29 @@ impl Workers for FakeWorkers {
         "two services".into()
     }
 
-    fn start_in(&self, target: Target, _: Commitment) -> Duration {
+    fn start_in(&self, target: Target, behind: Commitment) -> Duration {
+        let ahead_ns = self.claimed_ns[behind as usize..].iter().map(|it| it.load(Relaxed)).sum();
         Duration::from_micros(self.start_in_us[target.service].load(Relaxed))
+            + Duration::from_nanos(ahead_ns)
     }
 
-    fn is_short_of_cores(&self) -> bool {
-        self.is_short.load(Relaxed)
+    fn cost(&self, _: Target) -> Duration {
+        Duration::from_nanos(self.cost_ns.load(Relaxed))
+    }
+
+    fn interval(&self, target: Target) -> Duration {
+        self.cost(target)
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         self.claims.fetch_add(1, Relaxed);
-        Claim { lane, target, commitment, cost_ns: 0 }
+        let cost_ns = self.cost_ns.load(Relaxed);
+        self.claimed_ns[commitment as usize].fetch_add(cost_ns, Relaxed);
+        Claim { lane, target, commitment, cost_ns }
     }
 
-    fn release(&self, _: Claim) {
+    fn release(&self, claim: Claim) {
+        self.claimed_ns[claim.commitment as usize].fetch_sub(claim.cost_ns, Relaxed);
         self.claims.fetch_sub(1, Relaxed);
     }
 }

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::rogue::GREEDY;
-use crate::workers::{FakeWorkers, WRITE};
+use crate::workers::{FakeWorkers, READ, WRITE};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(20);
 const ONE_WAY: Duration = Duration::from_micros(25);
@@ -45,7 +45,7 @@ pub(crate) struct Client {
     pub(crate) caller: Caller<usize>,
     pub(crate) origin: Arc<Origin>,
     pub(crate) link: Arc<Downlink>,
-    replicas: Arc<Replicas>,
+    pub(crate) replicas: Arc<Replicas>,
     pub(crate) is_cut_off: bool,
 }
 
@@ -53,7 +53,9 @@ pub(crate) struct Host {
     pub(crate) lanes: Vec<Server>,
     pub(crate) link: Arc<Downlink>,
     pub(crate) workers: Arc<FakeWorkers>,
-    running: Vec<(Time, usize, Job)>,
+    /// When each job ends, its lane, and whether it is then found too late to start.
+    running: Vec<(Time, usize, Job, bool)>,
+    held_until: Time,
 }
 
 pub(crate) struct World {
@@ -69,6 +71,8 @@ pub(crate) struct World {
     pub(crate) sent: [(usize, usize); 2],
     /// Every datagram sent since this was set.
     pub(crate) recording: Option<Vec<Vec<u8>>>,
+    stalled_until: Time,
+    unread: Vec<(Arrival, Vec<u8>)>,
     settings: Settings,
     wire: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
     transmit: Transmit,
@@ -106,7 +110,13 @@ impl Host {
             (Arc::<FakeWorkers>::default(), Arc::new(Downlink::new(&settings, LANES)));
         let lane =
             |lane| Server::new(settings, lane, workers.clone(), link.clone(), random.random());
-        Self { lanes: (0..LANES).map(lane).collect(), link, workers, running: Vec::new() }
+        Self {
+            lanes: (0..LANES).map(lane).collect(),
+            link,
+            workers,
+            running: Vec::new(),
+            held_until: Time::ZERO,
+        }
     }
 }
 
@@ -126,6 +136,8 @@ impl World {
             records: Vec::new(),
             sent: Default::default(),
             recording: None,
+            stalled_until: Time::ZERO,
+            unread: Vec::new(),
             wire: BTreeMap::new(),
             transmit: Transmit::default(),
             random,
@@ -137,9 +149,34 @@ impl World {
         self.clients.push(Client::new(self.settings, self.clients.len(), link, &mut self.random));
     }
 
+    /// Returns its index.
+    pub(crate) fn add_client_with(&mut self, settings: Settings) -> usize {
+        let (index, link) = (self.clients.len(), Arc::new(Downlink::new(&settings, 0)));
+        self.clients.push(Client::new(settings, index, link, &mut self.random));
+        index
+    }
+
+    /// A shard whose replicas are all this server, each on the next lane.
+    pub(crate) fn replicas(&self, client: usize, count: u8) -> Arc<Replicas> {
+        let route = |lane| Arc::new(Route::new(address(9999), 0, lane));
+        Arc::new(Replicas::new(self.clients[client].origin.clone(), (0..count).map(route)))
+    }
+
+    /// Each client makes one call, so that it has a session and knows the round trip.
+    pub(crate) fn warm_up(&mut self) {
+        (0..self.clients.len()).for_each(|client| _ = self.call(client, READ, (8, 8)));
+        self.run_for(TIMEOUT);
+    }
+
     /// Sizes under eight bytes are raised to that, to hold the call's number.
     pub(crate) fn call(&mut self, client: usize, method: MethodId, sizes: (usize, usize)) -> usize {
         self.call_with(client, method, sizes, |call| call)
+    }
+
+    /// A request of no bytes has its number in its priority, so it must be among the first 256.
+    pub(crate) fn call_empty(&mut self, client: usize, method: MethodId) -> usize {
+        let priority = self.records.len().try_into().unwrap();
+        self.call_with(client, method, (0, 8), |it| Call { payload: Buffer::new(), priority, ..it })
     }
 
     pub(crate) fn call_with(
@@ -189,6 +226,25 @@ impl World {
         matches!(self.records[call].ending, Some((_, Ending::Response(Status::Ok, _))))
     }
 
+    /// How long a call that has ended took.
+    pub(crate) fn latency(&self, call: usize) -> Duration {
+        self.records[call].ending.as_ref().expect("it has ended").0 - self.records[call].started_at
+    }
+
+    pub(crate) fn is_refused(&self, call: usize) -> bool {
+        matches!(self.records[call].ending, Some((_, Ending::Busy)))
+    }
+
+    /// The core is away for `time`, which no prediction shows.
+    pub(crate) fn hold_core(&mut self, time: Duration) {
+        self.host.held_until = self.now + time;
+    }
+
+    /// Nothing on the server runs for `time`, and its datagrams wait in its sockets.
+    pub(crate) fn stall_server(&mut self, time: Duration) {
+        self.stalled_until = self.now + time;
+    }
+
     pub(crate) fn counters(&self) -> Counters {
         let callers = self.clients.iter().map(|client| client.caller.counters());
         callers.chain(self.host.lanes.iter().map(Server::counters)).sum()
@@ -197,9 +253,11 @@ impl World {
     pub(crate) fn run_for(&mut self, time: Duration) {
         let end = self.now + time;
         loop {
-            let due = (self.clients.iter().map(|client| client.caller.due_at()))
-                .chain(self.host.lanes.iter().map(Server::due_at))
+            let server_due = (self.host.lanes.iter().map(Server::due_at))
                 .chain(self.host.running.first().map(|(at, ..)| *at))
+                .chain(self.unread.first().map(|(arrival, _)| arrival.at));
+            let due = (self.clients.iter().map(|client| client.caller.due_at()))
+                .chain(server_due.map(|at| at.max(self.stalled_until)))
                 .chain(self.wire.keys().next().map(|(at, _)| *at));
             self.now = due.fold(end, Time::min).max(self.now);
             self.step();
@@ -225,17 +283,24 @@ impl World {
     fn step(&mut self) {
         while let Some(entry) = self.wire.first_entry().filter(|entry| entry.key().0 <= self.now) {
             let (client, datagram) = entry.remove();
-            let arrival = Arrival { remote: address(client), local: None, at: self.now };
+            let arrival =
+                Arrival { remote: address(client), local: None, at: self.now, has_more: false };
             let Address { direction, lane } = address_of(&datagram).unwrap();
             let machine: &mut dyn Machine = match direction {
                 _ if self.clients[client].is_cut_off => continue,
                 Direction::ToServer if self.is_down => continue,
+                Direction::ToServer if self.now <= self.stalled_until => {
+                    self.unread.push((arrival, datagram));
+                    continue;
+                }
                 Direction::ToServer => &mut self.host.lanes[lane % LANES],
                 Direction::ToCaller => &mut self.clients[client].caller,
             };
             machine.handle_datagram(self.now, arrival, &datagram);
         }
-        self.step_server();
+        if self.now >= self.stalled_until {
+            self.step_server();
+        }
         for client in 0..self.clients.len() {
             self.clients[client].caller.handle_timers(self.now);
             while self.clients[client].caller.poll_transmit(self.now, &mut self.transmit) {
@@ -248,16 +313,25 @@ impl World {
     }
 
     fn step_server(&mut self) {
+        let mut unread = std::mem::take(&mut self.unread).into_iter();
+        while let Some((arrival, datagram)) = unread.next() {
+            let lane = &mut self.host.lanes[address_of(&datagram).unwrap().lane % LANES];
+            lane.handle_datagram(
+                self.now,
+                Arrival { has_more: unread.len() > 0, ..arrival },
+                &datagram,
+            );
+        }
         while self.host.running.first().is_some_and(|(at, ..)| *at <= self.now) {
-            let (_, lane, job) = self.host.running.remove(0);
-            let answer = self.handle(&job.payload);
-            self.host.lanes[lane].answer(job.handle, answer);
+            let (_, lane, job, is_late) = self.host.running.remove(0);
+            let answer = if is_late { Answer::Busy } else { self.handle(&job) };
+            self.host.lanes[lane].answer(self.now, job.handle, answer);
             self.host.workers.release(job.claim);
         }
         for lane in 0..LANES {
             self.host.lanes[lane].handle_timers(self.now);
             while let Some(job) = self.host.lanes[lane].poll_job() {
-                self.host.running.push((self.now + HANDLER, lane, job));
+                self.start(lane, job);
             }
             while self.host.lanes[lane].poll_transmit(self.now, &mut self.transmit) {
                 self.put_on_wire(1, self.transmit.remote.port().into());
@@ -265,13 +339,29 @@ impl World {
         }
     }
 
-    fn handle(&mut self, request: &[u8]) -> Answer {
+    /// As a host's core does, it starts no job that has waited for over the limit.
+    fn start(&mut self, lane: usize, job: Job) {
+        let cost = Duration::from_nanos(job.claim.cost_ns);
+        let free_at =
+            self.host.running.last().map_or(self.now, |(at, ..)| *at).max(self.host.held_until);
+        let (end_at, is_late) = match cost {
+            Duration::ZERO => (self.now + HANDLER, false),
+            _ if free_at - job.arrived_at > self.settings.core_wait_max => (free_at, true),
+            _ => (free_at + cost, false),
+        };
+        self.host.running.push((end_at, lane, job, is_late));
+    }
+
+    fn handle(&mut self, job: &Job) -> Answer {
+        let request = &job.payload[..];
         if request.starts_with(GREEDY) {
             return Answer::Response(Status::Ok, vec![0; MESSAGE_BYTES_MAX].into());
         }
-        let (call, declines) = (word(request, 0), self.random.random_bool(self.weather.decline));
+        let call = if request.is_empty() { job.priority.into() } else { word(request, 0) };
+        let declines = self.random.random_bool(self.weather.decline);
         let record = &mut self.records[call];
-        assert_eq!(request, &message(call, 0, record.request_bytes)[..]);
+        assert!(request.is_empty() || request == &message(call, 0, record.request_bytes)[..]);
+        assert!(!request.is_empty() || record.request_bytes == 0);
         if declines {
             return if call % 2 == 0 { Answer::Busy } else { Answer::Declined };
         }

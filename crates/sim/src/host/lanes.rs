@@ -135,6 +135,7 @@ impl Host {
         let (process, index) = (&mut self.process, visit.lane);
         let (lane, now) = (&mut process.lanes[index], self.clock.read(now_ns));
         let (mut count, mut work_ns) = (0, 0);
+        let has_more = lane.socket.get(RECEIVES_A_READ - 1).is_some_and(|it| it.at_ns <= now_ns);
         while count < RECEIVES_A_READ
             && let Some(packet) = lane.socket.pop_front_if(|packet| packet.at_ns <= now_ns)
         {
@@ -145,7 +146,11 @@ impl Host {
             let address = address_of(&packet.bytes).expect("it was steered by its address");
             let (machine, due_ns) = lane.half(address.direction);
             for datagram in packet.datagrams() {
-                machine.handle_datagram(now, Arrival { remote, local: None, at }, datagram);
+                machine.handle_datagram(
+                    now,
+                    Arrival { remote, local: None, at, has_more },
+                    datagram,
+                );
             }
             *due_ns = now_ns.min(*due_ns);
         }

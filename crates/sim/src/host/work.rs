@@ -97,7 +97,7 @@ impl Host {
     pub(super) fn answer(&mut self, core: usize, ticket: Ticket, answer: Answer) {
         self.figures.calls_answered += u64::from(matches!(answer, Answer::Response(..)));
         let lane = &mut self.process.lanes[ticket.lane];
-        if lane.server.answer(ticket.handle, answer) {
+        if lane.server.answer(self.clock.read(self.now_ns), ticket.handle, answer) {
             let planner = &mut self.process.cores[core].planner;
             let send_at = planner.hold_answer(self.clock.read(self.now_ns), ticket.lane);
             lane.server_due_ns = lane.server_due_ns.min(self.clock.reaches(send_at));

@@ -36,6 +36,9 @@ const DRAIN_NS: u64 = 200 * MILLISECOND_NS;
 /// How long a sender that is down may keep its credit. Its requests are remembered for far longer.
 const LEASE_MAX: Duration = Duration::from_millis(10);
 
+/// One seed in this many runs a second time, with bursts, so that faults meet deferred requests.
+const BURSTS_EVERY: u64 = 4;
+
 /// What a seed's run went through, which shows that a swarm is not passing for want of trying.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Coverage {
@@ -43,6 +46,8 @@ pub struct Coverage {
     pub calls: u64,
     /// Those of them that were refused or timed out.
     pub unanswered: u64,
+    /// Requests that waited at their sender for a core.
+    pub deferred: u64,
     /// Faults made.
     pub faults: u64,
     /// Those of them that left a server with an old or an empty disk.
@@ -54,6 +59,7 @@ impl std::iter::Sum for Coverage {
         all.fold(Self::default(), |a, b| Self {
             calls: a.calls + b.calls,
             unanswered: a.unanswered + b.unanswered,
+            deferred: a.deferred + b.deferred,
             faults: a.faults + b.faults,
             disks_lost: a.disks_lost + b.disks_lost,
         })
@@ -62,12 +68,18 @@ impl std::iter::Sum for Coverage {
 
 /// Runs one seed. `narrate` hears what it picks. The error says which promise was broken.
 pub fn run_seed(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
-    catch_unwind(|| run(seed, narrate)).unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
+    let runs: &[bool] = if seed.is_multiple_of(BURSTS_EVERY) { &[false, true] } else { &[false] };
+    let run = |&has_bursts| {
+        catch_unwind(|| run(seed, has_bursts, narrate))
+            .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
+    };
+    runs.iter().map(run).sum()
 }
 
-fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
+fn run(seed: u64, has_bursts: bool, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let Scenario { workload, options } = Scenario::draw(seed, &mut random);
+    let scenario = Scenario::draw(seed, &mut random);
+    let Scenario { workload, options } = if has_bursts { scenario.with_bursts() } else { scenario };
     narrate(format_args!("{workload:?}\n{options:?}"));
     let mut simulation = Simulation::start(&workload, &options)?;
     let mut nemesis = Nemesis::new(random, narrate);
@@ -87,8 +99,13 @@ fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
     let report = simulation.finish();
     narrate(format_args!("{report}"));
     check(&report)?;
-    let calls = report.calls;
-    Ok(Coverage { calls: calls.offered, unanswered: calls.offered - calls.responses, ..coverage })
+    let (calls, deferred) = (report.calls, report.servers.server_counters["deferred"]);
+    Ok(Coverage {
+        calls: calls.offered,
+        unanswered: calls.offered - calls.responses,
+        deferred,
+        ..coverage
+    })
 }
 
 fn demand_credit_from_the_dead(simulation: &Simulation, nemesis: &Nemesis) -> Result<()> {

@@ -79,6 +79,19 @@ impl Scenario {
         };
         Self { workload, options }
     }
+
+    /// Adds bursts of a few milliseconds of work for as long as the faults last.
+    pub(super) fn with_bursts(mut self) -> Self {
+        self.workload.services[1].work_us = Distribution::constant(100.0);
+        let incast = Incast { service: 1, senders: 100, within_us: 20.0, request_bytes: None };
+        let burst = |tenth| Event {
+            at: f64::from(tenth) / 10.0 * TROUBLE_MS / 1e3 / SECONDS,
+            for_ms: None,
+            ..throughout(Effect::Incast(incast.clone()))
+        };
+        self.workload.events.extend((0..10).map(burst));
+        self
+    }
 }
 
 /// Cores stall only when an event holds them, so that the end of a run is calm.

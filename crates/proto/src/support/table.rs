@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Holds estimates, by a hash. Keys beyond `SLOTS` share a slot, which only blurs the estimates.
-pub(super) struct Table<T, const SLOTS: usize> {
+pub(crate) struct Table<T, const SLOTS: usize> {
     keys: [AtomicU32; SLOTS],
     values: [T; SLOTS],
 }
@@ -17,7 +17,7 @@ impl<T: Default, const SLOTS: usize> Default for Table<T, SLOTS> {
 }
 
 impl<T, const SLOTS: usize> Table<T, SLOTS> {
-    pub(super) fn get(&self, key: u32) -> &T {
+    pub(crate) fn get(&self, key: u32) -> &T {
         // Zero marks a free slot.
         let key = key.max(1);
         let home = key as usize % SLOTS;

@@ -1,0 +1,151 @@
+//! Messages wait here for the outgoing link, and not in the link's own queue.
+//!
+//! There, one popular large value or one page's large requests would hold up every small message
+//! and grant. So the larger a message is, the shorter the link's queue must be before it may join:
+//!
+//! ```text
+//! allowance = lead × (1 + 2 / √packets + (1.5 if its service has nothing else waiting)) + waited / 20
+//! ```
+//!
+//! That orders the messages of all lanes, although they share nothing but the length of the queue.
+//! A message that has waited for 3 ms is late. It has only the lead, and so takes what the others leave.
+
+use std::time::Duration;
+
+use super::Uplink;
+use crate::tuning::{LATE_AFTER_LIMITS, RECONSIDER_AFTER, SEND_AGING_PARTS, UPLINK_LEAD};
+use crate::{Settings, Time};
+
+/// Messages of this many packets or more are all equal, so that none of them starves.
+const LARGE_PACKETS: f32 = 4.0;
+
+/// Where a message's next bytes stand with the link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Clearance {
+    Unasked,
+    Waiting,
+    Given,
+}
+
+/// Bytes that a message is ready to send. `key` is its owner's name for it.
+pub(crate) struct Message {
+    pub(crate) key: usize,
+    /// For a response. One service's backlog then leaves the others their turn.
+    pub(crate) service: Option<u32>,
+    pub(crate) bytes: u32,
+}
+
+struct Waiter {
+    key: usize,
+    service: Option<u32>,
+    since: Time,
+    late_at: Time,
+    allowance: Duration,
+}
+
+impl Waiter {
+    fn allowance(&self, now: Time) -> Duration {
+        if now < self.late_at {
+            self.allowance + (now - self.since) / SEND_AGING_PARTS
+        } else {
+            UPLINK_LEAD
+        }
+    }
+}
+
+/// The messages that wait on one lane, oldest first.
+pub(crate) struct SendQueue {
+    waiters: Vec<Waiter>,
+    pub(crate) reconsider_at: Time,
+}
+
+impl Default for SendQueue {
+    fn default() -> Self {
+        Self { waiters: Vec::new(), reconsider_at: Time::NEVER }
+    }
+}
+
+impl SendQueue {
+    pub(crate) fn len(&self) -> usize {
+        self.waiters.len()
+    }
+
+    /// Whether a message must wait. If so, [`SendQueue::release`] names it once it may go.
+    pub(crate) fn holds(
+        &mut self,
+        now: Time,
+        (message, clearance): (Message, &mut Clearance),
+        uplink: &Uplink,
+        settings: &Settings,
+    ) -> bool {
+        let must_wait = match clearance {
+            Clearance::Unasked => self.join_unless_clear(now, message, uplink.wait(now), settings),
+            Clearance::Waiting => true,
+            Clearance::Given => false,
+        };
+        *clearance = if must_wait { Clearance::Waiting } else { Clearance::Unasked };
+        must_wait
+    }
+
+    fn join_unless_clear(
+        &mut self,
+        now: Time,
+        Message { key, service, bytes }: Message,
+        link_wait: Duration,
+        settings: &Settings,
+    ) -> bool {
+        // The headers of a tiny message are most of it, so holding it back would gain nothing.
+        let is_tiny = bytes as usize <= settings.mtu / 4;
+        let is_idle = link_wait <= UPLINK_LEAD && self.waiters.is_empty();
+        if is_idle || is_tiny || !settings.grants.is_scheduled() {
+            return false;
+        }
+        let packets = LARGE_PACKETS.min(bytes as f32 / settings.mtu as f32);
+        let is_alone =
+            service.is_some() && self.waiters.iter().all(|waiter| waiter.service != service);
+        let leads = 1.0 + 2.0 / packets.sqrt() + if is_alone { 1.5 } else { 0.0 };
+        let allowance = UPLINK_LEAD.mul_f32(leads);
+        if link_wait <= allowance && self.waiters.iter().all(|it| it.allowance(now) < allowance) {
+            return false;
+        }
+        self.waiters.push(Waiter {
+            key,
+            service,
+            since: now,
+            late_at: now + LATE_AFTER_LIMITS * settings.core_wait_max,
+            allowance,
+        });
+        self.reconsider_at = now;
+        true
+    }
+
+    pub(crate) fn leave(&mut self, key: usize) {
+        let position = self.waiters.iter().position(|waiter| waiter.key == key);
+        self.waiters.remove(position.expect("a message that is waiting is in the queue"));
+    }
+
+    /// How long the eldest of a service's messages has waited, of those that are not yet late.
+    pub(crate) fn wait(&self, now: Time, service: u32) -> Duration {
+        let eldest = self.waiters.iter().find(|it| it.service == Some(service) && now < it.late_at);
+        eldest.map_or(Duration::ZERO, |it| now - it.since)
+    }
+
+    /// Takes out one message that may go now. The next must first see that one booked.
+    pub(crate) fn release<'a>(
+        &mut self,
+        now: Time,
+        uplink: impl Fn(usize) -> &'a Uplink,
+    ) -> Option<usize> {
+        if now < self.reconsider_at {
+            return None;
+        }
+        let best = self.waiters.iter().rev().max_by_key(|waiter| waiter.allowance(now));
+        let key = best.filter(|it| uplink(it.key).wait(now) <= it.allowance(now)).map(|it| it.key);
+        self.reconsider_at = match key {
+            Some(_) => now,
+            None if self.waiters.is_empty() => Time::NEVER,
+            None => now + RECONSIDER_AFTER,
+        };
+        key.inspect(|&key| self.leave(key))
+    }
+}

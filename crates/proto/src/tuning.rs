@@ -1,0 +1,105 @@
+//! Every number that shapes the protocol's behaviour. `docs/control.md` gives the formulas, and
+//! `journal/control-loop.md` the measurements. Bounds on memory are beside what they bound.
+//!
+//! A *share* is a fraction of the host's own limit on the wait for a core, which is 1 ms by
+//! default. Nothing here has to agree between a caller and a server.
+
+use std::time::Duration;
+
+// Admission and grants.
+
+/// The queue that grants aim for. It has to hide a late grant, or else a core would idle.
+pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
+
+/// The longest predicted wait with which a request that came unasked is admitted. The rest of the
+/// limit is for the error of the prediction.
+pub(crate) const ADMISSION_SHARE: f32 = 0.7;
+
+/// A deferred request is refused when only one part in this many of its timeout is left, so that
+/// the refusal reaches its caller before the deadline.
+pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;
+
+/// How soon a lane looks again at what waits for a core or for room on a link, since other lanes
+/// free those without a word. It is about two sends.
+pub(crate) const RECONSIDER_AFTER: Duration = Duration::from_micros(20);
+
+/// A sender has two round trips and this long to use a grant: a little more than a core may be away
+/// before another takes over its socket.
+pub(crate) const LEASE_MARGIN: Duration = Duration::from_micros(400);
+
+/// The burst of simultaneous senders whose prefixes must fit in the switch port's buffer.
+pub(crate) const INCAST_SENDERS: usize = 500;
+
+// Load, which is the share of recent time in which a service had a queue.
+
+/// A wait counts as a queue from this share on. A shorter one is the time between two polls.
+pub(crate) const QUEUE_PRESENT_SHARE: f32 = 0.15;
+
+/// The time constant of that average. It is the default deadline, since a queue that is gone within
+/// a deadline has cost no call its answer.
+pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
+
+/// Above this load the overload is lasting, and a server refuses what it cannot start promptly. A
+/// queue that never empties reaches it in 46 ms.
+pub(crate) const LOAD_REFUSING: f32 = 0.9;
+
+/// Up to this load a service has capacity to spare, and runs hedges. In a deep overload callers shed
+/// pages until it is back here, since above it too many calls are deferred for pages to be whole.
+pub(crate) const LOAD_TARGET: f32 = 0.5;
+
+/// An overload is deep once this share of pages is shed. Until then the load may be higher, up to
+/// [`LOAD_REFUSING`] when none is, so that a service whose work comes in bursts is not shed for it.
+pub(crate) const SHEDDING_DEEP: f32 = 0.3;
+
+/// The share of pages that callers begin or cease to shed in a second, at the most.
+pub(crate) const SHEDDING_A_SECOND: f32 = 9.0;
+
+/// Some pages always go, to bring back news.
+pub(crate) const SHEDDING_MAX: f32 = 0.9;
+
+// Choosing a replica.
+
+/// A read leaves for another replica only to save this much beyond the round trip, since moving
+/// costs both ends a send.
+pub(crate) const MOVE_MARGIN: Duration = Duration::from_micros(200);
+
+/// A replica's chance of being chosen is (1 - load) to this power.
+pub(crate) const STEERING_POWER: i32 = 8;
+
+/// How long a caller believes a server's load. It is a few times the gap between two calls from one
+/// caller to one server of a large fleet.
+pub(crate) const STEERING_MEMORY: Duration = Duration::from_millis(250);
+
+// Recovery.
+
+/// The least time, beyond the round trip, that a caller waits before it probes or hedges. An
+/// admitted request has nearly always started by then.
+pub(crate) const RETRANSMISSION_MARGIN: Duration = Duration::from_micros(700);
+
+/// The timeout grows by a quarter when a response is late, and shrinks by one part in this many
+/// when one is not. It settles where about one response in a thousand is late.
+pub(crate) const RETRANSMISSION_DECAY_PARTS: f32 = 4096.0;
+
+/// A caller's running means are of about this many responses.
+pub(crate) const MEAN_RESPONSES: f32 = 32.0;
+
+/// How often a silent server is pinged.
+pub(crate) const PING_EVERY: Duration = Duration::from_millis(5);
+
+// The links.
+
+/// A response's first grant is this many times its method's mean, which covers over 99% of a
+/// cache's values.
+pub(crate) const FIRST_GRANT_MEANS: u32 = 32;
+
+/// The queue that keeps the outgoing link busy until some core looks again. Small messages may join
+/// a queue that is a few times as long.
+pub(crate) const UPLINK_LEAD: Duration = Duration::from_micros(40);
+
+/// The queue that a message may join grows by one part in this many of its wait, so that the eldest
+/// of all lanes goes first.
+pub(crate) const SEND_AGING_PARTS: u32 = 20;
+
+/// A message that has waited for the link for this many times the limit on the wait for a core has
+/// missed any goal for latency, and lets the others pass.
+pub(crate) const LATE_AFTER_LIMITS: u32 = 3;

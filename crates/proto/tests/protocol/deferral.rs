@@ -1,0 +1,169 @@
+//! Requests that wait at their sender for a core, and those that are refused instead.
+
+use oncue_proto::{Call, MethodId, Settings};
+
+use crate::workers::{READ, WRITE};
+use crate::world::{World, micros};
+
+const COST_US: u64 = 100;
+
+/// Two callers, and a server of one core.
+fn world() -> World {
+    let mut world = World::new(1, Settings::default(), 2);
+    world.warm_up();
+    world.host.workers.set_cost_us(COST_US);
+    world
+}
+
+fn burst(world: &mut World, calls: usize, method: MethodId, bytes: usize) -> Vec<usize> {
+    let call = |call| match bytes {
+        0 => world.call_empty(call % 2, method),
+        _ => world.call(call % 2, method, (bytes, 8)),
+    };
+    (0..calls).map(call).collect()
+}
+
+#[test]
+fn a_burst_that_can_be_served_by_its_deadline_is_served() {
+    for method in [READ, WRITE] {
+        for bytes in [0, 50, 5000, 80_000] {
+            let mut world = world();
+            let calls = burst(&mut world, 150, method, bytes);
+            world.assert_drains();
+            let counters = world.counters();
+            for &call in &calls {
+                assert!(world.is_answered(call), "{bytes} bytes: {counters:?}");
+                assert_eq!(world.records[call].runs.len(), 1);
+                assert!(world.latency(call) < micros(150 * COST_US + 400), "the core idled");
+            }
+            assert!(counters.deferred > 130 && counters.retries == 0, "{counters:?}");
+        }
+    }
+}
+
+#[test]
+fn a_deferred_request_holds_no_bytes_at_its_receiver() {
+    for bytes in [50, 5000, 200_000] {
+        let mut world = world();
+        world.host.workers.set_start_us(READ, 5000);
+        let calls = burst(&mut world, 20, WRITE, bytes);
+        world.run_for(micros(5000));
+        assert_eq!(world.counters().deferred, 20);
+        assert!(world.host.lanes.iter().all(|lane| lane.held_bytes() == 0));
+        assert_eq!((world.host.link.granted_bytes(), world.counters().probes), (0, 0));
+        assert!(world.sent[0].1 < 20 * 1000, "only prefixes have crossed the link");
+        world.host.workers.set_start_us(READ, 0);
+        world.assert_drains();
+        assert!(calls.iter().all(|&call| world.is_answered(call)));
+    }
+}
+
+#[test]
+fn a_request_that_its_core_finds_too_late_is_sent_again_and_runs_once() {
+    let mut world = world();
+    let late = [0, 50, 5000].map(|bytes| burst(&mut world, 1, WRITE, bytes)[0]);
+    world.hold_core(micros(2000));
+    world.assert_drains();
+    for call in late {
+        assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+    }
+    assert_eq!((world.counters().deferred, world.counters().retries), (3, 0));
+}
+
+#[test]
+fn a_deferred_call_that_is_dropped_leaves_the_line() {
+    let mut world = world();
+    world.host.workers.set_start_us(READ, 5000);
+    let call = world.call(0, WRITE, (50, 8));
+    world.run_for(micros(1000));
+    assert_eq!(world.host.workers.open_claims(), 1);
+    world.clients[0].caller.cancel(call as u64);
+    world.run_for(micros(30));
+    assert_eq!(world.host.workers.open_claims(), 0);
+    world.host.workers.set_start_us(READ, 0);
+    world.assert_drains();
+    assert!(world.records[call].runs.is_empty());
+}
+
+#[test]
+fn what_a_burst_has_beyond_its_deadline_is_refused_at_once() {
+    let mut world = world();
+    let calls = burst(&mut world, 400, WRITE, 50);
+    world.assert_drains();
+    let (answered, rest): (Vec<_>, Vec<_>) = calls.iter().partition(|&&it| world.is_answered(it));
+    assert!(answered.len() >= 170, "{}", answered.len());
+    assert!(rest.iter().all(|&it| world.is_refused(it) && world.records[it].runs.is_empty()));
+    let late = rest.iter().filter(|&&call| world.latency(call) > micros(100)).count();
+    assert!(late <= 2, "{late} refusals were late");
+}
+
+#[test]
+fn a_wait_that_was_wrongly_predicted_ends_as_busy_before_the_deadline() {
+    let mut world = world();
+    world.host.workers.set_start_us(READ, 2000);
+    let calls = [0, 50, 5000].map(|bytes| burst(&mut world, 1, WRITE, bytes)[0]);
+    world.assert_drains();
+    assert!(calls.iter().all(|&it| world.is_refused(it) && world.records[it].runs.is_empty()));
+}
+
+#[test]
+fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
+    let mut world = world();
+    // Twice what the core can do, for 200 ms.
+    let offer = |world: &mut World, _| {
+        world.run_for(micros(COST_US / 2));
+        world.call(0, WRITE, (50, 8))
+    };
+    let calls: Vec<_> = (0..4000).map(|call| offer(&mut world, call)).collect();
+    world.run_for(micros(100_000));
+    assert!(calls.iter().all(|&call| world.is_answered(call) || world.is_refused(call)));
+    let (answered, refused): (Vec<_>, Vec<_>) =
+        calls[2000..].iter().partition(|&&call| world.is_answered(call));
+    assert!(answered.len() >= 990, "the core idled: {}", answered.len());
+    assert!(answered.iter().all(|&call| world.latency(call) < micros(1000)));
+    assert!(refused.iter().all(|&call| world.latency(call) < micros(100)));
+
+    let calls = burst(&mut world, 100, WRITE, 50);
+    world.assert_drains();
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
+fn prompt_calls_pass_deferred_ones() {
+    for bytes in [50, 5000] {
+        let mut world = world();
+        let deferred = burst(&mut world, 100, READ, 50);
+        world.run_for(micros(1000));
+        for _ in 0..8 {
+            let prompt = world.call(1, READ, (bytes, 8));
+            world.run_for(micros(1000));
+            assert!(world.is_answered(prompt));
+        }
+        assert!(!deferred.iter().all(|&call| world.is_answered(call)));
+        world.assert_drains();
+        assert!(deferred.iter().all(|&call| world.is_answered(call)));
+    }
+}
+
+#[test]
+fn a_stall_leaves_no_call_unanswered_and_makes_none_run_twice() {
+    for stall_us in [2000, 5000, 10_000] {
+        let mut world = world();
+        world.host.workers.set_cost_us(5);
+        for call in 0..5000 {
+            if call == 1000 {
+                world.stall_server(micros(stall_us));
+            }
+            let change = |call| Call { priority: 0, ..call };
+            world.call_with(call % 2, [READ, READ, WRITE][call % 3], (50, 50), change);
+            world.run_for(micros(10));
+        }
+        world.assert_drains();
+        let counters = world.counters();
+        for (call, record) in world.records.iter().enumerate() {
+            assert!(world.is_answered(call) && record.runs.len() == 1, "{stall_us}: {counters:?}");
+        }
+        let late = (2..5002).filter(|&call| world.latency(call) > micros(1000)).count() as u64;
+        assert!((stall_us / 20..=stall_us / 10 * 5 / 4).contains(&late), "{late} calls were late");
+    }
+}

@@ -1,0 +1,47 @@
+//! Second copies of a read that is late.
+
+use oncue_proto::{Call, Settings};
+
+use crate::workers::READ;
+use crate::world::{World, micros};
+
+/// Loses a read on its way to the first of two replicas, whose service has had a queue for
+/// `queued_ms`. Returns the world once the read has been answered.
+fn lose_a_read(queued_ms: u64) -> World {
+    let mut world = World::new(1, Settings::default(), 2);
+    world.warm_up();
+    // The load is another caller's, so the one that hedges has not heard of it.
+    world.host.workers.set_start_us(READ, 400);
+    for _ in 0..5 * queued_ms {
+        world.call(1, READ, (8, 8));
+        world.run_for(micros(200));
+    }
+    world.host.workers.set_start_us(READ, 0);
+    let replicas = world.replicas(0, 2);
+    let call = world.call_with(0, READ, (8, 8), |call| Call { replicas, ..call });
+    world.is_down = true;
+    world.run_for(micros(100));
+    world.is_down = false;
+    world.assert_drains();
+    assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+    world
+}
+
+#[test]
+fn a_hedge_runs_on_spare_capacity_and_is_ignored_without_it() {
+    let counters = [0, 30].map(|queued_ms| lose_a_read(queued_ms).counters());
+    let [idle, loaded] = counters.map(|it| (it.hedges, it.hedges_ignored > 0, it.probes > 0));
+    assert_eq!((idle, loaded), ((1, false, false), (1, true, true)));
+    assert_eq!(counters[1].refused, 0);
+}
+
+#[test]
+fn a_read_with_one_replica_is_probed_and_not_hedged() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    let call = world.call(0, READ, (8, 8));
+    world.stall_server(micros(5000));
+    world.assert_drains();
+    assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+    assert!(world.counters().hedges == 0 && world.counters().probes > 0);
+}
