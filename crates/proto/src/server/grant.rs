@@ -173,8 +173,17 @@ impl Server {
         let latest = request.arriving().granted_at + LEASES_A_GRANT_MAX * lease;
         self.timers.set(key, request.forget_at.min(latest).min(now + lease));
         if request.arriving().inbound.wants_grant(&self.link) {
-            self.join_line(now, key, Class::Continuing, self.requests[key].announced_at);
+            self.rejoin_line(now, key);
         }
+    }
+
+    /// A request that has lost its lease needs a new claim, which a sender on probation may not get.
+    pub(super) fn rejoin_line(&mut self, now: Time, key: usize) {
+        let Request { session, announced_at, .. } = self.requests[key];
+        if self.requests[key].arriving().claim.is_none() && !self.may_claim(now, session) {
+            return self.turn_down(key, Reason::Busy);
+        }
+        self.join_line(now, key, Class::Continuing, announced_at);
     }
 
     /// Takes back the credit of a grant that no data has followed. The request keeps the bytes that

@@ -99,7 +99,7 @@ impl Server {
 
     /// A repeated announcement asks for whatever its caller has missed.
     fn on_probe(&mut self, now: Time, arrived_at: Time, key: usize) {
-        let Request { session, announced_at, told_at, .. } = self.requests[key];
+        let Request { session, told_at, .. } = self.requests[key];
         if let Stage::Arriving(arriving) = &self.requests[key].stage
             && arriving.has_grant()
             && arriving.inbound.is_whole()
@@ -123,11 +123,9 @@ impl Server {
                 arriving.inbound.ask_again();
                 if arriving.inbound.holds_credit() {
                     self.send(key);
-                } else if arriving.claim.is_some() || self.may_claim(now, session) {
-                    self.pong(session);
-                    self.join_line(now, key, Class::Continuing, announced_at);
                 } else {
-                    self.turn_down(key, Reason::Busy);
+                    self.pong(session);
+                    self.rejoin_line(now, key);
                 }
             }
             Stage::Answered(answered) => {
