@@ -39,7 +39,7 @@ pub(super) struct Attempt {
     /// Whether a probe may have repaired a loss, so that the wait says nothing of the server.
     pub(super) may_be_repaired: bool,
     /// How often it has been overdue since the last progress.
-    rounds: u32,
+    pub(super) rounds: u32,
     first_gap: Option<u32>,
 }
 

@@ -69,15 +69,11 @@ impl<T> Caller<T> {
         match frame {
             _ if !attempt.was_announced => {}
             Frame::Grant { limit, .. } => {
-                let was_sent = attempt.request.is_all_sent();
                 let is_empty = self.calls[attempt.call].call.payload.is_empty();
                 attempt.request.grant(limit);
                 attempt.owes_announce |= is_empty;
                 // A grant that a probe has drawn out again is no sign that data is getting through.
-                if attempt.request.ready_bytes() > 0
-                    || was_sent && attempt.progress_at > now
-                    || is_empty
-                {
+                if attempt.request.ready_bytes() > 0 || attempt.rounds == 0 || is_empty {
                     self.note_progress(now, key);
                     self.send(key);
                 }
