@@ -44,7 +44,9 @@ impl Server {
         if self.drain == Drain::Closed {
             return self.turn_down(key, Reason::Declined);
         }
-        let (size, prefix) = (announce.size as usize, announce.prefix.min(self.prefix_bytes_max()));
+        // A cut within a packet would lose that packet, so a prefix is taken whole or not at all.
+        let prefix = if announce.prefix <= self.prefix_bytes_max() { announce.prefix } else { 0 };
+        let size = announce.size as usize;
         let needs_grant = prefix < announce.size;
         if !self.has_room_for(session, size) || needs_grant && !self.may_claim(now, session) {
             return self.turn_down(key, Reason::Busy);
@@ -133,8 +135,8 @@ impl Server {
         });
     }
 
-    /// The most that a caller with these settings would send unasked. The rest is asked for again
-    /// under a grant, whatever the announcement claims.
+    /// The most that a caller with these settings would send unasked. A longer prefix is asked for
+    /// again under a grant.
     fn prefix_bytes_max(&self) -> u32 {
         if !self.settings.grants.is_scheduled() {
             return u32::MAX;
