@@ -88,17 +88,10 @@ impl Server {
         self.link.uplink.wait_to_report(now).max(in_queue)
     }
 
-    /// Whether a request would wait for over `limit`, or for so long that it should move.
-    fn is_too_long(&self, now: Time, key: usize, wait: Duration, limit: Duration) -> bool {
-        let request = &self.requests[key];
-        let should_move = |after| wait + self.uplink_wait(now, request.target()) > after;
-        wait > limit || request.moves_after(&self.settings).is_some_and(should_move)
-    }
-
     fn await_grant(&mut self, now: Time, key: usize, target: Target) {
         let wait = self.predict_wait(now, key, Commitment::Announced);
         if self.settings.grants.admits_early()
-            && self.is_too_long(now, key, wait, self.settings.core_wait_max)
+            && (wait > self.settings.core_wait_max || self.should_move(now, key, wait))
         {
             return self.defer(now, key);
         }
@@ -110,13 +103,17 @@ impl Server {
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
         let (target, limit) = (self.requests[key].target(), self.settings.core_wait_max);
         let wait = (now - arrived_at) + self.workers.start_in(target, Commitment::Committed);
-        let is_too_long = match self.requests[key].was_granted {
-            true => wait > limit,
-            false => self.is_too_long(now, key, wait, limit.mul_f32(ADMISSION_SHARE)),
-        };
+        let was_granted = self.requests[key].was_granted;
+        let limit = if was_granted { limit } else { limit.mul_f32(ADMISSION_SHARE) };
+        let should_move = !was_granted && self.should_move(now, key, wait);
         let request = &mut self.requests[key];
-        if is_too_long || arrived_at + wait > request.deadline() {
+        let is_late = wait > limit || arrived_at + wait > request.deadline();
+        if is_late || should_move && self.backlog.is_present(now) {
             return self.defer(now, key);
+        }
+        if should_move {
+            request.wait = wait;
+            return self.turn_down(key, Reason::Deflected);
         }
         request.wait += wait;
         let Request { serial, is_traced, announce: Announce { method, priority, .. }, .. } =

@@ -44,8 +44,7 @@ impl Server {
     /// Why a request that would start at `start_at` should not wait here, if it should not.
     fn verdict(&self, now: Time, key: usize, start_at: Time) -> Option<Reason> {
         let request = &self.requests[key];
-        let wait = start_at - request.announced_at + self.uplink_wait(now, request.target());
-        if request.moves_after(&self.settings).is_some_and(|after| wait > after) {
+        if self.should_move(now, key, start_at - request.announced_at) {
             return Some(Reason::Deflected);
         }
         let is_refused = start_at >= self.latest_start(key)
@@ -53,6 +52,13 @@ impl Server {
             || request.announce.kind == Kind::Hedge
             || !self.settings.grants.waits_for_cores();
         is_refused.then_some(Reason::Busy)
+    }
+
+    /// Whether another replica is the better bet for a read that has this `wait` for a core.
+    pub(super) fn should_move(&self, now: Time, key: usize, wait: Duration) -> bool {
+        let request = &self.requests[key];
+        let is_longer = |after| wait + self.uplink_wait(now, request.target()) > after;
+        request.moves_after(&self.settings).is_some_and(is_longer)
     }
 
     /// A later start would leave no time for the answer, or for a refusal, to reach the caller.
