@@ -23,7 +23,7 @@ impl<T> Caller<T> {
     /// A hundred servers can grant a page's large requests at once. Those wait in the send queue,
     /// or they would hold up every small request and grant behind them on the link.
     fn hold_back_granted_bytes(&mut self, now: Time, session: usize) {
-        let session = &mut self.sessions[session];
+        let (session, mut ahead_bytes) = (&mut self.sessions[session], 0);
         session.sending.retain(|&number| {
             let Some(key) = session.attempts.get(number) else { return false };
             let attempt = &mut self.attempts[key];
@@ -31,7 +31,8 @@ impl<T> Caller<T> {
                 return true;
             }
             let call = &self.calls[attempt.call].call;
-            let message = Message { key, service: None, bytes: attempt.request.ready_bytes() };
+            let bytes = attempt.request.ready_bytes();
+            let message = Message { key, service: None, bytes, ahead_bytes };
             let uplink = &call.replicas.origin.link.uplink;
             attempt.is_sending = !self.send_queue.holds(
                 now,
@@ -39,6 +40,9 @@ impl<T> Caller<T> {
                 uplink,
                 &self.settings,
             );
+            if attempt.is_sending {
+                ahead_bytes = ahead_bytes.saturating_add(bytes);
+            }
             attempt.is_sending
         });
     }

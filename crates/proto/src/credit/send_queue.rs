@@ -7,6 +7,9 @@
 //! allowance = lead × (1 + 2 / √packets + (1.5 if its service has nothing else waiting)) + waited / 20
 //! ```
 //!
+//! Old messages thus lengthen the link's queue. Other services are allowed that much more too, or
+//! else they would have to wait for as long.
+//!
 //! That orders the messages of all lanes, although they share nothing but the length of the queue.
 //! A message that has waited for 3 ms is late. It has only the lead, and so takes what the others leave.
 
@@ -33,6 +36,8 @@ pub(crate) struct Message {
     /// For a response. One service's backlog then leaves the others their turn.
     pub(crate) service: Option<u32>,
     pub(crate) bytes: u32,
+    /// What goes before it in the same send, and so is not in the link's queue yet.
+    pub(crate) ahead_bytes: u32,
 }
 
 struct Waiter {
@@ -44,12 +49,14 @@ struct Waiter {
 }
 
 impl Waiter {
-    fn allowance(&self, now: Time) -> Duration {
-        if now < self.late_at {
-            self.allowance + (now - self.since) / SEND_AGING_PARTS
-        } else {
-            UPLINK_LEAD
-        }
+    fn allowance(&self, now: Time, uplink: &Uplink) -> Duration {
+        let own = self.aging(now).map_or(UPLINK_LEAD, |aging| self.allowance + aging);
+        own + uplink.aging_of_others(now, self.service)
+    }
+
+    /// What its wait has added to its allowance, unless it is late.
+    fn aging(&self, now: Time) -> Option<Duration> {
+        (now < self.late_at).then(|| (now - self.since) / SEND_AGING_PARTS)
     }
 }
 
@@ -79,7 +86,7 @@ impl SendQueue {
         settings: &Settings,
     ) -> bool {
         let must_wait = match clearance {
-            Clearance::Unasked => self.join_unless_clear(now, message, uplink.wait(now), settings),
+            Clearance::Unasked => self.join_unless_clear(now, message, uplink, settings),
             Clearance::Waiting => true,
             Clearance::Given => false,
         };
@@ -90,10 +97,11 @@ impl SendQueue {
     fn join_unless_clear(
         &mut self,
         now: Time,
-        Message { key, service, bytes }: Message,
-        link_wait: Duration,
+        Message { key, service, bytes, ahead_bytes }: Message,
+        uplink: &Uplink,
         settings: &Settings,
     ) -> bool {
+        let link_wait = uplink.wait(now) + settings.transfer_time(ahead_bytes);
         // The headers of a tiny message are most of it, so holding it back would gain nothing.
         let is_tiny = bytes as usize <= settings.mtu / 4;
         let is_idle = link_wait <= UPLINK_LEAD && self.waiters.is_empty();
@@ -104,17 +112,20 @@ impl SendQueue {
         let is_alone =
             service.is_some() && self.waiters.iter().all(|waiter| waiter.service != service);
         let leads = 1.0 + 2.0 / packets.sqrt() + if is_alone { 1.5 } else { 0.0 };
-        let allowance = UPLINK_LEAD.mul_f32(leads);
-        if link_wait <= allowance && self.waiters.iter().all(|it| it.allowance(now) < allowance) {
-            return false;
-        }
-        self.waiters.push(Waiter {
+        let waiter = Waiter {
             key,
             service,
             since: now,
             late_at: now + LATE_AFTER_LIMITS * settings.core_wait_max,
-            allowance,
-        });
+            allowance: UPLINK_LEAD.mul_f32(leads),
+        };
+        let allowance = waiter.allowance(now, uplink);
+        if link_wait <= allowance
+            && self.waiters.iter().all(|it| it.allowance(now, uplink) < allowance)
+        {
+            return false;
+        }
+        self.waiters.push(waiter);
         self.reconsider_at = now;
         true
     }
@@ -139,8 +150,12 @@ impl SendQueue {
         if now < self.reconsider_at {
             return None;
         }
-        let best = self.waiters.iter().rev().max_by_key(|waiter| waiter.allowance(now));
-        let key = best.filter(|it| uplink(it.key).wait(now) <= it.allowance(now)).map(|it| it.key);
+        let allowance = |waiter: &&Waiter| waiter.allowance(now, uplink(waiter.key));
+        let best = self.waiters.iter().rev().max_by_key(allowance);
+        let key = best.filter(|it| uplink(it.key).wait(now) <= allowance(it)).map(|it| {
+            uplink(it.key).note_aging(now, it.service, it.aging(now).unwrap_or_default());
+            it.key
+        });
         self.reconsider_at = match key {
             Some(_) => now,
             None if self.waiters.is_empty() => Time::NEVER,

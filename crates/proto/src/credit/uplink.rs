@@ -7,6 +7,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 
 use crate::Time;
+use crate::support::Dated;
 use crate::tuning::{LEASE_MARGIN, UPLINK_LEAD};
 
 /// A lane books small sends in lumps of this much, to spare them a write that all cores share.
@@ -21,6 +22,8 @@ pub(crate) struct Uplink {
     /// every core has the answer cached.
     noticed_ns: AtomicU64,
     backlog_until_ns: AtomicU64,
+    /// The most that a message's age has lately added to the queue, in seconds, and whose it was.
+    aging: CachePadded<(Dated, AtomicU64)>,
 }
 
 impl Uplink {
@@ -35,6 +38,25 @@ impl Uplink {
     /// Says that the kernel's queue is long, whatever we had reckoned.
     pub(crate) fn note_backlog(&self, now: Time) {
         self.backlog_until_ns.store((now + LEASE_MARGIN).as_nanos(), Relaxed);
+    }
+
+    /// Says that a message of `service` has joined a queue that only its age allowed it to.
+    pub(super) fn note_aging(&self, now: Time, service: Option<u32>, aging: Duration) {
+        if aging > self.recent_aging(now) {
+            self.aging.0.set(now, aging.as_secs_f32());
+            self.aging.1.store(service.map_or(u64::MAX, u64::from), Relaxed);
+        }
+    }
+
+    /// How much of the queue is there because the messages of another service have grown old.
+    pub(super) fn aging_of_others(&self, now: Time, service: Option<u32>) -> Duration {
+        let is_own = self.aging.1.load(Relaxed) == service.map_or(u64::MAX, u64::from);
+        if is_own { Duration::ZERO } else { self.recent_aging(now) }
+    }
+
+    fn recent_aging(&self, now: Time) -> Duration {
+        let (seconds, age) = self.aging.0.get(now);
+        if age < LEASE_MARGIN { Duration::from_secs_f32(seconds) } else { Duration::ZERO }
     }
 
     /// The wait to tell callers of. A backlog holds no response back, since that would turn one

@@ -85,7 +85,12 @@ impl Server {
             }
             if let Stage::Answered(answered) = &mut request.stage {
                 let service = request.target.map(|target| target.service as u32);
-                let message = Message { key, service, bytes: answered.outbound.unsent_bytes() };
+                let message = Message {
+                    key,
+                    service,
+                    bytes: answered.outbound.unsent_bytes(),
+                    ahead_bytes: 0,
+                };
                 let was_waiting = answered.clearance == Clearance::Waiting;
                 let may_wait = was_waiting || self.send_queue.len() < WAITING_RESPONSES_MAX;
                 if may_wait
