@@ -96,6 +96,10 @@ impl Server {
             return self.defer(now, key);
         }
         let start_at = now + self.workers.start_in(target, Commitment::Announced);
+        if start_at > now + self.settings.core_wait_max && !self.backlog.is_present(now) {
+            // A long round trip hides this wait, but its caller would take the silence for a loss.
+            self.give_notice(now, key, start_at);
+        }
         self.join_line(now, key, Class::Prompt, start_at);
     }
 
