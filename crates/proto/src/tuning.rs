@@ -83,7 +83,7 @@ pub(crate) const RETRANSMISSION_DECAY_PARTS: f32 = 4096.0;
 /// A caller's running means are of about this many responses.
 pub(crate) const MEAN_RESPONSES: f32 = 32.0;
 
-/// How often a silent server is pinged.
+/// How often a silent server is pinged. It is also the longest round trip that is provided for.
 pub(crate) const PING_EVERY: Duration = Duration::from_millis(5);
 
 // The links.

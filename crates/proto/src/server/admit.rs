@@ -9,7 +9,7 @@ use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::credit::Class;
 use crate::message::Inbound;
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
-use crate::tuning::{ADMISSION_SHARE, LOAD_TARGET};
+use crate::tuning::{ADMISSION_SHARE, LOAD_TARGET, PING_EVERY};
 use crate::wire::{Announce, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -31,6 +31,7 @@ impl Server {
         announce: &Announce,
         is_traced: bool,
     ) {
+        let announce = &self.believe(now, session, announce);
         let target = self.workers.find(announce.method, announce.kind == Kind::Write);
         if announce.kind == Kind::Hedge && target.is_some_and(|it| !self.has_spare_room(now, it)) {
             // Even a refusal would cost about as much as a cache's answer.
@@ -66,6 +67,13 @@ impl Server {
         } else if size == 0 {
             self.admit(now, at, key);
         }
+    }
+
+    /// Leases and windows grow with the round trip, so a broken peer's word for it has limits.
+    fn believe(&mut self, now: Time, session: usize, announce: &Announce) -> Announce {
+        let is_on_probation = self.sessions.peer(session).probation.is_on(now);
+        let longest_us = if is_on_probation { 0 } else { short_micros(PING_EVERY) };
+        Announce { round_trip_us: announce.round_trip_us.min(longest_us), ..*announce }
     }
 
     /// A hedge runs only on capacity that nobody else is waiting for. So no number of callers can
