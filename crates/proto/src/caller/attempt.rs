@@ -58,7 +58,10 @@ impl<T> Caller<T> {
 
         let prefix_bytes = prefix_bytes(&self.settings, now, call, session);
         let (first_grant_bytes, expected_bytes) = first_grant(&self.settings, call, session);
-        origin.expect_response(now, expected_bytes);
+        // A call gets one response, however many replicas send it on.
+        if open.attempts_made == 0 {
+            origin.expect_response(now, expected_bytes);
+        }
         let estimate = origin.estimate(call.method);
         let timeout = estimate.retransmission_timeout(now, path, time_left);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
