@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{Caller, Ending};
 use crate::message::{Inbound, Piece};
+use crate::tuning::REFUSAL_MARGIN_PARTS;
 use crate::wire::{self, Direction, Frame, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
 
@@ -83,7 +84,9 @@ impl<T> Caller<T> {
             // It has its place in a line there, and neither a probe nor a hedge would help.
             Frame::Delayed { by, .. } => {
                 let time_left = self.calls[attempt.call].call.deadline - now;
-                self.note_progress(now + by.min(time_left * 3 / 4), key);
+                // It is granted or refused by then, and a probe can still repair a loss.
+                let longest = time_left - time_left / REFUSAL_MARGIN_PARTS;
+                self.note_progress(now + by.min(longest), key);
             }
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);

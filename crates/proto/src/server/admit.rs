@@ -104,8 +104,9 @@ impl Server {
             return self.defer(now, key);
         }
         let start_at = now + self.workers.start_in(target, Commitment::Announced);
-        if start_at > now + self.settings.core_wait_max && !self.backlog.is_present(now) {
-            // A long round trip hides this wait, but its caller would take the silence for a loss.
+        let longest_silence = self.settings.core_wait_max.mul_f32(ADMISSION_SHARE);
+        if start_at > now + longest_silence && !self.backlog.is_present(now) {
+            // Its caller would take this wait for a loss.
             self.give_notice(now, key, start_at);
         }
         self.join_line(now, key, Class::Prompt, start_at);

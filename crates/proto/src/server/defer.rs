@@ -99,6 +99,9 @@ impl Server {
         if let Some(reason) = self.verdict(now, key, now) {
             return self.turn_down(key, reason);
         }
+        if self.requests[key].told_at == Time::ZERO {
+            self.give_notice(now, key, now + self.settings.core_wait_max);
+        }
         self.review_in(now, key, self.settings.core_wait_max);
     }
 
@@ -112,9 +115,6 @@ impl Server {
         if answered.outbound.has_begun() || request.target.is_none_or(|target| target.is_write) {
             self.send_queue.leave(key);
             return self.clear_response(key);
-        }
-        if request.told_at == Time::ZERO {
-            self.give_notice(now, key, now + self.settings.core_wait_max);
         }
         self.review(now, key);
     }
