@@ -13,7 +13,7 @@ pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 
 /// The longest predicted wait with which a request that came unasked is admitted. The rest of the
 /// limit is for the error of the prediction.
-pub(crate) const ADMISSION_SHARE: f32 = 0.7;
+pub(crate) const ADMISSION_SHARE: f32 = 0.55;
 
 /// A deferred request is refused when only one part in this many of its timeout is left, so that
 /// the refusal reaches its caller before the deadline.

@@ -68,6 +68,8 @@ impl<T> Caller<T> {
         // In a large fleet a caller knows nothing recent of any one server, so it is the server that
         // tells a read to look further. Each move leaves fewer replicas, and so less to gain.
         let may_move = !call.is_write && call.may_retry && call.replicas.has_untried(open.tried);
+        // A server may keep an announcement waiting for about as long again without a word.
+        let may_be_held = (prefix_bytes as usize) < call.payload.len() && !may_move;
         let key = self.attempts.insert(Attempt {
             call: call_key,
             replica,
@@ -86,7 +88,7 @@ impl<T> Caller<T> {
             is_in_line: false,
             timeout,
             progress_at: now,
-            probe_at: now + timeout,
+            probe_at: now + timeout * (1 + u32::from(may_be_held)),
             may_be_repaired: false,
             rounds: 0,
             first_gap: None,

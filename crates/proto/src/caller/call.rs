@@ -152,7 +152,8 @@ impl<T> Caller<T> {
         };
         // Leaving a dead server moves load and adds none, so that needs no spare capacity.
         self.attempts[attempt].is_hedge &= open.attempts.iter().any(is_heard);
-        if !self.hedge(now, key, attempt, rounds) || rounds > 1 {
+        let is_wanted = !self.hedge(now, key, attempt, rounds) || rounds > 1;
+        if is_wanted && self.sessions[self.attempts[attempt].session].may_probe(now) {
             self.probe(now, attempt);
         }
     }
@@ -190,7 +191,9 @@ impl<T> Caller<T> {
         let may_move = match why {
             // A hedge that is deflected goes on, since the attempt beside it is still stuck.
             Reason::Deflected => true,
-            Reason::Busy => attempts.is_empty() && has_spare_room,
+            Reason::Busy => {
+                attempts.is_empty() && has_spare_room && !self.calls[key].is_half_over(now)
+            }
             Reason::Declined | Reason::Forgotten => attempts.is_empty(),
         };
         if may_retry && may_move && call.replicas.has_untried(*tried) {

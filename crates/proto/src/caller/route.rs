@@ -66,7 +66,10 @@ impl Route {
 
     pub(super) fn note_report(&self, now: Time, service: u32, report: Report) {
         let last = self.services.get(service);
-        last.load.set(now, report.load());
+        // A caller that calls often would otherwise chase the bursts of its own last page.
+        let (load, gap) = last.load.get(now);
+        let weight = (4.0 * gap.div_duration_f32(STEERING_MEMORY)).min(1.0);
+        last.load.set(now, load + weight * (report.load() - load));
         last.prefix_bytes.set(now, report.prefix_bytes.into());
     }
 

@@ -14,7 +14,7 @@ use super::Route;
 use crate::Time;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
-use crate::tuning::RETRANSMISSION_MARGIN;
+use crate::tuning::{RECONSIDER_AFTER, RETRANSMISSION_MARGIN};
 use crate::wire::{Header, Incarnation, new_incarnation};
 
 /// Shorter than a server keeps an idle session.
@@ -36,6 +36,8 @@ pub(super) struct Session {
     pub(super) cancels: Vec<u64>,
     pub(super) owes_ping: bool,
     pub(super) heard_at: Time,
+    /// When it began to probe a silence that still lasts, and when it last did.
+    silence: Option<(Time, Time)>,
     pub(super) seen: Seen,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
@@ -47,6 +49,19 @@ pub(super) struct Session {
 impl Session {
     pub(super) fn is_bound(&self) -> bool {
         self.header.server != 0
+    }
+
+    /// Whether the server may be probed now. While it says nothing at all, the gaps between probes
+    /// double for the whole session, however many calls are waiting. Otherwise a lane that is behind
+    /// would be kept there by the probes for all that it has not answered.
+    pub(super) fn may_probe(&mut self, now: Time) -> bool {
+        let ongoing = self.silence.filter(|&(_, probed_at)| self.heard_at < probed_at);
+        let (since, probed_at) = ongoing.unwrap_or((now, now));
+        // Probes that fall due together share a datagram, and count as one.
+        let is_shared = now - probed_at <= RECONSIDER_AFTER;
+        let is_due = now - probed_at >= probed_at - since;
+        self.silence = Some((since, if is_due && !is_shared { now } else { probed_at }));
+        is_shared || is_due
     }
 
     pub(super) fn has_something_to_say(&self) -> bool {
@@ -118,6 +133,7 @@ impl Sessions {
                 cancels: Vec::new(),
                 owes_ping: false,
                 heard_at: Time::ZERO,
+                silence: None,
                 seen: Seen::default(),
                 round_trip: None,
                 probation: Probation::default(),

@@ -61,8 +61,10 @@ impl Shedding {
     /// methods that have lately been overloaded shed the `highest` share. The others shed nothing,
     /// or a flood would cost its neighbours their calls.
     pub(super) fn sheds(&self, now: Time, priority: u8, highest: &Dated) -> bool {
-        self.share.get(now).1 < 2 * STEERING_MEMORY
-            && f32::from(priority) + 1.0 < 256.0 * falling(highest, now, Duration::ZERO)
+        // A method leaves the overload slowly, so that the others can make room for its calls.
+        let part = 1.0 - self.share.get(now).1.div_duration_f32(8 * STEERING_MEMORY);
+        part > 0.0
+            && f32::from(priority) + 1.0 < 256.0 * part * falling(highest, now, Duration::ZERO)
     }
 }
 

@@ -117,9 +117,11 @@ impl Downlink {
         self.granted_bytes() + bytes <= cap && self.has_time_for(now, bytes)
     }
 
-    /// Whether more can be granted without a standing queue in the port, however slow senders are.
-    pub(crate) fn has_spare_room(&self) -> bool {
-        self.granted_bytes() + self.window_bytes() <= self.pipe_bytes()
+    /// Whether `bytes` can be granted and still leave room for a prompt request, without a
+    /// standing queue in the port, however slow senders are.
+    pub(crate) fn has_spare_room(&self, now: Time, bytes: u32) -> bool {
+        self.granted_bytes() + bytes <= self.pipe_bytes()
+            && self.has_time_for(now, bytes + self.window_bytes() / 2)
     }
 
     /// What keeps the link full: a round trip's worth, and a burst.

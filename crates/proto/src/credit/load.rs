@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::support::{Dated, Gauge};
-use crate::tuning::{LOAD_MEMORY, QUEUE_PRESENT_SHARE};
+use crate::tuning::{LOAD_MEMORY, MEAN_RESPONSES, QUEUE_PRESENT_SHARE, STEERING_MEMORY};
 use crate::{Settings, Time};
 
 /// What a host's lanes share about one service.
@@ -18,6 +18,8 @@ pub(crate) struct ServiceState {
     load: Dated,
     /// The wait that the last sample saw, in seconds.
     last_wait: Gauge,
+    /// How much longer than predicted its deferred requests have lately waited, less one.
+    slowdown: Dated,
     /// When the service's cores would have started all that was granted, had it come at once.
     granted_until_ns: AtomicU64,
 }
@@ -43,6 +45,18 @@ impl ServiceState {
         let decay = |time: Duration| (-time.div_duration_f32(LOAD_MEMORY)).exp();
         self.load.set(now, 1.0 - (1.0 - load * decay(gap - queued)) * decay(queued));
         self.last_wait.set(wait.as_secs_f32());
+    }
+
+    /// A prediction counts only the work that is already there. This is the factor for the prompt
+    /// requests that will pass a deferred one, as lately measured.
+    pub(crate) fn slowdown(&self, now: Time) -> f32 {
+        1.0 + self.slowdown.faded(now, STEERING_MEMORY)
+    }
+
+    pub(crate) fn note_slowdown(&self, now: Time, ratio: f32) {
+        // Deferred requests come by the hundred, and one burst should not decide this.
+        let mean = self.slowdown(now) + (ratio - self.slowdown(now)) / (8.0 * MEAN_RESPONSES);
+        self.slowdown.set(now, (mean - 1.0).max(0.0));
     }
 
     /// How far grants have run ahead of the rate at which the service starts requests.

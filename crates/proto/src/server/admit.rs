@@ -209,6 +209,7 @@ impl Server {
             is_sending: false,
             told_at: Time::ZERO,
             notice_of_delay: None,
+            is_owed_news: false,
             stage: Stage::Refused(Reason::Busy),
         });
         self.sessions[session_key].requests.insert(attempt, key);

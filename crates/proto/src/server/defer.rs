@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use super::request::{Arriving, Stage};
-use super::{Commitment, Server};
+use super::{Commitment, RequestHandle, Server};
 use crate::Time;
 use crate::credit::{Class, Clearance};
 use crate::message::Inbound;
-use crate::tuning::{LOAD_REFUSING, REFUSAL_MARGIN_PARTS};
+use crate::tuning::{LOAD_REFUSING, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS};
 use crate::wire::{Kind, Reason};
 
 impl Server {
@@ -27,7 +27,8 @@ impl Server {
         self.hold_bytes(key, 0);
         self.enter(key, Stage::Arriving(Arriving::new(inbound)));
         let wait = self.predict_wait(now, key, Commitment::Deferred);
-        let start_at = self.requests[key].announced_at + wait;
+        let slowdown = self.link.service(self.requests[key].target()).slowdown(now);
+        let start_at = now + (self.requests[key].announced_at + wait - now).mul_f32(slowdown);
         self.requests[key].wait = wait;
         // A lane that is behind catches up only if it sends nothing but answers.
         let is_behind = self.backlog.is_present(now);
@@ -78,7 +79,51 @@ impl Server {
     pub(super) fn give_notice(&mut self, now: Time, key: usize, start_at: Time) {
         let request = &mut self.requests[key];
         request.notice_of_delay = Some(4 * (start_at - now).max(now - request.announced_at));
-        self.send(key);
+        self.send_later(now, key);
+    }
+
+    fn send_later(&mut self, now: Time, key: usize) {
+        let request = &mut self.requests[key];
+        if !std::mem::replace(&mut request.is_owed_news, true) {
+            self.owed_news.push_back(RequestHandle { key, serial: request.serial });
+        }
+        self.spare_time_at = now;
+    }
+
+    /// Does one thing for the requests that wait, if the lane has no answer to send and is keeping
+    /// up with its socket. A grant or a notice costs as much as a cache's answer, so a lane that sent
+    /// hundreds at once would have to defer all that came meanwhile.
+    pub(super) fn use_spare_time(&mut self, now: Time) {
+        if now < self.spare_time_at {
+            return;
+        }
+        let has_acted = !self.backlog.is_over(now, self.settings.queue_target())
+            && (self.recall(now) || self.send_owed_news());
+        self.spare_time_at = match self.owed_news.is_empty() && self.line.has_no_deferred() {
+            true => Time::NEVER,
+            false if has_acted => now,
+            false => now + RECONSIDER_AFTER,
+        };
+    }
+
+    /// Sends the oldest news, with any more for the same caller that follows it.
+    fn send_owed_news(&mut self) -> bool {
+        let mut session = None;
+        while let Some(&RequestHandle { key, serial }) = self.owed_news.front() {
+            if let Some(request) = self.requests.get_mut(key).filter(|it| it.serial == serial) {
+                let is_news = request.notice_of_delay.is_some()
+                    || matches!(request.stage, Stage::Refused(reason) if reason != Reason::Forgotten);
+                if is_news && *session.get_or_insert(request.session) != request.session {
+                    break;
+                }
+                request.is_owed_news = false;
+                if is_news {
+                    self.send(key);
+                }
+            }
+            self.owed_news.pop_front();
+        }
+        session.is_some()
     }
 
     /// Sets the time at which a request that is waiting is next judged.
@@ -93,16 +138,30 @@ impl Server {
             // Its caller has stopped waiting, and needs no word.
             return self.discard(key, Reason::Forgotten);
         }
+        // The gaps between reviews double, so that a long line costs little to keep.
+        let waited = (now - self.requests[key].announced_at).max(self.settings.queue_target());
         if self.backlog.is_present(now) {
-            return self.review_in(now, key, self.settings.queue_target());
+            return self.review_in(now, key, waited);
         }
         if let Some(reason) = self.verdict(now, key, now) {
-            return self.turn_down(key, reason);
+            if now >= self.latest_start(key) {
+                // It would have waited longer still.
+                self.note_deferred_wait(now, key, 2 * waited);
+            }
+            self.discard(key, reason);
+            return self.send_later(now, key);
         }
         if self.requests[key].told_at == Time::ZERO {
-            self.give_notice(now, key, now + self.settings.core_wait_max);
+            self.give_notice(now, key, self.requests[key].announced_at + self.requests[key].wait);
         }
-        self.review_in(now, key, self.settings.core_wait_max);
+        self.review_in(now, key, waited);
+    }
+
+    /// Learns how much longer than predicted a deferred request has waited.
+    pub(super) fn note_deferred_wait(&self, now: Time, key: usize, waited: Duration) {
+        let request = &self.requests[key];
+        let ratio = waited.div_duration_f32(request.wait.max(self.settings.core_wait_max));
+        self.link.service(request.target()).note_slowdown(now, ratio);
     }
 
     /// A read changed nothing, so until its first byte has left it can still be turned down.

@@ -13,22 +13,31 @@ use crate::wire::Reason;
 /// New bytes renew a grant's lease this often at most, so that a trickle cannot keep its credit.
 const LEASES_A_GRANT_MAX: u32 = 8;
 
-/// For each service, the ranks and slab keys of the requests that wait for a grant.
+/// For each service, the ranks and slab keys of some requests.
+type Queues = Vec<BTreeSet<(Rank, usize)>>;
+
+/// The requests that wait for a grant.
 pub(super) struct Line {
-    by_service: Vec<BTreeSet<(Rank, usize)>>,
+    prompt: Queues,
+    deferred: Queues,
     pub(super) reconsider_at: Time,
 }
 
 impl Default for Line {
     fn default() -> Self {
-        Self { by_service: Vec::new(), reconsider_at: Time::NEVER }
+        Self { prompt: Vec::new(), deferred: Vec::new(), reconsider_at: Time::NEVER }
     }
 }
 
 impl Line {
-    pub(super) fn of(&mut self, service: usize) -> &mut BTreeSet<(Rank, usize)> {
-        self.by_service.resize_with(self.by_service.len().max(service + 1), BTreeSet::new);
-        &mut self.by_service[service]
+    fn of(&mut self, class: Class, service: usize) -> &mut BTreeSet<(Rank, usize)> {
+        let queues = if class == Class::Deferred { &mut self.deferred } else { &mut self.prompt };
+        queues.resize_with(queues.len().max(service + 1), BTreeSet::new);
+        &mut queues[service]
+    }
+
+    pub(super) fn has_no_deferred(&self) -> bool {
+        self.deferred.iter().all(BTreeSet::is_empty)
     }
 }
 
@@ -50,8 +59,11 @@ impl Server {
             arriving.claim = Some(self.workers.claim(self.lane, target, commitment));
             self.sessions.peer(session).claims += 1;
         }
-        self.line.of(target.service).insert((rank, key));
-        self.line.reconsider_at = now;
+        self.line.of(class, target.service).insert((rank, key));
+        match class {
+            Class::Deferred => self.spare_time_at = now,
+            _ => self.line.reconsider_at = now,
+        }
         let (limit, target) = (self.settings.core_wait_max, self.settings.queue_target());
         match class {
             Class::Continuing => {}
@@ -75,20 +87,40 @@ impl Server {
         if now < self.line.reconsider_at {
             return;
         }
-        let mut has_granted = false;
         loop {
-            let heads = self.line.by_service.iter().filter_map(BTreeSet::first);
-            let best = heads.filter(|&&(_, key)| self.is_due(now, key, has_granted)).min();
-            let Some(&(rank, key)) = best else { break self.link.withdraw(self.lane) };
+            let Some((rank, key)) = self.best_due(now, &self.line.prompt, false) else {
+                break self.link.withdraw(self.lane);
+            };
             let wanted = self.requests[key].arriving().inbound.credit_wanted(&self.link);
             if !self.link.bid(now, self.lane, rank, wanted) {
                 break;
             }
             self.give_grant(now, key);
-            has_granted = true;
         }
-        let is_empty = self.line.by_service.iter().all(BTreeSet::is_empty);
+        let is_empty = self.line.prompt.iter().all(BTreeSet::is_empty);
         self.line.reconsider_at = if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
+    }
+
+    /// Grants the eldest deferred request that is due, and any of the same caller that follow it,
+    /// since those share a datagram. Returns whether there was one.
+    pub(super) fn recall(&mut self, now: Time) -> bool {
+        let mut session = None;
+        while let Some((_, key)) = self.best_due(now, &self.line.deferred, session.is_some()) {
+            let request = &mut self.requests[key];
+            let wanted = request.arriving().inbound.credit_wanted(&self.link);
+            if !self.link.has_spare_room(now, wanted)
+                || *session.get_or_insert(request.session) != request.session
+            {
+                break;
+            }
+            self.give_grant(now, key);
+        }
+        session.is_some()
+    }
+
+    fn best_due(&self, now: Time, queues: &Queues, has_granted: bool) -> Option<(Rank, usize)> {
+        let heads = queues.iter().filter_map(BTreeSet::first);
+        heads.filter(|&&(_, key)| self.is_due(now, key, has_granted)).min().copied()
     }
 
     /// Whether a request that is granted now would land on a queue of no more than the target.
@@ -99,11 +131,6 @@ impl Server {
         let (behind, queue) = match arriving.place {
             _ if !self.settings.grants.waits_for_cores() => return true,
             Some((Class::Prompt, _)) => (Commitment::Granted, target_queue),
-            Some((Class::Deferred, _))
-                if self.backlog.is_present(now) || !self.link.has_spare_room() =>
-            {
-                return false;
-            }
             // Once one is due the queue is filled further, so that grants share a datagram.
             Some((Class::Deferred, _)) => {
                 (Commitment::Announced, target_queue * (1 + u32::from(has_granted)))
@@ -128,6 +155,7 @@ impl Server {
                 return self.turn_down(key, Reason::Busy);
             }
             self.hold_bytes(key, announce.size as usize);
+            self.note_deferred_wait(now, key, now - announced_at);
         }
         let request = &mut self.requests[key];
         if class != Some(Class::Continuing) {
@@ -150,7 +178,7 @@ impl Server {
 
     pub(super) fn leave_line(&mut self, key: usize) -> Option<Class> {
         let (class, rank) = self.requests[key].arriving().place.take()?;
-        self.line.of(self.requests[key].target().service).remove(&(rank, key));
+        self.line.of(class, self.requests[key].target().service).remove(&(rank, key));
         Some(class)
     }
 

@@ -60,6 +60,9 @@ pub struct Server {
     line: Line,
     send_queue: SendQueue,
     backlog: Backlog,
+    /// Requests whose callers are owed a notice or a refusal, when the lane has time to spare.
+    owed_news: VecDeque<RequestHandle>,
+    spare_time_at: Time,
     jobs: VecDeque<Job>,
     abandoned: Vec<RequestHandle>,
     held_bytes: usize,
@@ -93,6 +96,8 @@ impl Server {
             line: Line::default(),
             send_queue: SendQueue::default(),
             backlog: Backlog::default(),
+            owed_news: VecDeque::new(),
+            spare_time_at: Time::NEVER,
             jobs: VecDeque::new(),
             abandoned: Vec::new(),
             held_bytes: 0,
@@ -189,15 +194,21 @@ impl Machine for Server {
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         self.grant(now);
-        self.pack(now, transmit) || {
-            let released = self.send_queue.release(now, |_| &self.link.uplink);
-            released.into_iter().for_each(|key| self.clear_response(key));
-            self.pack(now, transmit)
-        }
+        self.pack(now, transmit)
+            || {
+                let released = self.send_queue.release(now, |_| &self.link.uplink);
+                released.into_iter().for_each(|key| self.clear_response(key));
+                self.pack(now, transmit)
+            }
+            || {
+                self.use_spare_time(now);
+                self.pack(now, transmit)
+            }
     }
 
     fn due_at(&self) -> Time {
-        let lines_at = self.line.reconsider_at.min(self.send_queue.reconsider_at);
+        let lines_at =
+            self.line.reconsider_at.min(self.send_queue.reconsider_at).min(self.spare_time_at);
         self.timers.next().min(lines_at).min(self.sessions.due_at())
     }
 

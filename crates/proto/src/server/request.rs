@@ -43,6 +43,7 @@ pub(super) struct Request {
     pub(super) told_at: Time,
     /// How much longer it may wait, if its caller is yet to be told.
     pub(super) notice_of_delay: Option<Duration>,
+    pub(super) is_owed_news: bool,
     pub(super) stage: Stage,
 }
 
@@ -131,14 +132,14 @@ impl Server {
     }
 
     pub(super) fn turn_down(&mut self, key: usize, reason: Reason) {
-        self.counters.refused += u64::from(reason == Reason::Busy);
-        self.counters.deflected += u64::from(reason == Reason::Deflected);
         self.discard(key, reason);
         self.send(key);
     }
 
     /// Frees all but the record that the attempt has been here.
     pub(super) fn discard(&mut self, key: usize, reason: Reason) {
+        self.counters.refused += u64::from(reason == Reason::Busy);
+        self.counters.deflected += u64::from(reason == Reason::Deflected);
         let was_running = matches!(self.requests[key].stage, Stage::Running);
         self.tallies.count(self.requests[key].target, |tally| match reason {
             Reason::Busy => tally.refused += 1,

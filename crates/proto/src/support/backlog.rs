@@ -1,5 +1,7 @@
 //! Whether a lane is behind with reading its socket.
 
+use std::time::Duration;
+
 use crate::tuning::LEASE_MARGIN;
 use crate::{Arrival, Time};
 
@@ -7,17 +9,25 @@ use crate::{Arrival, Time};
 /// for lost. Anything more would put the lane further behind.
 #[derive(Default)]
 pub(crate) struct Backlog {
+    /// How long the last datagram had waited when it was read.
+    waited: Duration,
+    has_more: bool,
+    /// Had more been waiting for this machine, it would have been read by this time.
     until: Time,
 }
 
 impl Backlog {
     pub(crate) fn note_read(&mut self, now: Time, arrival: Arrival) {
-        // If the rest turns out not to be for this machine, no later datagram may come to say so.
-        let until = now + LEASE_MARGIN.min(now - arrival.at);
-        self.until = if arrival.has_more { until } else { Time::ZERO };
+        (self.waited, self.has_more) = (now - arrival.at, arrival.has_more);
+        self.until = now + LEASE_MARGIN.min(self.waited);
     }
 
     pub(crate) fn is_present(&self, now: Time) -> bool {
-        now < self.until
+        self.has_more && now < self.until
+    }
+
+    /// Whether it is behind, or has just been behind by more than `limit`.
+    pub(crate) fn is_over(&self, now: Time, limit: Duration) -> bool {
+        (self.has_more || self.waited > limit) && now < self.until
     }
 }
