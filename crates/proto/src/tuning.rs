@@ -43,8 +43,9 @@ pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 /// queue that never empties reaches it in 46 ms.
 pub(crate) const LOAD_REFUSING: f32 = 0.9;
 
-/// Up to this load a service has capacity to spare, and runs hedges. In a deep overload callers shed
-/// pages until it is back here, since above it too many calls are deferred for pages to be whole.
+/// Up to this load a service has capacity to spare, and runs hedges. In a deep overload callers
+/// shed pages until it is back here, since above it too many calls are deferred for pages to be
+/// whole.
 pub(crate) const LOAD_TARGET: f32 = 0.5;
 
 /// An overload is deep once this share of pages is shed. Until then the load may be higher, up to

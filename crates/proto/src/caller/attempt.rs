@@ -65,8 +65,8 @@ impl<T> Caller<T> {
         let estimate = origin.estimate(call.method);
         let timeout = estimate.retransmission_timeout(now, path, time_left);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
-        // In a large fleet a caller knows nothing recent of any one server, so it is the server that
-        // tells a read to look further. Each move leaves fewer replicas, and so less to gain.
+        // In a large fleet a caller knows nothing recent of any one server, so it is the server
+        // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.
         let may_move = !call.is_write && call.may_retry && call.replicas.has_untried(open.tried);
         // A server may keep an announcement waiting for about as long again without a word.
         let may_be_held = (prefix_bytes as usize) < call.payload.len() && !may_move;

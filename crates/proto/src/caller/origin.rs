@@ -113,8 +113,8 @@ impl Estimate {
         round_trip + quiet.min(time_left / 3).max(RETRANSMISSION_MARGIN)
     }
 
-    /// The wait at which another replica is the better bet. That one's wait is unknown, and is taken
-    /// to be the mean. So when every server has a queue, nothing moves.
+    /// The wait at which another replica is the better bet. That one's wait is unknown, and is
+    /// taken to be the mean. So when every server has a queue, nothing moves.
     pub(super) fn moves_after(&self, round_trip: Duration) -> Duration {
         round_trip + MOVE_MARGIN + Duration::from_secs_f32(self.wait.get())
     }

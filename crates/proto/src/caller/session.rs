@@ -52,8 +52,8 @@ impl Session {
     }
 
     /// Whether the server may be probed now. While it says nothing at all, the gaps between probes
-    /// double for the whole session, however many calls are waiting. Otherwise a lane that is behind
-    /// would be kept there by the probes for all that it has not answered.
+    /// double for the whole session, however many calls are waiting. Otherwise a lane that is
+    /// behind would be kept there by the probes for all that it has not answered.
     pub(super) fn may_probe(&mut self, now: Time) -> bool {
         let ongoing = self.silence.filter(|&(_, probed_at)| self.heard_at < probed_at);
         let (since, probed_at) = ongoing.unwrap_or((now, now));

@@ -49,8 +49,9 @@ impl Grants {
         self == Self::Cpu
     }
 
-    /// Where a request stands in line. `start_at` is its predicted start behind all that its service
-    /// has waiting, so a service that has announced a flood does not stand before its neighbours.
+    /// Where a request stands in line. `start_at` is its predicted start behind all that its
+    /// service has waiting, so a service that has announced a flood does not stand before its
+    /// neighbours.
     pub(crate) fn rank(self, class: Class, start_at: Time, missing_bytes: u32) -> Rank {
         match self {
             Self::Size | Self::SizeEarly => missing_bytes.into(),

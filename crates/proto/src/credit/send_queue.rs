@@ -4,14 +4,15 @@
 //! and grant. So the larger a message is, the shorter the link's queue must be before it may join:
 //!
 //! ```text
-//! allowance = lead × (1 + 2 / √packets + (1.5 if its service has nothing else waiting)) + waited / 20
+//! allowance = lead × (1 + 2 / √packets + (1.5 if its service has no other waiting)) + waited / 20
 //! ```
 //!
 //! Old messages thus lengthen the link's queue. Other services are allowed that much more too, or
 //! else they would have to wait for as long.
 //!
 //! That orders the messages of all lanes, although they share nothing but the length of the queue.
-//! A message that has waited for 3 ms is late. It has only the lead, and so takes what the others leave.
+//! A message that has waited for 3 ms is late. It has only the lead, and so takes what the others
+//! leave.
 
 use std::time::Duration;
 

@@ -43,7 +43,8 @@ pub(crate) struct Inbound {
 }
 
 impl Inbound {
-    /// Of the `sent` bytes that its sender has sent or is sending, it takes the first `unscheduled`.
+    /// Of the `sent` bytes that its sender has sent or is sending, it takes the first
+    /// `unscheduled`.
     pub(crate) fn new(size: u32, (unscheduled, sent): (u32, u32), window_bytes: u32) -> Self {
         Self {
             bytes: Buffer::new(),

@@ -104,9 +104,8 @@ impl Server {
             return self.defer(now, key);
         }
         let start_at = now + self.workers.start_in(target, Commitment::Announced);
-        let longest_silence = self.settings.core_wait_max.mul_f32(ADMISSION_SHARE);
-        if start_at > now + longest_silence && !self.backlog.is_present(now) {
-            // Its caller would take this wait for a loss.
+        if start_at > now + self.settings.core_wait_max {
+            // A long round trip hides this wait, but its caller would take the silence for a loss.
             self.give_notice(now, key, start_at);
         }
         self.join_line(now, key, Class::Prompt, start_at);

@@ -1,8 +1,8 @@
 //! What becomes of a request that cannot go on promptly.
 //!
 //! Its bytes are dropped, and only its announcement is kept. It then waits at its sender until a
-//! core is free, unless another replica would do better, its deadline cannot be met, or the overload
-//! is lasting. A response that waits long for the outgoing link gets the same verdicts.
+//! core is free, unless another replica would do better, its deadline cannot be met, or the
+//! overload is lasting. A response that waits long for the outgoing link gets the same verdicts.
 
 use std::time::Duration;
 
@@ -87,12 +87,18 @@ impl Server {
         if !std::mem::replace(&mut request.is_owed_news, true) {
             self.owed_news.push_back(RequestHandle { key, serial: request.serial });
         }
+        if self.owed_news.len() > 2 * self.requests.len() {
+            // A lane may never have time to spare, and its requests are forgotten all the same.
+            self.owed_news.retain(|news| {
+                self.requests.get(news.key).is_some_and(|it| it.serial == news.serial)
+            });
+        }
         self.spare_time_at = now;
     }
 
     /// Does one thing for the requests that wait, if the lane has no answer to send and is keeping
-    /// up with its socket. A grant or a notice costs as much as a cache's answer, so a lane that sent
-    /// hundreds at once would have to defer all that came meanwhile.
+    /// up with its socket. A grant or a notice costs as much as a cache's answer, so a lane that
+    /// sent hundreds at once would have to defer all that came meanwhile.
     pub(super) fn use_spare_time(&mut self, now: Time) {
         if now < self.spare_time_at {
             return;

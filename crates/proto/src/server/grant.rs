@@ -205,7 +205,8 @@ impl Server {
         }
     }
 
-    /// A request that has lost its lease needs a new claim, which a sender on probation may not get.
+    /// A request that has lost its lease needs a new claim, which a sender on probation may not
+    /// get.
     pub(super) fn rejoin_line(&mut self, now: Time, key: usize) {
         let Request { session, announced_at, .. } = self.requests[key];
         if self.requests[key].arriving().claim.is_none() && !self.may_claim(now, session) {
