@@ -131,10 +131,13 @@ impl Server {
         let (behind, queue) = match arriving.place {
             _ if !self.settings.grants.waits_for_cores() => return true,
             Some((Class::Prompt, _)) => (Commitment::Granted, target_queue),
-            // Once one is due the queue is filled further, so that grants share a datagram.
-            Some((Class::Deferred, _)) => {
-                (Commitment::Announced, target_queue * (1 + u32::from(has_granted)))
+            // Once one is due the queue is filled further, so that grants share a datagram. It must
+            // stay short enough for a prompt request to be admitted behind them.
+            Some((Class::Deferred, _)) if has_granted => {
+                let room = (2 * target_queue).saturating_sub(self.workers.cost(request.target()));
+                (Commitment::Announced, room.max(target_queue))
             }
+            Some((Class::Deferred, _)) => (Commitment::Announced, target_queue),
             _ => return true,
         };
         let (target, missing_bytes) = (request.target(), arriving.inbound.missing_bytes());
