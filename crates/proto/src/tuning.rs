@@ -11,9 +11,10 @@ use std::time::Duration;
 /// The queue that grants aim for. It has to hide a late grant, or else a core would idle.
 pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 
-/// The longest predicted wait with which a request that came unasked is admitted. The rest of the
-/// limit is for the error of the prediction.
-pub(crate) const ADMISSION_SHARE: f32 = 0.55;
+/// A request that came unasked is admitted if `time in the socket + predicted wait / share` is
+/// within this share of the limit. The rest is for the batch that it was read in, and for the
+/// prediction's error.
+pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 
 /// A deferred request is refused when only one part in this many of its timeout is left, so that
 /// the refusal reaches its caller before the deadline.

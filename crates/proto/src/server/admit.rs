@@ -114,9 +114,12 @@ impl Server {
     /// Turns a whole request into a job, if that can start in time.
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
         let (target, limit) = (self.requests[key].target(), self.settings.core_wait_max);
-        let wait = (now - arrived_at) + self.workers.start_in(target, Commitment::Committed);
+        let start_in = self.workers.start_in(target, Commitment::Committed);
+        let wait = (now - arrived_at) + start_in;
         let was_granted = self.requests[key].was_granted;
-        let limit = if was_granted { limit } else { limit.mul_f32(ADMISSION_SHARE) };
+        let margin = start_in.div_f32(ADMISSION_SHARE).saturating_sub(start_in);
+        let limit =
+            if was_granted { limit } else { limit.mul_f32(ADMISSION_SHARE).saturating_sub(margin) };
         let should_move = !was_granted && self.should_move(now, key, wait);
         let request = &mut self.requests[key];
         let is_late = wait > limit || arrived_at + wait > request.deadline();

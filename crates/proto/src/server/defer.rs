@@ -30,15 +30,21 @@ impl Server {
         let slowdown = self.link.service(self.requests[key].target()).slowdown(now);
         let start_at = now + (self.requests[key].announced_at + wait - now).mul_f32(slowdown);
         self.requests[key].wait = wait;
-        // A lane that is behind catches up only if it sends nothing but answers.
-        let is_behind = self.backlog.is_present(now);
         // Grants are paced, so the round trip that the prediction leaves out may be spent in line.
         let granted_by = start_at + self.requests[key].announce.round_trip();
         match self.verdict(now, key, start_at) {
-            Some(reason) if !is_behind => return self.turn_down(key, reason),
-            // The caller will not have probed by then.
-            _ if is_behind || granted_by < now + self.settings.queue_target() => {}
-            _ => self.give_notice(now, key, granted_by),
+            // Another replica can still be prompt, unless this lane has been away.
+            Some(Reason::Deflected) if !self.backlog.is_present(now) => {
+                return self.turn_down(key, Reason::Deflected);
+            }
+            Some(reason) => {
+                self.discard(key, reason);
+                return self.send_later(now, key);
+            }
+            None if granted_by > now + self.settings.queue_target() => {
+                self.give_notice(now, key, granted_by)
+            }
+            None => {}
         }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);

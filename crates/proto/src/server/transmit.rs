@@ -26,7 +26,8 @@ impl Reporter<'_> {
         let load = request.target.map_or(0.0, |target| link.service(target).load(now));
         let allowance = match request.target.filter(|_| settings.prefix == Prefix::Allowance) {
             Some(it) => {
-                ADMISSION_SHARE * settings.core_wait_max.div_duration_f32(workers.interval(it))
+                ADMISSION_SHARE.powi(2)
+                    * settings.core_wait_max.div_duration_f32(workers.interval(it))
             }
             None => f32::MAX,
         };
