@@ -154,7 +154,7 @@ impl<T> Caller<T> {
             let (status, body) = (*status, inbound.take_bytes());
             let attempt = self.close_attempt(key);
             if body.len() > attempt.first_grant_bytes as usize {
-                self.sessions[attempt.session].probation.note_granted_message_whole();
+                self.sessions[attempt.session].probation.note_delivery();
             }
             if body.len() > LARGE_RESPONSE_BYTES {
                 self.sessions[attempt.session].cancel(attempt.number);

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// Probation starts once this many leases have run out, and no granted message was finished,
+/// Probation starts once this many leases have run out, and there was no delivery,
 const WASTED_GRANTS_MIN: u32 = 16;
 /// over at least this long. A sender that stalls loses its leases all at once.
 const WASTING_FOR_MIN: Duration = Duration::from_millis(10);
-/// It ends with a finished message, or after this long without more waste.
+/// It ends with a delivery, or after this long without more waste.
 const FORGIVEN_AFTER: Duration = Duration::from_millis(100);
 
 /// A sender's latest run of grants that no data followed.
@@ -27,7 +27,8 @@ impl Probation {
         (self.wasted_grants, self.last_at) = (self.wasted_grants.saturating_add(1), now);
     }
 
-    pub(crate) fn note_granted_message_whole(&mut self) {
+    /// The sender has finished a granted message, or a window of one.
+    pub(crate) fn note_delivery(&mut self) {
         self.wasted_grants = 0;
     }
 

@@ -186,15 +186,20 @@ impl Server {
     }
 
     /// New bytes of a request have come.
-    pub(super) fn note_progress(&mut self, now: Time, key: usize) {
+    pub(super) fn note_progress(&mut self, now: Time, key: usize, bytes: u32) {
         let request = &mut self.requests[key];
         if !request.arriving().has_grant() {
             return;
         }
-        if request.arriving().inbound.is_whole() {
-            return self.sessions.peer(request.session).probation.note_granted_message_whole();
+        let (missing, window) =
+            (request.arriving().inbound.missing_bytes(), self.link.window_bytes());
+        // A sender that is only slow misses every lease, and may take long to finish a message.
+        if missing.div_ceil(window) < (missing + bytes).div_ceil(window) {
+            self.sessions.peer(request.session).probation.note_delivery();
         }
-        self.renew_lease(now, key);
+        if missing > 0 {
+            self.renew_lease(now, key);
+        }
     }
 
     /// Also asks for the next grant, if it is time.

@@ -63,7 +63,7 @@ impl Server {
                     return None;
                 }
                 let is_whole = arriving.inbound.is_whole();
-                self.note_progress(now, key);
+                self.note_progress(now, key, bytes.len() as u32);
                 if is_whole {
                     self.admit(now, arrival.at, key);
                 }

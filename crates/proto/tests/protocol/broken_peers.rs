@@ -121,6 +121,24 @@ fn a_sender_that_only_stalled_is_not_put_on_probation() {
 }
 
 #[test]
+fn a_sender_that_is_slower_than_its_leases_is_not_put_on_probation() {
+    let (mut world, _) = world();
+    world.call(0, READ, (8, 8));
+    world.run_for(micros(100));
+    world.one_way = micros(2000);
+    let write = |_| {
+        world.run_for(micros(500));
+        let deadline = world.now + micros(200_000);
+        world.call_with(0, WRITE, (256 << 10, 8), |call| Call { deadline, ..call })
+    };
+    let calls: Vec<_> = (0..600).map(write).collect();
+    world.assert_drains();
+    let counters = world.counters();
+    assert!(counters.leases_expired > 16 && counters.refused_on_probation == 0, "{counters:?}");
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
 fn data_that_was_never_granted() {
     let (mut world, mut rogue) = world();
     assert_others_are_served(&mut world, |world| {
