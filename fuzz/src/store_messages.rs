@@ -3,15 +3,15 @@
 
 use std::time::Duration;
 
-use oncue_store::link::{Link, pieces};
+use oncue_store::link::{Link, receive};
 use oncue_store::*;
 
 const REQUESTS_MAX: usize = 8;
 
 /// The input is tried as a frame of a link, and as requests to a shard of one replica.
 pub(crate) fn run(input: &[u8]) {
-    let mut link = Link::new(0);
-    pieces(input).iter().for_each(|piece| drop(link.assemble(piece)));
+    let mut link = Link::new(0, 0);
+    receive(input, |_| Some(&mut link));
 
     let Ok(requests) = decode::<Vec<WriteRequest>>(input) else { return };
     let settings = Settings {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use crate::link::{Link, pieces};
+use crate::link::{Delivery, Link, receive};
 use crate::{Answer, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time};
 
 /// What an [`Engine`] needs from the server around it. A *slot* is the server's number for a shard.
@@ -189,15 +189,9 @@ impl<Waiter> Engine<Waiter> {
 
     /// Takes a frame from another server's link.
     pub fn handle_frame(&mut self, frame: &[u8], server: &mut impl Surroundings, now: Time) {
-        for piece in pieces(frame) {
-            let slot = server.slot_of(piece.shard_id);
-            let Some(resident) = slot.and_then(|slot| self.residents.get_mut(&slot)) else {
-                continue;
-            };
-            let roster = resident.replica.as_ref().map(Replica::roster).unwrap_or_default();
-            let link = roster.members.get(piece.from).and_then(|from| server.link_to(from.server));
-            if let Some(envelope) = link.and_then(|link| link.assemble(&piece)) {
-                resident.run(|replica| replica.handle_envelope(piece.from, envelope, now));
+        for Delivery { shard_id, from, envelope } in receive(frame, |id| server.link_to(id)) {
+            if let Some(slot) = server.slot_of(shard_id) {
+                self.with_replica(slot, |replica| replica.handle_envelope(from, envelope, now));
             }
         }
     }

@@ -3,37 +3,33 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU8};
+use std::sync::atomic::{AtomicBool, fence};
 
+use crossbeam_queue::ArrayQueue;
 use oncue::{Buffer, Client, Outcome, Shard, Sink};
 use oncue_store::Time;
-use oncue_store::link::{CALL_TIMEOUT, Frame, Link, SnapshotPace};
+use oncue_store::link::{CALL_TIMEOUT, CALLS_MAX, Frame, Link, SnapshotPace};
 
 use super::shared::Shared;
 use super::turned_away::Bound;
 use crate::wire::REPLICATE;
 
-/// No call has ended since the link was last told.
-const NO_NEWS: u8 = 0;
-const DELIVERED: u8 = 1;
-const FAILED: u8 = 2;
-
-/// How the last call ended.
-struct Receipt {
-    state: AtomicU8,
+/// How a link's calls have ended, since it was last told.
+struct Receipts {
+    /// Each call's token, and whether its frame was delivered.
+    ended: ArrayQueue<(u64, bool)>,
     /// The engine has more to send. Otherwise it is left asleep, which keeps an idle server idle.
     awaited: AtomicBool,
     shared: Arc<Shared>,
 }
 
-impl Sink for Receipt {
-    fn finish(&self, needs_receipt: u64, outcome: Outcome<Buffer>) {
-        if needs_receipt == 0 {
-            return;
-        }
-        let delivered = matches!(outcome, Outcome::Response(Ok(_)));
-        self.state.store(if delivered { DELIVERED } else { FAILED }, SeqCst);
-        if !delivered || self.awaited.load(SeqCst) {
+impl Sink for Receipts {
+    fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
+        let is_delivered = matches!(outcome, Outcome::Response(Ok(_)));
+        self.ended.push((token, is_delivered)).expect("a link's window bounds its calls");
+        // With the fence in `pump`: either the engine sees this receipt, or we see that it waits.
+        fence(SeqCst);
+        if !is_delivered || self.awaited.load(SeqCst) {
             self.shared.wake_engine();
         }
     }
@@ -44,11 +40,12 @@ struct Peer {
     address: SocketAddr,
     route: Shard,
     link: Link,
-    receipt: Arc<Receipt>,
+    receipts: Arc<Receipts>,
 }
 
 /// One link for each server that shares a shard with this one.
 pub(super) struct Links {
+    own_server: u32,
     client: Client,
     shared: Arc<Shared>,
     peers: Vec<Peer>,
@@ -56,9 +53,10 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub(super) fn new(client: &Client, shared: &Arc<Shared>) -> Self {
+    pub(super) fn new(own_server: u32, client: &Client, shared: &Arc<Shared>) -> Self {
         let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
         Self {
+            own_server,
             client,
             shared: Arc::clone(shared),
             peers: Vec::new(),
@@ -79,8 +77,12 @@ impl Links {
             server,
             address,
             route: self.client.shard(&[address]).ok()?,
-            link: Link::new(rand::random()),
-            receipt: Arc::new(Receipt { state: NO_NEWS.into(), awaited: false.into(), shared }),
+            link: Link::new(self.own_server, rand::random()),
+            receipts: Arc::new(Receipts {
+                ended: ArrayQueue::new(CALLS_MAX),
+                awaited: false.into(),
+                shared,
+            }),
         });
         Some(self.peers.len() - 1)
     }
@@ -103,21 +105,22 @@ impl Links {
         let count = self.peers.len();
         let first = rand::random_range(0..count.max(1));
         for number in (first..count).chain(0..first) {
-            let Peer { route, link, receipt, .. } = &mut self.peers[number];
-            // Before the state is read, so that a call that ends in between wakes the engine.
-            receipt.awaited.store(link.has_more(), SeqCst);
-            match receipt.state.swap(NO_NEWS, SeqCst) {
-                NO_NEWS => {}
-                state => link.handle_receipt(state == DELIVERED),
+            let Peer { route, link, receipts, .. } = &mut self.peers[number];
+            // Before the receipts are read, so that a call that ends in between wakes the engine.
+            receipts.awaited.store(link.has_more(), SeqCst);
+            fence(SeqCst);
+            while let Some((token, is_delivered)) = receipts.ended.pop() {
+                link.handle_receipt(token, is_delivered, now);
             }
             self.shared.turned_away.add(Bound::Link, link.take_dropped());
-            match link.poll_frame(&mut self.snapshot_pace, now) {
-                Err(at) => wake_at = wake_at.min(at),
-                Ok(Frame { bytes, needs_receipt }) => {
-                    let (frame, token) = (Buffer::from(bytes), needs_receipt.into());
-                    receipt.awaited.store(link.has_more(), SeqCst);
-                    self.client.batch().start(route, REPLICATE, frame, receipt.clone(), token);
-                }
+            loop {
+                let Frame { bytes, token } = match link.poll_frame(&mut self.snapshot_pace, now) {
+                    Ok(frame) => frame,
+                    Err(at) => break wake_at = wake_at.min(at),
+                };
+                let frame = Buffer::from(bytes);
+                receipts.awaited.store(link.has_more(), SeqCst);
+                self.client.batch().start(route, REPLICATE, frame, receipts.clone(), token);
             }
         }
         wake_at

@@ -92,7 +92,7 @@ impl Server {
     /// will run [`Server::services`].
     pub fn start(config: ServerConfig, client: Client) -> Result<Self, Error> {
         config.map.check()?;
-        config.map.server_index(&config.name)?;
+        let own_server = config.map.servers[config.map.server_index(&config.name)?].id();
         let shared = Shared::new(&config.map, &config.name);
         let held = holdings(&config.map, &config.name, &shared);
         for peer in &config.map.servers {
@@ -124,8 +124,8 @@ impl Server {
         let (snapshots, snapshot_queue) = mpsc::channel();
         let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
         let (finisher, finished) = mpsc::channel();
-        let ends =
-            (Links::new(&client, &shared), Queues { saves, snapshots, retired, finished, orders });
+        let links = Links::new(own_server, &client, &shared);
+        let ends = (links, Queues { saves, snapshots, retired, finished, orders });
         let engine = Engine::new(Arc::clone(&shared), ends, &config);
         let scrubber = Scrubber {
             shared: Arc::clone(&shared),

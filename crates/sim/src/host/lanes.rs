@@ -203,9 +203,10 @@ impl Host {
                 Token::Builder(errand) => {
                     self.with_builder(surroundings, |it, context| it.hear(errand, ending, context));
                 }
-                Token::Unheeded => {}
-                Token::Link(link) => {
-                    self.with_server(surroundings, |it, context| it.hear(link, &ending, context));
+                Token::Link(link, token) => {
+                    self.with_server(surroundings, |it, context| {
+                        it.hear((link, token), &ending, context)
+                    });
                 }
             }
         }

@@ -71,10 +71,8 @@ impl Context<'_> {
 #[derive(Clone, Copy)]
 pub(crate) enum Token {
     Builder(Errand),
-    /// The server's link of this number.
-    Link(usize),
-    /// Nobody.
-    Unheeded,
+    /// The server's link of this number, and that link's own token for the call.
+    Link(usize, u64),
 }
 
 pub(crate) struct Host {

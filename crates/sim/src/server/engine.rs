@@ -23,7 +23,7 @@ const CONDITIONS: Conditions =
 pub(super) enum Input {
     Frame(Buffer),
     Write(Ticket, Buffer),
-    Receipt { link: usize, is_delivered: bool },
+    Receipt { link: usize, token: u64, is_delivered: bool },
 }
 
 /// What the cores may know of one replica.
@@ -68,6 +68,7 @@ impl Engine {
         let mut routes = Routes::new(world, Arc::clone(context.link), context.random);
         let (mut members, mut shard_ids) = (Vec::new(), Vec::new());
         let mut engine = oncue_store::Engine::default();
+        let own_server = server as u32;
         let rank_in = |shard| world.placement.replicas(shard).iter().position(|&it| it == server);
         let shards =
             (0..world.plan.size.servers).filter_map(|shard| Some((shard, rank_in(shard)?)));
@@ -81,7 +82,7 @@ impl Engine {
                         peers.push(Peer {
                             server,
                             route,
-                            link: Link::new(context.random.random()),
+                            link: Link::new(own_server, context.random.random()),
                         });
                     }
                 }
@@ -147,19 +148,17 @@ impl Engine {
         let first = context.random.random_range(0..self.peers.len().max(1));
         for number in (first..self.peers.len()).chain(0..first) {
             let peer = &mut self.peers[number];
-            match peer.link.poll_frame(&mut self.snapshot_pace, context.store_now()) {
-                Err(at) => wake_at = wake_at.min(at),
-                Ok(frame) => {
-                    let (route, deadline) = (Arc::clone(&peer.route), context.now() + CALL_TIMEOUT);
-                    let call = Call {
-                        is_write: true,
-                        ..plain_call(route, method, frame.bytes.into(), deadline)
-                    };
-                    context.calls.push((
-                        call,
-                        if frame.needs_receipt { Token::Link(number) } else { Token::Unheeded },
-                    ));
-                }
+            loop {
+                let frame = match peer.link.poll_frame(&mut self.snapshot_pace, context.store_now())
+                {
+                    Ok(frame) => frame,
+                    Err(at) => break wake_at = wake_at.min(at),
+                };
+                let (route, deadline) = (Arc::clone(&peer.route), context.now() + CALL_TIMEOUT);
+                let call = plain_call(route, method, frame.bytes.into(), deadline);
+                context
+                    .calls
+                    .push((Call { is_write: true, ..call }, Token::Link(number, frame.token)));
             }
         }
         wake_at
@@ -184,8 +183,8 @@ impl Outlets<'_> {
         now: oncue_store::Time,
     ) {
         match input {
-            Input::Receipt { link, is_delivered } => {
-                self.peers[link].link.handle_receipt(is_delivered)
+            Input::Receipt { link, token, is_delivered } => {
+                self.peers[link].link.handle_receipt(token, is_delivered, now)
             }
             Input::Frame(frame) => replicas.handle_frame(&frame, self, now),
             Input::Write(ticket, payload) => {

@@ -61,9 +61,14 @@ impl Server {
         self.engine.get_or_insert_with(start).run(&mut self.disk, context)
     }
 
-    pub(crate) fn hear(&mut self, link: usize, ending: &Ending, context: &mut Context) {
+    pub(crate) fn hear(
+        &mut self,
+        (link, token): (usize, u64),
+        ending: &Ending,
+        context: &mut Context,
+    ) {
         let is_delivered = matches!(ending, Ending::Response(..));
-        self.engine().submit(Input::Receipt { link, is_delivered }, context);
+        self.engine().submit(Input::Receipt { link, token, is_delivered }, context);
     }
 
     /// Returns the core time that it takes, and the answer unless that has to wait for the store.

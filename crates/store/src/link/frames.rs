@@ -4,26 +4,36 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Urgency, decode, encode};
+use crate::{decode, encode};
 
-/// Small enough that a heartbeat never waits long behind one.
-const FRAME_BYTES_MAX: usize = 64 << 10;
+/// Small enough that one call does not hold the receiver's link for long.
+pub(super) const FRAME_BYTES_MAX: usize = 64 << 10;
 /// Raft sends again whatever is dropped for want of room.
 const QUEUE_BYTES_MAX: usize = 32 << 20;
 /// Twice the largest entry.
-const ENVELOPE_BYTES_MAX: usize = 2 << 20;
+pub(super) const ENVELOPE_BYTES_MAX: usize = 2 << 20;
 const PIECE_OVERHEAD_BYTES: usize = 32;
 
-pub(super) const URGENCIES: usize = 3;
+/// What a frame says of itself. Its body, which is a list of pieces, follows.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Header {
+    /// The server that sent it.
+    pub(super) server: u32,
+    /// Tells that server's links apart, also across its restarts. Each numbers its frames from 0.
+    pub(super) link_id: u64,
+    /// Each urgency is a stream of its own.
+    pub(super) urgency: usize,
+    pub(super) number: u64,
+    /// Every frame of the stream below this number has been delivered or given up.
+    pub(super) floor: u64,
+}
 
 /// An envelope, or some of one.
 #[derive(Serialize, Deserialize)]
-pub struct Piece<'a> {
-    /// The shard that it is for.
-    pub shard_id: u64,
+pub(super) struct Piece<'a> {
+    pub(super) shard_id: u64,
     /// The sender's rank in that shard.
-    pub from: usize,
-    urgency: usize,
+    pub(super) from: usize,
     /// Tells the envelopes of a sender apart, also across its restarts.
     number: u64,
     offset: usize,
@@ -32,9 +42,9 @@ pub struct Piece<'a> {
     bytes: &'a [u8],
 }
 
-/// What a frame holds; nothing, if it is malformed.
-pub fn pieces(frame: &[u8]) -> Vec<Piece<'_>> {
-    decode(frame).unwrap_or_default()
+/// What a frame's body holds; nothing, if it is malformed.
+pub(super) fn pieces(body: &[u8]) -> Vec<Piece<'_>> {
+    decode(body).unwrap_or_default()
 }
 
 struct Parcel {
@@ -45,70 +55,60 @@ struct Parcel {
     packed: usize,
 }
 
-/// The envelopes that wait to go to one server.
+/// The envelopes of one urgency that wait to go to one server.
 #[derive(Default)]
 pub(super) struct Outbox {
-    queues: [VecDeque<Parcel>; URGENCIES],
-    queued_bytes: [usize; URGENCIES],
+    queue: VecDeque<Parcel>,
+    queued_bytes: usize,
     pub(super) dropped: u64,
 }
 
 impl Outbox {
-    pub(super) fn push(
-        &mut self,
-        urgency: Urgency,
-        (shard_id, from): (u64, usize),
-        number: u64,
-        bytes: Vec<u8>,
-    ) {
-        let urgency = urgency as usize;
-        if self.queued_bytes[urgency] + bytes.len() <= QUEUE_BYTES_MAX {
-            self.queued_bytes[urgency] += bytes.len();
-            self.queues[urgency].push_back(Parcel { shard_id, from, number, bytes, packed: 0 });
+    pub(super) fn push(&mut self, (shard_id, from): (u64, usize), number: u64, bytes: Vec<u8>) {
+        if self.queued_bytes + bytes.len() <= QUEUE_BYTES_MAX {
+            self.queued_bytes += bytes.len();
+            self.queue.push_back(Parcel { shard_id, from, number, bytes, packed: 0 });
         } else {
             self.dropped += 1;
         }
     }
 
     pub(super) fn drop_all(&mut self) {
-        let dropped =
-            self.dropped + self.queues.iter().map(|queue| queue.len() as u64).sum::<u64>();
-        *self = Self { dropped, ..Self::default() };
+        *self = Self { dropped: self.dropped + self.queue.len() as u64, ..Self::default() };
     }
 
-    pub(super) fn holds(&self, urgency: usize) -> bool {
-        !self.queues[urgency].is_empty()
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
     }
 
-    /// Packs a frame, the most urgent first. Also returns how many bytes of each urgency it took.
-    pub(super) fn pack(&mut self, allowed: [bool; URGENCIES]) -> (Vec<u8>, [usize; URGENCIES]) {
-        let (mut pieces, mut room, mut taken) = (Vec::new(), FRAME_BYTES_MAX, [0; URGENCIES]);
-        for (urgency, queue) in self.queues.iter_mut().enumerate().filter(|(n, _)| allowed[*n]) {
-            for Parcel { shard_id, from, number, bytes, packed } in queue {
-                if room == 0 {
-                    break;
-                }
-                let offset = *packed;
-                *packed = bytes.len().min(offset + room);
-                let (is_last, bytes) = (*packed == bytes.len(), &bytes[offset..*packed]);
-                room = room.saturating_sub(bytes.len() + PIECE_OVERHEAD_BYTES);
-                taken[urgency] += bytes.len();
-                let (shard_id, from, number) = (*shard_id, *from, *number);
-                pieces.push(Piece { shard_id, from, urgency, number, offset, is_last, bytes });
+    /// Packs the body of a frame. Also returns how many bytes of envelopes it took.
+    pub(super) fn pack(&mut self) -> (Vec<u8>, usize) {
+        let (mut pieces, mut room, mut taken) = (Vec::new(), FRAME_BYTES_MAX, 0);
+        for Parcel { shard_id, from, number, bytes, packed } in &mut self.queue {
+            if room == 0 {
+                break;
             }
+            let offset = *packed;
+            *packed = bytes.len().min(offset + room);
+            let (is_last, bytes) = (*packed == bytes.len(), &bytes[offset..*packed]);
+            room = room.saturating_sub(bytes.len() + PIECE_OVERHEAD_BYTES);
+            taken += bytes.len();
+            let (shard_id, from, number) = (*shard_id, *from, *number);
+            pieces.push(Piece { shard_id, from, number, offset, is_last, bytes });
         }
-        let frame = encode(&pieces);
-        for (urgency, queue) in self.queues.iter_mut().enumerate() {
-            self.queued_bytes[urgency] -= taken[urgency];
-            while queue.pop_front_if(|parcel| parcel.packed == parcel.bytes.len()).is_some() {}
-        }
-        (frame, taken)
+        let body = encode(&pieces);
+        self.queued_bytes -= taken;
+        while self.queue.pop_front_if(|parcel| parcel.packed == parcel.bytes.len()).is_some() {}
+        (body, taken)
     }
 }
 
-/// Puts together the envelopes of one sender. A frame may be lost, or come twice.
+/// Puts together the envelopes of one stream. One that lacks a piece never comes out.
 #[derive(Default)]
-pub(super) struct Assembler([(u64, Vec<u8>); URGENCIES]);
+pub(super) struct Assembler {
+    number: u64,
+    bytes: Vec<u8>,
+}
 
 impl Assembler {
     /// Calls `whole` if the piece completes an envelope.
@@ -116,51 +116,17 @@ impl Assembler {
         if piece.offset == 0 && piece.is_last {
             return whole(piece.bytes);
         }
-        let Some((number, bytes)) = self.0.get_mut(piece.urgency) else { return };
-        if piece.offset == 0 && piece.number != *number {
-            (*number, *bytes) = (piece.number, Vec::new());
+        if piece.offset == 0 && piece.number != self.number {
+            *self = Self { number: piece.number, bytes: Vec::new() };
         }
-        if piece.number == *number
-            && piece.offset == bytes.len()
-            && bytes.len() < ENVELOPE_BYTES_MAX
+        if piece.number == self.number
+            && piece.offset == self.bytes.len()
+            && self.bytes.len() < ENVELOPE_BYTES_MAX
         {
-            bytes.extend_from_slice(piece.bytes);
+            self.bytes.extend_from_slice(piece.bytes);
             if piece.is_last {
-                whole(&std::mem::take(bytes));
+                whole(&std::mem::take(&mut self.bytes));
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The envelopes that come out when a large one and then a heartbeat go in.
-    fn deliver(copies_of_frame: impl Fn(usize) -> usize) -> Vec<Vec<u8>> {
-        let mut outbox = Outbox::default();
-        outbox.push(Urgency::Entries, (1, 0), 1, (0..200_000).map(|n| (n % 251) as u8).collect());
-        let mut frames = vec![outbox.pack([true; URGENCIES]).0];
-        outbox.push(Urgency::Control, (1, 0), 2, b"beat".into());
-        while (0..URGENCIES).any(|urgency| outbox.holds(urgency)) {
-            frames.push(outbox.pack([true; URGENCIES]).0);
-        }
-        assert_eq!(outbox.queued_bytes, [0; URGENCIES]);
-        let (mut assembler, mut envelopes) = (Assembler::default(), Vec::new());
-        for (number, frame) in frames.iter().enumerate() {
-            for piece in (0..copies_of_frame(number)).flat_map(|_| pieces(frame)) {
-                assembler.push(&piece, |bytes| envelopes.push(bytes.to_vec()));
-            }
-        }
-        envelopes.dedup();
-        envelopes
-    }
-
-    #[test]
-    fn a_heartbeat_overtakes_a_large_envelope_which_arrives_whole_or_not_at_all() {
-        let large: Vec<u8> = (0..200_000).map(|n| (n % 251) as u8).collect();
-        assert_eq!(deliver(|_| 1), [b"beat".to_vec(), large.clone()]);
-        assert_eq!(deliver(|_| 2), [b"beat".to_vec(), large]);
-        assert_eq!(deliver(|frame| usize::from(frame != 2)), [b"beat"]);
     }
 }

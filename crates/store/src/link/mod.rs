@@ -1,21 +1,24 @@
-//! The way from one server to another: one call at a time, which keeps envelopes in order and lets
-//! those that come meanwhile share the next. A call with nothing but notices of commits does not
-//! count: one follows every write, and the next write would often wait for it.
+//! The way from one server to another. Each urgency is a stream of frames, and each frame is a
+//! call. A window of them is in flight at once, so an envelope does not wait for an earlier call to
+//! come back. The receiver puts each stream back in order, and no stream waits for another.
 
 mod frames;
+#[cfg(test)]
+mod tests;
+mod window;
 
 use std::time::Duration;
 
-use self::frames::{Assembler, Outbox, URGENCIES};
-pub use self::frames::{Piece, pieces};
+use self::frames::{Assembler, Header, Outbox, pieces};
+use self::window::{ReceiveWindow, SendWindow, WINDOW_FRAMES};
 use crate::{Envelope, Time, Urgency, decode, encode};
 
 /// How long the call that carries a frame may take. It should be neither hedged nor retried.
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(100);
-/// A frame that failed is sent again after this, and then after twice as long each time.
-const RESEND_AFTER: Duration = Duration::from_micros(500);
-/// After so many failures the server is taken to be away, and what waits for it is dropped.
-const RESENDS_MAX: u32 = 6;
+/// The most calls of one link whose receipts can be outstanding.
+pub const CALLS_MAX: usize = URGENCIES * WINDOW_FRAMES;
+
+const URGENCIES: usize = 3;
 
 /// Catch-up must leave the link to the clients: 1 Gbit/s of entries to each server, after a burst
 /// that lets the largest value through at once, and 0.5 Gbit/s of snapshots to all together.
@@ -49,127 +52,152 @@ impl Default for SnapshotPace {
     }
 }
 
-#[derive(Clone, Copy)]
-enum State {
-    Idle,
-    InFlight,
-    /// With the time to send the frame again, once that is set.
-    Failed(Option<Time>),
-}
-
 /// What one call carries.
 pub struct Frame<'a> {
-    /// For [`pieces`].
+    /// For [`receive`] on the other server.
     pub bytes: &'a [u8],
-    /// Whether the call's end must go to [`Link::handle_receipt`]. If not, it must not.
-    pub needs_receipt: bool,
+    /// For [`Link::handle_receipt`], when the call ends.
+    pub token: u64,
+}
+
+/// An envelope that has arrived whole.
+pub struct Delivery {
+    /// The shard that it is for.
+    pub shard_id: u64,
+    /// The sender's rank in that shard.
+    pub from: usize,
+    /// What it says.
+    pub envelope: Envelope,
+}
+
+/// One urgency, in both directions.
+#[derive(Default)]
+struct Stream {
+    outbox: Outbox,
+    sent: SendWindow,
+    received: ReceiveWindow,
+    assembler: Assembler,
 }
 
 /// Both directions between this server and one other, for all the shards that they share.
 pub struct Link {
-    outbox: Outbox,
-    /// Nothing else has been queued since the outbox was last empty.
-    holds_only_notices: bool,
-    assembler: Assembler,
-    next_number: u64,
-    state: State,
-    /// The last frame, until it is delivered or given up.
-    frame: Vec<u8>,
-    failures: u32,
+    own_server: u32,
+    id: u64,
+    last_envelope: u64,
+    /// By urgency.
+    streams: [Stream; URGENCIES],
     entries_pace: Pace,
 }
 
 impl Link {
-    /// `seed` must be random, so that envelopes are not taken for those of an earlier life.
-    pub fn new(seed: u64) -> Self {
-        Self {
-            outbox: Outbox::default(),
-            holds_only_notices: false,
-            assembler: Assembler::default(),
-            next_number: seed,
-            state: State::Idle,
-            frame: Vec::new(),
-            failures: 0,
-            entries_pace: ENTRIES_PACE,
-        }
+    /// `seed` must be random, so that its frames are not taken for those of an earlier life.
+    pub fn new(own_server: u32, seed: u64) -> Self {
+        let streams = Default::default();
+        Self { own_server, id: seed, last_envelope: seed, streams, entries_pace: ENTRIES_PACE }
     }
 
     /// Queues an envelope. Its `sender` is a shard, and our rank in that.
     pub fn push(&mut self, sender: (u64, usize), envelope: &Envelope) {
-        self.holds_only_notices =
-            envelope.is_notice() && (self.holds_only_notices || !self.has_more());
-        self.next_number = self.next_number.wrapping_add(1);
-        self.outbox.push(envelope.urgency(), sender, self.next_number, encode(envelope));
+        self.push_bytes(envelope.urgency(), sender, encode(envelope));
+    }
+
+    fn push_bytes(&mut self, urgency: Urgency, sender: (u64, usize), bytes: Vec<u8>) {
+        self.last_envelope = self.last_envelope.wrapping_add(1);
+        self.streams[urgency as usize].outbox.push(sender, self.last_envelope, bytes);
     }
 
     /// How many envelopes have been dropped since this was last called.
     pub fn take_dropped(&mut self) -> u64 {
-        std::mem::take(&mut self.outbox.dropped)
+        self.streams.iter_mut().map(|stream| std::mem::take(&mut stream.outbox.dropped)).sum()
     }
 
     /// Whether any envelope waits for a frame.
     pub fn has_more(&self) -> bool {
-        (0..URGENCIES).any(|urgency| self.outbox.holds(urgency))
+        self.streams.iter().any(|stream| !stream.outbox.is_empty())
     }
 
-    /// The frame to send now, or else when there may be one.
+    /// A frame to send now, the most urgent first, or else when there may be one. Call it until
+    /// there is none.
     pub fn poll_frame(
         &mut self,
         snapshots: &mut SnapshotPace,
         now: Time,
     ) -> Result<Frame<'_>, Time> {
-        match self.state {
-            State::InFlight => return Err(Time::MAX),
-            State::Idle => {
-                self.frame = self.pack(&mut snapshots.0, now)?;
-                if self.holds_only_notices && !self.has_more() {
-                    return Ok(Frame { bytes: &self.frame, needs_receipt: false });
+        let mut wake_at = Time::MAX;
+        for urgency in 0..URGENCIES {
+            let next = self.streams[urgency].sent.poll_resend(now).or_else(|resend_at| {
+                self.pack(urgency, &mut snapshots.0, now).map_err(|at| at.min(resend_at))
+            });
+            match next {
+                Err(at) => wake_at = wake_at.min(at),
+                Ok(number) => {
+                    let token = number * URGENCIES as u64 + urgency as u64;
+                    return Ok(Frame { bytes: self.streams[urgency].sent.bytes(number), token });
                 }
             }
-            State::Failed(resend_at) => {
-                let resend_at = resend_at.unwrap_or(now + RESEND_AFTER * (1 << self.failures));
-                if now < resend_at {
-                    self.state = State::Failed(Some(resend_at));
-                    return Err(resend_at);
-                }
-                self.failures += 1;
-            }
         }
-        self.state = State::InFlight;
-        Ok(Frame { bytes: &self.frame, needs_receipt: true })
+        Err(wake_at)
     }
 
-    /// Takes the end of the call that carried the last frame.
-    pub fn handle_receipt(&mut self, is_delivered: bool) {
-        if !is_delivered && self.failures < RESENDS_MAX {
-            self.state = State::Failed(None);
-            return;
-        }
-        (self.state, self.frame) = (State::Idle, Vec::new());
-        if is_delivered {
-            self.failures = 0;
-        } else {
-            self.outbox.drop_all();
+    /// Takes the end of the call that carried the frame with this token.
+    pub fn handle_receipt(&mut self, token: u64, is_delivered: bool, now: Time) {
+        let stream = &mut self.streams[(token % URGENCIES as u64) as usize];
+        if stream.sent.handle_receipt(token / URGENCIES as u64, is_delivered, now) {
+            stream.outbox.drop_all();
         }
     }
 
-    /// Takes a piece of a frame from the other server. Returns the envelope that it completes.
-    pub fn assemble(&mut self, piece: &Piece<'_>) -> Option<Envelope> {
-        let mut envelope = None;
-        self.assembler.push(piece, |bytes| envelope = decode(bytes).ok());
-        envelope
-    }
-
-    fn pack(&mut self, snapshot_pace: &mut Pace, now: Time) -> Result<Vec<u8>, Time> {
-        let allowed_at = [Time::ZERO, self.entries_pace.allowed_at, snapshot_pace.allowed_at];
-        let waiting = (0..URGENCIES).filter(|&urgency| self.outbox.holds(urgency));
-        let first_at = waiting.map(|urgency| allowed_at[urgency]).min().unwrap_or(Time::MAX);
-        if now < first_at {
-            return Err(first_at);
+    /// Puts a new frame in a stream's window and returns its number, or says when to ask again.
+    fn pack(&mut self, urgency: usize, snapshot_pace: &mut Pace, now: Time) -> Result<u64, Time> {
+        let Stream { outbox, sent, .. } = &mut self.streams[urgency];
+        if outbox.is_empty() || !sent.has_room() {
+            return Err(Time::MAX);
         }
-        let (frame, taken) = self.outbox.pack(allowed_at.map(|at| at <= now));
-        self.entries_pace.spend(taken[Urgency::Entries as usize], now);
-        snapshot_pace.spend(taken[Urgency::Snapshot as usize], now);
-        Ok(frame)
+        let mut paces = [None, Some(&mut self.entries_pace), Some(snapshot_pace)];
+        let pace = paces[urgency].take();
+        if let Some(pace) = pace.as_ref().filter(|pace| now < pace.allowed_at) {
+            return Err(pace.allowed_at);
+        }
+        let (body, taken_bytes) = outbox.pack();
+        if let Some(pace) = pace {
+            pace.spend(taken_bytes, now);
+        }
+        let (number, floor) = (sent.next_number(), sent.floor());
+        let header = Header { server: self.own_server, link_id: self.id, urgency, number, floor };
+        sent.push(encode(&(header, serde_bytes::Bytes::new(&body))));
+        Ok(number)
+    }
+}
+
+/// Takes a frame from another server, and returns the envelopes whose turn has now come. `link_to`
+/// finds our link to a server.
+pub fn receive<'a>(
+    frame: &[u8],
+    link_to: impl FnOnce(u32) -> Option<&'a mut Link>,
+) -> Vec<Delivery> {
+    let mut deliveries = Vec::new();
+    receive_bytes(frame, link_to, |(shard_id, from), bytes| {
+        deliveries.extend(decode(bytes).ok().map(|envelope| Delivery { shard_id, from, envelope }));
+    });
+    deliveries
+}
+
+fn receive_bytes<'a>(
+    frame: &[u8],
+    link_to: impl FnOnce(u32) -> Option<&'a mut Link>,
+    mut deliver: impl FnMut((u64, usize), &[u8]),
+) {
+    let Ok((header, body)) = decode::<(Header, &[u8])>(frame) else { return };
+    let mut unpack = |assembler: &mut Assembler, body: &[u8]| {
+        for piece in pieces(body) {
+            assembler.push(&piece, |bytes| deliver((piece.shard_id, piece.from), bytes));
+        }
+    };
+    match link_to(header.server).and_then(|link| link.streams.get_mut(header.urgency)) {
+        Some(Stream { received, assembler, .. }) => {
+            received.push(&header, body, |body| unpack(assembler, body))
+        }
+        // Nothing is kept for a server that our map lacks, but it may bring news of a move.
+        None => unpack(&mut Assembler::default(), body),
     }
 }

@@ -38,12 +38,6 @@ impl Envelope {
             _ => Urgency::Control,
         }
     }
-
-    /// Whether it only tells of a commit. The next append or heartbeat says the same and more, so
-    /// it may be lost, or overtaken by them.
-    pub fn is_notice(&self) -> bool {
-        matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append && it.entries.is_empty())
-    }
 }
 
 /// How the sender is doing; on every envelope.
@@ -219,36 +213,5 @@ impl RaftMessage {
         let entries = entries.into_iter().zip(1..).map(entry).collect();
         let header = Message { msg_type, from, to, term, log_term, index, ..Message::default() };
         Message { commit, commit_term, reject, reject_hint, context, entries, ..header }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::link::{Link, SnapshotPace};
-    use crate::{Time, decode};
-
-    fn append(entries: usize) -> Envelope {
-        let entries = vec![Entry { index: 1, ..Entry::default() }; entries].into();
-        let message = Message { msg_type: MessageType::MsgAppend, entries, ..Message::default() };
-        let body = Body::Raft(RaftMessage::from_library(message).unwrap());
-        let sender = (0..256).find_map(|bytes| decode(&vec![0; bytes]).ok()).unwrap();
-        Envelope { sender, addressee: None, body }
-    }
-
-    #[test]
-    fn only_a_frame_of_nothing_but_notices_goes_without_a_receipt() {
-        let needs_receipt = |link: &mut Link, entries: &[usize]| {
-            entries.iter().for_each(|&count| link.push((1, 0), &append(count)));
-            let frame = link.poll_frame(&mut SnapshotPace::default(), Time::from_secs(1));
-            frame.ok().map(|frame| frame.needs_receipt)
-        };
-        let link = &mut Link::new(0);
-        for with_entries in [&[1][..], &[0, 1], &[1, 0]] {
-            assert_eq!(needs_receipt(link, &[0, 0]), Some(false));
-            assert_eq!(needs_receipt(link, with_entries), Some(true));
-            assert_eq!(needs_receipt(link, &[0]), None, "a notice must not overtake entries");
-            link.handle_receipt(true);
-        }
     }
 }

@@ -1,0 +1,157 @@
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const START: Time = Time::from_secs(1);
+
+/// A link from one server to another, whose frames the test carries.
+struct Pair {
+    sender: Link,
+    receiver: Link,
+    now: Time,
+    envelopes: Vec<Vec<u8>>,
+}
+
+type Call = (u64, Vec<u8>);
+
+impl Pair {
+    fn new() -> Self {
+        Self { sender: Link::new(1, 7), receiver: Link::new(2, 8), now: START, envelopes: vec![] }
+    }
+
+    fn poll(&mut self) -> Vec<Call> {
+        let next = || {
+            let frame = self.sender.poll_frame(&mut SnapshotPace::default(), self.now).ok()?;
+            Some((frame.token, frame.bytes.to_vec()))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    fn send(&mut self, urgency: Urgency, envelope: &[u8]) -> Vec<Call> {
+        self.sender.push_bytes(urgency, (1, 0), envelope.to_vec());
+        self.poll()
+    }
+
+    fn arrive(&mut self, (_, frame): &Call) {
+        let deliver = |_, bytes: &[u8]| self.envelopes.push(bytes.to_vec());
+        receive_bytes(frame, |_| Some(&mut self.receiver), deliver);
+    }
+
+    fn end(&mut self, (token, _): &Call, is_delivered: bool) {
+        self.sender.handle_receipt(*token, is_delivered, self.now);
+    }
+
+    /// Fails this call and every repeat of it, and returns how many calls that was.
+    fn fail_for_good(&mut self, call: &Call) -> usize {
+        let mut calls = 0;
+        loop {
+            self.end(call, false);
+            (calls, self.now) = (calls + 1, self.now + CALL_TIMEOUT);
+            if self.poll().is_empty() {
+                return calls;
+            }
+        }
+    }
+}
+
+fn large() -> Vec<u8> {
+    (0..200_000).map(|n| (n % 251) as u8).collect()
+}
+
+#[test]
+fn a_window_of_frames_goes_without_a_receipt_and_what_waits_then_shares_one() {
+    let mut pair = Pair::new();
+    let calls: Vec<_> = (0..100).flat_map(|n| pair.send(Urgency::Entries, &[n])).collect();
+    assert_eq!(calls.len(), WINDOW_FRAMES);
+    calls.iter().rev().for_each(|call| pair.arrive(call));
+    calls[1..].iter().for_each(|call| pair.end(call, true));
+    assert!(pair.poll().is_empty(), "the receiver could not hold more behind the first frame");
+    pair.end(&calls[0], true);
+    let [rest] = &pair.poll()[..] else { panic!("one frame has room for the rest") };
+    pair.arrive(rest);
+    assert!(pair.envelopes.concat().into_iter().eq(0..100));
+}
+
+#[test]
+fn a_heartbeat_overtakes_a_large_envelope_which_arrives_whole_or_not_at_all() {
+    for lost in [None, Some(2)] {
+        let mut pair = Pair::new();
+        let calls = pair.send(Urgency::Entries, &large());
+        let beat = pair.send(Urgency::Control, b"beat");
+        pair.arrive(&beat[0]);
+        for (number, call) in calls.iter().enumerate().filter(|(n, _)| Some(*n) != lost) {
+            (0..=number % 2).for_each(|_| pair.arrive(call));
+            pair.end(call, true);
+        }
+        lost.inspect(|&lost| assert_eq!(pair.fail_for_good(&calls[lost]), 7));
+        let next = pair.send(Urgency::Entries, b"next");
+        pair.arrive(&next[0]);
+        let whole = lost.is_none().then(large);
+        let expected = [Some(b"beat".to_vec()), whole, Some(b"next".to_vec())];
+        assert!(pair.envelopes.into_iter().eq(expected.into_iter().flatten()));
+    }
+}
+
+#[test]
+fn a_server_that_is_away_gets_one_frame_at_a_time_until_it_takes_one() {
+    let mut pair = Pair::new();
+    let first = pair.send(Urgency::Entries, b"a");
+    pair.fail_for_good(&first[0]);
+    let second = pair.send(Urgency::Entries, b"b");
+    assert!(pair.send(Urgency::Entries, b"c").is_empty());
+    assert_eq!((pair.fail_for_good(&second[0]), pair.sender.take_dropped()), (1, 1));
+    let third = pair.send(Urgency::Entries, b"d");
+    pair.end(&third[0], true);
+    assert_eq!(pair.send(Urgency::Entries, &large()).len(), 4);
+}
+
+#[test]
+fn a_stream_goes_on_after_either_end_restarts() {
+    let mut pair = Pair::new();
+    for step in 0..6 {
+        match step {
+            2 => pair.receiver = Link::new(2, 9),
+            4 => pair.sender = Link::new(1, 10),
+            _ => {}
+        }
+        let calls = pair.send(Urgency::Control, &[step]);
+        pair.arrive(&calls[0]);
+        pair.end(&calls[0], true);
+        assert_eq!(pair.envelopes.last(), Some(&vec![step]));
+    }
+}
+
+#[test]
+fn a_server_that_the_map_lacks_is_still_heard() {
+    let (calls, mut heard) = (Pair::new().send(Urgency::Control, b"hello"), Vec::new());
+    receive_bytes(&calls[0].1, |_| None, |_, bytes| heard.extend_from_slice(bytes));
+    assert_eq!(heard, b"hello");
+}
+
+#[test]
+fn envelopes_come_once_and_in_order_though_calls_fail_and_overtake_each_other() {
+    for seed in 0..200 {
+        let (mut pair, mut random) = (Pair::new(), SmallRng::seed_from_u64(seed));
+        let (mut sent, mut calls) = (Vec::new(), Vec::new());
+        for step in 0..2_000_u32 {
+            pair.now += Duration::from_millis(1);
+            if step < 200 {
+                let repeats = if random.random_bool(0.05) { 40_000 } else { 1 };
+                sent.push(step.to_le_bytes().repeat(repeats));
+                calls.extend(pair.send(Urgency::Entries, &sent[step as usize]));
+            }
+            calls.extend(pair.poll());
+            if !calls.is_empty() && random.random_bool(0.8) {
+                let call = calls.swap_remove(random.random_range(0..calls.len()));
+                let is_delivered = random.random_bool(0.9);
+                // A call that fails may have arrived all the same.
+                if is_delivered || random.random() {
+                    pair.arrive(&call);
+                }
+                pair.end(&call, is_delivered);
+            }
+        }
+        assert!(pair.envelopes == sent, "seed {seed}");
+    }
+}
