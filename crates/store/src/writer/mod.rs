@@ -97,6 +97,22 @@ struct Flight<Tag> {
     sent_at: Time,
 }
 
+impl<Tag> Flight<Tag> {
+    /// Adds as many of the waiting writes as a request has room for.
+    fn take_from(&mut self, waiting: &mut VecDeque<(Write, Time, Tag)>) {
+        let writes = &mut self.request.writes;
+        while let Some((write, deadline, tag)) = waiting.pop_front_if(|(write, ..)| {
+            writes.is_empty()
+                || (writes.len() < REQUEST_WRITES_MAX
+                    && self.bytes + write.value_bytes() <= REQUEST_BYTES_MAX)
+        }) {
+            self.bytes += write.key.len() + write.value_bytes();
+            writes.push(write);
+            self.tags.push((deadline, tag));
+        }
+    }
+}
+
 /// Orders, retries and ends one client's writes to one shard. `Tag` is how the caller tells its
 /// writes apart.
 #[derive(Debug)]
@@ -237,11 +253,15 @@ impl<Tag> Writer<Tag> {
             Answer::Refused(Refusal::Expired { time_ms }) => {
                 self.known.time_ms = self.known.time_ms.max(time_ms);
                 self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
-                flight.probe = None;
+                let was_probe = flight.probe.take().is_some();
                 if flight.unknown > 0 {
                     return self.give_up();
                 }
                 // No copy of the old request can run, so the same writes may go as a new one.
+                // Those that came during a probe join them, instead of waiting for a whole write.
+                if was_probe {
+                    flight.take_from(&mut self.waiting);
+                }
                 self.sequence += 1;
                 flight.request.sequence = self.sequence;
                 flight.request.expires_ms = self.known.time_ms + REQUEST_LIFE_MS;
@@ -292,35 +312,30 @@ impl<Tag> Writer<Tag> {
             self.ended.push((tag, Ending::Busy));
         }
         let deadline = self.waiting.front()?.1;
-        let (mut writes, mut tags, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((write, deadline, tag)) = self.waiting.pop_front_if(|(write, ..)| {
-            writes.is_empty()
-                || (writes.len() < REQUEST_WRITES_MAX
-                    && bytes + write.value_bytes() <= REQUEST_BYTES_MAX)
-        }) {
-            bytes += write.key.len() + write.value_bytes();
-            writes.push(write);
-            tags.push((deadline, tag));
-        }
         self.sequence += 1;
         let expires_ms = self.known.time_ms + REQUEST_LIFE_MS;
-        let request =
-            WriteRequest { client: self.client, sequence: self.sequence, expires_ms, writes };
+        let request = WriteRequest {
+            client: self.client,
+            sequence: self.sequence,
+            expires_ms,
+            writes: Vec::new(),
+        };
         let time_is_stale =
             self.time_heard_at.is_none_or(|heard_at| heard_at + LOG_TIME_AGE_MAX < now);
-        let probe =
-            time_is_stale.then(|| WriteRequest { expires_ms: 0, writes: Vec::new(), ..request });
-        Some(Flight {
+        let probe = time_is_stale.then(|| WriteRequest { expires_ms: 0, ..request.clone() });
+        let mut flight = Flight {
             request,
-            tags,
-            bytes,
+            tags: Vec::new(),
+            bytes: 0,
             deadline,
             attempts: 0,
             unknown: 0,
             silences: 0,
             probe,
             sent_at: now,
-        })
+        };
+        flight.take_from(&mut self.waiting);
+        Some(flight)
     }
 }
 

@@ -62,3 +62,18 @@ fn a_replica_that_declines_the_call_is_not_asked_first_again() {
         assert_eq!(writer.take_ended(), [((), Ending::Busy)]);
     }
 }
+
+#[test]
+fn a_write_that_comes_during_a_probe_goes_with_the_first() {
+    let mut writer = Writer::new(1, 3);
+    let expired = Answer::Refused(Refusal::Expired { time_ms: 90_000 });
+    let done = Answer::Done(vec![Reply::Deleted; 2], Progress::default());
+    writer.push(Write::delete([0]), Time::from_millis(22), 0);
+    for (next_key, keys, answer) in [(1, 0..0, expired), (2, 0..2, done)] {
+        let Step::Send(attempt) = writer.poll(Time::ZERO) else { panic!("it should send") };
+        assert!(attempt.request.writes.iter().map(|write| write.key[0]).eq(keys));
+        writer.push(Write::delete([next_key]), Time::from_millis(22), next_key);
+        writer.handle_answer(answer);
+    }
+    assert!(writer.take_ended().into_iter().map(|(key, _)| key).eq(0..2));
+}
