@@ -56,6 +56,16 @@ fn a_long_round_trip_is_felt_by_every_call_and_repeats_on_any_number_of_threads(
     assert_eq!(first.to_json(), second.to_json());
 }
 
+/// A client's first write to a shard takes three round trips: the probe, the request and the
+/// append. A large one waits for two grants besides.
+#[test]
+fn a_write_over_a_long_round_trip_does_not_wait_for_the_links_earlier_calls() {
+    let options = Options { round_trip: Some(Duration::from_millis(2)), ..on(16) };
+    let report = run(&workload("peak", 0.4, 0.02), &options);
+    assert!(report.calls.write_latency_us.p50.is_some_and(|us| us < 10_000), "{report}");
+    assert!(report.calls.write_latency_us.p99.is_some_and(|us| us < 18_000), "{report}");
+}
+
 #[test]
 fn cores_and_links_are_as_busy_as_the_workload_says() {
     // 30,000 calls a second, each with 4.8 µs of handler and 1,250 bytes each way.
