@@ -26,7 +26,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 
 ## The store and the fleet
 
-- [write-path](write-path.md): pipelined writes, once and in order.
+- [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.

@@ -78,3 +78,52 @@ With all four, on a slice with the log on the disk, three runs of two seconds ea
 The host was quiet, unlike in the runs further up, so the difference is not all the changes'. We measured only the third by itself, at 420,000: a p50 of 0.69 to 0.78 ms with it,
 and 0.70 to 0.72 without, which is no gain that we can show. With the log on `tmpfs` it was 0.52 ms, so most of a write's time is not the disk's. But its tail is: in a few of the runs with other datapaths,
 writes alone missed the SLO, with delays of 11 to 21 ms.
+
+## Over a long round trip
+
+**Problem.** In the simulator, `peak` at 0.8 with a round trip of 2 ms must save 99.9% of writes within 18 ms. On 20 servers it saved 68%,
+and a sixth timed out. We logged every attempt with its size and its time. With jitter and work, a round trip is 2.2 to 2.5 ms.
+
+| step | round trips before | now |
+|---|---|---|
+| a probe for the log time, which about 7 writes in 10 needed on 100 servers | 1 | 1 |
+| to the leader and back | 1, and 1 for a grant above about 600 bytes | the same |
+| the append waits for the link's last call | 0 to 2 | 0, or up to 1 behind a large frame |
+| to a follower and back | 1, and 1 for a grant | the same |
+| the acknowledgement waits for the other link's last call | 0 to 2 | 0 |
+
+The measured times agree with that count. A small write needs two round trips, but its median attempt took 9.3 ms, and a large one's often
+passed the attempt's 12 ms. The client then asked a follower, was sent back, and ran out of time. The cause was the link, which had one call in
+flight. Each frame gathered a round trip's envelopes, and so usually needed a grant too.
+
+**Options.** We built the last, and weighed the others by reasoning.
+
+1. Send frames at once and leave the order to Raft. A small frame overtakes a large one that waits for its grant, so the follower would reject it and the leader start again.
+2. Cut frames small enough to need no grant. That defeats the limit on unscheduled bytes, which protects the switch.
+3. One ordered window for the link. An acknowledgement or a heartbeat would wait behind entries and snapshots.
+4. A window for each urgency, which the receiver puts back in order.
+
+Each frame names the oldest that its sender may still repeat, so a receiver never waits for one that was given up, and either end may restart.
+The window is 32 frames because that is the memory that a receiver already allowed for one envelope. When it is full, envelopes share frames as before.
+A notice of a commit is now a frame like any other, and its special case is gone.
+
+That left the writes that wait for their own client's last request to the shard. Those that came during a probe waited for the whole write after it,
+though nothing had been sent yet. Now they join it.
+
+| one run each, at 2 ms | servers, seconds | writes' p50, ms | within 18 ms | pages within 13 ms |
+|---|---|---|---|---|
+| one call at a time | 20, 0.1 | 13.4 | 68.4% | 67.4% |
+| a window | 20, 0.1 | 8.7 | 99.56% | 97.9% |
+| a window | 100, 0.3 | 8.7 | 99.87% | 99.4% |
+| and writes join after a probe | 100, 0.3 | 8.7 | 99.95% | 99.6% |
+
+A small write's median attempt is now 5.6 ms and a large one's 9.4. The last row also has later work on the transport. Few servers do worse because a client then writes to the same shard more often.
+
+**The cost** is more calls, since fewer envelopes share one. On 6 simulated servers at a fifth of `peak` and the default round trip, the transport's share of the cores
+went from 5.4 to 5.8% when 5% of the cache calls were writes, and from 6.3 to 7.9% when 30% were. The writes' median fell by 3 and 5%.
+
+**Wrong guesses.** We suspected the ping of a first contact, but 99% of probes took one round trip, since reads had opened the session. We suspected the attempt's
+fixed 12 ms, but that only turned slow writes into failed ones: with the window, 4 attempts in 35,000 reached it.
+
+**What is left.** That 12 ms holds a large write's four round trips only up to about 2.5 ms each, so a longer path needs it to follow a measured round trip.
+Read responses could carry the log time and save the probe, but 400 reads would pay for each write. All these figures are simulated: the test machine had no `netem` to delay real processes.
