@@ -1,6 +1,10 @@
 //! Replicas that move between running servers.
 
-use oncue_cache::{Cache, MoveEntry, Session, Write};
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use oncue_cache::{Cache, MoveEntry, Session, Write, read_set_aside};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
@@ -23,6 +27,11 @@ fn holds_it(cluster: &Cluster, server: usize) -> bool {
     cluster.server(server).status().iter().any(|replica| replica.cache == "test")
 }
 
+fn folders_set_aside(cluster: &Cluster, server: usize) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.folder(server).join("set-aside")).into_iter().flatten();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
 fn read_and_write(session: &Session) {
     for _ in 0..20 {
         assert_eq!(get(session, "key").unwrap(), b"value");
@@ -43,6 +52,7 @@ fn a_client_with_the_first_map_follows_a_shard_off_all_its_servers() {
     let never_called = cluster.session();
     (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
     assert!((0..6).all(|server| holds_it(&cluster, server) == (server >= 3)));
+    assert!((0..6).all(|server| folders_set_aside(&cluster, server).is_empty()));
     read_and_write(&never_called);
     write(&session, Write::set("key", "value"));
 }
@@ -88,6 +98,36 @@ fn former_servers_with_the_first_map_learn_from_the_others_that_their_shard_has_
     read_and_write(&session);
 }
 
+/// With old disks, an old map and no witness, they cannot tell the moves from a power cut.
+#[test]
+fn former_servers_set_aside_what_they_saved_as_a_second_shard() {
+    let (mut cluster, _) = cluster();
+    let first_map = cluster.map.clone();
+    let backups = [0, 1, 2].map(|server| cluster.folder(server).with_extension("old"));
+    cluster.stop_all();
+    for (server, backup) in backups.iter().enumerate() {
+        let copy = Command::new("cp").arg("-r").arg(cluster.folder(server)).arg(backup).status();
+        assert!(copy.unwrap().success());
+    }
+    cluster.start_all();
+    (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
+    cluster.stop_all();
+    let true_map = std::mem::replace(&mut cluster.map, first_map);
+    for (server, backup) in backups.iter().enumerate() {
+        cluster.empty(server);
+        fs::rename(backup, cluster.folder(server)).unwrap();
+        cluster.try_start(server).unwrap();
+    }
+    write(&cluster.session(), Write::set("second", "value"));
+
+    cluster.map = true_map;
+    cluster.publish();
+    assert!((0..3).all(|server| !holds_it(&cluster, server)));
+    let folders = (0..3).flat_map(|server| folders_set_aside(&cluster, server));
+    let values = folders.flat_map(|folder| Vec::from_iter(read_set_aside(&folder).unwrap()));
+    assert!(values.filter(|(key, _)| key == b"second").count() >= 2);
+}
+
 #[test]
 fn a_power_cut_does_not_wait_for_ever_for_a_server_of_other_shards() {
     let (mut cluster, session) = cluster();
@@ -107,6 +147,7 @@ fn a_server_that_missed_its_removal_and_return_starts_afresh() {
     cluster.start_all();
     let newcomer = || cluster.server(1).status().into_iter().find(|it| it.cache == "test").unwrap();
     wait_until("it is back, at another rank", || newcomer().ready);
+    assert!(folders_set_aside(&cluster, 1).is_empty());
     cluster.stop_all();
     cluster.start_all();
     read_and_write(&session);

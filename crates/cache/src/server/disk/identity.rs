@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use oncue_store::{Epoch, Member, decode, encode};
+use oncue_store::{Epoch, Member, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::stamp::{FORMAT, other_format};
@@ -48,16 +48,24 @@ struct ReplicaIdentity {
     shard: usize,
     rank: usize,
     member: Member,
-    /// The servers that the shard began with, for as long as it has never moved.
-    founders: Option<Vec<u32>>,
+    /// As the map had it.
+    roster: Roster,
+}
+
+/// A replica that a map takes away from this server.
+pub(super) struct Departure {
+    pub(super) shard_id: u64,
+    /// The one that the new map gives the shard.
+    pub(super) epoch: Epoch,
+    /// The other two members of its last roster are members still.
+    pub(super) peers_stay: bool,
 }
 
 impl Identity {
     pub(super) fn new(server: &str, map: &ShardMap, slots: &[Slot], holdings: &[Holding]) -> Self {
         let identify = |&Holding { slot, rank, member, roster, .. }: &Holding| {
             let Slot { id: shard_id, cache, shard, .. } = slots[slot];
-            let founders = (roster.version == 0).then(|| roster.members.map(|it| it.server).into());
-            ReplicaIdentity { shard_id, cache: cache.into(), shard, rank, member, founders }
+            ReplicaIdentity { shard_id, cache: cache.into(), shard, rank, member, roster }
         };
         let replicas = holdings.iter().map(identify).collect();
         let (cluster, server) = (map.cluster.clone(), server.into());
@@ -69,13 +77,13 @@ impl Identity {
     }
 
     /// Checks that a folder with the identity `saved` may be used under this one. Returns the
-    /// shards whose data must go, each with the epoch that the map gives it.
+    /// replicas that must go.
     pub(super) fn check(
         &self,
         saved: Option<&[u8]>,
         map: &ShardMap,
         folder: &Path,
-    ) -> Result<Vec<(u64, Epoch)>, Error> {
+    ) -> Result<Vec<Departure>, Error> {
         let Some(saved) = saved else { return Ok(Vec::new()) };
         let departures = match decode::<Self>(saved) {
             Ok(saved) => self.departures_since(&saved, map),
@@ -84,7 +92,7 @@ impl Identity {
         departures.map_err(|problem| Error::Invalid(format!("{} {problem}", folder.display())))
     }
 
-    fn departures_since(&self, saved: &Self, map: &ShardMap) -> Result<Vec<(u64, Epoch)>, String> {
+    fn departures_since(&self, saved: &Self, map: &ShardMap) -> Result<Vec<Departure>, String> {
         let Self { cluster, map_version, .. } = saved;
         if *cluster != self.cluster {
             return Err(format!("belongs to the cluster {cluster}; use that cluster's map"));
@@ -96,21 +104,25 @@ impl Identity {
         }
         let departed =
             saved.replicas.iter().filter(|old| !self.replicas.iter().any(|new| new.continues(old)));
-        departed.map(|old| old.check_ruled_out(map).map(|epoch| (old.shard_id, epoch))).collect()
+        departed.map(|old| old.departure(map)).collect()
     }
 }
 
 impl ReplicaIdentity {
     fn continues(&self, old: &Self) -> bool {
         (self.shard_id, self.rank, self.member) == (old.shard_id, old.rank, old.member)
-            && (self.founders.is_none() || self.founders == old.founders)
+            && (self.roster.version > 0 || self.roster == old.roster)
     }
 
-    fn check_ruled_out(&self, map: &ShardMap) -> Result<Epoch, String> {
+    /// Fails unless the map rules this replica out.
+    fn departure(&self, map: &ShardMap) -> Result<Departure, String> {
         let Self { shard_id, cache, shard, member, .. } = self;
         let entry = map.cache(cache).ok().filter(|entry| map.shard_id(entry, *shard) == *shard_id);
         if let Some(entry) = entry.filter(|entry| map.roster(entry, *shard).rules_out(*member)) {
-            return Ok(entry.epoch(*shard));
+            let members = map.roster(entry, *shard).members;
+            let mut peers = (0..members.len()).filter(|&rank| rank != self.rank);
+            let peers_stay = peers.all(|rank| members[rank] == self.roster.members[rank]);
+            return Ok(Departure { shard_id: *shard_id, epoch: entry.epoch(*shard), peers_stay });
         }
         Err(format!(
             "holds shard {shard} of {cache}, which this map places differently; use the map that \

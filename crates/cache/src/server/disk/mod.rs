@@ -29,10 +29,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use oncue_store::{Epoch, Promises, Recovery, Settings, Snapshot};
+use oncue_store::{Promises, Recovery, Settings, Snapshot};
 
 pub use self::export::read_set_aside;
-use self::identity::Identity;
+use self::identity::{Departure, Identity};
 pub use self::log::Log;
 use self::proof::Proof;
 use self::stamp::Stamp;
@@ -49,8 +49,7 @@ pub(super) const MAP_FILE: &str = "last.toml";
 /// What a map changes in the folder.
 pub(super) struct Change {
     identity: Identity,
-    /// The ids of the shards whose data must go, each with the epoch that the map gives it.
-    departures: Vec<(u64, Epoch)>,
+    departures: Vec<Departure>,
 }
 
 /// An open data folder. No other process can open it meanwhile.
@@ -148,10 +147,12 @@ impl Disk {
     /// No departing replica may be running. A crash between two steps leaves the rest for the next
     /// start.
     pub(super) fn carry_out(&self, change: Change) -> Result<(), Error> {
-        for (shard_id, epoch) in change.departures {
-            // The replicas that stay have all that this one saved, unless an operator has since
-            // forced the shard to go on without it.
-            if self.log.promises(shard_id).is_some_and(|promises| promises.epoch() < epoch) {
+        for Departure { shard_id, epoch, peers_stay } in change.departures {
+            // Each write that this replica saved is on one of its two peers as well. That is no
+            // help if they have left too, since the three may have run as a second shard, or if an
+            // operator has since forced the shard to go on without the write.
+            let promises = self.log.promises(shard_id);
+            if promises.is_some_and(|promises| !peers_stay || promises.epoch() < epoch) {
                 self.set_replica_aside(shard_id).map_err(Error::at(&self.folder))?;
             }
             let path = self.snapshot_path(shard_id);

@@ -14,7 +14,7 @@ use crate::Error;
 
 /// Raised whenever a release can no longer read the folders of the one before. The stamp's own
 /// layout must never change.
-pub(super) const FORMAT: u32 = 5;
+pub(super) const FORMAT: u32 = 6;
 
 /// `what` is a folder or a file.
 pub(super) fn other_format(what: &Path, format: u32) -> Error {
