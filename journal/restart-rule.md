@@ -57,6 +57,11 @@ We hoped that the rule would replace the stamp, the marks and the roll call. It 
 
 So the store's code is longer than it was, and not shorter.
 
+## What a leaver may erase
+
+We first erased a departing replica unless the epoch had changed. But former servers that make a second shard do so in the same epoch, and the true map then erased all that they had saved.
+That the replica knows of its replacement is no evidence, since a steward tells a second shard too. So the folder records the last roster (disk format 6), and a leaver erases only if its two peers there are still members.
+
 ## From the first version
 
 The simulation was shown to fail with seven planted bugs, each within 18 seeds. A recovery election asks only the incarnations that were present when it began, and each only once;
