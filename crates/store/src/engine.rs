@@ -187,11 +187,19 @@ impl<Waiter> Engine<Waiter> {
         resident.run(|replica| replica.handle_snapshot_saved(is_saved, now));
     }
 
-    /// Takes a frame from another server's link.
-    pub fn handle_frame(&mut self, frame: &[u8], server: &mut impl Surroundings, now: Time) {
+    /// Takes a frame from another server's link, which reached this machine at `arrived_at`.
+    pub fn handle_frame(
+        &mut self,
+        frame: &[u8],
+        arrived_at: Time,
+        server: &mut impl Surroundings,
+        now: Time,
+    ) {
         for Delivery { shard_id, from, envelope } in receive(frame, |id| server.link_to(id)) {
             if let Some(slot) = server.slot_of(shard_id) {
-                self.with_replica(slot, |replica| replica.handle_envelope(from, envelope, now));
+                self.with_replica(slot, |replica| {
+                    replica.handle_envelope(from, envelope, arrived_at, now)
+                });
             }
         }
     }

@@ -127,7 +127,9 @@ impl Engine {
     fn handle(&mut self, input: Input, now: Time) {
         // A send fails only if the caller has stopped waiting.
         match input {
-            Input::Frame(frame) => self.replicas.handle_frame(&frame, &mut self.outlets, now),
+            Input::Frame { payload, arrived_at } => {
+                self.replicas.handle_frame(&payload, arrived_at, &mut self.outlets, now)
+            }
             Input::Stage(payload) => {
                 self.staged.truncate(STAGED_MAX - 1);
                 self.staged.push_front(payload);

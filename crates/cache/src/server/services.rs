@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
 use oncue_store::wire::{Addressed, Get};
-use oncue_store::{Answer, Malformed, Refusal, Roster, decode, encode};
+use oncue_store::{Answer, Malformed, Refusal, Roster, Time, decode, encode};
 use zerocopy::FromBytes;
 
 use super::shared::{Input, Shared};
@@ -44,8 +44,9 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
 pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Service {
     let [for_frames, for_status, for_rosters, for_epochs] = [(); 4].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
-        .handle(REPLICATE, move |_, frame| {
-            for_frames.submit(Input::Frame(frame)).map(|()| Buffer::new())
+        .handle(REPLICATE, move |context, payload| {
+            let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
+            for_frames.submit(Input::Frame { payload, arrived_at }).map(|()| Buffer::new())
         })
         .handle(STATUS, move |_, _| {
             let capacity = status::capacity(&for_status, memory_limit_bytes);

@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
-use oncue_store::{Answer, NewEpoch, ReplicaChanged, Roster};
+use oncue_store::{Answer, NewEpoch, ReplicaChanged, Roster, Time};
 use parking_lot::Mutex;
 
 use super::ScrubStats;
@@ -25,7 +25,10 @@ const VISITED_BYTES_MAX: usize = 32 << 10;
 
 /// What the host's cores hand to the engine. A slot is an index into [`Shared::slots`].
 pub(super) enum Input {
-    Frame(Buffer),
+    Frame {
+        payload: Buffer,
+        arrived_at: Time,
+    },
     Stage(Buffer),
     Write {
         slot: usize,
@@ -51,7 +54,7 @@ pub(super) enum Input {
 impl Input {
     fn bytes(&self) -> usize {
         match self {
-            Self::Frame(payload) | Self::Stage(payload) | Self::Write { payload, .. } => {
+            Self::Frame { payload, .. } | Self::Stage(payload) | Self::Write { payload, .. } => {
                 payload.len()
             }
             Self::Barrier { .. } | Self::Roster { .. } | Self::NewEpoch { .. } => 0,

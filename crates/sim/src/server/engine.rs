@@ -186,7 +186,7 @@ impl Outlets<'_> {
             Input::Receipt { link, token, is_delivered } => {
                 self.peers[link].link.handle_receipt(token, is_delivered, now)
             }
-            Input::Frame(frame) => replicas.handle_frame(&frame, self, now),
+            Input::Frame(frame) => replicas.handle_frame(&frame, now, self, now),
             Input::Write(ticket, payload) => {
                 let (header, body) = Addressed::ref_from_prefix(&payload).expect("it was checked");
                 let slot = slot_of(self.shard_ids, header.shard_id.get());

@@ -19,11 +19,14 @@ pub(super) struct Letter {
 }
 
 impl Replica {
-    /// Takes an envelope from the replica of rank `from`.
+    /// Takes an envelope from the replica of rank `from`. It may have waited since `arrived_at`,
+    /// as through a pause of this process, and then it shows only that the replica was up to date
+    /// at that time.
     pub fn handle_envelope(
         &mut self,
         from: usize,
         Envelope { sender, addressee, body }: Envelope,
+        arrived_at: Time,
         now: Time,
     ) {
         self.now = now;
@@ -41,7 +44,7 @@ impl Replica {
         }
         match body {
             Body::Hello => {}
-            Body::Raft(message) => self.handle_raft(from, message, &sender),
+            Body::Raft(message) => self.handle_raft(from, message, &sender, arrived_at),
             Body::RecoveryVoteRequest { is_forced: false, .. } if self.doubts_roster() => {}
             Body::RecoveryVoteRequest { term, log_end, .. } => {
                 self.handle_recovery_vote_request(from, term, log_end)
@@ -78,7 +81,13 @@ impl Replica {
         (progress.matched, progress.next_idx, progress.recent_active) = (0, next_index, false);
     }
 
-    fn handle_raft(&mut self, from: usize, message: RaftMessage, sender: &Standing) {
+    fn handle_raft(
+        &mut self,
+        from: usize,
+        message: RaftMessage,
+        sender: &Standing,
+        arrived_at: Time,
+    ) {
         let (kind, term) = (message.kind, message.term);
         let idle = message.is_idle_heartbeat(sender.log_end.index);
         let believed = match kind {
@@ -103,7 +112,7 @@ impl Replica {
         }
         match kind {
             Kind::Heartbeat | Kind::Append if !self.leads() => {
-                self.hear_leader(sender.commit);
+                self.hear_leader(sender.commit, arrived_at);
                 if kind == Kind::Append {
                     self.drop_needless_acknowledgement(from, committed_before);
                 }
@@ -116,6 +125,7 @@ impl Replica {
             }
             Kind::AppendResponse | Kind::HeartbeatResponse if self.leads() => {
                 self.peers[from].followed_at = Some(self.now);
+                self.peers[from].answer_arrived_at = arrived_at;
                 // A reordered rejection can pull this below what is matched (raft-rs 557, fixed
                 // after 0.7.0).
                 let progress = self.progress_of(from);

@@ -60,13 +60,13 @@ impl Replica {
         (self.node.raft.leader_id as usize).checked_sub(1).filter(|_| self.is_led_within(LOYALTY))
     }
 
-    pub(super) fn hear_leader(&mut self, commit: u64) {
+    pub(super) fn hear_leader(&mut self, commit: u64, arrived_at: Time) {
         self.leading.leader_heard_at = Some(self.now);
         self.leading.elections_lost = 0;
         self.recovery_election.forced_quorum = None;
         self.postpone_election();
         if self.leading.target.is_none_or(|(_, heard_at)| heard_at + FRESHNESS < self.now) {
-            self.leading.target = Some((commit, self.now));
+            self.leading.target = Some((commit, arrived_at));
         }
     }
 
@@ -209,7 +209,9 @@ impl Replica {
                 .take_if(|(commit, _)| *commit <= applied.index)
                 .map(|(_, heard_at)| heard_at)
         } else {
-            let followed = self.majority_with(|peer| peer.followed_within(PRESENCE, self.now));
+            let followed = self.majority_with(|peer| {
+                peer.followed_at.is_some() && self.now <= peer.answer_arrived_at + PRESENCE
+            });
             followed.then_some(self.now)
         };
         if let Some(current_at) = current_at.filter(|_| self.life.caught_up) {

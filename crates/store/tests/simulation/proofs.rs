@@ -115,3 +115,22 @@ fn a_follower_answers_no_read_on_a_new_leaders_old_commit() {
         assert!(world.status(2).unwrap().applied >= saved, "seed {seed}");
     }
 }
+
+/// What reached it as its pause began says nothing of the time when it wakes.
+#[test]
+fn a_replica_that_wakes_cut_off_answers_no_read_on_messages_that_waited() {
+    for (seed, sleeper) in (0..20).flat_map(|seed| [(seed, 0), (seed, 2)]) {
+        let mut world = World::new(seed, 3);
+        world.run_until("the first leads", |world| world.status(0).unwrap().leads);
+        world.await_write();
+        world.servers[sleeper].paused_until = world.now + Duration::from_secs(2);
+        world.run_ms(50);
+        world.network.severed.extend((0..3).flat_map(|other| [(other, sleeper), (sleeper, other)]));
+        for _ in 0..2_500 {
+            world.run_ms(1);
+            let is_awake = world.now >= world.servers[sleeper].paused_until;
+            let answers = world.status(sleeper).unwrap().ready;
+            assert!(!(is_awake && answers), "seed {seed}, replica {sleeper}");
+        }
+    }
+}

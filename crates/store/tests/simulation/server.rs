@@ -27,7 +27,8 @@ pub(crate) type Map = (Roster, Option<Move>);
 
 pub(crate) struct Process {
     pub(crate) replica: Replica,
-    inbox: VecDeque<Packet>,
+    /// Each with the time of its arrival.
+    inbox: VecDeque<(Packet, Time)>,
     unflushed: VecDeque<Save>,
     unsaved_snapshot: Option<Box<Snapshot>>,
 }
@@ -115,8 +116,8 @@ impl Server {
         }
     }
 
-    pub(crate) fn deliver(&mut self, packet: Packet) {
-        self.process.iter_mut().for_each(|process| process.inbox.push_back(packet.clone()));
+    pub(crate) fn deliver(&mut self, packet: Packet, now: Time) {
+        self.process.iter_mut().for_each(|process| process.inbox.push_back((packet.clone(), now)));
     }
 
     /// The view that a read would be answered from. A paused server answers too: that only makes it
@@ -132,10 +133,11 @@ impl Server {
         };
         let (replica, clock) = (&mut process.replica, now + self.clock_offset);
         let mut stirred = !process.inbox.is_empty();
-        for packet in process.inbox.drain(..) {
+        for (packet, arrived_at) in process.inbox.drain(..) {
             match packet {
                 Packet::Envelope { from, bytes, .. } => {
-                    replica.handle_envelope(from, decode(&bytes).unwrap(), clock)
+                    let arrived_at = arrived_at + self.clock_offset;
+                    replica.handle_envelope(from, decode(&bytes).unwrap(), arrived_at, clock)
                 }
                 Packet::Write { ticket, request } => replica.handle_write(ticket, request, clock),
                 Packet::Barrier { ticket } => replica.handle_barrier(ticket, clock),

@@ -102,10 +102,10 @@ impl World {
             while let Some((to, packet)) = self.network.receive(self.now) {
                 match packet {
                     Packet::Answer { ticket, answer } => self.clients.deliver(ticket, answer),
-                    Packet::Envelope { to, .. } => self.servers[to].deliver(packet),
+                    Packet::Envelope { to, .. } => self.servers[to].deliver(packet, self.now),
                     packet => {
                         let to = self.believed_holder(to);
-                        self.servers[to].deliver(packet);
+                        self.servers[to].deliver(packet, self.now);
                     }
                 }
             }
