@@ -11,7 +11,7 @@ const REQUESTS_MAX: usize = 8;
 /// The input is tried as a frame of a link, and as requests to a shard of one replica.
 pub(crate) fn run(input: &[u8]) {
     let mut link = Link::new(0, 0);
-    receive(input, |_| Some(&mut link));
+    receive(input, Time::ZERO, |_| Some(&mut link));
 
     let Ok(requests) = decode::<Vec<WriteRequest>>(input) else { return };
     let settings = Settings {

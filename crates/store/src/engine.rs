@@ -195,7 +195,8 @@ impl<Waiter> Engine<Waiter> {
         server: &mut impl Surroundings,
         now: Time,
     ) {
-        for Delivery { shard_id, from, envelope } in receive(frame, |id| server.link_to(id)) {
+        let deliveries = receive(frame, arrived_at, |id| server.link_to(id));
+        for Delivery { shard_id, from, envelope, arrived_at } in deliveries {
             if let Some(slot) = server.slot_of(shard_id) {
                 self.with_replica(slot, |replica| {
                     replica.handle_envelope(from, envelope, arrived_at, now)

@@ -68,6 +68,8 @@ pub struct Delivery {
     pub from: usize,
     /// What it says.
     pub envelope: Envelope,
+    /// When the frame with its end reached this machine.
+    pub arrived_at: Time,
 }
 
 /// One urgency, in both directions.
@@ -173,31 +175,39 @@ impl Link {
 /// finds our link to a server.
 pub fn receive<'a>(
     frame: &[u8],
+    arrived_at: Time,
     link_to: impl FnOnce(u32) -> Option<&'a mut Link>,
 ) -> Vec<Delivery> {
     let mut deliveries = Vec::new();
-    receive_bytes(frame, link_to, |(shard_id, from), bytes| {
-        deliveries.extend(decode(bytes).ok().map(|envelope| Delivery { shard_id, from, envelope }));
+    receive_bytes(frame, arrived_at, link_to, |(shard_id, from), bytes, arrived_at| {
+        deliveries.extend(decode(bytes).ok().map(|envelope| Delivery {
+            shard_id,
+            from,
+            envelope,
+            arrived_at,
+        }));
     });
     deliveries
 }
 
 fn receive_bytes<'a>(
     frame: &[u8],
+    arrived_at: Time,
     link_to: impl FnOnce(u32) -> Option<&'a mut Link>,
-    mut deliver: impl FnMut((u64, usize), &[u8]),
+    mut deliver: impl FnMut((u64, usize), &[u8], Time),
 ) {
     let Ok((header, body)) = decode::<(Header, &[u8])>(frame) else { return };
-    let mut unpack = |assembler: &mut Assembler, body: &[u8]| {
+    let mut unpack = |assembler: &mut Assembler, body: &[u8], arrived_at| {
         for piece in pieces(body) {
-            assembler.push(&piece, |bytes| deliver((piece.shard_id, piece.from), bytes));
+            assembler
+                .push(&piece, |bytes| deliver((piece.shard_id, piece.from), bytes, arrived_at));
         }
     };
     match link_to(header.server).and_then(|link| link.streams.get_mut(header.urgency)) {
         Some(Stream { received, assembler, .. }) => {
-            received.push(&header, body, |body| unpack(assembler, body))
+            received.push(&header, body, arrived_at, |body, at| unpack(assembler, body, at))
         }
         // Nothing is kept for a server that our map lacks, but it may bring news of a move.
-        None => unpack(&mut Assembler::default(), body),
+        None => unpack(&mut Assembler::default(), body, arrived_at),
     }
 }

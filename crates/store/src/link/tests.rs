@@ -11,13 +11,20 @@ struct Pair {
     receiver: Link,
     now: Time,
     envelopes: Vec<Vec<u8>>,
+    arrivals: Vec<Time>,
 }
 
 type Call = (u64, Vec<u8>);
 
 impl Pair {
     fn new() -> Self {
-        Self { sender: Link::new(1, 7), receiver: Link::new(2, 8), now: START, envelopes: vec![] }
+        Self {
+            sender: Link::new(1, 7),
+            receiver: Link::new(2, 8),
+            now: START,
+            envelopes: vec![],
+            arrivals: vec![],
+        }
     }
 
     fn poll(&mut self) -> Vec<Call> {
@@ -34,8 +41,11 @@ impl Pair {
     }
 
     fn arrive(&mut self, (_, frame): &Call) {
-        let deliver = |_, bytes: &[u8]| self.envelopes.push(bytes.to_vec());
-        receive_bytes(frame, |_| Some(&mut self.receiver), deliver);
+        let deliver = |_, bytes: &[u8], arrived_at| {
+            self.envelopes.push(bytes.to_vec());
+            self.arrivals.push(arrived_at);
+        };
+        receive_bytes(frame, self.now, |_| Some(&mut self.receiver), deliver);
     }
 
     fn end(&mut self, (token, _): &Call, is_delivered: bool) {
@@ -125,7 +135,7 @@ fn a_stream_goes_on_after_either_end_restarts() {
 #[test]
 fn a_server_that_the_map_lacks_is_still_heard() {
     let (calls, mut heard) = (Pair::new().send(Urgency::Control, b"hello"), Vec::new());
-    receive_bytes(&calls[0].1, |_| None, |_, bytes| heard.extend_from_slice(bytes));
+    receive_bytes(&calls[0].1, START, |_| None, |_, bytes, _| heard.extend_from_slice(bytes));
     assert_eq!(heard, b"hello");
 }
 
@@ -154,4 +164,14 @@ fn envelopes_come_once_and_in_order_though_calls_fail_and_overtake_each_other() 
         }
         assert!(pair.envelopes == sent, "seed {seed}");
     }
+}
+
+#[test]
+fn a_frame_that_waits_behind_a_gap_keeps_the_time_of_its_own_arrival() {
+    let mut pair = Pair::new();
+    let [first, second] = [b"a", b"b"].map(|envelope| pair.send(Urgency::Control, envelope));
+    pair.arrive(&second[0]);
+    pair.now += CALL_TIMEOUT;
+    pair.arrive(&first[0]);
+    assert_eq!(pair.arrivals, [START + CALL_TIMEOUT, START]);
 }

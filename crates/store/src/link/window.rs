@@ -99,37 +99,45 @@ impl SendWindow {
 pub(super) struct ReceiveWindow {
     link_id: u64,
     next_number: u64,
-    early: BTreeMap<u64, Vec<u8>>,
+    /// Each body keeps the time of its own arrival, since waiting here makes its news no fresher.
+    early: BTreeMap<u64, (Vec<u8>, Time)>,
 }
 
 impl ReceiveWindow {
     /// Takes a frame's body, and calls `deliver` with each body whose turn has now come.
-    pub(super) fn push(&mut self, header: &Header, body: &[u8], mut deliver: impl FnMut(&[u8])) {
+    pub(super) fn push(
+        &mut self,
+        header: &Header,
+        body: &[u8],
+        arrived_at: Time,
+        mut deliver: impl FnMut(&[u8], Time),
+    ) {
         let &Header { link_id, number, floor, .. } = header;
         if number.checked_sub(floor).is_none_or(|ahead| ahead >= WINDOW_FRAMES as u64) {
             return;
         }
         if link_id != self.link_id {
-            self.early.values().for_each(|body| deliver(body));
+            self.early.values().for_each(|(body, arrived_at)| deliver(body, *arrived_at));
             *self = Self { link_id, ..Self::default() };
         }
         // The sender will not send a frame below its floor again, so none is worth waiting for.
         self.next_number = self.next_number.max(floor);
         self.release(&mut deliver);
         if number == self.next_number {
-            deliver(body);
+            deliver(body, arrived_at);
             self.next_number = number.saturating_add(1);
             self.release(&mut deliver);
         } else if number > self.next_number && body.len() <= 2 * FRAME_BYTES_MAX {
-            self.early.insert(number, body.to_vec());
+            self.early.insert(number, (body.to_vec(), arrived_at));
         }
     }
 
-    fn release(&mut self, deliver: &mut impl FnMut(&[u8])) {
+    fn release(&mut self, deliver: &mut impl FnMut(&[u8], Time)) {
         while let Some(first) = self.early.first_entry().filter(|it| *it.key() <= self.next_number)
         {
             self.next_number = self.next_number.max(first.key().saturating_add(1));
-            deliver(&first.remove());
+            let (body, arrived_at) = first.remove();
+            deliver(&body, arrived_at);
         }
     }
 }
