@@ -56,10 +56,14 @@ fn a_follower_cannot_stop_while_the_other_is_away() {
         wait_until("it can stop", || is_ok(&cluster.http(1, "/can-stop")));
         signal(away, fault);
         let page = cluster.http(1, "/can-stop");
-        assert!(!is_ok(&page) && page.ends_with("default/0 would stop: s2 does not answer\n"));
+        assert!(
+            !is_ok(&page) && page.ends_with("default/0 would stop: s2 does not answer\n"),
+            "after signal {fault}: {page}"
+        );
         let refusal = can_stop("s1");
-        assert_eq!(refusal.status.code(), Some(1));
-        assert!(String::from_utf8_lossy(&refusal.stderr).contains("s2 does not answer"));
+        assert_eq!(refusal.status.code(), Some(1), "after signal {fault}: {refusal:?}");
+        let reason = String::from_utf8_lossy(&refusal.stderr);
+        assert!(reason.contains("s2 does not answer"), "after signal {fault}: {reason}");
         wait_until("it is still ready", || is_ok(&cluster.http(1, "/ready")));
         assert_eq!(printed(can_stop("s2")), "s2 can be stopped\n");
         (fault == SIGSTOP).then(|| signal(away, SIGCONT));
