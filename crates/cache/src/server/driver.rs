@@ -129,12 +129,12 @@ impl<Engine: Driven> Driver<Engine> {
 
 #[cfg(all(test, not(shuttle)))]
 mod tests {
-    use std::process::Command;
     use std::sync::Arc;
 
     use oncue_testing::wait_until;
 
     use super::*;
+    use crate::server::children;
 
     /// Copies `brought` to `seen`, and has no timer, so a missed turn is never made up for.
     #[derive(Default)]
@@ -200,9 +200,8 @@ mod tests {
         if std::env::var_os("IS_CHILD").is_some() {
             Driver::new().take_turn(&mut Broken);
         }
-        let mut child = Command::new(std::env::current_exe().unwrap());
-        let ending = child.arg("an_engine_that_panics").env("IS_CHILD", "").output().unwrap();
-        assert_eq!(ending.status.code(), None, "it should have died of a signal");
+        let ending = children::run_test("an_engine_that_panics", ("IS_CHILD", ""));
+        assert_eq!(ending.code(), None, "it should have died of a signal");
     }
 
     #[test]

@@ -35,9 +35,8 @@ pub(super) fn exit(reason: &str) -> ! {
 
 #[cfg(test)]
 mod tests {
-    use std::process::Command;
-
     use super::*;
+    use crate::server::children;
 
     #[test]
     fn a_panic_or_a_broken_disk_ends_the_process_and_a_full_disk_does_not() {
@@ -50,9 +49,8 @@ mod tests {
         }
         let [broken, full] = [Errno::EIO, Errno::ENOSPC].map(|errno| (errno as i32).to_string());
         for (failure, code) in [("panic", 1), (&broken, 1), (&full, 0)] {
-            let mut child = Command::new(std::env::current_exe().unwrap());
-            let ending = child.arg("a_panic_or_a_broken").env("FAILURE", failure).output().unwrap();
-            assert_eq!(ending.status.code(), Some(code), "{failure}");
+            let ending = children::run_test("a_panic_or_a_broken", ("FAILURE", failure));
+            assert_eq!(ending.code(), Some(code), "{failure}");
         }
     }
 }

@@ -27,6 +27,8 @@
 //! | `roll_call` | asking the other servers, after a start, whether its shards have moved |
 //! | `status`, `turned_away` | what an operator is told |
 
+#[cfg(test)]
+mod children;
 mod config;
 pub(crate) mod disk;
 mod driver;

@@ -65,6 +65,8 @@ struct Written {
 impl Log {
     /// Fails with `InvalidData` if it is corrupt, unless that only cuts off its end.
     pub fn open(folder: &Path) -> io::Result<Self> {
+        #[cfg(test)]
+        crate::server::children::wait_for_all();
         super::headers::prepare(folder)?;
         let not_text = || io::Error::new(io::ErrorKind::InvalidFilename, "the path is not UTF-8");
         let config = Config {
