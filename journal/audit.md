@@ -399,7 +399,7 @@ operator founds and trusts wrongly, twice, or with the command killed half way. 
 | A snapshot from before `found --force` or `trust`, restored on the chosen replica, became the state of all three. One bad disk gave wrong answers. | A founder voids earlier snapshots at once. A trusted replica writes a snapshot of the new epoch, and voids them then. |
 | A start on an empty folder overwrote the proof, so backups that were restored next passed for a reboot. | A log that has seen no term leaves the proof alone. |
 | With a map from before the founding, `found` began empty disks again without `--force`, whenever it drew the higher nonce. | Servers report their own map's epoch. |
-| Where servers read copies of the map, two replicas went on in the old epoch after a `trust`, and what they saved was then set aside. | `trust` first tells the epoch to the other replicas that answer. The model does not have this step. |
+| Where servers read copies of the map, two replicas went on in the old epoch after a `trust`, and what they saved was then set aside. | `trust` first tells the epoch to the other replicas that answer, and each flushes it in its promises, so neither a restart nor an old map undoes that. The model does not have this step. |
 | `trust` refused an intact replica, and advised an empty one of a later epoch. | An empty log is ahead of none that has data. |
 | `found` did not ask the witnesses that `trust` asks. | It does. |
 

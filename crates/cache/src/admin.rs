@@ -138,13 +138,15 @@ pub async fn begin_epoch(
 }
 
 /// Stops a server's replica until it can join a new epoch, which another replica is about to begin.
+/// Returns whether the replica has that on its disk yet. Repeat the call until it has.
 pub async fn await_epoch(
     client: &Client,
     server: SocketAddr,
     shard_id: u64,
     order: NewEpoch,
-) -> Outcome<()> {
-    call(client, server, BEGIN_EPOCH, &encode(&(shard_id, order, false))).await.and_then(|_| Ok(()))
+) -> Outcome<bool> {
+    let outcome = call(client, server, BEGIN_EPOCH, &encode(&(shard_id, order, false))).await;
+    outcome.and_then(|response| Ok(matches!(decode(&response), Ok(true))))
 }
 
 async fn call(

@@ -197,14 +197,17 @@ impl Choice {
         let shard_id = map.shard_id(cache, *shard);
         let why = loop {
             let outcome = match *server == self.replica.server {
-                true => admin::begin_epoch(client, address, shard_id, order).await,
+                true => admin::begin_epoch(client, address, shard_id, order)
+                    .await
+                    .and_then(|()| Ok(true)),
                 false => admin::await_epoch(client, address, shard_id, order).await,
             };
             match outcome {
-                Outcome::Response(Ok(())) => return Ok(()),
+                Outcome::Response(Ok(true)) => return Ok(()),
                 Outcome::Response(Err(error)) => break error.to_string(),
                 // After a timeout it may have begun the epoch, and even lost its disk since.
-                Outcome::Busy if started.elapsed() < ORDER_TIME => {}
+                Outcome::Busy | Outcome::Response(Ok(false)) if started.elapsed() < ORDER_TIME => {}
+                Outcome::Response(Ok(false)) => break "its disk is slow".into(),
                 Outcome::Busy | Outcome::Timeout => break "it did not answer".into(),
             }
         };

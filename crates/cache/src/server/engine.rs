@@ -152,7 +152,7 @@ impl Engine {
             }
             Input::NewEpoch { slot, order, is_chosen, answer } => {
                 self.replicas.with_replica(slot, |replica| match is_chosen {
-                    true => answer.send(replica.begin_epoch(order, now)),
+                    true => answer.send(replica.begin_epoch(order, now).into()),
                     false => answer.send(replica.await_epoch(order)),
                 });
             }

@@ -139,7 +139,8 @@ async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Fai
         answer,
     })?;
     let result = receiver.await.map_err(|_| Failure::Error(status::STOPPED.into()))?;
-    result.map(|()| Buffer::new()).map_err(|error| Failure::Error(error.to_string()))
+    let taken = result.map_err(|error| Failure::Error(error.to_string()))?;
+    Ok(encode(&taken.is_ready()).into())
 }
 
 fn malformed<Cause>(_: Cause) -> Failure {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::task::Poll;
 
 use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
@@ -47,7 +48,7 @@ pub(super) enum Input {
         slot: usize,
         order: NewEpoch,
         is_chosen: bool,
-        answer: oneshot::Sender<Result<(), ReplicaChanged>>,
+        answer: oneshot::Sender<Poll<Result<(), ReplicaChanged>>>,
     },
 }
 

@@ -4,6 +4,8 @@
 //! from the map and gives it to one replica, whose log becomes the truth. The others set their data
 //! aside and are filled from it. No replica ever makes an epoch up, so empty disks found nothing.
 
+use std::task::Poll;
+
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
 
@@ -36,9 +38,10 @@ impl NewEpoch {
 pub struct ReplicaChanged;
 
 impl Replica {
-    /// Takes the epoch that the map names. A replica of an earlier one takes no more part.
+    /// Takes the epoch that the map names. A replica of an earlier one takes no more part. A map
+    /// that lacks the epoch which the replica awaits is an old copy, and does not undo that.
     pub fn handle_epoch(&mut self, epoch: Epoch) {
-        self.epoch_in_map = epoch;
+        self.epoch_in_map = epoch.max(self.promises.awaited_epoch);
         self.stop_if_overruled();
     }
 
@@ -57,13 +60,20 @@ impl Replica {
     /// Takes the map's new epoch from the operator who is about to choose another replica for it.
     /// Its host's own map may be a copy that names the epoch only much later, and until then this
     /// replica could go on saving writes together with one that was away.
-    pub fn await_epoch(&mut self, order: NewEpoch) -> Result<(), ReplicaChanged> {
+    ///
+    /// The result is pending until the promise is on disk. Repeat the order to learn when it is.
+    pub fn await_epoch(&mut self, order: NewEpoch) -> Poll<Result<(), ReplicaChanged>> {
         let NewEpoch { epoch, seen, .. } = order;
         if self.promises.epoch != seen.0 || epoch < self.epoch_in_map {
-            return Err(ReplicaChanged);
+            return Poll::Ready(Err(ReplicaChanged));
+        }
+        if self.promises.awaited_epoch != epoch {
+            self.promises.awaited_epoch = epoch;
+            self.save_promises();
         }
         self.handle_epoch(epoch);
-        Ok(())
+        self.drain_library();
+        if self.is_flushed() { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
     /// Makes this replica's log the start of an epoch. **Writes that it lacks are lost.**

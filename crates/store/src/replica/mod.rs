@@ -91,6 +91,7 @@ pub struct Replica {
     /// Exact while it leads. Otherwise it is as of the last beat.
     logged_admissions: LoggedAdmissions,
     recovery_election: RecoveryElection,
+    /// Or the awaited epoch, if the map is behind that.
     epoch_in_map: Epoch,
     is_epoch_saved: bool,
     moving: moving::Moving,
@@ -129,7 +130,7 @@ impl Replica {
             life: Life::new(Incarnation { disk_id, start_id }, admitted),
             logged_admissions: LoggedAdmissions::default(),
             recovery_election: RecoveryElection::default(),
-            epoch_in_map: Epoch::default(),
+            epoch_in_map: promises.awaited_epoch,
             is_epoch_saved: true,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),

@@ -43,6 +43,9 @@ pub struct Promises {
     /// The latest that it has heard of.
     pub(super) roster: Roster,
     pub(super) marks: Marks,
+    /// An operator has said that this epoch is about to begin, so the replica takes no more part
+    /// in an earlier one, whatever its map says.
+    pub(super) awaited_epoch: Epoch,
 }
 
 impl Promises {

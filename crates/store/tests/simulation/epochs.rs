@@ -1,5 +1,7 @@
 //! Founding, and an operator's choices.
 
+use std::task::Poll;
+
 use oncue_store::{Epoch, NewEpoch, Problem, ReplicaChanged};
 
 use crate::clients::Clients;
@@ -90,4 +92,40 @@ fn a_replica_that_was_emptied_after_it_was_chosen_declines() {
         world.replica(0).begin_epoch(NewEpoch { epoch, roster: None, seen }, clock),
         Err(ReplicaChanged)
     );
+}
+
+/// The operator's command ends after it has told replica 1, and no server's map has the epoch.
+/// Replica 0 has rebooted, so the old epoch can go on only if replica 1 takes part.
+#[test]
+fn an_awaited_epoch_outlasts_a_restart_and_an_old_map() {
+    for is_restarted in [false, true] {
+        let mut world = World::new(1, 3);
+        world.clients.writing = false;
+        world.run_ms(200);
+        world.crash(0);
+        world.kill(2);
+        let (epoch, seen) = (Epoch::FIRST.next(0).unwrap(), world.status(1).unwrap().log_end());
+        let order = NewEpoch { epoch, roster: None, seen };
+        assert_eq!(world.replica(1).await_epoch(order), Poll::Pending);
+        world.run_ms(50);
+        assert_eq!(world.replica(1).await_epoch(order), Poll::Ready(Ok(())));
+        if is_restarted {
+            world.kill(1);
+            world.start(1);
+        } else {
+            let server = &mut world.servers[1];
+            server.take_map(server.map);
+        }
+        [0, 2].into_iter().for_each(|rank| world.start(rank));
+        world.clients.writing = true;
+        let first = world.clients.sent.len();
+        world.run_ms(2_500);
+        assert_eq!(world.saved_since(first), 0, "restarted: {is_restarted}");
+        assert_eq!(world.status(1).unwrap().epoch_in_map, epoch);
+
+        // The operator runs the command again, which takes an epoch after the awaited one.
+        world.servers.iter_mut().for_each(|server| server.epoch = epoch);
+        world.force(1);
+        world.await_write();
+    }
 }
