@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::request::{Arriving, Stage};
+use super::request::{Arriving, Request, Stage};
 use super::{Commitment, RequestHandle, Server};
 use crate::Time;
 use crate::credit::{Class, Clearance};
@@ -34,13 +34,12 @@ impl Server {
         let granted_by = start_at + self.requests[key].announce.round_trip();
         match self.verdict(now, key, start_at) {
             // Another replica can still be prompt, unless this lane has been away.
-            Some(Reason::Deflected) if !self.backlog.is_present(now) => {
-                return self.turn_down(key, Reason::Deflected);
-            }
-            Some(reason) => {
-                self.discard(key, reason);
+            Some(Reason::Deflected) if self.backlog.is_present(now) => {
+                self.discard(key, Reason::Deflected);
                 return self.send_later(now, key);
             }
+            // An overloaded lane has no time to spare, and silence would draw probes.
+            Some(reason) => return self.turn_down(key, reason),
             None if granted_by > now + self.settings.queue_target() => {
                 self.give_notice(now, key, granted_by)
             }
@@ -48,6 +47,27 @@ impl Server {
         }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
+    }
+
+    /// A probe brings a small request's bytes with it. If there is room for them now, taking them
+    /// saves the grant, which costs as much as a cache's answer. Returns whether they are expected.
+    pub(super) fn take_again(&mut self, now: Time, arrived_at: Time, key: usize) -> bool {
+        let Request { session, announce, ref stage, .. } = self.requests[key];
+        let Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. }) = stage else {
+            return false;
+        };
+        let start_in = self.workers.start_in(self.requests[key].target(), Commitment::Granted);
+        let probe_bytes = announce.prefix.min(self.settings.packet_prefix_bytes());
+        let is_taken = (1..=probe_bytes).contains(&announce.size)
+            && (now - arrived_at) + start_in <= 2 * self.settings.queue_target()
+            && self.has_room_for(session, announce.size as usize);
+        if is_taken {
+            let window_bytes = self.link.window_bytes_at(announce.round_trip());
+            let inbound = Inbound::new(announce.size, (announce.size, announce.size), window_bytes);
+            self.hold_bytes(key, announce.size as usize);
+            self.enter(key, Stage::Arriving(Arriving::new(inbound)));
+        }
+        is_taken
     }
 
     /// Why a request that would start at `start_at` should not wait here, if it should not.

@@ -107,6 +107,9 @@ impl Server {
             // An empty request has no bytes to send again, so it answers its grant in this way.
             return self.admit(now, arrived_at, key);
         }
+        if self.take_again(now, arrived_at, key) {
+            return;
+        }
         // A lane that is behind has many probes that are out of date, and to answer each would keep
         // it behind. So does one whose answer left while the probe was waiting here.
         if self.backlog.is_present(now) || arrived_at < told_at {
