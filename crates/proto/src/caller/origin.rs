@@ -129,10 +129,11 @@ impl Estimate {
     /// Neither includes the round trip.
     pub(super) fn learn_quiet(&self, quiet: Duration, allowed: Duration) {
         let current = self.quiet.get();
-        // The step up starts from the attempt's own timeout, so that one stall that delays a whole
-        // page is one step, and not 300.
         if quiet > allowed {
-            self.quiet.set(current.max(1.25 * allowed.as_secs_f32()));
+            // A whole page is often late together, and its 300 steps must not pass what was seen.
+            let step = allowed.as_secs_f32() / 4.0;
+            let raised = current.max(allowed.as_secs_f32()) + step;
+            self.quiet.set(raised.min(quiet.as_secs_f32() + step).max(current));
         } else if current > RETRANSMISSION_MARGIN.as_secs_f32() {
             self.quiet.set(current - current / RETRANSMISSION_DECAY_PARTS);
         }

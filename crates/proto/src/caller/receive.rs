@@ -135,7 +135,8 @@ impl<T> Caller<T> {
         let round_trip = self.sessions.round_trip(attempt.session);
         estimate.learn_response(size, Duration::from_micros(report.wait_us.into()));
         if !attempt.may_be_repaired {
-            let quiet = (now - attempt.progress_at).saturating_sub(now.since_stamp(report.echo));
+            // The path's jitter is part of the silence, since the timeout has only its mean.
+            let quiet = (now - attempt.progress_at).saturating_sub(round_trip);
             estimate.learn_quiet(quiet, attempt.timeout.saturating_sub(round_trip));
         }
         if size as usize > self.settings.mtu {
