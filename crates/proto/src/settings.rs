@@ -80,11 +80,6 @@ impl Settings {
         3 * self.granted_burst_bytes()
     }
 
-    /// How far the expected responses to a host's calls may run ahead of its link.
-    pub(crate) fn expected_bytes_max(&self) -> u32 {
-        5 * self.granted_burst_bytes() / 2
-    }
-
     /// The bytes that the link carries in `time`.
     pub(crate) fn bytes_in(&self, time: Duration) -> u32 {
         (time.as_nanos() as f64 * self.link_gbit / 8.0).min(f64::from(1 << 28)) as u32

@@ -13,7 +13,7 @@ pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 
 /// A request that came unasked is admitted if `time in the socket + predicted wait / share` is
 /// within this share of the limit. The rest is for the batch that it was read in, and for the
-/// prediction's error.
+/// prediction's error. A host of under four cores trusts its prediction less.
 pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 
 /// A deferred request is refused when only one part in this many of its timeout is left, so that

@@ -73,12 +73,12 @@ impl Origin {
     }
 
     /// Whether the port has room for the response to one more call. Calls may run ahead of the link
-    /// by most of the port's buffer; the rest is for responses that turn out larger than the mean.
+    /// as far as grants may; the rest of the buffer is for responses that are larger than the mean.
     pub(super) fn has_room_for(&self, now: Time, method: MethodId) -> bool {
         let ahead = Time::from_nanos(self.expected_until_ns.load(Relaxed)) - now;
         // A tiny response is mostly headers, and is not worth holding a call for.
         self.first_grant(method).1 as usize <= self.settings.mtu / 3
-            || ahead <= self.settings.transfer_time(self.settings.expected_bytes_max())
+            || ahead <= self.settings.transfer_time(self.settings.granted_burst_bytes())
             || !self.settings.grants.is_scheduled()
     }
 

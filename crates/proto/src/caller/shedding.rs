@@ -39,7 +39,11 @@ impl Shedding {
         let target =
             LOAD_REFUSING - (LOAD_REFUSING - LOAD_TARGET) * (share / SHEDDING_DEEP).min(1.0);
         let error = ((mean - target) / (1.0 - target)).max(-1.0);
-        if share > 0.0 || error > 0.0 {
+        // A method that is still busy, even with pages shed, stays in the overload with the others.
+        let is_involved = mean > LOAD_TARGET / 2.0
+            && self.part(now) > 0.0
+            && falling(highest, now, Duration::ZERO) > 0.0;
+        if share > 0.0 || error > 0.0 || is_involved {
             let after = |time: Duration| {
                 (share + SHEDDING_A_SECOND * error * time.as_secs_f32()).clamp(0.0, SHEDDING_MAX)
             };
@@ -57,12 +61,17 @@ impl Shedding {
         self.load(now) <= LOAD_TARGET
     }
 
+    /// How much of the highest share it sheds. A method leaves an overload slowly, so that the
+    /// others can make room for its calls.
+    fn part(&self, now: Time) -> f32 {
+        1.0 - self.share.get(now).1.div_duration_f32(8 * STEERING_MEMORY)
+    }
+
     /// A page that has lost its calls to one overloaded method is not worth another's time. So all
     /// methods that have lately been overloaded shed the `highest` share. The others shed nothing,
     /// or a flood would cost its neighbours their calls.
     pub(super) fn sheds(&self, now: Time, priority: u8, highest: &Dated) -> bool {
-        // A method leaves the overload slowly, so that the others can make room for its calls.
-        let part = 1.0 - self.share.get(now).1.div_duration_f32(8 * STEERING_MEMORY);
+        let part = self.part(now);
         part > 0.0
             && f32::from(priority) + 1.0 < 256.0 * part * falling(highest, now, Duration::ZERO)
     }

@@ -72,6 +72,11 @@ impl Downlink {
         }
     }
 
+    /// How many lanes share it. A host has one for each core.
+    pub(crate) fn lanes(&self) -> usize {
+        self.bids.len()
+    }
+
     /// Bytes granted and still on their way.
     pub fn granted_bytes(&self) -> u32 {
         self.granted.bytes.load(Relaxed)

@@ -117,7 +117,7 @@ impl Server {
         let start_in = self.workers.start_in(target, Commitment::Committed);
         let wait = (now - arrived_at) + start_in;
         let was_granted = self.requests[key].was_granted;
-        let margin = start_in.div_f32(ADMISSION_SHARE).saturating_sub(start_in);
+        let margin = start_in.div_f32(self.trusted_share()).saturating_sub(start_in);
         let limit =
             if was_granted { limit } else { limit.mul_f32(ADMISSION_SHARE).saturating_sub(margin) };
         let should_move = !was_granted && self.should_move(now, key, wait);
@@ -145,6 +145,17 @@ impl Server {
             deadline,
             priority,
         });
+    }
+
+    /// The share of the predicted pace that admission counts on. A burst takes a core for its own
+    /// datagrams before any review can notice, and on a small host that is half of them.
+    fn trusted_share(&self) -> f32 {
+        ADMISSION_SHARE.min(1.0 - 1.0 / self.link.lanes().max(2) as f32)
+    }
+
+    /// The longest queue that a request which came unasked, and was read at once, may join.
+    pub(super) fn admissible_queue(&self) -> Duration {
+        self.settings.core_wait_max.mul_f32(ADMISSION_SHARE * self.trusted_share())
     }
 
     /// The most that a caller with these settings would send unasked. A longer prefix is asked for

@@ -76,11 +76,16 @@ impl Server {
         if self.should_move(now, key, start_at - request.announced_at) {
             return Some(Reason::Deflected);
         }
-        let is_refused = start_at >= self.latest_start(key)
+        // After a stall the first cores back predict as if the others would never return. So a
+        // request that has already been kept waiting is refused only once its time has run out.
+        let was_kept_waiting = now - request.announced_at > self.settings.core_wait_max / 2;
+        let earliest_start = if was_kept_waiting { now } else { start_at };
+        let is_refused = earliest_start >= self.latest_start(key)
             || self.link.service(request.target()).load(now) > LOAD_REFUSING
-            || request.announce.kind == Kind::Hedge
             || !self.settings.grants.waits_for_cores();
-        is_refused.then_some(Reason::Busy)
+        // A hedge does not wait. It may have become its call's last attempt, so the call must go on.
+        let is_hedge = request.announce.kind == Kind::Hedge;
+        is_refused.then_some(Reason::Busy).or(is_hedge.then_some(Reason::Declined))
     }
 
     /// Whether another replica is the better bet for a read that has this `wait` for a core.

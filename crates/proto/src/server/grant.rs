@@ -134,7 +134,8 @@ impl Server {
             // Once one is due the queue is filled further, so that grants share a datagram. It must
             // stay short enough for a prompt request to be admitted behind them.
             Some((Class::Deferred, _)) if has_granted => {
-                let room = (2 * target_queue).saturating_sub(self.workers.cost(request.target()));
+                let cost = self.workers.cost(request.target());
+                let room = self.admissible_queue().min(2 * target_queue).saturating_sub(2 * cost);
                 (Commitment::Announced, room.max(target_queue))
             }
             Some((Class::Deferred, _)) => (Commitment::Announced, target_queue),

@@ -88,6 +88,9 @@ fn a_deferred_call_that_is_dropped_leaves_the_line() {
 #[test]
 fn what_a_burst_has_beyond_its_deadline_is_refused_at_once() {
     let mut world = world();
+    // Until its caller knows that the responses are small, a part of the burst would be held there.
+    burst(&mut world, 2, WRITE, 50);
+    world.assert_drains();
     let calls = burst(&mut world, 400, WRITE, 50);
     world.assert_drains();
     let (answered, rest): (Vec<_>, Vec<_>) = calls.iter().partition(|&&it| world.is_answered(it));
@@ -126,6 +129,32 @@ fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
     let calls = burst(&mut world, 100, WRITE, 50);
     world.assert_drains();
     assert!(calls.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
+fn a_host_of_two_cores_admits_only_what_one_of_them_could_start() {
+    let deferred = [350, 400].map(|start_us| {
+        let mut world = World::new(1, Settings::default(), 1);
+        world.host.workers.set_start_us(READ, start_us);
+        world.call(0, READ, (8, 8));
+        world.run_for(micros(100));
+        world.counters().deferred
+    });
+    assert_eq!(deferred, [0, 1]);
+}
+
+#[test]
+fn a_probe_that_finds_room_needs_no_grant() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    // This queue is too long for a grant, so only the probe can bring the request back.
+    world.host.workers.set_start_us(READ, 600);
+    let call = world.call(0, READ, (8, 8));
+    world.run_for(micros(100));
+    world.host.workers.set_start_us(READ, 300);
+    world.assert_drains();
+    assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+    assert_eq!((world.counters().deferred, world.counters().grants), (1, 0));
 }
 
 #[test]

@@ -58,11 +58,11 @@ fn the_prefix_shrinks_with_the_queue_and_recovers() {
         world.run_for(micros(2000));
         bytes
     };
-    let [idle, busy, full, idle_again] = [0, 250, 500, 0].map(&mut prefix_at);
+    let [idle, busy, full, idle_again] = [0, 175, 350, 0].map(&mut prefix_at);
     assert!(idle > busy && busy > full && idle_again == idle, "{idle} {busy} {full} {idle_again}");
     assert!(500 * (idle + 42) <= 384 << 10, "500 prefixes fit beside the granted bytes");
 
-    assert_eq!(prefix_at(500), full);
+    assert_eq!(prefix_at(350), full);
     world.run_for(micros(5000));
     assert_eq!(unscheduled_bytes(&mut world), idle, "a small budget expires too");
 

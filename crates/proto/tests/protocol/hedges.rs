@@ -11,7 +11,7 @@ fn lose_a_read(queued_ms: u64) -> World {
     let mut world = World::new(1, Settings::default(), 2);
     world.warm_up();
     // The load is another caller's, so the one that hedges has not heard of it.
-    world.host.workers.set_start_us(READ, 400);
+    world.host.workers.set_start_us(READ, 350);
     for _ in 0..5 * queued_ms {
         world.call(1, READ, (8, 8));
         world.run_for(micros(200));
@@ -33,6 +33,23 @@ fn a_hedge_runs_on_spare_capacity_and_is_ignored_without_it() {
     let [idle, loaded] = counters.map(|it| (it.hedges, it.hedges_ignored > 0, it.probes > 0));
     assert_eq!((idle, loaded), ((1, false, false), (1, true, true)));
     assert_eq!(counters[1].refused, 0);
+}
+
+#[test]
+fn a_hedge_that_cannot_wait_does_not_end_its_call() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    let replicas = world.replicas(0, 2);
+    let call = world.call_with(0, READ, (8, 8), |call| Call { replicas, ..call });
+    world.is_down = true;
+    world.run_for(micros(100));
+    world.is_down = false;
+    world.host.workers.set_start_us(READ, 600);
+    world.run_for(micros(3000));
+    world.host.workers.set_start_us(READ, 0);
+    world.assert_drains();
+    assert!(world.is_answered(call));
+    assert_eq!((world.counters().hedges, world.counters().refused), (1, 0));
 }
 
 #[test]

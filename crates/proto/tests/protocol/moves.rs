@@ -12,7 +12,9 @@ use crate::world::{Weather, World, micros};
 /// Makes `calls`, one after another, to a shard whose replicas all have a queue of `start_us`.
 /// All must be answered and run once. Returns how many were deflected.
 fn deflected(calls: usize, method: MethodId, replicas: u8, start_us: u64, may_retry: bool) -> u64 {
-    let mut world = World::new(1, Settings::default(), 1);
+    // With this limit none of the queues here is long enough to defer a call.
+    let mut world =
+        World::new(1, Settings { core_wait_max: micros(2000), ..Default::default() }, 1);
     world.host.workers.set_start_us(method, start_us);
     let replicas = world.replicas(0, replicas);
     for _ in 0..calls {
@@ -56,7 +58,7 @@ fn callers_avoid_a_server_that_reports_a_load_and_then_come_back() {
         let is_first = |_: &u32| replicas.choose(now, READ.service, random.random()) == 0;
         (0..1000).filter(is_first).count() as f64 / 1000.0
     };
-    world.host.workers.set_start_us(READ, 400);
+    world.host.workers.set_start_us(READ, 350);
     for _ in 0..150 {
         let change = |call| Call { replicas: replicas.clone(), may_retry: false, ..call };
         world.call_with(0, READ, (100, 100), change);
