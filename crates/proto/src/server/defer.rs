@@ -83,7 +83,7 @@ impl Server {
         let is_refused = earliest_start >= self.latest_start(key)
             || self.link.service(request.target()).load(now) > LOAD_REFUSING
             || !self.settings.grants.waits_for_cores();
-        // A hedge does not wait. It may have become its call's last attempt, so the call must go on.
+        // A hedge does not wait. It may be its call's last attempt by now, so the call must go on.
         let is_hedge = request.announce.kind == Kind::Hedge;
         is_refused.then_some(Reason::Busy).or(is_hedge.then_some(Reason::Declined))
     }
