@@ -431,5 +431,5 @@ stays made, and with learners there is far less time to catch one. It now expect
 **At `d311454` the same eight scenarios were clean**, in one run of 90 s each: 1.8 million calls, of which the servers deferred at least 212,000.
 The checker still saw the writes that `believe_unwitnessed` loses. The three scenarios for plain services passed, and their longest outcome took 46.6 ms.
 The machine was overloaded, so `times` was not run. In simulation, 240,000 small writes met 151,000 deferrals, with probes that brought their bytes again, loss,
-stalls and restarts. None ran twice or after `Busy`. One gap was found, and is open: former servers that ran as a second shard still erase its writes if they are
-given the map of each move in turn, since each of them then sees its two peers stay.
+stalls and restarts. None ran twice or after `Busy`. One gap was found: former servers that ran as a second shard still erased its writes if they were
+given the map of each move in turn, since each of them then saw its two peers stay. A leaver now also needs every earlier move to have come through its own log.

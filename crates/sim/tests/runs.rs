@@ -147,7 +147,6 @@ fn a_hot_key_hurts_no_other_service() {
 }
 
 #[test]
-#[ignore = "a known miss: with seed 6, 99.87% of another cache's reads are in time"]
 fn a_hot_key_hurts_no_other_service_when_replicas_are_scattered() {
     assert_a_hot_key_is_contained(ComputeReplicas::Scattered);
 }

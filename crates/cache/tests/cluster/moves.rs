@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use oncue_cache::{Cache, MoveEntry, Session, Write, read_set_aside};
+use oncue_cache::{Cache, MoveEntry, Session, ShardMap, Write, read_set_aside};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
@@ -101,6 +101,16 @@ fn former_servers_with_the_first_map_learn_from_the_others_that_their_shard_has_
 /// With old disks, an old map and no witness, they cannot tell the moves from a power cut.
 #[test]
 fn former_servers_set_aside_what_they_saved_as_a_second_shard() {
+    assert!(copies_of_a_second_shards_write(|maps| &maps[2..]) >= 2);
+}
+
+#[test]
+fn a_second_shard_that_is_given_the_map_of_each_move_in_turn_keeps_its_write() {
+    assert!(copies_of_a_second_shards_write(|maps| maps) >= 1);
+}
+
+/// Runs a shard's former servers on old disks, and then gives them `some` of the maps of its moves.
+fn copies_of_a_second_shards_write(some: fn(&[ShardMap]) -> &[ShardMap]) -> usize {
     let (mut cluster, _) = cluster();
     let first_map = cluster.map.clone();
     let backups = [0, 1, 2].map(|server| cluster.folder(server).with_extension("old"));
@@ -110,9 +120,12 @@ fn former_servers_set_aside_what_they_saved_as_a_second_shard() {
         assert!(copy.unwrap().success());
     }
     cluster.start_all();
-    (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
+    let maps = [0, 1, 2].map(|rank| {
+        make_move(&mut cluster, rank, 3 + rank);
+        cluster.map.clone()
+    });
     cluster.stop_all();
-    let true_map = std::mem::replace(&mut cluster.map, first_map);
+    cluster.map = first_map;
     for (server, backup) in backups.iter().enumerate() {
         cluster.empty(server);
         fs::rename(backup, cluster.folder(server)).unwrap();
@@ -120,12 +133,14 @@ fn former_servers_set_aside_what_they_saved_as_a_second_shard() {
     }
     write(&cluster.session(), Write::set("second", "value"));
 
-    cluster.map = true_map;
-    cluster.publish();
+    for map in some(&maps) {
+        cluster.map = map.clone();
+        cluster.publish();
+    }
     assert!((0..3).all(|server| !holds_it(&cluster, server)));
     let folders = (0..3).flat_map(|server| folders_set_aside(&cluster, server));
     let values = folders.flat_map(|folder| Vec::from_iter(read_set_aside(&folder).unwrap()));
-    assert!(values.filter(|(key, _)| key == b"second").count() >= 2);
+    values.filter(|(key, _)| key == b"second").count()
 }
 
 #[test]

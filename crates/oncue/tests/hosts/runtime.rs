@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -110,32 +110,41 @@ async fn a_read_in_the_hands_of_a_frozen_core_is_answered_by_another_replica() {
 
 #[tokio::test]
 async fn a_request_that_cannot_start_in_time_is_deferred_or_refused_and_never_starts_late() {
-    const COUNT: Method<(), ()> = Method::write("test", "count");
+    const NOTE: Method<u64, ()> = Method::write("test", "note");
     const SLEEP_US: u64 = 400;
-    let runs = Arc::new(AtomicU64::new(0));
+    let runs = Arc::new(Mutex::new(Vec::new()));
     let handler_runs = runs.clone();
-    let service = Service::new("test").handle(COUNT, move |_, ()| {
+    let service = Service::new("test").handle(NOTE, move |_, id| {
         thread::sleep(Duration::from_micros(SLEEP_US));
-        Ok(_ = handler_runs.fetch_add(1, SeqCst))
+        handler_runs.lock().unwrap().push(id);
+        Ok(())
     });
     let pair =
         Pair::with(Config { core_wait_max: Duration::from_millis(1), ..one_core() }, [service]);
-    let (mut answered, mut refused) = (0, 0);
-    while answered < 30 {
-        for outcome in pair.client.fan_out(COUNT, vec![(&pair.shard, ()); 50]).await {
-            assert_ne!(outcome, Outcome::Timeout);
-            *(if outcome == Outcome::Busy { &mut refused } else { &mut answered }) += 1;
-        }
+    let writes = |first: usize, count| (first as u64..).take(count).map(|id| (&pair.shard, id));
+    let mut outcomes = Vec::new();
+    while outcomes.iter().filter(|&outcome| *outcome != Outcome::Busy).count() < 30 {
+        outcomes.extend(pair.client.fan_out(NOTE, writes(outcomes.len(), 50)).await);
     }
-    assert_eq!(runs.swap(0, SeqCst), answered, "{refused} were refused");
+    assert!(!outcomes.contains(&Outcome::Timeout));
     assert!(pair.server.stats().deferred > 0);
 
     // This is four times what the core can do by the deadline.
     let hurried = pair.client.with_timeout(Duration::from_micros(SLEEP_US * 250));
-    let outcomes = hurried.fan_out(COUNT, vec![(&pair.shard, ()); 1000]).await;
-    let refused = outcomes.iter().filter(|&outcome| *outcome == Outcome::Busy).count() as u64;
-    while pair.client.call(&pair.shard, COUNT, ()).await == Outcome::Busy {}
-    assert!(refused > 0 && runs.load(SeqCst) <= 1001 - refused, "{refused} were refused");
+    let rushed = hurried.fan_out(NOTE, writes(outcomes.len(), 1000)).await;
+    assert!(rushed.contains(&Outcome::Busy));
+    outcomes.extend(rushed);
+    while pair.client.call(&pair.shard, NOTE, u64::MAX).await == Outcome::Busy {}
+    let runs = runs.lock().unwrap();
+    for (id, outcome) in (0..).zip(&outcomes) {
+        let allowed = match outcome {
+            Outcome::Busy => 0..=0,
+            Outcome::Timeout => 0..=1,
+            Outcome::Response(_) => 1..=1,
+        };
+        let times = runs.iter().filter(|&&run| run == id).count();
+        assert!(allowed.contains(&times), "write {id} ran {times} times, and was {outcome:?}");
+    }
     assert!(pair.server.stats().core_wait_max_ns <= 1_000_000);
 }
 

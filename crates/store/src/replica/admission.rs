@@ -135,7 +135,12 @@ impl Replica {
 
     /// Called whenever the applied state changes.
     pub(super) fn notice_admission(&mut self) {
-        self.adopt(self.state.summary.roster);
+        let roster = self.state.summary.roster;
+        self.adopt(roster);
+        if self.promises.applied_roster_version != roster.version {
+            self.promises.applied_roster_version = roster.version;
+            self.save_promises();
+        }
         let admitted = self.promises.admitted(&self.state, self.settings.rank);
         if admitted == Some(self.life.incarnation) && !self.life.admitted {
             self.life.admitted = true;

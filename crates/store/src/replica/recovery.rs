@@ -46,6 +46,8 @@ pub struct Promises {
     /// An operator has said that this epoch is about to begin, so the replica takes no more part
     /// in an earlier one, whatever its map says.
     pub(super) awaited_epoch: Epoch,
+    /// The version of the latest roster that it has applied from its own log.
+    pub(super) applied_roster_version: u32,
 }
 
 impl Promises {
@@ -71,6 +73,12 @@ impl Promises {
     /// Whether the replica has seen a term. If not, it has never voted or acknowledged an entry.
     pub fn has_term(&self) -> bool {
         self.term > 0
+    }
+
+    /// Whether its own log has had every change before the roster of `version`. A replica that has
+    /// only been told of one may never have shared a log with the member that it brought.
+    pub fn took_part_until(&self, version: u32) -> bool {
+        version <= self.applied_roster_version + 1
     }
 
     /// The epoch that the log belongs to.

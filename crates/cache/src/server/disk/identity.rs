@@ -57,6 +57,8 @@ pub(super) struct Departure {
     pub(super) shard_id: u64,
     /// The one that the new map gives the shard.
     pub(super) epoch: Epoch,
+    /// Of the new map's roster.
+    pub(super) version: u32,
     /// The other two members of its last roster are members still.
     pub(super) peers_stay: bool,
 }
@@ -119,10 +121,15 @@ impl ReplicaIdentity {
         let Self { shard_id, cache, shard, member, .. } = self;
         let entry = map.cache(cache).ok().filter(|entry| map.shard_id(entry, *shard) == *shard_id);
         if let Some(entry) = entry.filter(|entry| map.roster(entry, *shard).rules_out(*member)) {
-            let members = map.roster(entry, *shard).members;
+            let Roster { members, version, .. } = map.roster(entry, *shard);
             let mut peers = (0..members.len()).filter(|&rank| rank != self.rank);
             let peers_stay = peers.all(|rank| members[rank] == self.roster.members[rank]);
-            return Ok(Departure { shard_id: *shard_id, epoch: entry.epoch(*shard), peers_stay });
+            return Ok(Departure {
+                shard_id: *shard_id,
+                epoch: entry.epoch(*shard),
+                version,
+                peers_stay,
+            });
         }
         Err(format!(
             "holds shard {shard} of {cache}, which this map places differently; use the map that \

@@ -147,12 +147,14 @@ impl Disk {
     /// No departing replica may be running. A crash between two steps leaves the rest for the next
     /// start.
     pub(super) fn carry_out(&self, change: Change) -> Result<(), Error> {
-        for Departure { shard_id, epoch, peers_stay } in change.departures {
+        for Departure { shard_id, epoch, version, peers_stay } in change.departures {
             // Each write that this replica saved is on one of its two peers as well. That is no
-            // help if they have left too, since the three may have run as a second shard, or if an
-            // operator has since forced the shard to go on without the write.
-            let promises = self.log.promises(shard_id);
-            if promises.is_some_and(|promises| !peers_stay || promises.epoch() < epoch) {
+            // help if they have left too, or are only the map's and never shared its log, since it
+            // may have run in a second shard. Nor if an operator has since forced a new epoch.
+            let is_carried_on = |promises: Promises| {
+                peers_stay && promises.took_part_until(version) && promises.epoch() >= epoch
+            };
+            if !self.log.promises(shard_id).is_none_or(is_carried_on) {
                 self.set_replica_aside(shard_id).map_err(Error::at(&self.folder))?;
             }
             let path = self.snapshot_path(shard_id);
