@@ -433,3 +433,6 @@ The checker still saw the writes that `believe_unwitnessed` loses. The three sce
 The machine was overloaded, so `times` was not run. In simulation, 240,000 small writes met 151,000 deferrals, with probes that brought their bytes again, loss,
 stalls and restarts. None ran twice or after `Busy`. One gap was found: former servers that ran as a second shard still erased its writes if they were
 given the map of each move in turn, since each of them then saw its two peers stay. A leaver now also needs every earlier move to have come through its own log.
+
+That fix added a field to the promises and left the disk's format as it was, so a folder of the commit before read as empty. The format is raised, and a test now
+ties it to the promises' length. With the fix, the eight scenarios were clean again, over 2.5 million calls.

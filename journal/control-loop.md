@@ -111,3 +111,9 @@ The simulator's control, which is told every server's queue with a delay of 50 Â
 `proto` is about as long as it was, and `sched` grew from 989 lines to 1,622, since it now holds the decisions that the host and the simulator each had a copy of.
 
 A build without link-time optimisation made the loop look ten times worse than the old one on small servers. The old one, built the same way, was nearly as bad. Compare only like builds.
+
+## What is still wrong
+
+`herd` on 1,000 simulated servers held the SLO for two seeds of three. On a ring, the control that is told every queue misses a little over half as often as we do in the worst service.
+On 100 servers, with a seed that the first version misses too, `feed-rank` is late 13 times in 10,000. Half the margin for a move, earlier hedges, hedges without spare room, and
+a queue target of 0.15 or 0.4 all left that between 12 and 15. So the cause is probably not in these controllers, but in requests that are already running when their core is taken.
