@@ -43,6 +43,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 
 - [baseline](baseline.md): the version that later ones are measured against.
 - [load-generator](load-generator.md): offering load on time from cores that stall.
+- [capacity-search](capacity-search.md): a search that one bad run cannot spoil.
 - [benchmark-rig](benchmark-rig.md), [rig-network](rig-network.md): a fleet's worth of load on one machine.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
 - [simulator](simulator.md): 1,000 servers in one process.

@@ -94,13 +94,28 @@ fn the_warm_up_counts_only_when_it_is_wrong() {
     assert_eq!((calls.offered, calls.responses, calls.wrong), (9990, 9990, 1));
 }
 
+/// The capacity that a search finds, if `is_spoiled` says by their numbers which runs go wrong.
+fn search(truth: f64, is_spoiled: impl Fn(usize) -> bool) -> f64 {
+    let mut search = CapacitySearch::new(2000.0);
+    for run in 0.. {
+        let Some(rate) = search.next_rate() else { break };
+        search.record(rate, (rate <= truth) != is_spoiled(run));
+    }
+    search.capacity()
+}
+
 #[test]
-fn the_search_ends_within_three_percent_below_the_truth() {
+fn the_search_ends_within_three_percent_below_the_truth_whatever_any_one_run_says() {
     for truth in [0.0, 40.0, 1999.0, 2000.0, 9000.0] {
-        let mut search = CapacitySearch::new(2000.0);
-        while let Some(rate) = search.next_rate() {
-            search.record(rate, rate <= truth);
-        }
-        assert!((truth / 1.03..=truth).contains(&search.capacity()), "{truth}: {search:?}");
+        let capacity = search(truth, |_| false);
+        assert!((truth / 1.03..=truth).contains(&capacity), "{truth}: {capacity}");
+        assert!((0..40).all(|spoiled| search(truth, |run| run == spoiled) == capacity));
+    }
+}
+
+#[test]
+fn the_search_recovers_from_a_spell_in_which_every_run_misses() {
+    for runs in 2..8 {
+        assert!((2700.0 / 1.03..=2700.0).contains(&search(2700.0, |run| run < runs)), "{runs}");
     }
 }

@@ -63,7 +63,8 @@ pub(crate) struct Arguments {
     /// [default: 50, or 4 with --servers 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10_000))]
     rtt_us: Option<u64>,
-    /// Searches over the page rate to within 3%, and reports the last run that held.
+    /// Searches over the page rate to within 3%, with two or three runs at each, and reports the
+    /// last run at the highest that held.
     #[arg(long)]
     pub(super) find_capacity: bool,
     /// What to measure. The peers run on a slice only.
