@@ -22,7 +22,8 @@ In a surge some outcomes came after 80 ms, and some calls were never sent. There
 
 **The generator waited for its host.** It started 4 calls in each turn of a core, and a busy core's turns are long. So it fell behind until calls were 50 ms late,
 dropped those as `unresolved`, and gave the others 20 ms more. Now a core starts all that is due on its own stream, up to 256 calls a turn, and a call's deadline
-counts from its intended start. The client library ends a call that is already past its deadline without queueing it. Peers keep the old rule, since their clients are not told the intended start.
+counts from its intended start. The client library ends a call that is already past its deadline without queueing it. Peers kept the old rule at first.
+Now the generator itself ends such a call and counts it in `never_sent`, for every system, and a peer's client has the same deadline and only queues a call, as ours does.
 
 **The cache's client paused on one thread.** An overloaded shard refuses writes, and each is tried again after 1 ms. That thread shared a CPU with a polling core,
 and ended its pauses a median of 6 and 12 ms late in two runs, and up to 34 ms. A paused write cannot end. The host's cores now keep these timers.

@@ -24,7 +24,7 @@ use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Reporter, Start, Status, rece
 use crate::plan::{OUTCOME_LIMIT_NS, Plan, Size};
 use crate::workload::Workload;
 
-/// Builders that are far behind still start calls as the run ends. Those must be seen to end
+/// Builders that are far behind still hold calls as the run ends. Those must be seen to end
 /// late, since a write with no outcome at all would count as wrong.
 const GRACE_NS: u64 = 5 * OUTCOME_LIMIT_NS;
 

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once};
-use std::time::Duration;
 
 use anyhow::Result;
 use oncue::Time;
@@ -11,8 +10,6 @@ use oncue_bench::peer::{Answer, Request, Ticket};
 
 use super::Socket;
 
-/// That of oncue's own client.
-const TIMEOUT: Duration = Duration::from_millis(20);
 /// Beyond this many unanswered calls the server is hopelessly behind, and more are refused here.
 const BACKLOG_MAX: usize = 128;
 
@@ -44,7 +41,6 @@ pub(super) struct Connection<P> {
 
 struct Waiting {
     call: u64,
-    deadline: Time,
     ticket: Ticket,
 }
 
@@ -71,23 +67,25 @@ impl<P: Protocol> Connection<P> {
     }
 
     pub(super) fn next_deadline(&self) -> Time {
-        self.waiting.front().map_or(Time::NEVER, |waiting| waiting.deadline)
+        self.waiting.front().map_or(Time::NEVER, |waiting| waiting.ticket.deadline())
     }
 
     pub(super) fn start(&mut self, request: Request, ticket: Ticket) {
         let Some(protocol) = self.protocol.as_mut().filter(|it| it.backlog() < BACKLOG_MAX) else {
             return ticket.end(Answer::Refused);
         };
-        let (call, deadline) = (self.started, oncue::now() + TIMEOUT);
+        let call = self.started;
         self.started += 1;
-        self.waiting.push_back(Waiting { call, deadline, ticket });
+        self.waiting.push_back(Waiting { call, ticket });
         if let Err(error) = protocol.start(call, request) {
             self.give_up(&error);
         }
     }
 
     pub(super) fn expire(&mut self, now: Time) {
-        while let Some(waiting) = self.waiting.pop_front_if(|waiting| waiting.deadline <= now) {
+        while let Some(waiting) =
+            self.waiting.pop_front_if(|waiting| waiting.ticket.deadline() <= now)
+        {
             self.protocol.iter_mut().for_each(|protocol| protocol.abandon(waiting.call));
             waiting.ticket.end(Answer::TimedOut);
         }

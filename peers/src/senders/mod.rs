@@ -16,7 +16,7 @@ use crossbeam_queue::SegQueue;
 use crossbeam_utils::CachePadded;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use oncue::Time;
-use oncue_bench::peer::{PeerClient, Request, Site, Ticket};
+use oncue_bench::peer::{Answer, PeerClient, Request, Site, Ticket};
 use parking_lot::Mutex;
 
 use connection::Connection;
@@ -30,8 +30,9 @@ const TAKEOVER_NS: u64 = 250_000;
 const SCAN_PERIOD_NS: u64 = 50_000;
 /// How often a lane looks for calls whose deadline has passed.
 const SWEEP_PERIOD_NS: u64 = 1_000_000;
-/// Few, so that a core soon goes back to starting calls.
+/// Few of each, so that a core goes back and forth between sending and receiving.
 const EVENTS_PER_TURN_MAX: usize = 8;
+const JOBS_PER_TURN_MAX: usize = 4;
 /// For the server to load its keys, and to answer every connection's first calls.
 const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -63,8 +64,8 @@ struct Lane<P> {
     connections: Vec<Mutex<Connection<P>>>,
     /// Each connection's next, side by side, so that a sweep touches little memory.
     deadlines_ns: Vec<AtomicU64>,
-    /// What found its connection locked or full. The ledger's table of calls bounds it.
-    deferred: SegQueue<(usize, Job)>,
+    /// New calls, and what found its connection locked or full. The ledger's table bounds them.
+    jobs: SegQueue<(usize, Job)>,
     polled_ns: CachePadded<AtomicU64>,
     next_scan_ns: CachePadded<AtomicU64>,
     next_sweep_ns: AtomicU64,
@@ -107,7 +108,7 @@ impl<P: Protocol> PeerClient for Senders<P> {
     fn send(&self, sender: usize, service: usize, request: Request, ticket: Ticket) {
         let (lane, place) = (sender % self.lanes.len(), sender / self.lanes.len());
         let connection = place * self.destinations + service % self.destinations;
-        self.lanes[lane].run(connection, Job::Start(request, ticket));
+        self.lanes[lane].jobs.push((connection, Job::Start(request, ticket)));
     }
 
     fn poll(&self, core: usize) -> bool {
@@ -132,7 +133,7 @@ impl<P: Protocol> Lane<P> {
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             connections: Vec::new(),
             deadlines_ns: Vec::new(),
-            deferred: SegQueue::new(),
+            jobs: SegQueue::new(),
             polled_ns: <_>::default(),
             next_scan_ns: <_>::default(),
             next_sweep_ns: <_>::default(),
@@ -169,8 +170,17 @@ impl<P: Protocol> Lane<P> {
         let mut events = [EpollEvent::empty(); EVENTS_PER_TURN_MAX];
         let count = self.epoll.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
         events[..count].iter().for_each(|event| self.run(event.data() as usize, Job::Receive));
-        if let Some((connection, job)) = self.deferred.pop() {
-            self.run(connection, job);
+        let mut jobs = 0;
+        while jobs < JOBS_PER_TURN_MAX
+            && let Some((connection, job)) = self.jobs.pop()
+        {
+            match job {
+                Job::Start(_, ticket) if ticket.deadline() <= now => ticket.end(Answer::TimedOut),
+                job => {
+                    self.run(connection, job);
+                    jobs += 1;
+                }
+            }
         }
         if now.as_nanos() >= self.next_sweep_ns.load(Relaxed) {
             self.next_sweep_ns.store(now.as_nanos() + SWEEP_PERIOD_NS, Relaxed);
@@ -180,14 +190,14 @@ impl<P: Protocol> Lane<P> {
                 }
             }
         }
-        count > 0
+        count + jobs > 0
     }
 
     fn run(&self, index: usize, job: Job) {
         let Some(mut connection) = self.connections[index].try_lock() else {
             // The other jobs come up again by themselves.
             if matches!(job, Job::Start(..) | Job::Flush) {
-                self.deferred.push((index, job));
+                self.jobs.push((index, job));
             }
             return;
         };
@@ -200,7 +210,7 @@ impl<P: Protocol> Lane<P> {
             Job::Expire(now) => connection.expire(now),
         }
         if connection.turn() && !is_flush_queued {
-            self.deferred.push((index, Job::Flush));
+            self.jobs.push((index, Job::Flush));
         }
         if connection.is_settled().is_none() {
             // A closed socket would be readable for ever.

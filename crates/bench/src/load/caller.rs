@@ -16,11 +16,6 @@ use crate::node::{GUEST_SERVICE, NodeSpec, compute_method, shard_map};
 use crate::plan::{Call, Operation, Placement, Plan};
 use crate::workload::ServiceKind;
 
-/// To start a call only queues it, so a core can keep its stream on time even when the host cannot
-/// send it all. The excess is then the host's to end, as it would be under a real application.
-/// This many take about as long as a busy host's turn, so its timers are not held up for long.
-const CALLS_PER_TURN_MAX: usize = 256;
-
 /// Why a call is made.
 #[derive(Clone, Copy)]
 pub(super) enum Origin {
@@ -32,11 +27,8 @@ pub(super) enum Origin {
 
 /// One calling host, of oncue or of a system that it is compared with.
 pub(super) trait Calls: Send + Sync + 'static {
-    /// Starts `calls` together, as part of the page `page_id`.
+    /// Starts `calls` together, as part of the page `page_id`. That only queues them.
     fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin);
-
-    /// A core that is behind with its own stream goes back to its sockets after this many calls.
-    fn calls_per_turn_max(&self) -> usize;
 }
 
 impl Opening {
@@ -130,13 +122,9 @@ impl Caller {
 }
 
 impl Calls for Caller {
-    fn calls_per_turn_max(&self) -> usize {
-        CALLS_PER_TURN_MAX
-    }
-
     fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin) {
         // The time by which the generator is late comes out of the call's own.
-        let deadline = self.ledger.clock.time_of(intended_ns) + self.client.timeout();
+        let deadline = self.ledger.deadline(intended_ns);
         let client = self.client.with_page(page_id).with_deadline(deadline);
         let mut batch = client.batch();
         for call in calls {

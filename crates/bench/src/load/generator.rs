@@ -23,6 +23,10 @@ use crate::workload::Effect;
 const TAKEOVER_NS: u64 = 100_000;
 /// How often a core looks at the others' streams. Each look pulls their cache lines over.
 const SCAN_PERIOD_NS: u64 = 50_000;
+/// To start a call only queues it, so a core can keep its stream on time even when its system
+/// cannot send it all. The excess is then the system's to end, as under a real application. This
+/// many take about as long as a busy host's turn, so its timers are not held up for long.
+const CALLS_PER_TURN_MAX: usize = 256;
 /// How many calls a core takes in one turn from an incast, or from another core's stream. It is
 /// small, so that all cores share that work.
 const SHARED_CALLS_PER_TURN_MAX: usize = 4;
@@ -246,7 +250,7 @@ impl Poller for Generator {
         let Some(epoch) = self.clock.epoch() else { return now + Duration::from_millis(10) };
         let Some(now_ns) = now.as_nanos().checked_sub(epoch.as_nanos()) else { return epoch };
         let own = &self.streams[core];
-        let mut next_ns = self.run_stream(own, now_ns, self.builders[0].calls_per_turn_max());
+        let mut next_ns = self.run_stream(own, now_ns, CALLS_PER_TURN_MAX);
         // Another's stream costs more than its own, so a core that is behind leaves those alone.
         if next_ns > now_ns {
             if self.plan.size.whole_pages && next_ns < self.plan.end_ns() {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use oncue::{Buffer, Outcome, Sink};
+use oncue::{Buffer, Outcome, Sink, Time};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,8 @@ use crate::node::{BuilderSpec, NodeSpec};
 use crate::payload::Pattern;
 use crate::plan::{IncastStart, Key, Plan};
 
+/// That of oncue's own client. Every system's calls get as long, from their intended start.
+const TIMEOUT: Duration = Duration::from_millis(20);
 /// Calls in flight that one thread may have started.
 const SLOTS_PER_LANE: u64 = 1 << 16;
 /// The low bits of a token are its lane, and the rest counts that lane's calls.
@@ -61,6 +64,7 @@ pub(super) struct Ledger {
     pub(super) plan: Arc<Plan>,
     pub(super) clock: RunClock,
     pub(super) recorder: Recorder,
+    timeout: Duration,
     lanes: Lanes<Lane>,
     pages: Pages,
 }
@@ -99,6 +103,7 @@ impl Ledger {
         Self {
             lanes: Lanes::new(node.cores.count(), lane),
             pages: Pages::new(),
+            timeout: node.visit.as_ref().and_then(|visit| visit.timeout).unwrap_or(TIMEOUT),
             recorder: Recorder::new(&plan, node, spec),
             plan,
             clock,
@@ -113,15 +118,23 @@ impl Ledger {
         self.pages.open(calls)
     }
 
-    /// Counts a call as offered, and returns its token. With `None` the table is full, so it must
-    /// not be sent, and is a miss.
+    /// When a call that should start at `intended_ns` times out, however late it is started.
+    pub(super) fn deadline(&self, intended_ns: u64) -> Time {
+        self.clock.time_of(intended_ns) + self.timeout
+    }
+
+    /// Counts a call as offered, and returns its token. With `None` its deadline has passed or the
+    /// table is full, so it must not be sent, and has been counted as a miss.
     pub(super) fn open(&self, opening: Opening, expected: Expected) -> Option<u64> {
         let Opening { offer, page } = opening;
         let (index, now_ns) = (self.lanes.own_index(), self.clock.now_ns());
+        let is_in_time = now_ns < offer.intended_ns + self.timeout.as_nanos() as u64;
         let lane = &self.lanes[index];
         let token = lane.opened.fetch_add(1, Relaxed) << LANE_BITS | index as u64;
-        let Some(mut slot) = self.slot(token).try_lock().filter(|slot| slot.is_none()) else {
-            self.count_never_sent(opening);
+        let Some(mut slot) =
+            self.slot(token).try_lock().filter(|slot| is_in_time && slot.is_none())
+        else {
+            self.count_never_sent(opening, now_ns);
             return None;
         };
         *slot = Some(Pending { token, start_ns: now_ns, offer, page, expected });
@@ -130,9 +143,10 @@ impl Ledger {
         Some(token)
     }
 
-    /// Counts a call as offered, and as a miss that has no outcome.
-    pub(super) fn count_never_sent(&self, Opening { offer, page }: Opening) {
-        self.lanes.own().tally.lock().offer(offer, None);
+    fn count_never_sent(&self, Opening { offer, page }: Opening, now_ns: u64) {
+        let mut tally = self.lanes.own().tally.lock();
+        tally.offer(offer, None);
+        tally.end(offer, Ending::TimedOut, now_ns);
         if let Some(page) = page {
             self.pages.end_call(page, false);
         }

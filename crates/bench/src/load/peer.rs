@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use oncue::{Outcome, Sink};
+use oncue::{Outcome, Sink, Time};
 use oncue_history::{Ending, Event, Record};
 
 use super::Generator;
@@ -12,16 +12,16 @@ use super::caller::{Calls, Origin};
 use super::ledger::{Expected, Ledger, Opening};
 use crate::clock::RunClock;
 use crate::node::{BuilderSpec, NodeSpec};
-use crate::plan::{Call, Key, OUTCOME_LIMIT_NS, Operation, Plan};
+use crate::plan::{Call, Key, Operation, Plan};
 
 /// The client side of a peer. It plays all the senders of a slice, on polling cores.
 pub trait PeerClient: Send + Sync {
-    /// Starts a call from one sender to one service, without waiting. The client must end the
-    /// ticket, at the latest when the call's deadline passes.
+    /// Queues a call from one sender to one service, for [`poll`](Self::poll) to send. The client
+    /// must end the ticket, at the latest when its deadline passes.
     fn send(&self, sender: usize, service: usize, request: Request, ticket: Ticket);
 
-    /// Takes in whatever has arrived. Each core calls this all the time. Returns whether anything
-    /// had.
+    /// Sends what is queued, and takes in what has arrived. Each core calls this all the time.
+    /// Returns whether there was anything.
     fn poll(&self, core: usize) -> bool;
 }
 
@@ -61,6 +61,7 @@ pub struct Ticket {
     /// It lasts as long as the process, which spares all cores a shared count of references.
     ledger: &'static Ledger,
     token: u64,
+    deadline: Time,
     /// For a write, its record so far.
     write: Option<Record>,
 }
@@ -93,26 +94,17 @@ impl Generator {
 }
 
 impl Calls for PeerCaller {
-    /// A peer's client may do all the work of a send at once, and has no queue to end calls from.
-    fn calls_per_turn_max(&self) -> usize {
-        4
-    }
-
     fn start(&self, calls: &[Call], intended_ns: u64, _page_id: u64, origin: Origin) {
+        let deadline = self.ledger.deadline(intended_ns);
         for call in calls {
             let (request, expected, mut write) = self.prepare(call.operation);
             let opening = Opening::of(call, intended_ns, origin);
-            // A peer's client is not told the intended start, so it would send however late a call.
-            if self.ledger.clock.now_ns() >= intended_ns + OUTCOME_LIMIT_NS {
-                self.ledger.count_never_sent(opening);
-                continue;
-            }
             let Some(token) = self.ledger.open(opening, expected) else { continue };
             if let Some(write) = &mut write {
                 write.start_ns = self.ledger.clock.now_ns();
                 self.ledger.recorder.add_write(*write);
             }
-            let ticket = Ticket { ledger: self.ledger, token, write };
+            let ticket = Ticket { ledger: self.ledger, token, deadline, write };
             self.client.send(self.sender, call.service, request, ticket);
         }
     }
@@ -148,9 +140,14 @@ fn record(client: u32, key: Key, time_ns: Range<u64>, event: Event) -> Record {
 }
 
 impl Ticket {
+    /// When the call times out. It counts from the intended start.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
     /// Checks the answer, and counts the call.
     pub fn end(self, answer: Answer) {
-        let Self { ledger, token, write } = self;
+        let Self { ledger, token, write, .. } = self;
         if let Some(started @ Record { event: Event::Write { id, .. }, .. }) = write {
             let ending = match answer {
                 Answer::Stored { version } => Ending::Saved { version },

@@ -107,21 +107,29 @@ fn one_core_offers_the_load_of_another_that_never_runs() {
     assert_eq!(offered_by(&[0]), both);
 }
 
-/// The host never starts, so only the client library itself can have ended the calls.
+/// The host never starts and the peer answers all, so only the generator can have ended the calls.
 #[test]
-fn a_call_that_the_generator_reaches_after_its_deadline_ends_at_once_and_counts_as_late() {
-    let builder = Builder::new(([127, 0, 0, 1], 9).into());
-    let (_binding, generator) = builder.generator();
+fn a_call_that_the_generator_reaches_after_its_deadline_is_never_sent_by_any_system() {
+    let mut builder = Builder::new(([127, 0, 0, 1], 9).into());
+    let (_binding, ours) = builder.generator();
+    builder.spec.builders = vec![any_port().ip()];
+    let Builder { plan, clock, node, spec, .. } = &builder;
+    let peer: Arc<dyn PeerClient> = Arc::new(Peer { plan: plan.clone(), flip: 0 });
+    let theirs = Generator::for_peer(plan.clone(), clock.clone(), node, spec, &peer).unwrap();
     let epoch = oncue::now() - Duration::from_secs(2);
-    builder.clock.start_at(epoch);
-    generator.poll(0, epoch + Duration::from_millis(100));
-    let calls = builder.figures(&generator.ledger.tally());
-    assert!(calls.offered > 50 && calls.outcome_max_us > 1_900_000, "{calls:?}");
-    assert_eq!((calls.timeouts, calls.unresolved), (calls.offered, 0));
+    clock.start_at(epoch);
+    let [ours, theirs] = [&*ours, &theirs].map(|generator| {
+        generator.poll(0, epoch + Duration::from_millis(100));
+        let calls = builder.figures(&generator.ledger.tally());
+        assert!(calls.offered > 50 && calls.outcome_max_us > 1_900_000, "{calls:?}");
+        assert_eq!([calls.never_sent, calls.timeouts], [calls.offered; 2]);
+        calls.offered
+    });
+    assert_eq!(ours, theirs);
 }
 
 #[test]
-fn a_second_outcome_is_wrong_and_a_call_that_was_never_sent_is_a_miss() {
+fn a_second_outcome_is_wrong() {
     let builder = Builder::new(any_port());
     let ledger =
         Ledger::new(builder.plan.clone(), builder.clock.clone(), &builder.node, &builder.spec);
@@ -131,10 +139,8 @@ fn a_second_outcome_is_wrong_and_a_call_that_was_never_sent_is_a_miss() {
     ledger.finish(token, Outcome::Response(Ok(answer.to_vec().into())));
     ledger.finish(token, Outcome::Timeout);
 
-    ledger.count_never_sent(opening);
     let calls = builder.figures(&ledger.tally());
-    assert_eq!([calls.offered, calls.responses, calls.timeouts], [2, 1, 0]);
-    assert_eq!([calls.wrong, calls.unresolved, calls.never_sent], [1, 1, 1]);
+    assert_eq!([calls.offered, calls.responses, calls.timeouts, calls.wrong], [1, 1, 0, 1]);
 }
 
 /// Gives every call the answer of the right kind and size, with its last bit flipped or not.

@@ -41,6 +41,9 @@ impl Report {
             calls.timeouts,
             calls.unresolved,
         )?;
+        if calls.never_sent > 0 {
+            writeln!(out, "The generator never sent {} of those that timed out", calls.never_sent)?;
+        }
         if setting.rig == "sim" {
             writeln!(out, "{}", style("Every figure here is simulated.").yellow())?;
         }

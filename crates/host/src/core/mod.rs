@@ -118,8 +118,9 @@ impl<'a> Core<'a> {
             catch_unwind(AssertUnwindSafe(|| poller.poll(index, now))).unwrap_or(Time::NEVER)
         });
         if let Some(due_at) = due_times.min() {
-            self.pollers_due_at = due_at;
-            self.meter.lap(Spent::Polling);
+            // A poller whose time had come did work, such as making calls.
+            let was_due = std::mem::replace(&mut self.pollers_due_at, due_at) <= now;
+            self.meter.lap(if was_due { Spent::Transport } else { Spent::Polling });
         }
     }
 }
