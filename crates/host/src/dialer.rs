@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use oncue_proto::{Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Settings, Time};
+use oncue_proto::{
+    Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Refusal, Settings, Time,
+};
 use oncue_sync::atomic::AtomicBool;
 
 use crate::Sink;
@@ -65,11 +67,11 @@ impl Dialer {
         if call.payload.len() > MESSAGE_BYTES_MAX {
             completion.end(Ending::too_large(call.payload.len()));
         } else if self.is_stopped() {
-            completion.end(Ending::Busy);
+            completion.end(Ending::Busy(Refusal::Stopped));
         } else if let Err(Command::Start(_, mut completion)) =
             self.callers[lane].post(thread_stripe(), Command::Start(call, completion))
         {
-            completion.end(Ending::Busy);
+            completion.end(Ending::Busy(Refusal::CallerOverloaded));
         }
         wakeups.0 |= 1 << lane;
         lane

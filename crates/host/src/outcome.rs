@@ -45,7 +45,7 @@ impl From<Ending> for Outcome<Buffer> {
     fn from(ending: Ending) -> Self {
         let (status, body) = match ending {
             Ending::Response(status, body) => (status, body),
-            Ending::Busy => return Self::Busy,
+            Ending::Busy(_) => return Self::Busy,
             Ending::Timeout => return Self::Timeout,
         };
         let kind = match status {

@@ -19,7 +19,7 @@ mod wire;
 
 use std::net::{IpAddr, SocketAddr};
 
-pub use caller::{Call, Caller, Ending, Origin, REPLICAS_MAX, Replicas, Route};
+pub use caller::{Call, Caller, Ending, Origin, REPLICAS_MAX, Refusal, Replicas, Route};
 pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;
@@ -62,7 +62,8 @@ pub trait Machine {
     /// returns `false` if there are none.
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool;
 
-    /// When there is next something to do; in the past while there is something to send.
+    /// When there is next something to do; in the past while there is something to send, or an
+    /// ending to take. So it is never later than the deadline of a call that has not been ended.
     fn due_at(&self) -> Time;
 
     /// What has happened so far.

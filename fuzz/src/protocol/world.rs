@@ -266,7 +266,7 @@ impl Record {
                     *status == Status::Ok && self.runs > 0 && **body == message(call, self.sizes.1)
                 );
             }
-            Ending::Busy => assert!(!self.is_write || self.runs == 0, "a refused write ran"),
+            Ending::Busy(_) => assert!(!self.is_write || self.runs == 0, "a refused write ran"),
             Ending::Timeout => {}
         }
     }

@@ -10,6 +10,7 @@ mod direct;
 mod drain;
 mod runtime;
 mod secrets;
+mod silences;
 mod timers;
 
 use std::time::Duration;

@@ -7,7 +7,7 @@ use arrayvec::ArrayVec;
 use rand::Rng;
 
 use super::attempt::Attempt;
-use super::{Call, Caller, Ending};
+use super::{Call, Caller, Ending, Refusal};
 use crate::credit::Clearance;
 use crate::tuning::RECONSIDER_AFTER;
 use crate::wire::Reason;
@@ -44,11 +44,11 @@ impl<T> Caller<T> {
         }
         if self.calls.len() >= CALLS_MAX {
             self.counters.turned_away += 1;
-            return self.endings.push_back((token, Ending::Busy));
+            return self.endings.push_back((token, Ending::Busy(Refusal::CallerOverloaded)));
         }
         if call.replicas.origin.sheds(now, call.method, call.priority) {
             self.counters.shed += 1;
-            return self.endings.push_back((token, Ending::Busy));
+            return self.endings.push_back((token, Ending::Busy(Refusal::Overloaded)));
         }
         self.ping_silent_replicas(now, &call);
         let cancel_id = call.cancel_id;
@@ -90,7 +90,7 @@ impl<T> Caller<T> {
     /// it was given, however late, would have every answer come just after its deadline.
     pub(super) fn shed(&mut self, key: usize) {
         self.counters.shed += 1;
-        self.end(key, Ending::Busy);
+        self.end(key, Ending::Busy(Refusal::CallerOverloaded));
     }
 
     pub(super) fn set_timer(&mut self, key: usize) {
@@ -126,7 +126,7 @@ impl<T> Caller<T> {
 
     fn time_out(&mut self, now: Time, key: usize) {
         let open = &self.calls[key];
-        let Some(&last) = open.attempts.last() else { return self.end(key, Ending::Busy) };
+        let Some(&last) = open.attempts.last() else { return self.shed(key) };
         // Behind a congested path the server's own reports say nothing of the overload.
         if 2 * self.sessions.round_trip(self.attempts[last].session) > now - open.started_at {
             open.call.replicas.origin.note_load(now, open.call.method, 1.0);
@@ -211,7 +211,8 @@ impl<T> Caller<T> {
         // A server says `Busy` only if waiting would not help. Any other refusal may soon pass.
         let retry_at = now + (timeout * *attempts_made).mul_f32(self.random.random_range(0.0..1.0));
         if !may_retry || why == Reason::Busy || retry_at >= call.deadline {
-            return self.end(key, Ending::Busy);
+            let why = if why == Reason::Busy { Refusal::Deadline } else { Refusal::Declined };
+            return self.end(key, Ending::Busy(why));
         }
         self.counters.retries += 1;
         self.calls[key].retry_at = retry_at;

@@ -75,9 +75,27 @@ pub enum Ending {
     /// A server answered.
     Response(Status, Buffer),
     /// It was refused. A write has not run and never will.
-    Busy,
+    Busy(Refusal),
     /// No answer came. A write may have run, once.
     Timeout,
+}
+
+/// Why a call was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Refusal {
+    /// Its service is overloaded, and takes only pages of a higher priority for now.
+    Overloaded,
+    /// Its server could not have started it before its deadline.
+    Deadline,
+    /// Its servers would not run it, because they are stopping or their handlers declined.
+    Declined,
+    /// It was never sent, because its servers have not been answering.
+    Unreachable,
+    /// It was never sent, because this host's own cores, link or tables are full.
+    CallerOverloaded,
+    /// It was never sent, because this host has stopped.
+    Stopped,
 }
 
 impl Ending {
@@ -173,6 +191,10 @@ impl<T> Machine for Caller<T> {
     }
 
     fn due_at(&self) -> Time {
+        if !self.endings.is_empty() {
+            // Any input can end a call, even a poll for datagrams, and its timer is gone by then.
+            return Time::ZERO;
+        }
         self.timers
             .next()
             .min(self.line.reconsider_at)

@@ -36,7 +36,10 @@ fn assert_promises(world: &mut World) {
         let (ended_at, ending) = record.ending.as_ref().unwrap();
         assert!(*ended_at <= record.started_at + TIMEOUT);
         assert!(!record.is_write || record.runs.len() <= 1, "a write ran twice");
-        assert!(!record.is_write || *ending != Ending::Busy || record.runs.is_empty(), "Busy ran");
+        assert!(
+            !record.is_write || !matches!(ending, Ending::Busy(_)) || record.runs.is_empty(),
+            "Busy ran"
+        );
     }
 }
 

@@ -114,7 +114,7 @@ fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
         world.host.workers.set_start_us(READ, 25_000);
         let call = world.call_with(0, READ, (50_000, 8), once);
         world.assert_drains();
-        assert!(matches!(world.records[call].ending, Some((_, Ending::Busy))));
+        assert!(matches!(world.records[call].ending, Some((_, Ending::Busy(_)))));
         assert!(world.records[call].runs.is_empty());
         assert_eq!(world.sent[0].1 < 1000, is_early, "{grants}");
     }

@@ -1,6 +1,6 @@
 //! One server of two lanes, many callers, and the wire between them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +35,7 @@ pub(crate) struct Weather {
 pub(crate) struct Record {
     pub(crate) is_write: bool,
     pub(crate) started_at: Time,
+    deadline: Time,
     request_bytes: usize,
     response_bytes: usize,
     pub(crate) runs: Vec<Time>,
@@ -47,6 +48,8 @@ pub(crate) struct Client {
     pub(crate) link: Arc<Downlink>,
     pub(crate) replicas: Arc<Replicas>,
     pub(crate) is_cut_off: bool,
+    /// The deadlines and numbers of the calls whose endings have not been taken.
+    awaited: BTreeSet<(Time, usize)>,
 }
 
 pub(crate) struct Host {
@@ -100,7 +103,14 @@ impl Client {
         let route = Arc::new(Route::new(address(9999), 0, index as u8));
         let replicas = Arc::new(Replicas::new(origin.clone(), [route]));
         let caller = Caller::new(settings, 0, random.random());
-        Self { caller, origin, link, replicas, is_cut_off: false }
+        Self { caller, origin, link, replicas, is_cut_off: false, awaited: BTreeSet::new() }
+    }
+
+    /// A host may go to sleep after any input, so this must hold after each.
+    fn assert_wakes_in_time(&self) {
+        if let Some(&(deadline, call)) = self.awaited.first() {
+            assert!(self.caller.due_at() <= deadline, "it would sleep past call {call}'s deadline");
+        }
     }
 }
 
@@ -187,15 +197,6 @@ impl World {
         change: impl FnOnce(Call) -> Call,
     ) -> usize {
         let (id, is_write, started_at) = (self.records.len(), method == WRITE, self.now);
-        let (runs, ending) = (Vec::new(), None);
-        self.records.push(Record {
-            is_write,
-            started_at,
-            request_bytes,
-            response_bytes,
-            runs,
-            ending,
-        });
         let call = Call {
             replicas: self.clients[client].replicas.clone(),
             first_replica: 0,
@@ -209,7 +210,19 @@ impl World {
             is_traced: false,
             cancel_id: Some(id as u64),
         };
-        self.clients[client].caller.start(self.now, change(call), id);
+        let call = change(call);
+        self.records.push(Record {
+            is_write,
+            started_at,
+            deadline: call.deadline,
+            request_bytes,
+            response_bytes,
+            runs: Vec::new(),
+            ending: None,
+        });
+        self.clients[client].awaited.insert((call.deadline, id));
+        self.clients[client].caller.start(self.now, call, id);
+        self.clients[client].assert_wakes_in_time();
         id
     }
 
@@ -232,7 +245,7 @@ impl World {
     }
 
     pub(crate) fn is_refused(&self, call: usize) -> bool {
-        matches!(self.records[call].ending, Some((_, Ending::Busy)))
+        matches!(self.records[call].ending, Some((_, Ending::Busy(_))))
     }
 
     /// The core is away for `time`, which no prediction shows.
@@ -301,15 +314,21 @@ impl World {
         if self.now >= self.stalled_until {
             self.step_server();
         }
-        for client in 0..self.clients.len() {
-            self.clients[client].caller.handle_timers(self.now);
-            while self.clients[client].caller.poll_transmit(self.now, &mut self.transmit) {
-                self.put_on_wire(0, client);
-            }
-            while let Some((call, ending)) = self.clients[client].caller.poll_ending() {
-                self.end(call, ending);
-            }
+        (0..self.clients.len()).for_each(|client| self.step_client(client));
+    }
+
+    /// It takes the endings before it sends, as a real host does.
+    fn step_client(&mut self, client: usize) {
+        self.clients[client].assert_wakes_in_time();
+        self.clients[client].caller.handle_timers(self.now);
+        while let Some((call, ending)) = self.clients[client].caller.poll_ending() {
+            self.clients[client].awaited.remove(&(self.records[call].deadline, call));
+            self.end(call, ending);
         }
+        while self.clients[client].caller.poll_transmit(self.now, &mut self.transmit) {
+            self.put_on_wire(0, client);
+        }
+        self.clients[client].assert_wakes_in_time();
     }
 
     fn step_server(&mut self) {

@@ -129,7 +129,7 @@ impl Builder {
 
     pub(super) fn hear_read(&mut self, pending: usize, ending: Ending, context: &mut Context) {
         let verdict = match (ending, self.pending[pending].expected) {
-            (Ending::Busy, _) => Some(Verdict::Refused),
+            (Ending::Busy(_), _) => Some(Verdict::Refused),
             (Ending::Timeout, _) => Some(Verdict::TimedOut),
             (Ending::Response(Status::Ok, body), Expected::Value(read)) => {
                 self.hear_replica(pending, read, &body, context)

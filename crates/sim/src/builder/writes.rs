@@ -131,7 +131,7 @@ impl Builder {
             Ending::Response(_, body) => {
                 (Outcome::Saved { version: 0 }, decode(&body).expect("a write gets an answer"))
             }
-            Ending::Busy => (Outcome::Busy, Answer::Refused(Refusal::NotLeader(None))),
+            Ending::Busy(_) => (Outcome::Busy, Answer::Refused(Refusal::NotLeader(None))),
             Ending::Timeout => (Outcome::Timeout, Answer::Unknown),
         };
         let lane = self.lane(client, shard_id);

@@ -1,10 +1,10 @@
 //! A core's steps at the lanes: read, run the protocol, send.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use oncue_proto::{
-    Arrival, Call, Caller, Direction, Downlink, Machine, Server, Settings, Time, address_of,
+    Arrival, Call, Caller, Direction, Downlink, Ending, Machine, Server, Settings, Time, address_of,
 };
 use oncue_sched::tuning::BUSY_TAKE_OVER_AFTER;
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Scheduler, Visit};
@@ -28,7 +28,9 @@ pub(super) struct Lane {
     caller_due_ns: u64,
     mail: Vec<(Call, Token)>,
     pub(super) server: Server,
-    pub(super) caller: Caller<Token>,
+    pub(super) caller: Caller<(Token, Time)>,
+    /// With debug assertions: how many calls of each deadline have not had their endings taken.
+    awaited: BTreeMap<Time, usize>,
 }
 
 impl Lane {
@@ -48,7 +50,30 @@ impl Lane {
             mail: Vec::new(),
             server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random()),
             caller: Caller::new(settings, lane as u8, random.random()),
+            awaited: BTreeMap::new(),
         }
+    }
+
+    fn start_mailed_calls(&mut self, now: Time) {
+        for (call, token) in self.mail.drain(..) {
+            let deadline = call.deadline;
+            if cfg!(debug_assertions) {
+                *self.awaited.entry(deadline).or_default() += 1;
+            }
+            self.caller.start(now, call, (token, deadline));
+        }
+    }
+
+    fn take_ending(&mut self) -> Option<(Token, Ending)> {
+        if let Some((&deadline, _)) = self.awaited.first_key_value() {
+            assert!(self.caller.due_at() <= deadline, "a caller would sleep past a deadline");
+        }
+        let ((token, deadline), ending) = self.caller.poll_ending()?;
+        match self.awaited.get_mut(&deadline) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.awaited.remove(&deadline),
+        }
+        Some((token, ending))
     }
 
     fn half(&mut self, half: Direction) -> (&mut dyn Machine, &mut u64) {
@@ -178,27 +203,29 @@ impl Host {
         }
         self.process.posts[core].attended_at_ns = self.now_ns;
         if half == Direction::ToCaller {
-            lane.mail.drain(..).for_each(|(call, token)| lane.caller.start(now, call, token));
+            lane.start_mailed_calls(now);
         }
         let (machine, due_ns) = lane.half(half);
         machine.handle_timers(now);
         let is_sending = machine.poll_transmit(now, surroundings.transmit);
-        *due_ns = self.clock.reaches(machine.due_at()).max(self.now_ns);
+        *due_ns = NEVER;
+        match half {
+            Direction::ToServer => self.take_jobs(core, index),
+            Direction::ToCaller => self.take_endings(index, surroundings),
+        }
+        let (machine, due_ns) = self.process.lanes[index].half(half);
+        *due_ns = self.clock.reaches(machine.due_at()).min(*due_ns).max(self.now_ns);
         if *due_ns == self.now_ns && sends_left > 1 {
             let again = Step::Drive { lane: index, half, sends_left: sends_left - 1 };
             self.process.cores[core].agenda.push(again);
         }
         self.process.refresh(index);
-        match half {
-            Direction::ToServer => self.take_jobs(core, index),
-            Direction::ToCaller => self.take_endings(index, surroundings),
-        }
         let step_ns = surroundings.world.options.hardware.step_ns;
         Spent::Transport(if is_sending { self.send(core, surroundings) } else { step_ns })
     }
 
     fn take_endings(&mut self, lane: usize, surroundings: &mut Surroundings) {
-        while let Some((token, ending)) = self.process.lanes[lane].caller.poll_ending() {
+        while let Some((token, ending)) = self.process.lanes[lane].take_ending() {
             match token {
                 Token::Builder(errand) => {
                     self.with_builder(surroundings, |it, context| it.hear(errand, ending, context));
