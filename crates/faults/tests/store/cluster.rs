@@ -64,6 +64,16 @@ pub(crate) struct Cluster {
     pub(crate) map: ShardMap,
 }
 
+/// How a killed server starts again.
+pub(crate) type BringBack = fn(&mut Cluster, usize, DiskState);
+
+/// Runs a whole trial in which every server comes back a suspect, and another in which each has
+/// its proof. The two take different paths through the store, and neither covers the other.
+pub(crate) fn with_and_without_proofs(trial: impl Fn(BringBack)) {
+    trial(Cluster::reboot);
+    trial(Cluster::restart);
+}
+
 impl Cluster {
     pub(crate) fn start(setup: &Setup, coin: SmallRng) -> Self {
         let count = setup.fleet.map_or(SERVERS, |_| fleet::SERVERS);

@@ -5,7 +5,7 @@ use oncue_rig::DiskState::{self, Empty, Kept, Old};
 use oncue_testing::{Need, require};
 use rand::Rng;
 
-use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but};
+use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but, with_and_without_proofs};
 use crate::trial::Trial;
 
 /// Starts a trial, and waits until catching up from nothing takes snapshots as well as the log.
@@ -44,20 +44,25 @@ fn each_server_comes_back_with_an_old_and_an_empty_disk() {
 
 #[test]
 fn servers_come_back_with_corrupt_disks() {
-    let mut trial = start_with_snapshots(Setup::default());
-    for rot in [Rot::ALL, Rot::ALL].concat() {
-        let server = trial.random.random_range(0..SERVERS);
-        trial.cluster.nodes.kill(server);
-        rot.strike(trial.cluster.disks[server].path(), &mut trial.random);
-        trial.cluster.restart_or_reboot(server, Kept);
-        trial.await_recovery();
-    }
-    let disks = &trial.cluster.disks;
-    assert!(disks.iter().any(|disk| disk.path().join("damaged").exists()), "no rot was noticed");
-    // What they have repaired must be good enough to start from.
-    trial.cluster.kill_all();
-    (0..SERVERS).for_each(|server| trial.cluster.reboot(server, Kept));
-    trial.finish();
+    with_and_without_proofs(|bring_back| {
+        let mut trial = start_with_snapshots(Setup::default());
+        for rot in [Rot::ALL, Rot::ALL].concat() {
+            let server = trial.random.random_range(0..SERVERS);
+            trial.cluster.nodes.kill(server);
+            rot.strike(trial.cluster.disks[server].path(), &mut trial.random);
+            bring_back(&mut trial.cluster, server, Kept);
+            trial.await_recovery();
+        }
+        let disks = &trial.cluster.disks;
+        assert!(
+            disks.iter().any(|disk| disk.path().join("damaged").exists()),
+            "no rot was noticed"
+        );
+        // What they have repaired must be good enough to start from.
+        trial.cluster.kill_all();
+        (0..SERVERS).for_each(|server| trial.cluster.reboot(server, Kept));
+        trial.finish();
+    });
 }
 
 /// Two servers save writes that the third lacks. One of the two forgets them, and the other dies.

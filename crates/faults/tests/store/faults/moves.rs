@@ -11,7 +11,7 @@ use oncue_store::{Answer, WriteRequest, decode, encode};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::cluster::{CACHE, Cluster, PATIENT_TIMEOUT, SHARDS};
+use crate::cluster::{CACHE, Cluster, PATIENT_TIMEOUT, SHARDS, with_and_without_proofs};
 use crate::fleet::{self, Home, neighbour, number};
 use crate::trial::Trial;
 
@@ -94,19 +94,21 @@ fn shards_spread_over_new_servers_and_leave_all_their_first_ones() {
 }
 
 fn kill_each_part(stage: Stage) {
-    let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
-    trial.cluster.disks.iter().for_each(|disk| disk.keep_copy().unwrap());
-    for part in PARTS {
-        let cast = catch_move(&mut trial, stage);
-        let victim = part(cast);
-        trial.cluster.nodes.kill(victim);
-        await_writes(&mut trial);
-        // The newcomer's empty disk is already the one that a shard can afford.
-        let disks = if victim == cast.stayer { &[Kept][..] } else { &[Kept, Old, Empty] };
-        trial.cluster.restart_or_reboot(victim, *disks.choose(&mut trial.random).unwrap());
-        trial.await_rest();
-    }
-    trial.finish();
+    with_and_without_proofs(|bring_back| {
+        let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
+        trial.cluster.disks.iter().for_each(|disk| disk.keep_copy().unwrap());
+        for part in PARTS {
+            let cast = catch_move(&mut trial, stage);
+            let victim = part(cast);
+            trial.cluster.nodes.kill(victim);
+            await_writes(&mut trial);
+            // The newcomer's empty disk is already the one that a shard can afford.
+            let disks = if victim == cast.stayer { &[Kept][..] } else { &[Kept, Old, Empty] };
+            bring_back(&mut trial.cluster, victim, *disks.choose(&mut trial.random).unwrap());
+            trial.await_rest();
+        }
+        trial.finish();
+    });
 }
 
 #[test]
@@ -167,20 +169,22 @@ fn each_part_in_a_move_is_cut_off_once_it_is_agreed() {
 
 #[test]
 fn a_move_whose_newcomer_never_comes_is_rolled_back() {
-    let Some(mut trial) = Trial::start_fleet(Home::File, false) else { return };
-    trial.cluster.nodes.kill(3);
-    trial.cluster.edit(|map| {
-        map.servers[3].state = ServerState::Active;
-        map.caches[0].moves.insert(0, MoveEntry { rank: 0, to: 3, is_called_off: false });
-        Ok(())
+    with_and_without_proofs(|bring_back| {
+        let Some(mut trial) = Trial::start_fleet(Home::File, false) else { return };
+        trial.cluster.nodes.kill(3);
+        trial.cluster.edit(|map| {
+            map.servers[3].state = ServerState::Active;
+            map.caches[0].moves.insert(0, MoveEntry { rank: 0, to: 3, is_called_off: false });
+            Ok(())
+        });
+        trial.await_rest();
+        assert_eq!(trial.cluster.holders(), [0, 1, 2]);
+        bring_back(&mut trial.cluster, 3, Kept);
+        trial.cluster.drain(0);
+        trial.await_rest();
+        assert_eq!(trial.cluster.holders(), [1, 2, 3]);
+        trial.finish();
     });
-    trial.await_rest();
-    assert_eq!(trial.cluster.holders(), [0, 1, 2]);
-    trial.cluster.restart_or_reboot(3, Kept);
-    trial.cluster.drain(0);
-    trial.await_rest();
-    assert_eq!(trial.cluster.holders(), [1, 2, 3]);
-    trial.finish();
 }
 
 /// Does as `docs/fleet.md` says for each shard that has stopped: trusts its longest log. Returns
@@ -207,23 +211,25 @@ pub(super) fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
 /// that.
 #[test]
 fn a_stayer_that_dies_before_the_newcomer_is_filled_stops_the_shard_and_loses_nothing() {
-    let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
-    let mut trusted = 0;
-    while trusted == 0 {
-        let Cast { newcomer, stayer, .. } = catch_move(&mut trial, Stage::Agreed);
-        trial.cluster.nodes.process(newcomer).pause();
-        trial.cluster.nodes.kill(stayer);
-        trial.await_failures();
-        trial.cluster.nodes.process(newcomer).resume();
-        oncue_testing::wait_until("the shards go on without the stayer", || {
-            let count = trust_stopped(&trial.cluster, stayer);
-            count.inspect(|count| trusted += count).is_none()
-        });
-        trial.await_progress();
-        trial.cluster.restart_or_reboot(stayer, Kept);
-        trial.await_rest();
-    }
-    trial.finish();
+    with_and_without_proofs(|bring_back| {
+        let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
+        let mut trusted = 0;
+        while trusted == 0 {
+            let Cast { newcomer, stayer, .. } = catch_move(&mut trial, Stage::Agreed);
+            trial.cluster.nodes.process(newcomer).pause();
+            trial.cluster.nodes.kill(stayer);
+            trial.await_failures();
+            trial.cluster.nodes.process(newcomer).resume();
+            oncue_testing::wait_until("the shards go on without the stayer", || {
+                let count = trust_stopped(&trial.cluster, stayer);
+                count.inspect(|count| trusted += count).is_none()
+            });
+            trial.await_progress();
+            bring_back(&mut trial.cluster, stayer, Kept);
+            trial.await_rest();
+        }
+        trial.finish();
+    });
 }
 
 fn repair_soon(trial: &Trial) {
@@ -253,21 +259,23 @@ fn a_newcomer_that_dies_for_good_is_given_up_and_the_leaver_takes_its_place_agai
 /// happened.
 #[test]
 fn all_the_first_servers_die_for_good_one_by_one_and_are_copied_again_unasked() {
-    let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
-    (3..6).for_each(|server| trial.cluster.add(server));
-    trial.await_rest();
-    repair_soon(&trial);
-    for server in 0..3 {
-        trial.cluster.nodes.kill(server);
-        trial.await_map("it is given up", |map| map.servers[server].state == ServerState::Gone);
+    with_and_without_proofs(|bring_back| {
+        let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
+        (3..6).for_each(|server| trial.cluster.add(server));
         trial.await_rest();
-    }
-    assert_eq!(trial.cluster.holders(), [3, 4, 5]);
-    trial.cluster.restart_or_reboot(0, Kept);
-    trial.await_map("it is taken back", |map| map.servers[0].state != ServerState::Gone);
-    trial.await_rest();
-    assert!(trial.cluster.holders().contains(&0));
-    trial.finish();
+        repair_soon(&trial);
+        for server in 0..3 {
+            trial.cluster.nodes.kill(server);
+            trial.await_map("it is given up", |map| map.servers[server].state == ServerState::Gone);
+            trial.await_rest();
+        }
+        assert_eq!(trial.cluster.holders(), [3, 4, 5]);
+        bring_back(&mut trial.cluster, 0, Kept);
+        trial.await_map("it is taken back", |map| map.servers[0].state != ServerState::Gone);
+        trial.await_rest();
+        assert!(trial.cluster.holders().contains(&0));
+        trial.finish();
+    });
 }
 
 /// Sends one request to its shard's leader until that has saved it, as a client whose replies are

@@ -4,7 +4,7 @@ use oncue_rig::DiskState::{Empty, Kept};
 use oncue_rig::Loss;
 use oncue_testing::{Need, require};
 
-use crate::cluster::{CLIENTS, SERVERS, Setup, all_but};
+use crate::cluster::{CLIENTS, SERVERS, Setup, all_but, with_and_without_proofs};
 use crate::trial::Trial;
 
 fn start() -> Option<Trial> {
@@ -47,15 +47,17 @@ fn each_leader_is_parted_from_its_followers() {
 
 #[test]
 fn servers_die_while_every_link_loses_repeats_and_reorders() {
-    let Some(mut trial) = start() else { return };
-    let loss = Loss { percent: 3.0, reorder_percent: 10.0, duplicate_percent: 10.0 };
-    trial.cluster.network.set_loss(&[0, 1, 2, CLIENTS], loss).unwrap();
-    for (server, disk) in [(0, Kept), (1, Empty), (2, Kept)] {
-        trial.cluster.nodes.kill(server);
-        trial.await_progress_without(server);
-        trial.cluster.restart_or_reboot(server, disk);
-        trial.await_recovery();
-    }
-    assert!(trial.cluster.host.stats().probes > 0, "nothing was lost");
-    trial.finish();
+    with_and_without_proofs(|bring_back| {
+        let Some(mut trial) = start() else { return };
+        let loss = Loss { percent: 3.0, reorder_percent: 10.0, duplicate_percent: 10.0 };
+        trial.cluster.network.set_loss(&[0, 1, 2, CLIENTS], loss).unwrap();
+        for (server, disk) in [(0, Kept), (1, Empty), (2, Kept)] {
+            trial.cluster.nodes.kill(server);
+            trial.await_progress_without(server);
+            bring_back(&mut trial.cluster, server, disk);
+            trial.await_recovery();
+        }
+        assert!(trial.cluster.host.stats().probes > 0, "nothing was lost");
+        trial.finish();
+    });
 }

@@ -1,26 +1,26 @@
 //! Servers that die, freeze, or lose track of the time.
 
-use oncue_rig::DiskState::{self, Empty, Kept, Old};
+use oncue_rig::DiskState::{Empty, Kept, Old};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::cluster::{Cluster, SERVERS, Setup, all_but};
+use crate::cluster::{BringBack, Cluster, SERVERS, Setup, all_but, with_and_without_proofs};
 use crate::trial::Trial;
-
-type BringBack = fn(&mut Cluster, usize, DiskState);
 
 const DAY_SECONDS: i64 = 24 * 3600;
 
 #[test]
 fn each_leader_dies() {
-    let mut trial = Trial::start(Setup::default());
-    for server in (0..SERVERS).cycle().take(6) {
-        trial.cluster.nodes.kill(server);
-        trial.await_progress_without(server);
-        trial.cluster.restart_or_reboot(server, Kept);
-        trial.await_recovery();
-    }
-    trial.finish();
+    with_and_without_proofs(|bring_back| {
+        let mut trial = Trial::start(Setup::default());
+        for server in (0..SERVERS).cycle().take(6) {
+            trial.cluster.nodes.kill(server);
+            trial.await_progress_without(server);
+            bring_back(&mut trial.cluster, server, Kept);
+            trial.await_recovery();
+        }
+        trial.finish();
+    });
 }
 
 #[test]
@@ -87,6 +87,12 @@ fn a_restart_beside_a_dead_server_goes_on_and_a_reboot_waits() {
 
 #[test]
 fn faults_overlap() {
+    with_and_without_proofs(|bring_back| overlap_faults(Setup::default(), bring_back));
+}
+
+/// Only here do a suspect and a replica that has just resumed meet.
+#[test]
+fn faults_overlap_with_restarts_among_reboots() {
     overlap_faults(Setup::default(), Cluster::restart_or_reboot);
 }
 
