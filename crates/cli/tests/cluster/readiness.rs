@@ -1,11 +1,14 @@
 //! What a server says of itself when it, or one of its peers, is not well.
 
+use std::thread;
+use std::time::Instant;
+
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use oncue_faults::Volume;
 use oncue_rig::Scratch;
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, is_gone, oncue, printed, signal};
+use crate::support::{Cluster, is_frozen, is_gone, oncue, printed, signal};
 
 fn is_ok(page: &str) -> bool {
     page.starts_with("HTTP/1.0 200")
@@ -55,6 +58,12 @@ fn a_follower_cannot_stop_while_the_other_is_away() {
     for fault in [SIGSTOP, SIGKILL] {
         wait_until("it can stop", || is_ok(&cluster.http(1, "/can-stop")));
         signal(away, fault);
+        // A pause here would give its peers time to miss it, and `/can-stop` must not need that.
+        let signalled_at = Instant::now();
+        while fault == SIGSTOP && !is_frozen(away) {
+            assert!(signalled_at.elapsed().as_secs() < 10, "it does not freeze");
+            thread::yield_now();
+        }
         let page = cluster.http(1, "/can-stop");
         assert!(
             !is_ok(&page) && page.ends_with("default/0 would stop: s2 does not answer\n"),

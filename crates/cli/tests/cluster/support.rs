@@ -36,6 +36,16 @@ pub(crate) fn is_gone(pid: u32) -> bool {
     status.contains("State:\tZ") && status.contains("Threads:\t1\n")
 }
 
+/// `SIGSTOP` goes to one thread, which has to run before it stops the others. Until then they can
+/// still answer a call.
+pub(crate) fn is_frozen(pid: u32) -> bool {
+    let mut threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    threads.all(|thread| {
+        let status = std::fs::read_to_string(thread.path().join("status"));
+        status.is_ok_and(|status| status.contains("State:\tT"))
+    })
+}
+
 pub(crate) fn respawn(command: &[String]) -> Process {
     Launch::new(&command[0]).args(&command[1..]).spawn().unwrap()
 }
