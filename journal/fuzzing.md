@@ -50,6 +50,21 @@ One bug was planted for each, and the search started from the hand-written input
 
 The last needs a sum of two decoded numbers to fall within a few thousand of 2⁶⁴.
 
+## The gateway's connection
+
+The parser's targets missed [a pipeline that panicked](gateway.md), since that bug lay between the parser and the socket. `gateway_connection` runs the whole
+connection, once on an input as it is cut and once in one piece, and compares the replies and the writes. Its socket and its store are stand-ins, because a real socket cannot be told
+where a read ends, and a real store answers differently each time. We ran it against the parser that had the bug, from one input written by hand:
+
+| the target | inputs until found |
+|---|---|
+| cuts where the input says | **missed** in 1,154,542 |
+| also follows each input with a long pipeline | **missed** in 167,440 |
+| also cuts each input at one place of its own choice | 149 |
+
+Moving a cut reaches no new code, so the search had no reason to keep one. With the bug mended, 599,542 inputs in 151 seconds found nothing. The tests also cut seeded pipelines at every byte,
+which finds the bug with no search. The stand-in store never refuses or times out, so those paths are not fuzzed.
+
 ## Not covered
 
 Raft's messages are fuzzed only as far as their decoding. No fuzzer found the flaws in

@@ -58,6 +58,12 @@ put back, which gives clients a bound that they can check: 32 requests, 50 ms. T
 The price is more refusals under faults. In that run of the black box, 1,169 of 156,000 requests were `busy`, against 43 before,
 when they had waited instead. Each batch also takes up to two more system calls.
 
+**Putting back what had left the socket.** A batch ends only after a request has been answered, and that request ended in the latest read.
+So we took all that was left in the buffer to be still in the socket. But the parser returned a `set` before it had dropped the CR and LF
+after the value. When a read ended between the two, the CR had left the socket, and the connection panicked after its write had run.
+The parser now takes the line end with its request. Its fuzzer could not see this, since the requests were the same either way, so
+[the connection has a fuzzer too](fuzzing.md#the-gateways-connection).
+
 **A rejected `set`.** Its value is skipped whenever its length can be read. Otherwise a value that holds `flush_all`
 would run as a command because its key was too long.
 

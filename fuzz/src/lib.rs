@@ -12,9 +12,12 @@
 //! Words that help the search go in `dictionaries/NAME.txt`.
 
 mod disk;
+mod gateway_connection;
 mod gateway_parser;
 mod protocol;
 mod store_messages;
+
+pub use gateway_connection::CUT;
 
 /// Runs one input.
 pub type Target = fn(&[u8]);
@@ -32,4 +35,5 @@ pub const TARGETS: &[(&str, Target)] = &[
     // The memcached text protocol.
     ("gateway_parser", gateway_parser::run),
     ("gateway_limits", gateway_parser::run_with_long_runs),
+    ("gateway_connection", gateway_connection::run),
 ];

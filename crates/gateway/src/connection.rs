@@ -1,14 +1,12 @@
 //! One client: start what it has sent, answer in order, read on.
 
 use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use oncue::{Outcome, Time};
-use oncue_cache::{Reply, Session, Write};
-use tokio::net::TcpStream;
+use oncue_cache::{Reply, Write};
 
 use crate::Shared;
 use crate::batch::Batch;
@@ -17,11 +15,10 @@ use crate::memory::{Account, Charge};
 use crate::parser::{Command, Parser, Request};
 use crate::read::{KEY_COST_BYTES, Read};
 use crate::reply::{self, Failure};
-use crate::socket::Socket;
+use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
+use crate::store::{Call, Store};
 use crate::window::{KEYS_MAX, Window};
-
-pub(crate) type Call<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 /// A request that the store is working on.
 enum Started {
@@ -30,8 +27,8 @@ enum Started {
 }
 
 /// A memcached client, which is one session of the store.
-pub(crate) struct Connection<'a> {
-    socket: Socket,
+pub(crate) struct Connection<'a, Client, Session> {
+    socket: Socket<Client>,
     session: Session,
     shared: &'a Shared,
     account: Arc<Account>,
@@ -41,15 +38,11 @@ pub(crate) struct Connection<'a> {
     started: Vec<Started>,
 }
 
-impl Connection<'_> {
+impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// Serves the client until it leaves.
-    pub(crate) async fn serve(
-        stream: TcpStream,
-        session: Session,
-        shared: &Shared,
-    ) -> io::Result<()> {
+    pub(crate) async fn serve(stream: Client, session: Session, shared: &Shared) -> io::Result<()> {
         let account = Account::new(Arc::clone(&shared.pool));
-        let socket = Socket::new(stream, &account)?;
+        let socket = Socket::new(stream, &account);
         shared.stats.add(Counter::OpenConnections, 1);
         shared.stats.add(Counter::TotalConnections, 1);
         let (batch, window, started) = Default::default();
@@ -116,7 +109,7 @@ impl Connection<'_> {
             }
             Command::FlushAll(delay) => {
                 self.shared.stats.add(Counter::Flushes, 1);
-                let call = Box::pin(self.session.with_deadline(self.deadline()).flush_all(delay));
+                let call = self.session.flush_all_by(self.deadline(), delay);
                 self.wait_for_write(call).await?.map(|()| "OK".into())
             }
             Command::Stats => Ok(self.shared.stats.report(self.shared.pool.lent_bytes())),
@@ -198,7 +191,7 @@ impl Connection<'_> {
     fn start_write(&mut self, write: Write, noreply: bool) {
         self.shared.stats.add(Counter::Writes, 1);
         self.window.add_write(write.value_bytes());
-        let call = Box::pin(self.session.with_deadline(self.deadline()).write(write));
+        let call = self.session.write_by(self.deadline(), write);
         self.started.push(Started::Write { call, noreply });
     }
 
@@ -279,7 +272,7 @@ impl Connection<'_> {
     }
 }
 
-impl Drop for Connection<'_> {
+impl<Client, Session> Drop for Connection<'_, Client, Session> {
     fn drop(&mut self) {
         self.shared.stats.connection_closed();
     }

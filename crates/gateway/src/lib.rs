@@ -14,6 +14,7 @@ mod read;
 mod reply;
 mod socket;
 mod stats;
+mod store;
 mod window;
 
 use std::io::{self, Write};
@@ -27,7 +28,11 @@ use tokio::sync::Semaphore;
 use connection::Connection;
 use gate::Gate;
 use memory::Pool;
+#[doc(hidden)]
+pub use socket::Stream;
 use stats::{Counter, Stats};
+#[doc(hidden)]
+pub use store::{Call, Store};
 
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
@@ -65,14 +70,20 @@ struct Shared {
     timeout: Duration,
 }
 
+impl Shared {
+    fn new(limits: Limits) -> Self {
+        Self {
+            stats: Stats::new(limits.connections),
+            pool: Pool::new(limits.buffer_bytes),
+            gate: Gate::new(limits.keys_in_flight),
+            timeout: limits.timeout,
+        }
+    }
+}
+
 /// Serves each client as a sibling of `session`.
 pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> ! {
-    let shared = Arc::new(Shared {
-        stats: Stats::new(limits.connections),
-        pool: Pool::new(limits.buffer_bytes),
-        gate: Gate::new(limits.keys_in_flight),
-        timeout: limits.timeout,
-    });
+    let shared = Arc::new(Shared::new(limits));
     let seats = Arc::new(Semaphore::new(limits.connections));
     loop {
         let stream = match listener.accept().await {
@@ -91,7 +102,11 @@ pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> !
         };
         let (session, shared) = (session.sibling(), Arc::clone(&shared));
         tokio::spawn(async move {
-            if let Err(error) = Connection::serve(stream, session, &shared).await {
+            let served = async {
+                stream.set_nodelay(true)?;
+                Connection::serve(stream, session, &shared).await
+            };
+            if let Err(error) = served.await {
                 let is_cut_off = error.kind() == io::ErrorKind::OutOfMemory;
                 shared.stats.add(Counter::CutOffConnections, is_cut_off.into());
                 tracing::debug!("a connection broke: {error}");
@@ -99,6 +114,12 @@ pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> !
             drop(seat);
         });
     }
+}
+
+/// Serves one client until it leaves. It is for the fuzzers, and may change in any release.
+#[doc(hidden)]
+pub async fn serve_one(stream: impl Stream, store: impl Store, limits: Limits) -> io::Result<()> {
+    Connection::serve(stream, store, &Shared::new(limits)).await
 }
 
 /// A new socket has room for one line, so this does not wait.

@@ -6,12 +6,12 @@ use std::time::Instant;
 use bytes::Bytes;
 use indexmap::IndexSet;
 use oncue::Outcome;
-use oncue_cache::{Item, Session};
+use oncue_cache::Item;
 
-use crate::connection::Call;
 use crate::fan_out;
 use crate::gate::Pass;
 use crate::memory::Charge;
+use crate::store::{Call, Store};
 
 /// About what a key takes while it is read: its places in the lists, its call and its outcome.
 pub(crate) const KEY_COST_BYTES: usize = 256;
@@ -28,7 +28,7 @@ pub(crate) struct Read {
 
 impl Read {
     pub(crate) fn start(
-        session: Session,
+        session: impl Store,
         keys: &[Bytes],
         with_cas: bool,
         pass: Pass,
@@ -41,7 +41,7 @@ impl Read {
         let ask = move |keys| {
             let held = Arc::clone(&held);
             let timeout = deadline.saturating_duration_since(Instant::now());
-            session.get_many_within(keys, timeout, move |value_bytes| {
+            session.read_within(timeout, keys, move |value_bytes| {
                 let (pass, charge) = &*held;
                 pass.note_read();
                 value_bytes == 0 || charge.try_add(value_bytes)

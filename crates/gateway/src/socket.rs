@@ -8,12 +8,12 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Poll, ready};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use futures_lite::future::poll_once;
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::memory::{Account, Charge};
@@ -27,9 +27,21 @@ const SMALL_READ_BYTES: usize = 2 * 1024;
 /// How long a client may sit on borrowed memory while the pool is low.
 const HOARDING_MAX: Duration = Duration::from_secs(2);
 
+/// What a connection needs of TCP. A fuzzer has one of its own, to choose where reads end.
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {
+    /// As [`TcpStream::poll_peek`].
+    fn poll_peek(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<usize>>;
+}
+
+impl Stream for TcpStream {
+    fn poll_peek(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<usize>> {
+        TcpStream::poll_peek(self, context, buffer)
+    }
+}
+
 /// Both buffers are charged to the connection's account.
-pub(crate) struct Socket {
-    stream: TcpStream,
+pub(crate) struct Socket<Client> {
+    stream: Client,
     account: Arc<Account>,
     pub(crate) input: BytesMut,
     pub(crate) output: Vec<u8>,
@@ -46,10 +58,9 @@ pub(crate) struct Socket {
     pub(crate) blocked_for: Duration,
 }
 
-impl Socket {
-    pub(crate) fn new(stream: TcpStream, account: &Arc<Account>) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        Ok(Self {
+impl<Client: Stream> Socket<Client> {
+    pub(crate) fn new(stream: Client, account: &Arc<Account>) -> Self {
+        Self {
             stream,
             account: Arc::clone(account),
             input: BytesMut::new(),
@@ -60,7 +71,7 @@ impl Socket {
             peeked_bytes: 0,
             request_at: Instant::now(),
             blocked_for: Duration::ZERO,
-        })
+        }
     }
 
     /// Waits for more input. Returns false once the client has left.

@@ -115,6 +115,17 @@ fn a_long_pipeline_is_held_back_and_none_of_it_fails() {
     });
 }
 
+/// The gateway puts the rest of a long pipeline back in the socket, where the CR no longer is.
+#[test]
+fn a_long_pipeline_is_answered_when_a_read_ends_between_a_values_cr_and_lf() {
+    with_client(|_, client| {
+        // The reply shows that the gateway has read this much.
+        client.expect("get m\r\nset k 0 0 1\r\nv\r", "END\r\n");
+        let (requests, replies) = ("get m\r\n".repeat(40), "END\r\n".repeat(40));
+        client.expect(&format!("\n{requests}"), &format!("STORED\r\n{replies}"));
+    });
+}
+
 #[test]
 fn a_client_that_is_slow_to_read_its_replies_loses_no_request() {
     with_client(|_, client| {

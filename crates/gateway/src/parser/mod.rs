@@ -114,6 +114,7 @@ enum Expecting {
 
 impl Parser {
     /// Takes the next whole request off `input`, or returns `None` if that needs more bytes.
+    /// Unless the request is rejected, no byte of it is left, so the rest can be read anew.
     /// It is not to be called again after a `Quit`.
     /// `unix_time` turns absolute expiry times into durations.
     pub fn next(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Request> {
@@ -190,11 +191,12 @@ impl Parser {
             return None;
         }
         let (value, noreply) = (input.split_to(storage.length), storage.noreply);
-        // Either way the rest of this line, if only its end, is no command.
-        self.expecting = Expecting::UnwantedLine;
         let command = if input.starts_with(END) {
+            input.advance(END.len());
             Command::Write(storage.into_write(value.to_vec()))
         } else {
+            // The rest of this line is no command.
+            self.expecting = Expecting::UnwantedLine;
             Command::Rejected(Rejection::BadChunk)
         };
         Some(Request { command, noreply })
