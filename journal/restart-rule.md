@@ -26,6 +26,9 @@ Only the last was built. A reboot beside a dead replica still waits, and `/can-s
 **A local proof is not enough.** It says that the disk is what this machine's last process left. The server's name may have run on another machine since, and saved writes
 there. So the log names the disks that may vote, and a disk stops counting as soon as its successor is in the log. A peer's own claim to be trusted no longer counts for anything.
 
+**The proof's folder has a random name.** It was `oncue-` and the user's id, and the server rightly distrusted one that another user had made. But then any user could turn
+proofs off. Refusing to start would have let them stop the server instead, and files with no folder can be given a second name by others. So the server looks for a folder that it owns, and makes one if there is none.
+
 **Damage voids the proof.** The hard state now holds the log's last index, and each flush a digest of every shard's hard state, since the log's library drops files before a hole without a word.
 
 ## What the model found

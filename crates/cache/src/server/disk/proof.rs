@@ -4,10 +4,10 @@
 //! count of the log's flushes, in memory that outlives the process and is lost when the machine
 //! restarts. The count is raised after each flush, before anything is acknowledged.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, DirEntry, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use nix::unistd::geteuid;
@@ -45,13 +45,8 @@ impl Proof {
         if statfs(memory_dir)?.filesystem_type() != TMPFS_MAGIC {
             return Err(io::Error::other("it is not a tmpfs"));
         }
-        let folder = memory_dir.join(format!("oncue-{}", geteuid()));
-        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-        let status = folder.symlink_metadata()?;
-        if !status.is_dir() || status.uid() != geteuid().as_raw() || status.mode() & 0o022 != 0 {
-            return Err(io::Error::other(format!("others can write to {}", folder.display())));
-        }
-        let path = folder.join(format!("{:032x}", xxh3_128(&encode(&(cluster, server)))));
+        let path =
+            record_path(memory_dir, &format!("{:032x}", xxh3_128(&encode(&(cluster, server)))))?;
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         super::lock(&file)?;
@@ -79,5 +74,65 @@ impl Proof {
     pub(super) fn write(&self, count: FlushCount) -> io::Result<()> {
         let record = Record { machine_generation: oncue::machine_generation(), count };
         self.file.write_all_at(record.as_bytes(), 0)
+    }
+}
+
+/// Any user can make any name in `/dev/shm`. So a new folder gets a name that nobody can foresee,
+/// and is found again by its owner. Servers that start together may each make one.
+fn record_path(memory_dir: &Path, name: &str) -> io::Result<PathBuf> {
+    let prefix = format!("oncue-{}", geteuid());
+    let mut paths = Vec::new();
+    for entry in memory_dir.read_dir()? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()) && is_own(&entry) {
+            paths.push(entry.path().join(name));
+        }
+    }
+    paths.sort();
+    if let Some(path) = paths.iter().find(|path| path.exists()).or(paths.first()) {
+        return Ok(path.clone());
+    }
+    let folder = memory_dir.join(format!("{prefix}-{:016x}", rand::random::<u64>()));
+    DirBuilder::new().mode(0o700).create(&folder)?;
+    Ok(folder.join(name))
+}
+
+/// Whether it is a folder, and no link to one, that only this user can write to.
+fn is_own(entry: &DirEntry) -> bool {
+    entry.metadata().is_ok_and(|status| {
+        status.is_dir() && status.uid() == geteuid().as_raw() && status.mode() & 0o022 == 0
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::Permissions;
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use super::*;
+
+    /// Without root, a test can make nothing that belongs to another user. These are as foreign.
+    #[test]
+    fn a_user_who_takes_the_folders_name_first_neither_stops_nor_forges_proofs() {
+        let squats: [fn(&Path, &Path) -> io::Result<()>; 3] = [
+            |_, path| std::fs::write(path, ""),
+            |forged, path| symlink(forged, path),
+            |forged, path| {
+                std::fs::rename(forged, path)?;
+                std::fs::set_permissions(path, Permissions::from_mode(0o777))
+            },
+        ];
+        let count = FlushCount { series: 1, flushes: 7 };
+        for squat in squats {
+            let [memory, other] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+            let open = |memory: &Path| Proof::open(memory, "cluster", "s0").unwrap();
+            open(other.path()).write(count).unwrap();
+            let forged = other.path().read_dir().unwrap().next().unwrap().unwrap();
+            squat(&forged.path(), &memory.path().join(forged.file_name())).unwrap();
+
+            assert!(!open(memory.path()).covers(count));
+            open(memory.path()).write(count).unwrap();
+            assert!(open(memory.path()).covers(count));
+        }
     }
 }
