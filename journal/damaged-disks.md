@@ -31,5 +31,10 @@ of an earlier one is refused by the number in its log.
 
 **Tests.** `crates/cli/tests/cluster/damage.rs`, on real processes, and two [fuzzers](fuzzing.md).
 
-**Still open.** Nothing scrubs the disk while a server runs. A log file that is not the last, and is cut exactly between
+**What the library cut off was gone.** The stamp made the loss known, but by then the library had cut the file. With one other disk empty and the third
+behind, one rotten write destroyed the last copy of all that followed it. Now a start first checks each log file with the scrubber's reader, and keeps the
+first damaged one, and all after it, in `damaged/`. We could have kept only files with a sound batch after the bad one, to spare a power cut the copy. But that is
+the search that we rejected above, and a wrong guess would destroy data. So every start reads the whole log once more, and a torn write costs a copy of one file.
+
+**Still open.** No command reads back what is in `damaged/`. A log file that is not the last, and is cut exactly between
 two batches, is noticed only if that leaves a gap in some shard's entries.

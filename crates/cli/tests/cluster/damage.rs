@@ -98,6 +98,48 @@ fn logs_with_a_bad_header_are_not_taken_for_whole() {
     assert_loss_stops_the_shards([|log, _| log[3] ^= 1, |log, at| log[at - 200..at].fill(1)]);
 }
 
+/// Whether a file in this folder, or in one inside it, holds these bytes.
+fn holds(path: &Path, word: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|entry| holds(&entry.unwrap().path(), word)),
+        Err(_) => fs::read(path).is_ok_and(|bytes| bytes.windows(word.len()).any(|it| it == word)),
+    }
+}
+
+#[test]
+fn rot_in_the_open_log_file_destroys_no_sound_write_after_it() {
+    let harms: [Harm; 4] = [
+        |log, at| log[at] ^= 1,
+        |log, at| log[at - 200..at].fill(1),
+        |log, _| log[3] ^= 1,
+        |log, _| log[..100].fill(0),
+    ];
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1"]);
+    let (server, mut client) = (&cluster.nodes.servers[0], cluster.connect(0));
+    client.expect("set rotten 0 0 1\r\nx\r\n", "STORED\r\n");
+    client.expect("set precious 0 0 1\r\nx\r\n", "STORED\r\n");
+    kill(server);
+    let (path, damaged) = (files(server, "log").pop().unwrap(), server.data_dir.join("damaged"));
+    let sound = fs::read(&path).unwrap();
+    let start = || {
+        let _process = cluster.reboot(server);
+        wait_until("it has loaded", || {
+            cluster.http(0, "/ready").contains("default/0") || is_ready(&cluster, 0)
+        });
+    };
+    start();
+    assert!(!damaged.exists(), "a kill is no damage");
+    for (number, harm) in harms.into_iter().enumerate() {
+        let mut bytes = sound.clone();
+        harm(&mut bytes, sound.windows(6).position(|word| word == b"rotten").unwrap());
+        fs::write(&path, bytes).unwrap();
+        start();
+        assert!(holds(&damaged, b"precious"), "harm {number} left no copy");
+        fs::remove_dir_all(&damaged).unwrap();
+    }
+}
+
 #[test]
 fn snapshots_that_have_changed_places_are_set_aside_and_replaced() {
     let folder = Scratch::new().unwrap();

@@ -1,13 +1,19 @@
-//! Checks a log file while the library has it open, which the library cannot do itself.
+//! Checks a log file without changing it, which the library cannot do itself.
 //!
 //! After its header, a file is a row of batches. Each has two big-endian words: its length shifted
 //! by a byte, and where its index starts. Then come its entries, if any, and its index, each with a
 //! checksum after it. The index's is mixed with the file's number.
 
+use std::path::Path;
+
 use super::headers::{ALIGNMENT, VERSION};
 
 const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
 const BATCH_HEADER_BYTES: usize = 16;
+
+pub(super) fn file_number(path: &Path) -> u64 {
+    path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()).unwrap_or(0)
+}
 
 /// How much of the file, from its start, is a header and whole batches that pass their checksums.
 pub(super) fn sound_bytes(file: &[u8], file_number: u64) -> usize {

@@ -19,6 +19,7 @@ mod headers;
 mod identity;
 mod log;
 mod proof;
+mod rescue;
 mod scrub;
 pub mod snapshots;
 mod stamp;
@@ -78,6 +79,7 @@ impl Disk {
             _ => Error::at(&folder)(error),
         })?;
         let (stamp, flushes) = Stamp::open(&folder)?;
+        rescue::keep_damaged_log(&folder)?;
         let log_folder = folder.join("log");
         let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
         let (log, was_set_aside) = match open() {

@@ -62,7 +62,7 @@ impl Disk {
     }
 
     fn check_log_file(&self, path: &Path, is_open: bool, pace: Pace) -> io::Result<()> {
-        let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()).unwrap_or(0);
+        let number = batches::file_number(path);
         let first_fault = || -> io::Result<Option<usize>> {
             let mut bytes = Vec::new();
             DeviceReader::open(path, pace)?.read_to_end(&mut bytes)?;
@@ -101,7 +101,7 @@ impl Disk {
 }
 
 /// In the order of their names.
-fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+pub(super) fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
     let mut paths =
         fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| path.extension() == Some(extension.as_ref()));
