@@ -30,6 +30,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.
+- [founding](founding.md): telling a new cluster from one whose disks are not mounted.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
 - [gateway](gateway.md): memcached's pipelines over independent calls.

@@ -16,6 +16,8 @@ pub struct ReplicaStatus {
     pub cache: String,
     /// Its shard.
     pub shard: usize,
+    /// Its [shard's id](crate::ShardMap::shard_id), which is another in another cluster's map.
+    pub shard_id: u64,
     /// Its server.
     pub server: String,
     /// It is trusted and up to date, it answers reads, and its log is not blocked.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
 use oncue::{Client, Outcome};
-use oncue_cache::{Epoch, NewEpoch, ReplicaStatus, Roster, ShardMap, admin};
+use oncue_cache::{CacheEntry, Epoch, NewEpoch, ReplicaStatus, Roster, ShardMap, admin};
 
 use crate::steward::Survey;
 use crate::{Error, MapSource, invalid};
@@ -32,16 +32,20 @@ pub struct Choice {
 }
 
 /// A shard's replicas that answered, and the servers of those that did not.
+///
+/// A replica of another cluster has the same name, but would decline its epoch only after that was
+/// in the map. So it counts as silent.
 fn members<'a>(
     map: &ShardMap,
     survey: &'a Survey,
-    (cache, shard): (&str, usize),
+    (cache, shard): (&CacheEntry, usize),
     roster: Roster,
 ) -> (Vec<&'a ReplicaStatus>, Vec<String>) {
     let (mut heard, mut silent) = (Vec::new(), Vec::new());
     let is_member = |id| roster.members.iter().any(|member| member.server == id);
     for server in map.servers.iter().filter(|server| is_member(server.id())) {
-        match survey.replica(&server.name, cache, shard) {
+        let replica = survey.replica(&server.name, &cache.name, shard);
+        match replica.filter(|it| it.shard_id == map.shard_id(cache, shard)) {
             Some(replica) => heard.push(replica),
             None => silent.push(server.name.clone()),
         }
@@ -70,7 +74,7 @@ pub fn empty_shards(map: &ShardMap, survey: &Survey) -> (Vec<Choice>, Vec<String
     for cache in &map.caches {
         for (shard, servers) in cache.shards.iter().enumerate() {
             let in_map = (cache.epoch(shard), map.roster(cache, shard));
-            let (heard, silent) = members(map, survey, (&cache.name, shard), in_map.1);
+            let (heard, silent) = members(map, survey, (cache, shard), in_map.1);
             let mut all = all_replicas(survey, (&cache.name, shard));
             if heard.iter().any(|it| it.log_end.1 > 0)
                 || all.any(|it| it.roster.version > in_map.1.version)
@@ -112,7 +116,7 @@ pub fn choose(
     }
     let rosters = all.clone().map(|it| it.roster).chain([in_map.1]);
     let roster = rosters.max_by_key(|roster| roster.version).unwrap_or(in_map.1);
-    let (heard, silent) = members(map, survey, (name, shard), roster);
+    let (heard, silent) = members(map, survey, (cache, shard), roster);
     if let Some(witness) = silent_witnesses(map, survey).find(|name| !silent.contains(name)) {
         return decline(format!(
             "may have moved to {witness}, which is silent; start that, or if it is dead for good, \
@@ -150,7 +154,9 @@ impl Choice {
         // A replica, or its server's map, is ahead of a map that is an old copy.
         let latest =
             heard.iter().map(|it| it.epoch.max(it.epoch_in_map)).fold(in_map.0, Epoch::max);
-        let (epoch, is_lossy) = (latest.next(rand::random())?, latest != Epoch::default());
+        // A nonce of 0 would make `Epoch::FIRST`, which no map names.
+        let nonce = rand::random_range(1..=u32::MAX);
+        let (epoch, is_lossy) = (latest.next(nonce)?, latest != Epoch::default());
         let others = heard.iter().filter(|it| it.server != replica.server && it.log_end.1 > 0);
         let others = others.copied().cloned().collect();
         Some(Self { replica: replica.clone(), others, silent, is_lossy, in_map, epoch })
@@ -249,6 +255,7 @@ mod tests {
             let replica = ReplicaStatus {
                 cache: "a".into(),
                 shard: 0,
+                shard_id: map.shard_id(&map.caches[0], 0),
                 server: server.name.clone(),
                 ready: false,
                 leads: false,

@@ -134,6 +134,9 @@ impl Engine {
                 self.staged.truncate(STAGED_MAX - 1);
                 self.staged.push_front(payload);
             }
+            Input::Write { slot, answer, .. } if self.shared.slots[slot].awaits_founded_map() => {
+                drop(answer.send(Answer::Refused(Refusal::Overloaded)))
+            }
             Input::Write { slot, payload, answer } => match self.read_request(&payload) {
                 Ok(request) => {
                     self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {

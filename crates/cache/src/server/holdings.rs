@@ -1,6 +1,7 @@
 //! Which replicas a map gives to this server, and how it takes them up and lets them go.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Sender};
 
 use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, Settings, TableBuilder};
@@ -121,6 +122,11 @@ impl Keeper {
                     shared.slots[slot].roster_in_map.store(Arc::new(map.roster(cache, shard)));
                 }
             }
+        }
+        for &Holding { slot, epoch, .. } in &wanted {
+            shared.slots[slot]
+                .is_founded_in_map
+                .store(epoch != Epoch::default(), Ordering::Relaxed);
         }
         let is_in = |list: &[Holding], one: &Holding| {
             list.iter().any(|other| (other.slot, other.member) == (one.slot, one.member))

@@ -92,7 +92,6 @@ impl Surroundings for Outlets {
             published.position = Some(view.position());
             retired = slot.view.swap(Some(Arc::new(view)));
         }
-        slot.readable_until_ns.store(replica.readable_until().as_nanos() as u64, Ordering::Release);
         slot.leader.store(replica.leader().map_or(NO_RANK, |rank| rank as u8), Ordering::Relaxed);
         let is_outdated = |status: &Arc<oncue_store::Status>| {
             !status.ready || status.roster.version != replica.roster().version
@@ -101,6 +100,8 @@ impl Surroundings for Outlets {
             published.status_at = now + STATUS_INTERVAL;
             slot.status.store(Some(Arc::new(replica.status(now))));
         }
+        let until = if slot.awaits_founded_map() { Time::ZERO } else { replica.readable_until() };
+        slot.readable_until_ns.store(until.as_nanos() as u64, Ordering::Release);
         self.free(retired.map(Retired::View));
     }
 

@@ -1,11 +1,11 @@
 //! What the host's cores know of each shard in the map, whether or not this server holds it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use oncue_store::wire::NO_RANK;
-use oncue_store::{Roster, Status, View};
+use oncue_store::{Epoch, Roster, Status, View};
 
 use crate::wire::{Methods, Whereabouts};
 use crate::{CacheEntry, ServerEntry, ShardMap};
@@ -25,6 +25,8 @@ pub(super) struct Slot {
     /// The map put it on other servers when this one started, and that map is the only one.
     is_foreign: bool,
     pub(super) roster_in_map: ArcSwap<Roster>,
+    /// The latest map names an epoch for it.
+    pub(super) is_founded_in_map: AtomicBool,
     /// [`NO_RANK`] if there is no replica here.
     pub(super) rank: AtomicU8,
     pub(super) view: ArcSwapOption<View>,
@@ -46,6 +48,7 @@ impl Slot {
             cache: Methods::of(&cache.name).service,
             shard,
             roster_in_map: ArcSwap::from_pointee(map.roster(cache, shard)),
+            is_founded_in_map: AtomicBool::new(cache.epoch(shard) != Epoch::default()),
             rank: AtomicU8::new(NO_RANK),
             view: ArcSwapOption::empty(),
             readable_until_ns: AtomicU64::new(0),
@@ -61,6 +64,15 @@ impl Slot {
 
     pub(super) fn is_readable(&self) -> bool {
         oncue::now().as_nanos() < self.readable_until_ns.load(Ordering::Acquire)
+    }
+
+    /// Whether an operator has founded the shard, and this server's map is a copy from before that.
+    ///
+    /// If its disks are lost, only the servers' maps show that the shard is not new. So the replica
+    /// answers no client meanwhile. [`Epoch::FIRST`] is for programs whose map never changes.
+    pub(super) fn awaits_founded_map(&self) -> bool {
+        !self.is_founded_in_map.load(Ordering::Relaxed)
+            && self.status.load().as_ref().is_some_and(|status| status.epoch > Epoch::FIRST)
     }
 
     /// The map's or the replica's, whichever is later.

@@ -11,6 +11,9 @@ use crate::{Capacity, ReplicaStatus};
 pub(crate) const STOPPED: &str = "the replica stopped on an internal error; see the server's \
     output, and restart it, with an empty data folder if that happens again";
 
+const UNFOUNDED_MAP: &str = "this server's map is a copy from before the founding; give it the \
+    file that `oncue cluster found` changed";
+
 pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
     let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, slot)).collect();
     statuses.sort_by(|one, other| (&one.cache, one.shard).cmp(&(&other.cache, other.shard)));
@@ -49,6 +52,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     };
     let published = slot.status.load_full();
     let problem = match &published {
+        Some(_) if slot.awaits_founded_map() => Some(UNFOUNDED_MAP.into()),
         Some(status) => {
             let blocked = shared.is_log_blocked().then_some(&Problem::DiskFull);
             blocked.or(status.problem.as_ref()).map(|problem| explain(shared, slot, problem, name))
@@ -59,6 +63,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     ReplicaStatus {
         cache: slot.cache.into(),
         shard: slot.shard,
+        shard_id: slot.id,
         server: shared.name.clone(),
         ready: is_ready(shared, slot),
         leads: status.leads,

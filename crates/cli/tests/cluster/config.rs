@@ -1,15 +1,22 @@
 //! One server, run from a file as systemd would.
 
-use std::path::PathBuf;
-use std::process::Command;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
 
 use nix::sys::signal::Signal;
-use oncue_rig::{Launch, Network, Role, Scratch, usable_cores};
+use oncue_rig::{Launch, Network, Process, Role, Scratch, usable_cores};
 use oncue_testing::wait_until;
 use serde_json::Value;
 
 use crate::errors::assert_advises;
-use crate::support::{ONCUE, oncue, printed, signal};
+use crate::support::{ONCUE, http, oncue, printed, signal};
+
+/// Settings for a server that shares a loaded machine.
+const PATIENT: &str = "core_wait_max_ms = 5000";
+
+fn run(words: &str, map: &Path) -> Output {
+    oncue(&Vec::from_iter(words.split(' ').chain(["--map", map.to_str().unwrap()])))
+}
 
 /// The shipped example, with only its folder and its addresses changed, and `more` keys.
 fn install(folder: &Scratch, network: &Network, more: &str) -> String {
@@ -48,6 +55,64 @@ fn the_example_serves_logs_json_and_drains() {
 
     std::fs::remove_file(folder.path().join("secret")).unwrap();
     assert_advises(&format!("config check {file}"), "oncue secret new");
+}
+
+/// Starts the server of [`install`], with no proof of its disk, and waits until it has loaded.
+fn serve(file: &str, network: &Network, memory: &Scratch) -> Process {
+    let memory = tempfile::tempdir_in(memory.path()).unwrap().keep();
+    let launch = Launch::new(ONCUE).args(["serve", "--config", file, "--memory-dir"]);
+    let server = launch.args([memory]).pinned(&usable_cores()[..1]).spawn().unwrap();
+    wait_until("it has loaded", || readiness(network).contains("default/0"));
+    server
+}
+
+fn readiness(network: &Network) -> String {
+    http((network.nodes()[0].ip(), 7480).into(), "/ready")
+}
+
+/// The operator founds with another copy of the map than the one that is installed. Later the
+/// server's volume is not mounted, and somebody runs `found` with the installed copy.
+#[test]
+fn no_write_is_saved_while_the_installed_map_could_found_the_cluster_again() {
+    let (folder, network) = (Scratch::new().unwrap(), Network::loopback(&[Role::Host]).unwrap());
+    let (file, memory) = (install(&folder, &network, PATIENT), Scratch::in_memory().unwrap());
+    let [installed, own] = ["map.toml", "own.toml"].map(|name| folder.path().join(name));
+    std::fs::copy(&installed, &own).unwrap();
+    let server = serve(&file, &network, &memory);
+    printed(run("cluster found", &own));
+    wait_until("it asks for the founded map", || {
+        assert!(!run("set k v", &own).status.success(), "a write was saved");
+        let status = String::from_utf8(run("shard status", &own).stdout).unwrap();
+        status.contains("term 1") && status.contains("from before the founding")
+    });
+    assert!(!run("set k v", &own).status.success() && !readiness(&network).contains(" 200 "));
+
+    std::fs::copy(&own, &installed).unwrap();
+    wait_until("it saves", || run("set k v", &own).status.success());
+    drop(server);
+    std::fs::remove_dir_all(folder.path().join("data")).unwrap();
+    let _server = serve(&file, &network, &memory);
+    let complaint = String::from_utf8(run("cluster found", &installed).stderr).unwrap();
+    assert!(complaint.contains("were founded before"), "{complaint}");
+}
+
+#[test]
+fn founding_against_a_server_with_another_map_changes_nothing() {
+    let (folder, network) = (Scratch::new().unwrap(), Network::loopback(&[Role::Host]).unwrap());
+    let (file, memory) = (install(&folder, &network, PATIENT), Scratch::in_memory().unwrap());
+    let [installed, own] = ["map.toml", "own.toml"].map(|name| folder.path().join(name));
+    let entry = format!("s0={}:7400", network.nodes()[0].ip());
+    printed(oncue(&["config", "map", own.to_str().unwrap(), &entry]));
+    let (server, before) =
+        (serve(&file, &network, &memory), std::fs::read_to_string(&own).unwrap());
+    assert!(!run("cluster found --wait-seconds 1", &own).status.success());
+    assert_eq!(std::fs::read_to_string(&own).unwrap(), before);
+
+    drop(server);
+    std::fs::remove_dir_all(folder.path().join("data")).unwrap();
+    std::fs::copy(&own, &installed).unwrap();
+    let _server = serve(&file, &network, &memory);
+    assert!(printed(run("cluster found", &own)).contains("founded 1 of 1"));
 }
 
 #[test]

@@ -79,6 +79,7 @@ impl Fleet {
                     survey.servers.entry(name(server)).or_default().push(ReplicaStatus {
                         cache: cache.name.clone(),
                         shard,
+                        shard_id: map.shard_id(cache, shard),
                         server: name(server),
                         ready: up.len() >= 2 && !self.unready.contains_key(&name(server)),
                         leads: Some(&server)

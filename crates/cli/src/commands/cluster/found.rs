@@ -55,6 +55,9 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
             choices.len(),
             shards - choices.len()
         );
+        if !choices.is_empty() && map.etcd.is_none() {
+            println!("if the servers read copies of the map, give them the changed file now");
+        }
         if !lossy.is_empty() {
             println!("the earlier writes of these are given up: {}", some_of(&lossy));
         }
@@ -77,7 +80,8 @@ fn await_servers(
         let awaited = some_of(&awaited);
         ensure!(
             started.elapsed().as_secs() < arguments.wait_seconds,
-            "no answer from {awaited}; start them with this map and this secret. Nothing was changed"
+            "no answer from {awaited}, or only for another map; start them with this map and this \
+             secret. Nothing was changed"
         );
         if started.elapsed() >= progress_at && !arguments.quiet {
             eprintln!("waiting for {awaited}");
