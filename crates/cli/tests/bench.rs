@@ -106,6 +106,22 @@ fn a_slice_plays_its_events_and_skips_faults() {
     assert_eq!((timeline.len(), &report["offered"]), (30, &json!(without_incasts + 3 * 20 + 7)));
 }
 
+#[test]
+fn a_builder_calls_a_whole_played_fleet_and_skips_every_event() {
+    let events = ["kind = 'surge', at = 0.1, factor = 9", "kind = 'kill', at = 0.5"];
+    let report = measure(&events, "--on builder --scale 0.5");
+    assert_documented(&report);
+    assert_eq!((&report["rig"], &report["servers"]), (&json!("builder"), &json!(1000)));
+    assert_eq!(
+        (&report["builders"], &report["skipped_events"]),
+        (&json!(1), &json!(["kill", "surge"]))
+    );
+    // It is one of 50 builders, and so makes 200 pages of 20 calls a second on its two cores.
+    let expected = 3.0 * 200.0 * 20.0 * report["builder_cores"].as_f64().unwrap() / 2.0;
+    assert!((0.75..1.25).contains(&(report["offered"].as_f64().unwrap() / expected)), "{report}");
+    assert!(report["write_latency_us"]["p50"].is_number(), "{report}");
+}
+
 /// Each burst is ten times what the host's cores can start in 1 ms.
 #[test]
 fn an_attached_service_is_granted_and_refused_by_its_queue() {

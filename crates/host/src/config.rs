@@ -129,7 +129,8 @@ impl Config {
         }
     }
 
-    pub(crate) fn settings(&self) -> Settings {
+    /// The part of it that the protocol's machines take.
+    pub fn settings(&self) -> Settings {
         let Self { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max, .. } = *self;
         Settings { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max }
     }

@@ -97,6 +97,14 @@ impl Report {
             percent(servers.cpu.transport),
             percent(servers.cpu.polling),
         )?;
+        if self.setting.rig == "builder" {
+            let cpu = servers.builder_cpu;
+            let busy = percent(cpu.handlers + cpu.transport);
+            writeln!(
+                out,
+                "       of the cores that play the servers; the builder's were {busy} busy"
+            )?;
+        }
         if let Some(share) = servers.steal_share.filter(|&share| share >= 0.005) {
             writeln!(out, "       the hypervisor took {} of this machine's time", percent(share))?;
         }

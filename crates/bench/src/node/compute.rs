@@ -69,7 +69,7 @@ impl Worker {
 }
 
 /// Services are named for the life of a process.
-fn lasting(name: &str) -> &'static str {
+pub(super) fn lasting(name: &str) -> &'static str {
     name.to_owned().leak()
 }
 

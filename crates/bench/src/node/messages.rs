@@ -80,6 +80,8 @@ pub(crate) struct ServerSpec {
     pub(crate) index: usize,
     /// False for a slice's two other replicas, which only take part in writes.
     pub(crate) is_measured: bool,
+    /// Whether it plays every server, for one real builder.
+    pub(crate) plays_all: bool,
     /// Set for a process that only attaches this one of the server's services.
     pub(crate) only_service: Option<usize>,
 }

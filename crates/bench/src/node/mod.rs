@@ -5,6 +5,7 @@ mod caches;
 mod compute;
 mod guest;
 mod messages;
+mod played;
 mod reporter;
 mod usage;
 mod waits;
@@ -47,6 +48,9 @@ pub fn main() -> Result<()> {
         receive().context("`oncue bench` starts this command; run that instead")?;
     if let Some(server @ ServerSpec { only_service: Some(service), .. }) = &spec.server {
         return attached::serve(&spec, server, *service);
+    }
+    if spec.server.as_ref().is_some_and(|server| server.plays_all) {
+        return played::serve(&spec);
     }
     let node = Node::start(&spec)?;
     oncue_rig::keep_thread_to(&spec.spare_cores)?;

@@ -1,6 +1,7 @@
 //! The network and the processes of one run.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 
 use anyhow::Result;
 use oncue::Secret;
@@ -16,6 +17,9 @@ use crate::plan::Plan;
 
 /// Every node has an address of its own, so all can use the same port.
 const PORT: u16 = 7400;
+/// Played servers listen on all addresses, which on loopback are other runs' too. So their first
+/// port is drawn from these, below those that the kernel hands out.
+const PLAYED_PORTS: Range<u16> = 10_000..30_000;
 
 /// Dropping it ends the processes, then removes their network and their folders.
 pub(super) struct Fleet {
@@ -42,8 +46,8 @@ impl Fleet {
             network.tune_tcp()?;
         }
         let seats = || layout.seats.iter().zip(network.nodes());
-        let servers = seats().filter(|(seat, _)| seat.holds_replicas);
-        let servers: Vec<_> = servers.map(|(_, node)| SocketAddr::new(node.ip(), PORT)).collect();
+        let hosts = seats().filter(|(seat, _)| seat.holds_replicas);
+        let servers: Vec<_> = hosts.clone().flat_map(server_addresses).collect();
         let policies = Policies {
             grants: options.grants.to_string(),
             prefix: options.prefix.to_string(),
@@ -58,7 +62,7 @@ impl Fleet {
         secret.save(&secret_file)?;
         let mut members = Vec::new();
         for (index, (seat, node)) in seats().enumerate() {
-            let name = match index.checked_sub(servers.len()) {
+            let name = match index.checked_sub(hosts.clone().count()) {
                 None => format!("s{index}"),
                 Some(builder) => format!("b{builder}"),
             };
@@ -80,6 +84,7 @@ impl Fleet {
                 server: seat.holds_replicas.then_some(ServerSpec {
                     index,
                     is_measured: index < plan.size.servers,
+                    plays_all: seat.played_servers > 0,
                     only_service: None,
                 }),
                 builder: seat.makes_calls().then(|| builder_spec(&plan, layout, index, node)),
@@ -107,8 +112,15 @@ impl Fleet {
     }
 }
 
+/// Played servers are dealt to their seat's cores in turn, and each core has a port.
+fn server_addresses((seat, node): (&Seat, &oncue_rig::Node)) -> Vec<SocketAddr> {
+    let first = if seat.played_servers == 0 { PORT } else { rand::random_range(PLAYED_PORTS) };
+    let ports = (first..).take(seat.cores.count()).cycle();
+    node.addresses().zip(ports).map(SocketAddr::from).collect()
+}
+
 fn role(seat: &Seat) -> Role {
-    match seat.builders + seat.incast_senders {
+    match seat.builders + seat.incast_senders + seat.played_servers {
         0 => Role::Host,
         addresses => Role::Crowd { addresses },
     }
@@ -138,7 +150,7 @@ fn builder_spec(plan: &Plan, layout: &Layout, index: usize, node: &oncue_rig::No
         probes_writes: layout.makes_faults()
             && plan.workload.has_faults()
             && index + 1 == layout.seats.len(),
-        page_share: seat.page_weight as f64 / weights as f64,
+        page_share: layout.page_share * seat.page_weight as f64 / weights as f64,
         builders: addresses.by_ref().take(seat.builders).collect(),
         incast_senders: addresses.take(seat.incast_senders).collect(),
     }

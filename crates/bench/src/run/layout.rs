@@ -16,8 +16,14 @@ const SLICE_BUILDERS_MAX: usize = 15_000;
 /// The processes of a run. Hosts of replicas come first.
 #[derive(Debug)]
 pub(super) struct Layout {
+    /// As `--on` names it.
+    pub(super) rig: &'static str,
     pub(super) size: Size,
     pub(super) seats: Vec<Seat>,
+    /// The part of the pages for those servers that its builders make.
+    pub(super) page_share: f64,
+    /// The kinds of event that were taken out of the workload.
+    pub(super) skipped_events: Vec<&'static str>,
     /// For all that is not a polling thread: the run itself, and the store's logs and snapshots.
     pub(super) spare_cores: Vec<usize>,
     /// Where it falls short of what was asked.
@@ -34,6 +40,8 @@ pub(super) struct Seat {
     /// Hosts that it plays, to build those pages. With none, it builds them as itself.
     pub(super) builders: usize,
     pub(super) incast_senders: usize,
+    /// Servers that it plays, in place of being one.
+    pub(super) played_servers: usize,
 }
 
 /// Hands out cores of their own if there are enough, and threads on shared ones if not.
@@ -45,7 +53,14 @@ impl Allotter {
             Some(free) => CoreSpec::Pinned(free.split_off(free.len() - count)),
             None => CoreSpec::Floating(count),
         };
-        Seat { cores, holds_replicas: false, page_weight: 0, builders: 0, incast_senders: 0 }
+        Seat {
+            cores,
+            holds_replicas: false,
+            page_weight: 0,
+            builders: 0,
+            incast_senders: 0,
+            played_servers: 0,
+        }
     }
 }
 
@@ -80,7 +95,14 @@ impl Layout {
             ..allotter.seat(usable.len().saturating_sub(cores + (usable.len() / 10).max(1)).max(1))
         };
         let seats = vec![server, stand_in.clone(), stand_in, crowd];
-        Self::new(Size { servers: 1, cores, whole_pages: false }, seats, allotter, usable, notes)
+        Self::new(
+            "slice",
+            Size { servers: 1, cores, whole_pages: false },
+            seats,
+            allotter,
+            usable,
+            notes,
+        )
     }
 
     /// The same slice without the two other replicas, since a peer keeps one copy. The builders get
@@ -131,7 +153,44 @@ impl Layout {
             seats.push(Seat { page_weight: count, ..allotter.seat(count) });
             left -= count;
         }
-        Self::new(Size { servers, cores, whole_pages: true }, seats, allotter, usable, notes)
+        Self::new(
+            "cluster",
+            Size { servers, cores, whole_pages: true },
+            seats,
+            allotter,
+            usable,
+            notes,
+        )
+    }
+
+    /// One builder at full size, and one process that plays the servers. However few of those are
+    /// asked for, the builder has the rate of one of the whole fleet's.
+    pub(super) fn builder(workload: &Workload, asked: Option<usize>, usable: &[usize]) -> Self {
+        let (fleet, mut notes) = (&workload.fleet, Vec::new());
+        let mut allotter = Allotter((usable.len() >= 4).then(|| usable.to_vec()));
+        let cores = fleet.cores.min(usable.len() / 2).max(1);
+        if cores < fleet.cores {
+            notes.push(format!(
+                "this machine has {} cores, so the builder has {cores} and not {}; its load shrinks with them",
+                usable.len(),
+                fleet.cores
+            ));
+        }
+        let servers = asked.unwrap_or(fleet.servers).max(REPLICAS);
+        let left = usable.len().saturating_sub(cores + (usable.len() / 10).max(1));
+        let builder = Seat { page_weight: 1, ..allotter.seat(cores) };
+        let played = Seat {
+            holds_replicas: true,
+            played_servers: servers,
+            ..allotter.seat(left.clamp(1, servers))
+        };
+        let builders = if fleet.builders == 0 { fleet.servers } else { fleet.builders };
+        let size = Size { servers, cores: fleet.cores, whole_pages: true };
+        Self {
+            page_share: (fleet.servers * cores) as f64 / (builders * servers * fleet.cores) as f64,
+            skipped_events: workload.events.iter().map(|event| event.effect.kind()).collect(),
+            ..Self::new("builder", size, vec![played, builder], allotter, usable, notes)
+        }
     }
 
     /// One builder, beside servers that are running already on any of the cores.
@@ -143,7 +202,10 @@ impl Layout {
             "its links are not measured, and its longest wait for a core is since it started",
         ];
         Self {
+            rig: "cluster",
             size: Size { servers, cores, whole_pages: true },
+            page_share: 1.0,
+            skipped_events: Vec::new(),
             seats: vec![builder],
             spare_cores: usable.to_vec(),
             notes: notes.map(String::from).into(),
@@ -156,6 +218,7 @@ impl Layout {
     }
 
     fn new(
+        rig: &'static str,
         size: Size,
         seats: Vec<Seat>,
         allotter: Allotter,
@@ -168,7 +231,8 @@ impl Layout {
 usable.len()
             ));
         }
-        Self { size, seats, spare_cores: allotter.0.unwrap_or_else(|| usable.to_vec()), notes }
+        let spare_cores = allotter.0.unwrap_or_else(|| usable.to_vec());
+        Self { rig, size, seats, page_share: 1.0, skipped_events: Vec::new(), spare_cores, notes }
     }
 }
 
@@ -186,7 +250,9 @@ mod tests {
             let usable: Vec<_> = (0..count).collect();
             let clusters =
                 [None, Some(3), Some(40)].map(|asked| Layout::cluster(&incast(), asked, &usable));
-            for layout in clusters.into_iter().chain([Layout::slice(&incast(), &usable)]) {
+            let others =
+                [Layout::slice(&incast(), &usable), Layout::builder(&incast(), None, &usable)];
+            for layout in clusters.into_iter().chain(others) {
                 let mut cores = layout.spare_cores.clone();
                 assert!(!cores.is_empty() && layout.seats.iter().any(|seat| seat.page_weight > 0));
                 for seat in &layout.seats {
@@ -198,6 +264,17 @@ mod tests {
                 cores.sort_unstable();
                 assert_eq!(cores, usable, "{layout:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_builder_makes_the_pages_of_one_of_the_fleets_however_many_servers_are_played() {
+        let peak: Workload = include_str!("../../../../workloads/peak.toml").parse().unwrap();
+        for (count, servers, pages) in [(32, None, 1000.0), (32, Some(5), 1000.0), (8, None, 250.0)]
+        {
+            let layout = Layout::builder(&peak, servers, &Vec::from_iter(0..count));
+            let plan = crate::plan::Plan::new(peak.clone(), layout.size);
+            assert_eq!((plan.pages_per_second() * layout.page_share).round(), pages);
         }
     }
 

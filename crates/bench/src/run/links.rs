@@ -7,7 +7,7 @@ use super::fleet::Fleet;
 use crate::measure::LinkShares;
 
 pub(super) struct LinkFigures {
-    /// The mean of the servers'.
+    /// The mean of the servers'; where those are played, the builder's.
     pub(super) shares: LinkShares,
     /// At every node: responses that a builder drops are lost just the same.
     pub(super) port_drops: u64,
@@ -24,16 +24,18 @@ impl Fleet {
         let last = self.read_counters_at(self.plan.end_ns())?;
         let mut figures =
             LinkFigures { shares: LinkShares::default(), port_drops: 0, socket_drops: 0 };
-        let servers = self.plan.size.servers;
+        let is_played = self.members[0].spec.server.as_ref().is_some_and(|it| it.plays_all);
+        let measured = if is_played { 1..2 } else { 0..self.plan.size.servers };
+        let links = measured.len();
         for (index, ((from_ns, first), (to_ns, last))) in first.into_iter().zip(last).enumerate() {
             let grown = last - first;
             figures.port_drops += grown.port_drops;
             figures.socket_drops += grown.socket_drops;
-            if index < servers {
+            if measured.contains(&index) {
                 let room_bytes =
                     (to_ns - from_ns) as f64 * self.plan.workload.fleet.link_gbit / 8.0;
-                figures.shares.inward += grown.bytes_in as f64 / room_bytes / servers as f64;
-                figures.shares.outward += grown.bytes_out as f64 / room_bytes / servers as f64;
+                figures.shares.inward += grown.bytes_in as f64 / room_bytes / links as f64;
+                figures.shares.outward += grown.bytes_out as f64 / room_bytes / links as f64;
             }
         }
         Ok(Some(figures))

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use oncue::{Datapath, Grants, Lending, Prefix};
 use oncue_rig::Launch;
 
@@ -42,6 +42,8 @@ const START_NOTICE: Duration = Duration::from_millis(200);
 pub enum Rig {
     /// One server at full size, called by a process that plays the fleet's builders.
     Slice,
+    /// One builder at full size, calling a process that plays this many servers, or the fleet's.
+    Builder(Option<usize>),
     /// Small servers that answer whole pages: this many, or as many as fit, up to 8.
     Cluster(Option<usize>),
     /// A running cluster: the `cluster.json` of `oncue up`, or the shard map of any.
@@ -150,14 +152,11 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
         }
         Rig::Slice if options.peer.is_some() => Layout::slice(workload, &usable).for_peer(),
         Rig::Slice => Layout::slice(workload, &usable),
-        Rig::Cluster(servers) => {
-            let is_enough = servers.is_none_or(|count| count >= REPLICAS);
-            ensure!(
-                is_enough,
-                "a shard has {REPLICAS} replicas, so ask for at least {REPLICAS} servers"
-            );
-            Layout::cluster(workload, servers, &usable)
+        Rig::Builder(Some(..REPLICAS)) | Rig::Cluster(Some(..REPLICAS)) => {
+            bail!("a shard has {REPLICAS} replicas, so ask for at least {REPLICAS} servers")
         }
+        Rig::Builder(servers) => Layout::builder(workload, servers, &usable),
+        Rig::Cluster(servers) => Layout::cluster(workload, servers, &usable),
     };
     // On a thread of its own, so that the caller's keeps its cores.
     thread::scope(|scope| {
@@ -173,7 +172,9 @@ fn conduct(
     observer: Observer,
 ) -> Result<Report> {
     oncue_rig::keep_thread_to(&layout.spare_cores)?;
-    let plan = Plan::new(workload.clone(), layout.size);
+    let mut workload = workload.clone();
+    workload.events.retain(|event| !layout.skipped_events.contains(&event.effect.kind()));
+    let plan = Plan::new(workload, layout.size);
     let visit = running.as_ref().map(|cluster| cluster.load_keys(&plan, observer)).transpose()?;
     let fleet = &Fleet::spawn(plan, &layout, options, running.zip(visit))?;
     if let Some(reason) = fleet.network.fallback_reason() {

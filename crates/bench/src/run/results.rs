@@ -121,7 +121,7 @@ impl Fleet {
             layout.seats.iter().filter(|seat| seat.page_weight > 0 && !seat.holds_replicas);
         Setting {
             system: "oncue",
-            rig: if size.whole_pages { "cluster" } else { "slice" },
+            rig: layout.rig,
             servers: size.servers,
             cores: size.cores,
             builders: builders.clone().map(|seat| seat.builders.max(1)).sum(),
@@ -136,7 +136,10 @@ impl Fleet {
             prefix: spec.policies.prefix.clone(),
             lending: spec.policies.lending.clone(),
             attached: spec.policies.attached,
-            skipped_events: unsupported.chain(faults.never_made).collect(),
+            skipped_events: unsupported
+                .chain(faults.never_made)
+                .chain(layout.skipped_events)
+                .collect(),
             faults: faults.made,
             notes: layout.notes,
         }

@@ -28,7 +28,7 @@ pub(crate) struct Arguments {
     /// Writes the report to this file as a page with pictures, which needs no network.
     #[arg(long, value_name = "FILE")]
     pub(super) html: Option<PathBuf>,
-    /// How many servers run. [default: on a cluster as many as fit, up to 8; simulated, all]
+    /// How many servers run. [default: on a cluster as many as fit, up to 8; otherwise all]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
     /// Measures the running cluster of this cluster.json or map.toml, and leaves the workload's
@@ -100,6 +100,8 @@ pub(crate) struct Arguments {
 pub(super) enum On {
     /// One server at full size, called by thousands of builders.
     Slice,
+    /// One builder at full size, calling the fleet's servers, which one process plays.
+    Builder,
     /// Small servers that answer whole pages.
     Cluster,
     /// The whole fleet, simulated.
@@ -141,11 +143,17 @@ impl Arguments {
         );
         let rig = match (self.on, self.servers) {
             (On::Sim, _) => unreachable!("the simulator has options of its own"),
-            (On::Slice, _) if self.cluster.is_some() => bail!("--cluster needs --on cluster"),
+            (On::Slice | On::Builder, _) if self.cluster.is_some() => {
+                bail!("--cluster needs --on cluster")
+            }
             (On::Slice, None | Some(1)) => Rig::Slice,
             (On::Slice, Some(_)) => {
                 bail!("a slice is one server; drop --servers, or use --on cluster")
             }
+            (On::Builder, _) if self.attached => {
+                bail!("played servers have no processes; use --on slice, or drop --attached")
+            }
+            (On::Builder, servers) => Rig::Builder(servers),
             (On::Cluster, servers) => {
                 let timeout = self.timeout_ms.map(Duration::from_millis);
                 self.cluster

@@ -32,7 +32,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         .chain(&arguments.html)
         .try_for_each(|path| output::save(path, String::new()))?;
     let report = match arguments.on {
-        On::Slice | On::Cluster => {
+        On::Slice | On::Builder | On::Cluster => {
             measure(&workload, &arguments.options()?, arguments.find_capacity)?
         }
         On::Sim => {

@@ -1,0 +1,95 @@
+//! A played shard. It keeps only what was written, and makes the other values from their keys.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use oncue_store::wire::Addressed;
+use oncue_store::{Answer, Change, ItemRef, Progress, Refusal, Reply, WriteRequest, decode};
+use parking_lot::Mutex;
+use zerocopy::FromBytes;
+
+use crate::plan::{Key, PRELOADED, Plan};
+
+/// The version of a value that no write of the run has replaced.
+const FIRST_VERSION: u64 = 1;
+
+#[derive(Default)]
+pub(super) struct PlayedShard {
+    /// How many writes it has run.
+    position: u64,
+    written: HashMap<Key, Arc<Item>>,
+    /// Each client's last request and its replies, so that a retry does not run again.
+    last_requests: HashMap<u128, (u64, Vec<Reply>)>,
+}
+
+pub(super) struct Item {
+    value: Vec<u8>,
+    flags: u32,
+    cas: u64,
+}
+
+/// The ends of requests that are too large for one message, until their starts come.
+#[derive(Default)]
+pub(super) struct Staged(Mutex<HashMap<u64, Vec<u8>>>);
+
+impl PlayedShard {
+    pub(super) fn first_item(plan: &Plan, key: Key) -> Arc<Item> {
+        let value = plan.value(key, PRELOADED).to_vec();
+        Arc::new(Item { value, flags: PRELOADED, cas: FIRST_VERSION })
+    }
+
+    /// Its position, and the last item that was written under `key`.
+    pub(super) fn read(&self, key: Key) -> (u64, Option<Arc<Item>>) {
+        (self.position, self.written.get(&key).cloned())
+    }
+
+    /// `None` if the request is not one that a builder makes.
+    pub(super) fn write(&mut self, request: WriteRequest, time_ms: u64) -> Option<Answer> {
+        let WriteRequest { client, sequence, expires_ms, writes, .. } = request;
+        let replies = match self.last_requests.get(&client) {
+            Some((last, replies)) if *last == sequence => replies.clone(),
+            Some((last, _)) if *last > sequence => return Some(Answer::Refused(Refusal::Invalid)),
+            _ if expires_ms < time_ms => {
+                return Some(Answer::Refused(Refusal::Expired { time_ms }));
+            }
+            _ => {
+                let set =
+                    |write: oncue_store::Write| self.set(Key::from_name(&write.key)?, write.change);
+                let replies: Vec<_> = writes.into_iter().map(set).collect::<Option<_>>()?;
+                self.last_requests.insert(client, (sequence, replies.clone()));
+                replies
+            }
+        };
+        Some(Answer::Done(replies, Progress { position: self.position, time_ms }))
+    }
+
+    fn set(&mut self, key: Key, change: Change) -> Option<Reply> {
+        let Change::Set(value) = change else { return None };
+        self.position += 1;
+        let cas = FIRST_VERSION + self.position;
+        self.written.insert(key, Arc::new(Item { value: value.bytes, flags: value.flags, cas }));
+        Some(Reply::Stored { cas })
+    }
+}
+
+impl Item {
+    pub(super) fn as_ref(&self) -> ItemRef<'_> {
+        ItemRef { value: &self.value, flags: self.flags, cas: self.cas }
+    }
+}
+
+impl Staged {
+    pub(super) fn put(&self, request: &[u8]) -> Option<()> {
+        let (header, end) = Addressed::read_from_prefix(request).ok()?;
+        self.0.lock().insert(header.staged.get(), end.into());
+        Some(())
+    }
+
+    /// The request that begins with `start`.
+    pub(super) fn complete(&self, header: Addressed, start: &[u8]) -> Option<WriteRequest> {
+        match header.staged.get() {
+            0 => decode(start).ok(),
+            staged => decode(&[start, &self.0.lock().remove(&staged)?].concat()).ok(),
+        }
+    }
+}
