@@ -5,7 +5,9 @@ use tonic_build::manual::{Builder, Method, Service};
 
 fn main() {
     let mut service = Service::builder().package("bench").name("Shard");
-    for (name, route) in [("compute", "Compute"), ("get", "Get"), ("set", "Set")] {
+    for (name, route) in
+        [("compute", "Compute"), ("get", "Get"), ("set", "Set"), ("batch", "Batch")]
+    {
         let method = Method::builder()
             .name(name)
             .route_name(route)

@@ -1,4 +1,4 @@
-//! A node of a system that oncue is compared with: a slice's server, or all its builders.
+//! A node of a system that oncue is compared with: a server, or one process of builders.
 //!
 //! The plan, the generator, the handlers' work, the checks and the report are oncue's own. A
 //! [`Peer`] adds only a server and a client for it.
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::RunClock;
 use crate::load::Generator;
-pub use crate::load::{Answer, PeerClient, Request, Ticket};
+pub use crate::load::{Answer, PeerClient, Recipient, Request, Ticket};
 pub use crate::node::Worker;
 use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Reporter, Start, Status, receive, send};
 use crate::plan::{OUTCOME_LIMIT_NS, Plan, Size};
@@ -51,10 +51,12 @@ pub trait Peer {
 pub struct Site {
     /// What is measured.
     pub workload: Workload,
-    /// The server's size.
+    /// The servers' size.
     pub size: Size,
-    /// The server's address, and the first of the ports that it may use.
-    pub server: SocketAddr,
+    /// Each server's address, with the first of the ports that it may use.
+    pub servers: Vec<SocketAddr>,
+    /// Which of them this node is, if it is one. It holds the shard of that number.
+    pub index: usize,
     /// At most this many hosts call it.
     pub senders: usize,
     /// How many cores this node has.
@@ -75,7 +77,7 @@ impl Site {
 
     /// Does a service's work, as oncue's server does.
     pub fn worker(&self, service: usize) -> Worker {
-        Worker::new(&self.plan(), &self.clock, service, 0)
+        Worker::new(&self.plan(), &self.clock, service, self.index)
     }
 
     /// When the warm-up starts, once that is known.
@@ -97,7 +99,8 @@ pub fn main(peer: &dyn Peer) -> Result<()> {
     let site = Site {
         workload: spec.workload.clone(),
         size: spec.size,
-        server: spec.servers[0],
+        servers: spec.servers.clone(),
+        index: spec.server.as_ref().map_or(0, |server| server.index),
         senders: fleet.builders.max(fleet.servers) + spec.workload.incast_senders(),
         cores: spec.cores.count(),
         own_cores: if let CoreSpec::Pinned(own) = &spec.cores { Some(own.clone()) } else { None },
@@ -157,10 +160,13 @@ fn play_builders(
     node: &NodeSpec,
     spec: &BuilderSpec,
 ) -> Result<Status> {
-    let client = peer.connect(site, &[&spec.builders[..], &spec.incast_senders].concat())?;
+    // A builder that plays no others has connections of its own on each core.
+    let own = vec![node.listen.ip(); site.cores];
+    let builders = if spec.builders.is_empty() { &own } else { &spec.builders };
+    let client = peer.connect(site, &[&builders[..], &spec.incast_senders].concat())?;
     let (plan, clock) = (Arc::new(site.plan()), site.clock.clone());
     let builders = Arc::new(Builders {
-        generator: Generator::for_peer(plan, clock, node, spec, &client)?,
+        generator: Generator::for_peer(plan, clock, node, spec, (&client, builders.len()))?,
         client,
         meters: (0..site.cores).map(|_| <_>::default()).collect(),
         shares_cores: site.own_cores.is_none(),

@@ -210,6 +210,7 @@ fn a_bad_request_says_what_to_change() {
         ),
         (&[], "--on sim --servers 2", "at least 3 servers"),
         (&[], "--on cluster --system grpc", "use --on slice"),
+        (&[], "--on slice --system grpc-batched", "use --on cluster"),
         (&[], "--on slice --system memcached", "cannot do the work of `rank`"),
         (&[], "--on slice --balance least-loaded", "or --balance credit"),
         (&[], "--on cluster --compute-replicas ring", "or --compute-replicas scattered"),

@@ -65,13 +65,14 @@ impl Folder {
     }
 }
 
-fn assert_takes_the_same_load_as_oncue(peer: &str, workload: &str) {
-    // On a large machine a peer's builders get more cores, and each core draws its own calls.
-    let few_cores: Vec<_> = oncue_rig::usable_cores().into_iter().take(8).collect();
+fn assert_takes_the_same_load_as_oncue(peer: &str, rig: &str, workload: &str) {
+    // On a large machine a slice gives a peer's builders more cores, and each draws its own calls.
+    let count = if rig == "slice" { 8 } else { usize::MAX };
+    let few_cores: Vec<_> = oncue_rig::usable_cores().into_iter().take(count).collect();
     oncue_rig::keep_thread_to(&few_cores).unwrap();
     let folder = Folder::with_workload(workload);
     let [ours, theirs] =
-        ["oncue", peer].map(|system| folder.measure(&format!("--on slice --system {system}")));
+        ["oncue", peer].map(|system| folder.measure(&format!("--on {rig} --system {system}")));
     assert_eq!((&theirs["wrong"], &theirs["offered"]), (&json!(0), &ours["offered"]), "{theirs}");
     assert!(theirs["responses"].as_u64() > Some(0) && theirs["history_checked"].as_u64() > Some(0));
     assert!(ours.as_object().unwrap().keys().eq(theirs.as_object().unwrap().keys()));
@@ -82,13 +83,24 @@ fn assert_takes_the_same_load_as_oncue(peer: &str, workload: &str) {
 
 #[test]
 fn grpc_takes_the_same_load_as_oncue() {
-    assert_takes_the_same_load_as_oncue("grpc", &[CACHES, COMPUTE].concat());
+    assert_takes_the_same_load_as_oncue("grpc", "slice", &[CACHES, COMPUTE].concat());
+}
+
+/// Its compute calls are long enough for a batch to be spread over its server's cores.
+#[test]
+fn batched_grpc_takes_the_same_load_as_oncue() {
+    let compute = COMPUTE.replace("work_us = 5", "work_us = 100").replace("= 4", "= 12");
+    assert_takes_the_same_load_as_oncue(
+        "grpc-batched",
+        "cluster --servers 3",
+        &[CACHES, &compute].concat(),
+    );
 }
 
 #[test]
 fn memcached_takes_the_same_load_as_oncue() {
     if require(Need::Memcached) {
-        assert_takes_the_same_load_as_oncue("memcached", CACHES);
+        assert_takes_the_same_load_as_oncue("memcached", "slice", CACHES);
     }
 }
 

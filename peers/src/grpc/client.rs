@@ -1,230 +1,143 @@
-//! Unary gRPC calls over `h2`, the HTTP/2 library beneath tonic's own client.
-//!
-//! tonic's channel would add two tasks and a queue to every call. That costs the builders' cores,
-//! which a real fleet has thousands of, and says nothing about a server.
+//! Two ways to make calls with gRPC: an RPC for each, or one for all that start together.
 
-use std::io::{self, IoSlice};
-use std::pin::{Pin, pin};
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
-use std::task::{Context, Poll, Waker, ready};
 
-use anyhow::{Result, bail, ensure};
-use bytes::{BufMut, Bytes, BytesMut};
-use h2::RecvStream;
-use h2::client::{ResponseFuture, SendRequest};
-use http::header::{CONTENT_TYPE, TE};
-use http::{HeaderMap, HeaderValue, Uri};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use http::Uri;
 use oncue_bench::peer::{Answer, Request};
 use prost::Message;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::messages::{ComputeReply, ComputeRequest, GetReply, GetRequest, SetReply, SetRequest};
-use super::{FRAME_BYTES_MAX, WINDOW_BYTES};
+use super::channel::Channel;
+use super::messages::{
+    AnyReply, AnyRequest, BatchReply, BatchRequest, ComputeRequest, GetReply, GetRequest,
+    RequestEntry, SetRequest,
+};
 use crate::senders::{Protocol, Socket};
 
-/// Before each message: whether it is compressed, and its length.
-const PREFIX_BYTES: usize = 5;
+static COMPUTE: LazyLock<Uri> = LazyLock::new(|| uri("Compute"));
+static GET: LazyLock<Uri> = LazyLock::new(|| uri("Get"));
+static SET: LazyLock<Uri> = LazyLock::new(|| uri("Set"));
+static BATCH: LazyLock<Uri> = LazyLock::new(|| uri("Batch"));
 
-pub(super) struct Client {
-    connection: h2::client::Connection<Stream>,
-    sender: SendRequest<Bytes>,
-    calls: Vec<Call>,
+fn uri(method: &str) -> Uri {
+    format!("http://server/bench.Shard/{method}").parse().expect("a method's name is a word")
 }
 
-#[derive(Clone, Copy)]
-enum Method {
-    Compute,
-    Get,
-    Set,
+type Decode = fn(Bytes) -> Result<AnyReply>;
+
+/// An RPC for each call.
+pub(super) struct Unary(Channel<(u64, Decode)>);
+
+/// An RPC for all the calls that were started since its last turn.
+pub(super) struct Batched {
+    channel: Channel<Range<u64>>,
+    unsent: BatchRequest,
+    started: u64,
 }
 
-struct Call {
-    number: u64,
-    method: Method,
-    head: ResponseFuture,
-    body: Option<RecvStream>,
-    received: Vec<u8>,
-}
-
-/// `epoll` says when a connection needs a turn, so nothing has to be woken.
-fn context() -> Context<'static> {
-    Context::from_waker(Waker::noop())
-}
-
-impl Protocol for Client {
+impl Protocol for Unary {
     fn open(socket: Arc<Socket>) -> Result<Self> {
-        let handshake = h2::client::Builder::new()
-            .enable_push(false)
-            .initial_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(WINDOW_BYTES)
-            .max_frame_size(FRAME_BYTES_MAX)
-            .handshake(Stream(socket));
-        let Poll::Ready(halves) = pin!(handshake).poll(&mut context()) else {
-            bail!("a new socket had no room for the preface of HTTP/2");
-        };
-        let (sender, connection) = halves?;
-        Ok(Self { connection, sender, calls: Vec::with_capacity(2) })
+        Channel::open(socket).map(Self)
     }
 
-    fn start(&mut self, number: u64, request: Request) -> Result<()> {
-        let (method, message) = encode(request);
-        let head = http::Request::post(method.uri())
-            .header(TE, HeaderValue::from_static("trailers"))
-            .header(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-        // A handle of its own, since one handle may have only one call that is not yet sent.
-        let (head, mut stream) = self.sender.clone().send_request(head.body(())?, false)?;
-        stream.send_data(message, true)?;
-        self.calls.push(Call { number, method, head, body: None, received: Vec::new() });
-        Ok(())
+    fn start(&mut self, call: u64, request: Request) -> Result<()> {
+        match request.into() {
+            AnyRequest::Compute(request) => {
+                let decode: Decode = |reply| Ok(AnyReply::Compute(Message::decode(reply)?));
+                self.0.start((call, decode), &COMPUTE, &request)
+            }
+            AnyRequest::Get(request) => {
+                let decode: Decode = |reply| Ok(AnyReply::Get(Message::decode(reply)?));
+                self.0.start((call, decode), &GET, &request)
+            }
+            AnyRequest::Set(request) => {
+                let decode: Decode = |reply| Ok(AnyReply::Set(Message::decode(reply)?));
+                self.0.start((call, decode), &SET, &request)
+            }
+        }
     }
 
-    /// Dropping a call cancels it at the server, as a gRPC deadline would.
-    fn abandon(&mut self, number: u64) {
-        self.calls.retain(|call| call.number != number);
+    fn abandon(&mut self, call: u64) {
+        self.0.cancel(|&(other, _)| other == call);
     }
 
     fn backlog(&self) -> usize {
-        self.calls.len()
+        self.0.backlog()
     }
 
     fn turn(&mut self, mut end: impl FnMut(u64, Answer)) -> Result<()> {
-        if let Poll::Ready(result) = Pin::new(&mut self.connection).poll(&mut context()) {
-            result?;
-            bail!("the server closed it");
-        }
-        self.calls.retain_mut(|call| {
-            let Poll::Ready(result) = call.poll() else { return true };
-            let mut end = |answer: Answer| end(call.number, answer);
-            match result.and_then(|()| decode(call.method, &mut call.received, &mut end)) {
-                Ok(()) => {}
-                // A stream that was reset has no response, and may have run.
-                Err(error) if error.is::<h2::Error>() => end(Answer::TimedOut),
-                Err(error) => end(Answer::Other(error.to_string())),
-            }
-            false
-        });
+        self.0.turn(|&(call, decode), message| match message.and_then(decode) {
+            Ok(reply) => end(call, answer(&reply)),
+            Err(error) => end(call, failure(&error)),
+        })
+    }
+}
+
+impl Protocol for Batched {
+    fn open(socket: Arc<Socket>) -> Result<Self> {
+        Ok(Self { channel: Channel::open(socket)?, unsent: BatchRequest::default(), started: 0 })
+    }
+
+    fn start(&mut self, call: u64, request: Request) -> Result<()> {
+        self.unsent.entries.push(RequestEntry { request: Some(request.into()) });
+        self.started = call + 1;
         Ok(())
     }
+
+    /// Calls are abandoned in order, so a batch is unwanted once its last one is.
+    fn abandon(&mut self, call: u64) {
+        self.channel.cancel(|calls| calls.end == call + 1);
+    }
+
+    fn backlog(&self) -> usize {
+        self.channel.backlog()
+    }
+
+    fn turn(&mut self, mut end: impl FnMut(u64, Answer)) -> Result<()> {
+        if let count @ 1.. = self.unsent.entries.len() as u64 {
+            self.channel.start(self.started - count..self.started, &BATCH, &self.unsent)?;
+            self.unsent.entries.clear();
+        }
+        self.channel.turn(|calls, message| match replies(message, calls.clone().count()) {
+            Ok(replies) => calls.clone().zip(&replies).for_each(|(call, it)| end(call, answer(it))),
+            Err(error) => calls.clone().for_each(|call| end(call, failure(&error))),
+        })
+    }
 }
 
-impl Call {
-    /// Ready once the whole response is there, with a status of OK.
-    fn poll(&mut self) -> Poll<Result<()>> {
-        let body = match &mut self.body {
-            Some(body) => body,
-            None => {
-                let (head, body) =
-                    ready!(Pin::new(&mut self.head).poll(&mut context()))?.into_parts();
-                if body.is_end_stream() {
-                    return Poll::Ready(check_status(&head.headers));
-                }
-                self.body.insert(body)
+fn replies(message: Result<Bytes>, calls: usize) -> Result<Vec<AnyReply>> {
+    let entries = BatchReply::decode(message?)?.entries;
+    let replies: Vec<_> = entries.into_iter().filter_map(|entry| entry.reply).collect();
+    ensure!(replies.len() == calls, "{} replies to {calls} calls", replies.len());
+    Ok(replies)
+}
+
+impl From<Request> for AnyRequest {
+    fn from(request: Request) -> Self {
+        let own = |key: [u8; 16]| Bytes::copy_from_slice(&key);
+        match request {
+            Request::Compute(payload) => Self::Compute(ComputeRequest { payload: payload.into() }),
+            Request::Read { key, work_ns } => Self::Get(GetRequest { key: own(key), work_ns }),
+            Request::Write { key, value, flags } => {
+                Self::Set(SetRequest { key: own(key), value, flags })
             }
-        };
-        while let Some(data) = ready!(body.poll_data(&mut context())).transpose()? {
-            body.flow_control().release_capacity(data.len())?;
-            self.received.extend_from_slice(&data);
-        }
-        let trailers = ready!(body.poll_trailers(&mut context()))?;
-        Poll::Ready(check_status(&trailers.unwrap_or_default()))
-    }
-}
-
-fn check_status(headers: &HeaderMap) -> Result<()> {
-    ensure!(headers.get("grpc-status").is_some_and(|status| status == "0"), "{headers:?}");
-    Ok(())
-}
-
-impl Method {
-    fn uri(self) -> Uri {
-        static URIS: LazyLock<[Uri; 3]> = LazyLock::new(|| {
-            [
-                "http://server/bench.Shard/Compute",
-                "http://server/bench.Shard/Get",
-                "http://server/bench.Shard/Set",
-            ]
-            .map(Uri::from_static)
-        });
-        URIS[self as usize].clone()
-    }
-}
-
-fn encode(request: Request) -> (Method, Bytes) {
-    fn framed(message: &impl Message) -> Bytes {
-        let length = message.encoded_len();
-        let mut bytes = BytesMut::with_capacity(PREFIX_BYTES + length);
-        bytes.put_u8(0);
-        bytes.put_u32(length as u32);
-        message.encode(&mut bytes).expect("there is room");
-        bytes.freeze()
-    }
-    let own = |key: [u8; 16]| Bytes::copy_from_slice(&key);
-    match request {
-        Request::Compute(payload) => {
-            (Method::Compute, framed(&ComputeRequest { payload: payload.into() }))
-        }
-        Request::Read { key, work_ns } => {
-            (Method::Get, framed(&GetRequest { key: own(key), work_ns }))
-        }
-        Request::Write { key, value, flags } => {
-            (Method::Set, framed(&SetRequest { key: own(key), value, flags }))
         }
     }
 }
 
-fn decode(method: Method, received: &mut Vec<u8>, end: &mut impl FnMut(Answer)) -> Result<()> {
-    ensure!(received.len() >= PREFIX_BYTES, "a response with no message");
-    let message = Bytes::from(std::mem::take(received)).split_off(PREFIX_BYTES);
-    match method {
-        Method::Compute => end(Answer::Computed(&ComputeReply::decode(message)?.payload)),
-        Method::Get => {
-            let GetReply { value, flags, version } = GetReply::decode(message)?;
-            end(Answer::Found { value: &value, flags, version });
+fn answer(reply: &AnyReply) -> Answer<'_> {
+    match reply {
+        AnyReply::Compute(reply) => Answer::Computed(&reply.payload),
+        &AnyReply::Get(GetReply { ref value, flags, version }) => {
+            Answer::Found { value, flags, version }
         }
-        Method::Set => end(Answer::Stored { version: SetReply::decode(message)?.version }),
-    }
-    Ok(())
-}
-
-/// A socket, in the form that `h2` takes.
-struct Stream(Arc<Socket>);
-
-fn pending_if_none<T>(result: io::Result<Option<T>>) -> Poll<io::Result<T>> {
-    result.transpose().map_or(Poll::Pending, Poll::Ready)
-}
-
-impl AsyncRead for Stream {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        _: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        pending_if_none(self.0.read(buffer.remaining(), |bytes| buffer.put_slice(bytes)))
+        AnyReply::Set(reply) => Answer::Stored { version: reply.version },
     }
 }
 
-impl AsyncWrite for Stream {
-    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        pending_if_none(self.0.write(&[IoSlice::new(bytes)]))
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        _: &mut Context,
-        parts: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        pending_if_none(self.0.write(parts))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
+/// A stream that was reset has no response, and may have run.
+fn failure(error: &anyhow::Error) -> Answer<'static> {
+    if error.is::<h2::Error>() { Answer::TimedOut } else { Answer::Other(error.to_string()) }
 }

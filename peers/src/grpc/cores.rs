@@ -11,6 +11,15 @@ const KILOBYTE_US: f64 = 2.5;
 /// Gives each service cores of its own, as many as make the busiest core least busy. This is what
 /// an operator would do who knew the workload exactly. With too few cores, all share them.
 pub(super) fn divide(services: &[Service], cores: usize) -> Vec<Range<usize>> {
+    if let Ok(split) = std::env::var("SPLIT") {
+        return split
+            .split(',')
+            .map(|it| {
+                let (a, b) = it.split_once('-').unwrap();
+                a.parse().unwrap()..b.parse().unwrap()
+            })
+            .collect();
+    }
     if cores < services.len() {
         return vec![0..cores; services.len()];
     }
@@ -37,7 +46,7 @@ fn page_us(service: &Service) -> f64 {
     service.calls_per_page * (CALL_US + KILOBYTE_US * bytes / 1e3 + mean(&service.work_us))
 }
 
-fn mean(distribution: &Distribution) -> f64 {
+pub(super) fn mean(distribution: &Distribution) -> f64 {
     (0..1000).map(|step| distribution.at((f64::from(step) + 0.5) / 1e3)).sum::<f64>() / 1e3
 }
 

@@ -3,7 +3,7 @@
 #![allow(unreachable_pub, clippy::too_many_lines, reason = "the generated code needs it")]
 
 use bytes::Bytes;
-use prost::Message;
+use prost::{Message, Oneof};
 
 include!(concat!(env!("OUT_DIR"), "/bench.Shard.rs"));
 
@@ -52,4 +52,49 @@ pub struct SetRequest {
 pub struct SetReply {
     #[prost(uint64, tag = 1)]
     pub(super) version: u64,
+}
+
+#[derive(Message)]
+pub struct BatchRequest {
+    #[prost(message, repeated, tag = 1)]
+    pub(super) entries: Vec<RequestEntry>,
+}
+
+/// Its entries are in the order of the request's.
+#[derive(Message)]
+pub struct BatchReply {
+    #[prost(message, repeated, tag = 1)]
+    pub(super) entries: Vec<ReplyEntry>,
+}
+
+#[derive(Message)]
+pub(super) struct RequestEntry {
+    #[prost(oneof = "AnyRequest", tags = "1, 2, 3")]
+    pub(super) request: Option<AnyRequest>,
+}
+
+#[derive(Message)]
+pub(super) struct ReplyEntry {
+    #[prost(oneof = "AnyReply", tags = "1, 2, 3")]
+    pub(super) reply: Option<AnyReply>,
+}
+
+#[derive(Oneof)]
+pub(super) enum AnyRequest {
+    #[prost(message, tag = 1)]
+    Compute(ComputeRequest),
+    #[prost(message, tag = 2)]
+    Get(GetRequest),
+    #[prost(message, tag = 3)]
+    Set(SetRequest),
+}
+
+#[derive(Oneof)]
+pub(super) enum AnyReply {
+    #[prost(message, tag = 1)]
+    Compute(ComputeReply),
+    #[prost(message, tag = 2)]
+    Get(GetReply),
+    #[prost(message, tag = 3)]
+    Set(SetReply),
 }

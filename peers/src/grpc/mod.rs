@@ -1,7 +1,9 @@
 //! gRPC: tonic on tokio, a process for each service, and a connection from each sender to each.
 
+mod channel;
 mod client;
 mod cores;
+mod handlers;
 mod messages;
 mod service;
 
@@ -29,6 +31,8 @@ const FRAME_BYTES_MAX: u32 = 2 << 20;
 pub struct Grpc {
     /// A command that runs [`service_main`].
     pub service_command: Launch,
+    /// Whether a page makes one RPC to each service of each server, and not one for each call.
+    pub is_batched: bool,
 }
 
 impl Peer for Grpc {
@@ -48,21 +52,25 @@ impl Peer for Grpc {
     }
 
     fn connect(&self, site: &Site, senders: &[IpAddr]) -> Result<Arc<dyn PeerClient>> {
-        let services = site.workload.services.iter().enumerate();
-        let destinations = services.map(|(index, service)| Destination {
-            address: address(site, index),
+        let services = || site.workload.services.iter().enumerate();
+        let all = site.servers.iter().flat_map(|&server| services().map(move |it| (server, it)));
+        let destinations = all.map(|(server, (index, service))| Destination {
+            address: address(server, index),
             first_calls: match service.kind {
                 ServiceKind::Cache(_) => first_cache_calls,
                 ServiceKind::Compute(_) => || vec![Request::Compute(vec![0; FIRST_CALL_BYTES])],
             },
         });
         let destinations: Vec<_> = destinations.collect();
-        Ok(Arc::new(Senders::<client::Client>::connect(site, senders, &destinations)?))
+        Ok(match self.is_batched {
+            true => Arc::new(Senders::<client::Batched>::connect(site, senders, &destinations)?),
+            false => Arc::new(Senders::<client::Unary>::connect(site, senders, &destinations)?),
+        })
     }
 }
 
-fn address(site: &Site, service: usize) -> SocketAddr {
-    SocketAddr::new(site.server.ip(), site.server.port() + service as u16)
+fn address(server: SocketAddr, service: usize) -> SocketAddr {
+    SocketAddr::new(server.ip(), server.port() + service as u16)
 }
 
 struct Server {

@@ -45,7 +45,7 @@ impl Peer for Memcached {
         allow_open_files(site.senders)?;
         let plan = site.plan();
         let process = on_cores_of(site, command(site, &plan)).spawn()?;
-        wait_for_listener(site.server)?;
+        wait_for_listener(site.servers[0])?;
         std::thread::scope(|scope| {
             let load = |(cache, _)| {
                 scope.spawn({
@@ -62,7 +62,7 @@ impl Peer for Memcached {
     }
 
     fn connect(&self, site: &Site, senders: &[IpAddr]) -> Result<Arc<dyn PeerClient>> {
-        let server = [Destination { address: site.server, first_calls: first_cache_calls }];
+        let server = [Destination { address: site.servers[0], first_calls: first_cache_calls }];
         Ok(Arc::new(Senders::<client::Client>::connect(site, senders, &server)?))
     }
 }
@@ -89,8 +89,8 @@ fn command(site: &Site, plan: &Plan) -> Launch {
     let (count, bytes) = sizes.fold((0_usize, 0), |(count, sum), bytes| (count + 1, sum + bytes));
     let hash_power = (2 * count).next_power_of_two().ilog2().clamp(16, 32);
     Launch::new("memcached").args([
-        format!("--listen={}", site.server.ip()),
-        format!("--port={}", site.server.port()),
+        format!("--listen={}", site.servers[0].ip()),
+        format!("--port={}", site.servers[0].port()),
         format!("--threads={}", site.cores),
         format!("--conn-limit={}", site.senders + OTHER_FILES),
         format!("--listen-backlog={}", site.senders + OTHER_FILES),
@@ -108,7 +108,7 @@ fn command(site: &Site, plan: &Plan) -> Launch {
 }
 
 fn load_keys(site: &Site, plan: &Plan, cache: usize) -> Result<()> {
-    let stream = TcpStream::connect(site.server)?;
+    let stream = TcpStream::connect(site.servers[0])?;
     let mut out = BufWriter::with_capacity(1 << 16, &stream);
     for key in plan.keys(cache, 0) {
         let value = plan.value(key, PRELOADED).to_vec();

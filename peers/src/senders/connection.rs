@@ -23,7 +23,7 @@ pub(crate) trait Protocol: Sized + Send + 'static {
     /// Nobody waits for this call any longer.
     fn abandon(&mut self, _call: u64) {}
 
-    /// How many calls it still holds anything for.
+    /// How many calls, or batches of them, it still holds anything for.
     fn backlog(&self) -> usize;
 
     /// Sends and receives what it can without waiting, and hands over each whole answer.

@@ -16,7 +16,7 @@ use crossbeam_queue::SegQueue;
 use crossbeam_utils::CachePadded;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use oncue::Time;
-use oncue_bench::peer::{Answer, PeerClient, Request, Site, Ticket};
+use oncue_bench::peer::{Answer, PeerClient, Recipient, Request, Site, Ticket};
 use parking_lot::Mutex;
 
 use connection::Connection;
@@ -55,8 +55,9 @@ pub(crate) struct Destination {
 pub(crate) struct Senders<P> {
     /// One for each core. Sender `n` is on lane `n % cores`, where the generator starts its calls.
     lanes: Vec<Lane<P>>,
-    /// Either one for all services, or one for each.
+    /// Either one for all, or one for each service of each server, in that order.
     destinations: usize,
+    services: usize,
 }
 
 struct Lane<P> {
@@ -72,7 +73,8 @@ struct Lane<P> {
 }
 
 enum Job {
-    Start(Request, Ticket),
+    /// They have one deadline, and leave in one turn.
+    Start(Vec<(Request, Ticket)>),
     Receive,
     Flush,
     Expire(Time),
@@ -90,7 +92,7 @@ impl<P: Protocol> Senders<P> {
                 lanes.into_iter().map(|lane| lane.join().expect("connecting does not panic"));
             lanes.collect::<Result<_>>()
         })?;
-        Ok(Self { lanes, destinations: to.len() })
+        Ok(Self { lanes, destinations: to.len(), services: site.workload.services.len() })
     }
 }
 
@@ -105,10 +107,11 @@ pub(crate) fn wait_for_listener(address: SocketAddr) -> Result<()> {
 }
 
 impl<P: Protocol> PeerClient for Senders<P> {
-    fn send(&self, sender: usize, service: usize, request: Request, ticket: Ticket) {
+    fn send(&self, sender: usize, to: Recipient, calls: Vec<(Request, Ticket)>) {
         let (lane, place) = (sender % self.lanes.len(), sender / self.lanes.len());
-        let connection = place * self.destinations + service % self.destinations;
-        self.lanes[lane].jobs.push((connection, Job::Start(request, ticket)));
+        let destination = (to.server * self.services + to.service) % self.destinations;
+        let connection = place * self.destinations + destination;
+        self.lanes[lane].jobs.push((connection, Job::Start(calls)));
     }
 
     fn poll(&self, core: usize) -> bool {
@@ -175,7 +178,9 @@ impl<P: Protocol> Lane<P> {
             && let Some((connection, job)) = self.jobs.pop()
         {
             match job {
-                Job::Start(_, ticket) if ticket.deadline() <= now => ticket.end(Answer::TimedOut),
+                Job::Start(calls) if calls.iter().all(|(_, ticket)| ticket.deadline() <= now) => {
+                    calls.into_iter().for_each(|(_, ticket)| ticket.end(Answer::TimedOut));
+                }
                 job => {
                     self.run(connection, job);
                     jobs += 1;
@@ -204,7 +209,9 @@ impl<P: Protocol> Lane<P> {
         let is_flush_queued =
             !matches!(job, Job::Flush) && connection.socket().is_full.load(Relaxed);
         match job {
-            Job::Start(request, ticket) => connection.start(request, ticket),
+            Job::Start(calls) => {
+                calls.into_iter().for_each(|(request, ticket)| connection.start(request, ticket))
+            }
             Job::Receive => connection.socket().is_readable.store(true, Relaxed),
             Job::Flush => {}
             Job::Expire(now) => connection.expire(now),

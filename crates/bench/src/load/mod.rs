@@ -18,6 +18,6 @@ mod tests;
 pub(crate) use generator::Generator;
 pub(crate) use lanes::Lanes;
 pub use ledger::Pulse;
-pub use peer::{Answer, PeerClient, Request, Ticket};
+pub use peer::{Answer, PeerClient, Recipient, Request, Ticket};
 pub(crate) use probes::probe_writes;
 pub(crate) use recorder::load_history;

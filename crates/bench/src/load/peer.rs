@@ -12,17 +12,27 @@ use super::caller::{Calls, Origin};
 use super::ledger::{Expected, Ledger, Opening};
 use crate::clock::RunClock;
 use crate::node::{BuilderSpec, NodeSpec};
-use crate::plan::{Call, Key, Operation, Plan};
+use crate::plan::{Call, Key, Operation, Placement, Plan};
 
-/// The client side of a peer. It plays all the senders of a slice, on polling cores.
+/// The client side of a peer. It plays all the senders of a process, on polling cores.
 pub trait PeerClient: Send + Sync {
-    /// Queues a call from one sender to one service, for [`poll`](Self::poll) to send. The client
-    /// must end the ticket, at the latest when its deadline passes.
-    fn send(&self, sender: usize, service: usize, request: Request, ticket: Ticket);
+    /// Queues calls from one sender, for [`poll`](Self::poll) to send. They are all that their page
+    /// has for that service on that server. The client must end each ticket, at the latest when
+    /// its deadline passes.
+    fn send(&self, sender: usize, to: Recipient, calls: Vec<(Request, Ticket)>);
 
     /// Sends what is queued, and takes in what has arrived. Each core calls this all the time.
     /// Returns whether there was anything.
     fn poll(&self, core: usize) -> bool;
+}
+
+/// Whom a peer's calls go to.
+#[derive(Clone, Copy, Debug)]
+pub struct Recipient {
+    /// Which of the run's servers.
+    pub server: usize,
+    /// An index into the workload's services.
+    pub service: usize,
 }
 
 /// What a call asks of a peer.
@@ -73,20 +83,19 @@ struct PeerCaller {
 }
 
 impl Generator {
-    /// The client's senders are the spec's builders, and then its incast senders.
+    /// The client's senders are `builders`, and then the spec's incast senders.
     pub(crate) fn for_peer(
         plan: Arc<Plan>,
         clock: RunClock,
         node: &NodeSpec,
         spec: &BuilderSpec,
-        client: &Arc<dyn PeerClient>,
+        (client, builders): (&Arc<dyn PeerClient>, usize),
     ) -> Result<Self> {
         let ledger: &Arc<_> = Box::leak(Box::new(Arc::new(Ledger::new(plan, clock, node, spec))));
         let callers = |senders: Range<usize>| {
             let caller = |sender| PeerCaller { client: client.clone(), ledger, sender };
             senders.map(|sender| Box::new(caller(sender)) as Box<dyn Calls>).collect()
         };
-        let builders = spec.builders.len();
         Self::with_callers(ledger.clone(), node, spec, callers(0..builders), |senders, _| {
             Ok(callers(builders..builders + senders))
         })
@@ -95,22 +104,53 @@ impl Generator {
 
 impl Calls for PeerCaller {
     fn start(&self, calls: &[Call], intended_ns: u64, _page_id: u64, origin: Origin) {
-        let deadline = self.ledger.deadline(intended_ns);
-        for call in calls {
-            let (request, expected, mut write) = self.prepare(call.operation);
-            let opening = Opening::of(call, intended_ns, origin);
-            let Some(token) = self.ledger.open(opening, expected) else { continue };
-            if let Some(write) = &mut write {
-                write.start_ns = self.ledger.clock.now_ns();
-                self.ledger.recorder.add_write(*write);
+        for calls in calls.chunk_by(|one, next| one.service == next.service) {
+            let mut batches: Vec<Vec<_>> = Vec::new();
+            batches.resize_with(self.ledger.plan.size.servers, Vec::new);
+            for call in calls {
+                let server = self.choose_server(call, origin, |server| batches[server].len());
+                batches[server].extend(self.open(call, intended_ns, origin));
             }
-            let ticket = Ticket { ledger: self.ledger, token, deadline, write };
-            self.client.send(self.sender, call.service, request, ticket);
+            for (server, batch) in batches.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
+                self.client.send(
+                    self.sender,
+                    Recipient { server, service: calls[0].service },
+                    batch,
+                );
+            }
         }
     }
 }
 
 impl PeerCaller {
+    /// A peer keeps one copy of each key. A page's compute call has the same replicas as oncue's,
+    /// and goes to the one with the fewest calls of the page so far.
+    fn choose_server(
+        &self,
+        call: &Call,
+        origin: Origin,
+        calls_to: impl Fn(usize) -> usize,
+    ) -> usize {
+        let (Operation::Compute(_), Origin::Page(_)) = (call.operation, origin) else {
+            return call.shard;
+        };
+        let plan = &self.ledger.plan;
+        let (placement, service) =
+            (Placement { servers: plan.size.servers }, &plan.workload.services[call.service].name);
+        let replicas = placement.scattered(service, call.shard).into_iter();
+        replicas.min_by_key(|&server| calls_to(server)).expect("a shard has replicas")
+    }
+
+    fn open(&self, call: &Call, intended_ns: u64, origin: Origin) -> Option<(Request, Ticket)> {
+        let (ledger, (request, expected, mut write)) = (self.ledger, self.prepare(call.operation));
+        let token = ledger.open(Opening::of(call, intended_ns, origin), expected)?;
+        if let Some(write) = &mut write {
+            write.start_ns = ledger.clock.now_ns();
+            ledger.recorder.add_write(*write);
+        }
+        Some((request, Ticket { ledger, token, deadline: ledger.deadline(intended_ns), write }))
+    }
+
     fn prepare(&self, operation: Operation) -> (Request, Expected, Option<Record>) {
         match operation {
             Operation::Compute(request) => {

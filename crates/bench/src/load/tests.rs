@@ -6,7 +6,7 @@ use oncue::{Buffer, Config, Context, Host, Outcome, Poller, Service, Sink, Time}
 use oncue_testing::wait_until;
 
 use super::ledger::{Expected, Ledger, Opening};
-use super::{Answer, Generator, PeerClient, Request, Ticket};
+use super::{Answer, Generator, PeerClient, Recipient, Request, Ticket};
 use crate::clock::RunClock;
 use crate::measure::{CallFigures, Class, Offer, Report, Slo, Tally};
 use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Policies, compute_method};
@@ -110,12 +110,11 @@ fn one_core_offers_the_load_of_another_that_never_runs() {
 /// The host never starts and the peer answers all, so only the generator can have ended the calls.
 #[test]
 fn a_call_that_the_generator_reaches_after_its_deadline_is_never_sent_by_any_system() {
-    let mut builder = Builder::new(([127, 0, 0, 1], 9).into());
+    let builder = Builder::new(([127, 0, 0, 1], 9).into());
     let (_binding, ours) = builder.generator();
-    builder.spec.builders = vec![any_port().ip()];
     let Builder { plan, clock, node, spec, .. } = &builder;
     let peer: Arc<dyn PeerClient> = Arc::new(Peer { plan: plan.clone(), flip: 0 });
-    let theirs = Generator::for_peer(plan.clone(), clock.clone(), node, spec, &peer).unwrap();
+    let theirs = Generator::for_peer(plan.clone(), clock.clone(), node, spec, (&peer, 1)).unwrap();
     let epoch = oncue::now() - Duration::from_secs(2);
     clock.start_at(epoch);
     let [ours, theirs] = [&*ours, &theirs].map(|generator| {
@@ -149,8 +148,8 @@ struct Peer {
     flip: u8,
 }
 
-impl PeerClient for Peer {
-    fn send(&self, _sender: usize, service: usize, request: Request, ticket: Ticket) {
+impl Peer {
+    fn answer(&self, service: usize, request: Request, ticket: Ticket) {
         let flipped = |pattern: Pattern| {
             let mut bytes = pattern.to_vec();
             bytes[pattern.bytes - 1] ^= self.flip;
@@ -166,6 +165,12 @@ impl PeerClient for Peer {
             }
         }
     }
+}
+
+impl PeerClient for Peer {
+    fn send(&self, _sender: usize, to: Recipient, calls: Vec<(Request, Ticket)>) {
+        calls.into_iter().for_each(|(request, ticket)| self.answer(to.service, request, ticket));
+    }
 
     fn poll(&self, _core: usize) -> bool {
         false
@@ -176,11 +181,10 @@ impl PeerClient for Peer {
 fn a_peer_that_flips_one_bit_is_caught() {
     let cache = "[{ name = 'notes', kind = 'cache', calls_per_page = 1, keys_per_server = 1, value_bytes = 9 }, {";
     for flip in [0, 1] {
-        let Builder { clock, node, mut spec, plan, .. } = Builder::new(any_port());
+        let Builder { clock, node, spec, plan, .. } = Builder::new(any_port());
         let plan = Arc::new(Plan::new(WORKLOAD.replace("[{", cache).parse().unwrap(), plan.size));
-        spec.builders = vec![any_port().ip()];
         let peer: Arc<dyn PeerClient> = Arc::new(Peer { plan: plan.clone(), flip });
-        let generator = Generator::for_peer(plan.clone(), clock.clone(), &node, &spec, &peer);
+        let generator = Generator::for_peer(plan.clone(), clock.clone(), &node, &spec, (&peer, 1));
         let generator = generator.unwrap();
         let figures = || {
             let tally = generator.ledger.tally();

@@ -107,12 +107,11 @@ impl Layout {
 
     /// The same slice without the two other replicas, since a peer keeps one copy. The builders get
     /// the cores that those had: TCP costs them more, and they must not be what limits a peer.
-    pub(super) fn for_peer(mut self) -> Self {
+    pub(super) fn without_replicas(mut self) -> Self {
         self.seats.drain(1..REPLICAS);
         if let CoreSpec::Pinned(builders) = &mut self.seats[1].cores {
             builders.extend(self.spare_cores.drain(1..));
         }
-        self.notes.push("this system neither encrypts nor replicates, and saves nothing".into());
         self
     }
 

@@ -74,7 +74,7 @@ pub struct Options {
     pub hedging: bool,
     /// A command that runs [`crate::node::main`].
     pub node_command: Launch,
-    /// The name of a system to measure in oncue's place, on a slice. The command must then run
+    /// The name of a system to measure in oncue's place. The command must then run
     /// [`crate::peer::main`].
     pub peer: Option<&'static str>,
 }
@@ -150,7 +150,7 @@ pub fn measure(workload: &Workload, options: &Options, observer: Observer) -> Re
             let cluster = running.insert(RunningCluster::join(path, timeout)?);
             Layout::visit(cluster.map.servers.len(), cluster.cores, &usable)
         }
-        Rig::Slice if options.peer.is_some() => Layout::slice(workload, &usable).for_peer(),
+        Rig::Slice if options.peer.is_some() => Layout::slice(workload, &usable).without_replicas(),
         Rig::Slice => Layout::slice(workload, &usable),
         Rig::Builder(Some(..REPLICAS)) | Rig::Cluster(Some(..REPLICAS)) => {
             bail!("a shard has {REPLICAS} replicas, so ask for at least {REPLICAS} servers")
@@ -179,6 +179,9 @@ fn conduct(
     let fleet = &Fleet::spawn(plan, &layout, options, running.zip(visit))?;
     if let Some(reason) = fleet.network.fallback_reason() {
         layout.notes.push(format!("running on loopback, with no shaped links: {reason}"));
+    }
+    if options.peer.is_some() {
+        layout.notes.push("this system neither encrypts nor replicates, and saves nothing".into());
     }
     layout.notes.iter().for_each(|note| observer(Progress::Note(note)));
 

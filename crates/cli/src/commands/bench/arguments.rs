@@ -67,8 +67,8 @@ pub(crate) struct Arguments {
     /// last run at the highest that held.
     #[arg(long)]
     pub(super) find_capacity: bool,
-    /// What to measure. The peers run on a slice only.
-    #[arg(long, default_value = "oncue")]
+    /// What to measure. grpc-batched runs on a cluster, and the other peers on a slice.
+    #[arg(long, default_value = "oncue", conflicts_with = "cluster")]
     pub(super) system: System,
     /// How receivers rank their grants: cpu, size, size-early or none.
     #[arg(long, default_value_t)]

@@ -23,7 +23,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         arguments.system == System::Oncue || !arguments.attached,
         "only oncue's services can be attached; drop --attached"
     );
-    arguments.system.check(&workload, matches!(arguments.on, On::Slice))?;
+    arguments.system.check(&workload, arguments.on)?;
     arguments.cluster.iter().try_for_each(|path| program::restart_in_namespace_of(path))?;
     // A path that cannot be written should not cost a whole run.
     arguments

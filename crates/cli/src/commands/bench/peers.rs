@@ -1,11 +1,13 @@
 //! `oncue bench --system`: what is measured, and the processes that stand for a peer.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Subcommand, ValueEnum};
 use oncue_bench::run::{Options, Rig};
 use oncue_bench::workload::Workload;
 use oncue_peers::{Grpc, Memcached};
 use oncue_rig::Launch;
+
+use super::On;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub(super) enum System {
@@ -13,6 +15,8 @@ pub(super) enum System {
     Oncue,
     /// tonic on tokio, with a process for each service.
     Grpc,
+    /// The same, with one RPC for each server and service of a page.
+    GrpcBatched,
     /// The installed memcached, for workloads that have only caches.
     Memcached,
 }
@@ -21,20 +25,33 @@ pub(super) enum System {
 #[derive(Subcommand)]
 pub(crate) enum Process {
     Grpc,
+    GrpcBatched,
     GrpcService,
     Memcached,
 }
 
 impl System {
-    pub(super) fn check(self, workload: &Workload, is_slice: bool) -> Result<()> {
-        ensure!(self == Self::Oncue || is_slice, "peers run only on a slice; use --on slice");
-        if self == Self::Memcached { Memcached::check(workload) } else { Ok(()) }
+    pub(super) fn check(self, workload: &Workload, on: On) -> Result<()> {
+        match (self, on) {
+            (Self::Oncue, _) | (Self::Grpc, On::Slice) => Ok(()),
+            (Self::Memcached, On::Slice) => Memcached::check(workload),
+            (Self::Grpc | Self::Memcached, _) => bail!("this peer runs on a slice; use --on slice"),
+            (Self::GrpcBatched, On::Cluster) => {
+                ensure!(
+                    workload.fleet.builders > 0 && !workload.has_faults(),
+                    "a peer's servers build no pages and survive no faults; use another workload"
+                );
+                Ok(())
+            }
+            (Self::GrpcBatched, _) => bail!("grpc-batched needs whole pages; use --on cluster"),
+        }
     }
 
     pub(super) fn options(self, rig: Rig) -> Result<Options> {
         let peer = match self {
             Self::Oncue => return Ok(Options::new(rig, super::node_command()?)),
             Self::Grpc => "grpc",
+            Self::GrpcBatched => "grpc-batched",
             Self::Memcached => "memcached",
         };
         Ok(Options { peer: Some(peer), ..Options::new(rig, command(peer)?) })
@@ -44,9 +61,10 @@ impl System {
 impl Process {
     pub(crate) fn run(self) -> Result<()> {
         match self {
-            Self::Grpc => {
-                oncue_bench::peer::main(&Grpc { service_command: command("grpc-service")? })
-            }
+            Self::Grpc | Self::GrpcBatched => oncue_bench::peer::main(&Grpc {
+                service_command: command("grpc-service")?,
+                is_batched: matches!(self, Self::GrpcBatched),
+            }),
             Self::GrpcService => oncue_peers::grpc_service_main(),
             Self::Memcached => oncue_bench::peer::main(&Memcached),
         }
