@@ -46,6 +46,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [load-generator](load-generator.md): offering load on time from cores that stall.
 - [capacity-search](capacity-search.md): a search that one bad run cannot spoil.
 - [benchmark-rig](benchmark-rig.md), [rig-network](rig-network.md): a fleet's worth of load on one machine.
+- [played-servers](played-servers.md): 1,000 servers for one real builder to call.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
 - [simulator](simulator.md): 1,000 servers in one process.
 - [separate-machines](separate-machines.md): what one machine had hidden.

@@ -36,6 +36,39 @@ It is flat, and all of it is the stack's own. The largest function is the kernel
 were 30% busy, so they were not the limit. With 12,000 connections each is used about a dozen times a second, so we expect that nothing is batched and every one is cold in the cache.
 gRPC held the SLO at 60,000 calls a second, and had 97.5% within 2 ms at 210,000.
 
+### A split for each workload
+
+The choice above was made on `peak`, and `hot-cpu` only inherited it. So we measured it there too, at 200 pages a second, one run each:
+
+| `hot-cpu` | within 2 ms | worst service |
+|---|---|---|
+| **cores divided, by each service's work** | 99.5% | 99.0% |
+| all processes on all cores | 97.0% | 93.8% |
+| the caches divided, and the four compute services sharing 12 cores | 98.7% | 96.2% |
+
+Dividing still wins. But making all cores equally busy gave `spam-filter` one core, and one core with long calls has a long queue at a load that five would not notice.
+So a queueing model now gives each next core to the service that would miss the SLO first. At 165 pages a second, in two rounds on a noisy machine:
+
+| cores of the six services | within 2 ms | p99.9 of `spam-filter`, ms |
+|---|---|---|
+| 3, 2, 5, 3, 2, 1: equally busy | 99.0%, 99.85% | 6.3, 3.8 |
+| 2, 2, 4, 3, 3, 2: the model alone | 91.0%, 92.5% | 3.2, 6.2 |
+| **3, 2, 4, 3, 2, 2: the model, with no service over 60% busy** | 99.79%, 80.1% | 1.9, and a stall that hit every service |
+
+The model alone was our wrong guess: it left `profiles` three quarters busy on two cores, which failed both times. On `steady` the split stays as it was, at 4, 4, 3, 2, 2, 1.
+Moving a core from `graph` to `ads-rank` made no difference there: 99.70% against 99.77% at 440 pages a second, and a second round was spoiled for both.
+These runs are too few to show a higher capacity. They show only that the smallest service no longer misses first.
+
+### Batches
+
+A user with pages would not make 300 RPCs. `grpc-batched` makes one for each server and service. Its server gives a batch a task for each core, and each task takes the next call that is left,
+so that they end together even if a worker wakes late. The first run, of `narrow` on four servers at 400 pages a second, for 3 s:
+
+| | page's median, ms | p99, ms | servers busy |
+|---|---|---|---|
+| batched gRPC | 3.2 | 9.0 | 37% |
+| oncue, with a call for each | 5.4 | none: 4.7% of pages were late or had a hole | 48% |
+
 ## memcached
 
 `cache-only`. It costs 14 to 15 µs a call: 9 in `sendmsg`, 3 in reading and `epoll`, and 2 in memcached itself.
