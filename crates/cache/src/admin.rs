@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
-use oncue_store::{Disk, Epoch, NewEpoch, Roster, decode, encode};
+use oncue_store::{Disk, Epoch, Latest, NewEpoch, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{BEGIN_EPOCH, COMPARE, STATUS, call_error, undecodable};
@@ -28,8 +28,8 @@ pub struct ReplicaStatus {
     pub disk: Disk,
     /// The epoch of its log. The default means that it has never been part of a shard.
     pub epoch: Epoch,
-    /// The epoch that its server's map names.
-    pub epoch_in_map: Epoch,
+    /// The latest epoch that its server's map, or anyone else, has named.
+    pub latest_epoch: Epoch,
     /// It is stopped, and stays so unless a server or a disk comes back, or an operator acts.
     pub needs_operator: bool,
     /// The term and index of its last entry. Within an epoch, the greatest is the most advanced.
@@ -60,6 +60,11 @@ impl ReplicaStatus {
     /// The epoch, term and index of its last entry. The greatest marks the most advanced log.
     pub fn last_entry(&self) -> (Epoch, u64, u64) {
         (self.epoch, self.log_end.0, self.log_end.1)
+    }
+
+    /// How far it knows its shard to have moved on.
+    pub fn latest(&self) -> Latest {
+        Latest { roster: self.roster, epoch: self.latest_epoch }
     }
 
     /// Whether it has hit an internal error, and does nothing until its server is restarted.
@@ -116,14 +121,14 @@ pub async fn report(
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-/// Shows a server some rosters, each with its [shard's id](crate::ShardMap::shard_id). Its replicas
-/// adopt those that are later than their own, and it answers with those of its own that are later.
-pub async fn compare_rosters(
+/// Tells a server how far some shards have moved on, each by [its id](crate::ShardMap::shard_id).
+/// Its replicas take whatever is news to them, and it answers with whatever is news to the caller.
+pub async fn compare(
     client: &Client,
     server: SocketAddr,
-    rosters: &[(u64, Roster)],
-) -> Outcome<Vec<(u64, Roster)>> {
-    let outcome = call(client, server, COMPARE, &encode(&rosters)).await;
+    shards: &[(u64, Latest)],
+) -> Outcome<Vec<(u64, Latest)>> {
+    let outcome = call(client, server, COMPARE, &encode(&shards)).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 

@@ -43,7 +43,7 @@ pub use client::{Cache, Item, Position, ReadSink, Reader, Session};
 pub use error::Error;
 pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 pub use oncue_store::{
-    Change, Disk, Epoch, ItemRef, KEY_BYTES_MAX, NewEpoch, REPLICAS_MAX, Reply, Roster,
+    Change, Disk, Epoch, ItemRef, KEY_BYTES_MAX, Latest, NewEpoch, REPLICAS_MAX, Reply, Roster,
     VALUE_BYTES_MAX, Value, Write, shard_of,
 };
 pub use server::disk::read_set_aside;

@@ -15,7 +15,7 @@ pub(crate) const STORE_SERVICE: &str = "store";
 /// A write, so that no recording of one ever runs: even a greeting can make a replica start over.
 pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
-/// A write too, since a roster can put a replica out for good.
+/// A write too, since a roster or an epoch can put a replica out for good.
 pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");
 pub(crate) const BEGIN_EPOCH: RawMethod = Method::raw_write(STORE_SERVICE, "begin-epoch");
 

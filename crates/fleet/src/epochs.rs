@@ -153,7 +153,7 @@ impl Choice {
     ) -> Option<Self> {
         // A replica, or its server's map, is ahead of a map that is an old copy.
         let latest =
-            heard.iter().map(|it| it.epoch.max(it.epoch_in_map)).fold(in_map.0, Epoch::max);
+            heard.iter().map(|it| it.epoch.max(it.latest_epoch)).fold(in_map.0, Epoch::max);
         // A nonce of 0 would make `Epoch::FIRST`, which no map names.
         let nonce = rand::random_range(1..=u32::MAX);
         let (epoch, is_lossy) = (latest.next(nonce)?, latest != Epoch::default());
@@ -261,7 +261,7 @@ mod tests {
                 leads: false,
                 disk: if index == 0 { Disk::Empty } else { Disk::Whole },
                 epoch: Epoch { number, nonce: 0 },
-                epoch_in_map: Epoch::FIRST,
+                latest_epoch: Epoch::FIRST,
                 needs_operator: true,
                 log_end: (index.min(1), index),
                 applied: index,

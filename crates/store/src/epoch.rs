@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+const INDEX_BITS: u32 = 48;
+
 /// Names one log, from the moment that an operator founded the shard or forced it to go on. Logs
 /// of different epochs are never compared. The shard map hands epochs out, each later than the
 /// last. The default is no epoch at all, which is what an empty disk has.
@@ -25,8 +27,13 @@ impl Epoch {
 
     /// Places an index of this epoch's log after every index of the epochs before it. So a client
     /// that has seen writes that were later given up can still go on.
-    pub(crate) fn position(self, index: u64) -> u64 {
-        u64::from(self.number) << 48 | index
+    pub fn position(self, index: u64) -> u64 {
+        u64::from(self.number) << INDEX_BITS | index
+    }
+
+    /// The earliest epoch that a position can be of. Positions have no room for the nonce.
+    pub fn of_position(position: u64) -> Self {
+        Self { number: (position >> INDEX_BITS) as u16, nonce: 0 }
     }
 }
 

@@ -32,7 +32,7 @@ pub use replica::{
     Room, Save, Settings, Status, Urgency,
 };
 pub use request::{Answer, Progress, Refusal, WriteRequest};
-pub use roster::{Member, Move, Roster};
+pub use roster::{Latest, Member, Move, Roster};
 pub use state::{Snapshot, SnapshotReader, View};
 pub use table::{ItemRef, Table, TableBuilder};
 pub use write::{

@@ -27,6 +27,30 @@ pub struct Roster {
     pub epoch: Epoch,
 }
 
+/// How far somebody knows a shard to have moved on. Servers and stewards exchange these, so that a
+/// replica whose disk and map are both old is stopped by any one of them that knows better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latest {
+    /// The latest roster.
+    pub roster: Roster,
+    /// The latest epoch.
+    pub epoch: Epoch,
+}
+
+impl Latest {
+    /// The later roster of the two, and the later epoch.
+    #[must_use]
+    pub fn merge(mut self, other: Self) -> Self {
+        self.roster.catch_up(other.roster);
+        Self { epoch: self.epoch.max(other.epoch), ..self }
+    }
+
+    /// Whether it has anything that `other` lacks.
+    pub fn is_news_to(self, other: Self) -> bool {
+        other.merge(self) != other
+    }
+}
+
 /// A wish that another server hold one of a shard's ranks. The shard's log decides what comes of
 /// it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

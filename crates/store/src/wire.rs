@@ -1,6 +1,6 @@
 //! The layout of what clients and servers say, and a replica's response to a read.
 
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::{ItemRef, Malformed, View};
@@ -78,6 +78,8 @@ pub const NO_RANK: u8 = u8::MAX;
 pub struct Addressed {
     /// The shard, by the id that it keeps for life.
     pub shard_id: U64,
+    /// The number of the latest epoch that the caller knows of. A replica of an earlier one stops.
+    pub epoch: U16,
     /// Random, and the same in a `stage` and its `write`. Zero if nothing is staged.
     pub staged: U64,
 }

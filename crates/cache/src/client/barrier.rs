@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue::{Buffer, Outcome, Time};
-use oncue_store::wire::Addressed;
 use oncue_store::{Answer, Refusal};
 use zerocopy::IntoBytes;
 
@@ -46,7 +45,7 @@ impl Barrier {
         }
         self.attempts += 1;
         let routes = Arc::clone(&self.routes);
-        let header = Addressed { shard_id: routes.place(self.shard).id.into(), staged: 0.into() };
+        let header = routes.place(self.shard).header(0);
         let call = (routes.cache.methods.barrier, header.as_bytes().into());
         let deadline = self.deadline.min(now + ATTEMPT_TIME * (1 + self.silences));
         routes.attempt((self.shard, rank), call, deadline, move |outcome| self.hear(rank, outcome));

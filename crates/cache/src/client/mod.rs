@@ -51,11 +51,10 @@ impl Cache {
         let cache = map.cache(name)?;
         let read_server = read_server.and_then(|server| Some(map.servers.get(server)?.address));
         let place = |shard| {
-            ShardPlace::new(
-                map.shard_id(cache, shard),
-                Whereabouts::of(map, cache, shard),
-                read_server,
-            )
+            let whereabouts = Whereabouts::of(map, cache, shard);
+            let place = ShardPlace::new(map.shard_id(cache, shard), whereabouts, read_server);
+            place.hear_of_epoch(cache.epoch(shard));
+            place
         };
         pause::start();
         Ok(Self {
@@ -66,8 +65,8 @@ impl Cache {
         })
     }
 
-    /// Takes a later map, for all its sessions. They also learn of moves from the servers, so
-    /// this is needed only once none of a shard's servers is where it was.
+    /// Takes a later map, for all its sessions. They also learn of moves and epochs from the
+    /// servers, but only from those that they reach.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
         map.check()?;
         let (name, count) = (self.methods.service, self.shards.len());
@@ -79,6 +78,7 @@ impl Cache {
             )));
         }
         for (shard, place) in self.shards.iter().enumerate() {
+            place.hear_of_epoch(cache.epoch(shard));
             place.take_from_map(Whereabouts::of(map, cache, shard));
         }
         Ok(())

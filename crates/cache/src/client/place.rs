@@ -1,20 +1,24 @@
-//! Where a shard is, and what this process has learned of it. No promise rests on any of it: a
-//! server that does not hold the shard says so.
+//! Where a shard is, and what this process has learned of it. All but its epoch are hints: a server
+//! that does not hold the shard says so.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use oncue_store::{Answer, Hints, Refusal, decode};
+use oncue_store::wire::Addressed;
+use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
 
 use crate::wire::Whereabouts;
 
 /// Shared by all the sessions of a [`Cache`](crate::Cache).
 pub(super) struct ShardPlace {
     pub(super) id: u64,
+    /// The number of the latest epoch that a map or a server has named. A token's does not count,
+    /// since this stops replicas, and a token may have passed through anybody's hands.
+    epoch: AtomicU16,
     /// `whereabouts` has changed since the cache was made. Until then a call need not look at it.
     pub(super) has_changed: AtomicBool,
     pub(super) whereabouts: ArcSwap<Whereabouts>,
@@ -31,6 +35,7 @@ impl ShardPlace {
     pub(super) fn new(id: u64, whereabouts: Whereabouts, read_server: Option<SocketAddr>) -> Self {
         Self {
             id,
+            epoch: AtomicU16::new(0),
             has_changed: AtomicBool::new(false),
             replicas: whereabouts.addresses.len(),
             whereabouts: ArcSwap::from_pointee(whereabouts),
@@ -39,6 +44,24 @@ impl ShardPlace {
             time_heard_at_ns: AtomicU64::new(0),
             read_server,
         }
+    }
+
+    pub(super) fn hear_of_epoch(&self, Epoch { number, .. }: Epoch) {
+        // Every read comes here, and a write would take the line from the other cores.
+        if number > self.epoch.load(Relaxed) {
+            self.epoch.fetch_max(number, Relaxed);
+        }
+    }
+
+    /// No replica of an earlier epoch than the latest that is known has come this far.
+    pub(super) fn position_min(&self) -> u64 {
+        Epoch { number: self.epoch.load(Relaxed), nonce: 0 }.position(0)
+    }
+
+    /// The start of a request for the shard's engine.
+    pub(super) fn header(&self, staged: u64) -> Addressed {
+        let epoch = self.epoch.load(Relaxed).into();
+        Addressed { shard_id: self.id.into(), epoch, staged: staged.into() }
     }
 
     /// Takes what a map says. Addresses may change though the roster does not.
@@ -69,7 +92,9 @@ impl ShardPlace {
     /// Decodes the response to a write or a barrier, and takes the whereabouts that may follow.
     pub(super) fn read_answer(&self, response: &[u8]) -> Answer {
         let answer = decode(response).unwrap_or(Answer::Unknown);
-        if matches!(answer, Answer::Refused(Refusal::NotLeader(_)))
+        if let Answer::Done(_, progress) = answer {
+            self.hear_of_epoch(Epoch::of_position(progress.position));
+        } else if matches!(answer, Answer::Refused(Refusal::NotLeader(_)))
             && let Ok((_, news)) = decode::<(Answer, Whereabouts)>(response)
         {
             self.take_from_server(news);

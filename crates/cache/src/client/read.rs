@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use oncue::{Batch, Buffer, CallError, ErrorKind, Outcome, Sink, Time};
 use oncue_store::wire::{GetRequest, GetResponse};
-use oncue_store::{Heard, NextCall, Reading, Target, check_key, decode};
+use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::pause;
@@ -59,10 +59,10 @@ impl Reader {
     /// # Panics
     /// If the cache has no such shard.
     pub fn start(&self, batch: &mut Batch<'_>, shard: usize, key: &[u8], work: u64, token: u64) {
-        let routes = &self.0.routes;
+        let (routes, place) = (&self.0.routes, self.0.routes.place(shard));
         let request = GetRequest {
-            shard_id: routes.place(shard).id.into(),
-            position: routes.position(shard).into(),
+            shard_id: place.id.into(),
+            position: routes.position(shard).max(place.position_min()).into(),
             work: work.into(),
             shard: (shard as u32).into(),
             deadline_ns: batch.deadline().as_nanos().into(),
@@ -115,6 +115,7 @@ impl Call {
         let (header, rest) = GetResponse::read_from_prefix(response).ok()?;
         let shard = header.shard.get() as usize;
         let place = self.routes.cache.shards.get(shard)?;
+        place.hear_of_epoch(Epoch::of_position(header.position.get()));
         self.routes.advance(shard, header.position.get());
         let has_moved =
             |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));

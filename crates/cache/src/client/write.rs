@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
-use oncue_store::wire::{Addressed, PART_BYTES_MAX};
+use oncue_store::wire::PART_BYTES_MAX;
 use oncue_store::{Answer, Ending, Refusal, Step, Writer, encode};
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -110,12 +110,11 @@ impl ShardWriter {
     }
 
     fn send(self: &Arc<Self>, rank: usize, request: Vec<u8>, deadline: Time) {
-        let shard_id = self.routes.place(self.shard).id.into();
+        let place = self.routes.place(self.shard);
         if request.len() <= PART_BYTES_MAX {
-            let header = Addressed { shard_id, staged: 0.into() };
-            return self.send_write(rank, join(&[header.as_bytes(), &request]), deadline);
+            return self.send_write(rank, join(&[place.header(0).as_bytes(), &request]), deadline);
         }
-        let header = Addressed { shard_id, staged: (rand::random::<u64>() | 1).into() };
+        let header = place.header(rand::random::<u64>() | 1);
         let (start, end) = request.split_at(PART_BYTES_MAX);
         let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
         let (this, stage) = (Arc::clone(self), self.routes.cache.methods.stage);

@@ -1,12 +1,12 @@
 //! What the map records of moves. It only asks for them: each shard's own log decides.
 
-use oncue_store::{Epoch, Member, Move, REPLICAS_MAX, Roster};
+use oncue_store::{Epoch, Latest, Member, Move, REPLICAS_MAX, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::{CacheEntry, ServerEntry, ShardMap};
 
-/// What a shard's roster adds to its list of servers. Never write one by hand: servers delete their
-/// data on its word.
+/// What a shard's roster adds to its list of servers. Never write one by hand: servers give up
+/// their data on its word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RosterEntry {
@@ -45,6 +45,11 @@ impl ShardMap {
         let mut roster = Roster { version, epoch, ..Roster::founding(servers) };
         roster.members.iter_mut().zip(since).for_each(|(member, since)| member.since = since);
         roster
+    }
+
+    /// A shard's roster and epoch, as last recorded.
+    pub fn latest(&self, cache: &CacheEntry, shard: usize) -> Latest {
+        Latest { roster: self.roster(cache, shard), epoch: cache.epoch(shard) }
     }
 
     /// The move that is asked of a shard.

@@ -93,14 +93,6 @@ impl Engine {
                         .prune(|server| holdings.iter().any(|it| it.involves(server)));
                 }
                 Order::EndDoubt => self.shared.is_map_in_doubt.store(false, Ordering::Release),
-                Order::EndRollCall(rosters) => {
-                    for (shard_id, roster) in rosters {
-                        let Some(slot) = self.shared.find(shard_id) else { continue };
-                        self.replicas.with_replica(slot, |replica| replica.adopt(roster));
-                    }
-                    self.is_map_in_doubt = false;
-                    self.replicas.with_replicas(|replica| replica.set_map_in_doubt(false));
-                }
                 // A replica that has an epoch declines.
                 Order::Found(slot) => {
                     self.replicas.with_replica(slot, |it| it.begin_epoch(NewEpoch::FIRST, now))
@@ -137,21 +129,27 @@ impl Engine {
             Input::Write { slot, answer, .. } if self.shared.slots[slot].awaits_founded_map() => {
                 drop(answer.send(Answer::Refused(Refusal::Overloaded)))
             }
-            Input::Write { slot, payload, answer } => match self.read_request(&payload) {
+            Input::Write { slot, epoch, payload, answer } => match self.read_request(&payload) {
                 Ok(request) => {
                     self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
+                        replica.hear_of_epoch(epoch);
                         replica.handle_write(ticket, request, now)
                     })
                 }
                 Err(refusal) => drop(answer.send(Answer::Refused(refusal))),
             },
-            Input::Barrier { slot, answer } => {
+            Input::Barrier { slot, epoch, answer } => {
                 self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
+                    replica.hear_of_epoch(epoch);
                     replica.handle_barrier(ticket, now)
                 });
             }
-            Input::Roster { slot, roster } => {
-                self.replicas.with_replica(slot, |replica| replica.adopt(roster));
+            Input::Latest { slot, latest } => {
+                self.replicas.with_replica(slot, |replica| replica.hear_of(latest));
+            }
+            Input::EndRollCall => {
+                self.is_map_in_doubt = false;
+                self.replicas.with_replicas(|replica| replica.set_map_in_doubt(false));
             }
             Input::NewEpoch { slot, order, is_chosen, answer } => {
                 self.replicas.with_replica(slot, |replica| match is_chosen {

@@ -1,7 +1,6 @@
 //! Which replicas a map gives to this server, and how it takes them up and lets them go.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Sender};
 
 use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, Settings, TableBuilder};
@@ -54,8 +53,6 @@ pub(super) enum Order {
     Heed(Vec<Holding>),
     /// The orders so far are all those of a map that came from where it lives.
     EndDoubt,
-    /// With the later rosters that other servers knew, by the shard's id.
-    EndRollCall(Vec<(u64, Roster)>),
     /// Begins the first epoch of the shard in this slot.
     Found(usize),
 }
@@ -117,16 +114,11 @@ impl Keeper {
         let change = self.disk.plan(&config.name, map, &shared.slots, &wanted)?;
         shared.directory.store(Arc::new(slot::directory(map)));
         for cache in &map.caches {
-            for &shard in cache.rosters.keys() {
+            for shard in 0..cache.shards.len() {
                 if let Some(slot) = shared.find(map.shard_id(cache, shard)) {
-                    shared.slots[slot].roster_in_map.store(Arc::new(map.roster(cache, shard)));
+                    shared.slots[slot].in_map.store(Arc::new(map.latest(cache, shard)));
                 }
             }
-        }
-        for &Holding { slot, epoch, .. } in &wanted {
-            shared.slots[slot]
-                .is_founded_in_map
-                .store(epoch != Epoch::default(), Ordering::Relaxed);
         }
         let is_in = |list: &[Holding], one: &Holding| {
             list.iter().any(|other| (other.slot, other.member) == (one.slot, one.member))

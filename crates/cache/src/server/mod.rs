@@ -21,10 +21,10 @@
 //! | `engine`, `resident` | one turn of all the replicas, and of each |
 //! | `links` | replication, as calls to other servers |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
-//! | `scrubber` | finding and mending damage on the disk |
+//! | `scrubber` | finding and mending damage on the disk, and pruning what was set aside |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
-//! | `roll_call` | asking the other servers, after a start, whether its shards have moved |
+//! | `witness` | learning from other servers, and telling them, that a shard has moved on |
 //! | `status`, `turned_away` | what an operator is told |
 
 #[cfg(test)]
@@ -39,13 +39,13 @@ mod holdings;
 mod interleavings;
 mod links;
 mod outlets;
-mod roll_call;
 mod scrubber;
 mod services;
 mod shared;
 mod slot;
 mod status;
 mod turned_away;
+mod witness;
 mod workers;
 
 use std::path::{Path, PathBuf};
@@ -134,8 +134,8 @@ impl Server {
             disk: Arc::clone(&disk),
             orders: order.clone(),
         };
-        let scrub_interval = config.scrub_interval;
-        let (asker, orders, wait) = (Arc::clone(&shared), order.clone(), config.steward_wait);
+        let ServerConfig { scrub_interval, set_aside_time, .. } = config;
+        let (asker, wait) = (Arc::clone(&shared), config.steward_wait);
         let keeper =
             Keeper { shared: Arc::clone(&shared), disk: Arc::clone(&disk), orders: order, held };
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
@@ -152,8 +152,8 @@ impl Server {
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
-        server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
-        server.spawn("store-roll-call", move || roll_call::run(&asker, &client, &orders, wait))?;
+        server.spawn("store-scrub", move || scrubber.run(scrub_interval, set_aside_time))?;
+        server.spawn("store-roll-call", move || witness::call_roll(&asker, &client, wait))?;
         Ok(server)
     }
 
@@ -184,8 +184,8 @@ impl Server {
         self.keeper.lock().found();
     }
 
-    /// Takes a later map: takes up the replicas that are moving here, and deletes those that have
-    /// moved away. It blocks while it uses the disk. A new cache, or a new address of its own,
+    /// Takes a later map: takes up the replicas that are moving here, and sets aside those that
+    /// have moved away. It blocks while it uses the disk. A new cache, or a new address of its own,
     /// needs a restart. After an error it goes on as it was, and may be called again.
     ///
     /// If the map lives in etcd, `map` must be one that etcd has confirmed in this life of the

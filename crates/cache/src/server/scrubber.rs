@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::disk::Disk;
+use super::disk::{Disk, Pruner};
 use super::holdings::Order;
 use super::shared::Shared;
 
@@ -38,8 +38,10 @@ pub(super) struct Scrubber {
 }
 
 impl Scrubber {
-    pub(super) fn run(self, interval: Duration) {
+    pub(super) fn run(self, interval: Duration, set_aside_time: Duration) {
+        let mut pruner = Pruner::new(set_aside_time);
         while self.sleep(interval).is_ok() {
+            pruner.prune(&self.disk);
             match self.pass() {
                 Ok(()) => self.shared.scrub.lock().passes += 1,
                 Err(_) if self.shared.is_stopping() => {}

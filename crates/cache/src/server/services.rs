@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering;
 use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
 use oncue_store::wire::{Addressed, Get};
-use oncue_store::{Answer, Malformed, Refusal, Roster, Time, decode, encode};
+use oncue_store::{Answer, Epoch, Malformed, Refusal, Time, decode, encode};
 use zerocopy::FromBytes;
 
 use super::shared::{Input, Shared};
 use super::slot::Slot;
-use super::{ReadHook, status};
+use super::{ReadHook, status, witness};
 use crate::wire::{BEGIN_EPOCH, COMPARE, Methods, REPLICATE, STATUS, STORE_SERVICE, join};
 
 /// More than the end of the largest request.
@@ -26,8 +26,9 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             get(&for_get, first_slot, hook.as_ref(), context, &request)
         })
         .handle_async(methods.write, move |_, payload| {
-            ask_engine(&for_write, payload, |slot, payload, answer| Input::Write {
+            ask_engine(&for_write, payload, |slot, epoch, payload, answer| Input::Write {
                 slot,
+                epoch,
                 payload,
                 answer,
             })
@@ -37,12 +38,16 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             _ => Err(malformed(())),
         })
         .handle_async(methods.barrier, move |_, payload| {
-            ask_engine(&for_barrier, payload, |slot, _, answer| Input::Barrier { slot, answer })
+            ask_engine(&for_barrier, payload, |slot, epoch, _, answer| Input::Barrier {
+                slot,
+                epoch,
+                answer,
+            })
         })
 }
 
 pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Service {
-    let [for_frames, for_status, for_rosters, for_epochs] = [(); 4].map(|()| Arc::clone(shared));
+    let [for_frames, for_status, for_witness, for_epochs] = [(); 4].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -52,7 +57,10 @@ pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Se
             let capacity = status::capacity(&for_status, memory_limit_bytes);
             Ok(encode(&(status::describe_all(&for_status), capacity)).into())
         })
-        .handle(COMPARE, move |_, request| compare_rosters(&for_rosters, &request))
+        .handle(COMPARE, move |_, request| {
+            let theirs = decode(&request).map_err(malformed)?;
+            Ok(encode(&witness::compare(&for_witness, theirs)?).into())
+        })
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
 }
 
@@ -91,7 +99,7 @@ fn whereabouts(shared: &Shared, slot: &Slot) -> Vec<u8> {
 fn ask_engine(
     shared: &Arc<Shared>,
     payload: Buffer,
-    input: fn(usize, Buffer, oneshot::Sender<Answer>) -> Input,
+    input: fn(usize, Epoch, Buffer, oneshot::Sender<Answer>) -> Input,
 ) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
     let (sender, receiver) = oneshot::channel();
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
@@ -99,7 +107,8 @@ fn ask_engine(
         let slot = shared.find(header.shard_id.get());
         let slot =
             slot.filter(|&slot| !shared.slots[slot].was_never_here()).ok_or_else(not_here)?;
-        shared.submit(input(slot, payload, sender)).map(|()| slot)
+        let epoch = Epoch { number: header.epoch.get(), nonce: 0 };
+        shared.submit(input(slot, epoch, payload, sender)).map(|()| slot)
     });
     let shared = Arc::clone(shared);
     async move {
@@ -111,21 +120,6 @@ fn ask_engine(
         }
         Ok(response.into())
     }
-}
-
-fn compare_rosters(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
-    let mut later = Vec::new();
-    for (shard_id, roster) in decode::<Vec<(u64, Roster)>>(request).map_err(malformed)? {
-        let Some(slot) = shared.find(shard_id) else { continue };
-        let own = shared.slots[slot].roster();
-        if own.version > roster.version {
-            later.push((shard_id, own));
-        } else if own.version < roster.version {
-            // If the engine has no room, a steward says it again.
-            drop(shared.submit(Input::Roster { slot, roster }));
-        }
-    }
-    Ok(encode(&later).into())
 }
 
 async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {

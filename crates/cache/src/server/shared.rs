@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
-use oncue_store::{Answer, NewEpoch, ReplicaChanged, Roster, Time};
+use oncue_store::{Answer, Epoch, Latest, NewEpoch, ReplicaChanged, Time};
 use parking_lot::Mutex;
 
 use super::ScrubStats;
@@ -31,19 +31,23 @@ pub(super) enum Input {
         arrived_at: Time,
     },
     Stage(Buffer),
+    /// `epoch` is the latest that the client knows of.
     Write {
         slot: usize,
+        epoch: Epoch,
         payload: Buffer,
         answer: oneshot::Sender<Answer>,
     },
     Barrier {
         slot: usize,
+        epoch: Epoch,
         answer: oneshot::Sender<Answer>,
     },
-    Roster {
+    Latest {
         slot: usize,
-        roster: Roster,
+        latest: Latest,
     },
+    EndRollCall,
     NewEpoch {
         slot: usize,
         order: NewEpoch,
@@ -58,7 +62,7 @@ impl Input {
             Self::Frame { payload, .. } | Self::Stage(payload) | Self::Write { payload, .. } => {
                 payload.len()
             }
-            Self::Barrier { .. } | Self::Roster { .. } | Self::NewEpoch { .. } => 0,
+            _ => 0,
         }
     }
 }

@@ -1,11 +1,12 @@
 //! What the host's cores know of each shard in the map, whether or not this server holds it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use oncue_store::wire::NO_RANK;
-use oncue_store::{Epoch, Roster, Status, View};
+use oncue_store::{Epoch, Latest, Roster, Status, View};
 
 use crate::wire::{Methods, Whereabouts};
 use crate::{CacheEntry, ServerEntry, ShardMap};
@@ -24,9 +25,7 @@ pub(super) struct Slot {
     pub(super) shard: usize,
     /// The map put it on other servers when this one started, and that map is the only one.
     is_foreign: bool,
-    pub(super) roster_in_map: ArcSwap<Roster>,
-    /// The latest map names an epoch for it.
-    pub(super) is_founded_in_map: AtomicBool,
+    pub(super) in_map: ArcSwap<Latest>,
     /// [`NO_RANK`] if there is no replica here.
     pub(super) rank: AtomicU8,
     pub(super) view: ArcSwapOption<View>,
@@ -47,8 +46,7 @@ impl Slot {
             id: map.shard_id(cache, shard),
             cache: Methods::of(&cache.name).service,
             shard,
-            roster_in_map: ArcSwap::from_pointee(map.roster(cache, shard)),
-            is_founded_in_map: AtomicBool::new(cache.epoch(shard) != Epoch::default()),
+            in_map: ArcSwap::from_pointee(map.latest(cache, shard)),
             rank: AtomicU8::new(NO_RANK),
             view: ArcSwapOption::empty(),
             readable_until_ns: AtomicU64::new(0),
@@ -71,15 +69,18 @@ impl Slot {
     /// If its disks are lost, only the servers' maps show that the shard is not new. So the replica
     /// answers no client meanwhile. [`Epoch::FIRST`] is for programs whose map never changes.
     pub(super) fn awaits_founded_map(&self) -> bool {
-        !self.is_founded_in_map.load(Ordering::Relaxed)
+        self.in_map.load().epoch == Epoch::default()
             && self.status.load().as_ref().is_some_and(|status| status.epoch > Epoch::FIRST)
     }
 
-    /// The map's or the replica's, whichever is later.
+    /// What the map and the replica know between them.
+    pub(super) fn latest(&self) -> Latest {
+        let known = |it: &Arc<Status>| Latest { roster: it.roster, epoch: it.latest_epoch };
+        self.in_map.load().merge(self.status.load().as_ref().map(known).unwrap_or_default())
+    }
+
     pub(super) fn roster(&self) -> Roster {
-        let in_map = **self.roster_in_map.load();
-        let known = self.status.load().as_ref().map(|status| status.roster);
-        known.filter(|known| known.version > in_map.version).unwrap_or(in_map)
+        self.latest().roster
     }
 
     /// Whether a caller that asks for it here must have a map that never agreed with ours. A

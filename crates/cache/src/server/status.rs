@@ -69,7 +69,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         leads: status.leads,
         disk: status.disk,
         epoch: status.epoch,
-        epoch_in_map: status.epoch_in_map,
+        latest_epoch: status.latest_epoch,
         needs_operator: status.problem.as_ref().is_some_and(Problem::needs_operator),
         log_end: (status.last_term, status.last_index),
         applied: status.applied,
@@ -103,7 +103,7 @@ fn explain(
     match problem {
         Problem::Joining => "it is moving here, and is filled before it takes over".into(),
         Problem::RuledOut => {
-            "it has moved away, and is deleted once this server gets a map that says so".into()
+            "it has moved away, and is set aside once this server gets a map that says so".into()
         }
         Problem::CatchingUp => "it is catching up".into(),
         // No operator's command works without etcd either.
@@ -128,13 +128,18 @@ fn explain(
             `oncue cluster found --map FILE`"
                 .into()
         }
-        Problem::MapLacksEpoch => "another replica is in a later epoch, which this server's map \
-            does not name; give this server the latest map"
+        Problem::MapLacksEpoch => "the shard has a later epoch, which this server's map does not \
+            name; give this server the latest map"
             .into(),
         Problem::DisksLost(ranks) => format!(
             "the disks of {} were empty or damaged, or are old copies, so saved writes may be \
              gone; put a disk back, or accept the loss with {trust}",
             names(ranks)
+        ),
+        Problem::Diverged => format!(
+            "it went on from an old disk, so its log differs from the shard's, and both may have \
+             saved writes; keep its data folder and start it with an empty one, or choose a log \
+             with {trust}"
         ),
         Problem::DiskFull => {
             "a disk is full or does not respond; free space on the shard's servers".into()

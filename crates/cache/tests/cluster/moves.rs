@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use oncue_cache::{Cache, MoveEntry, Session, ShardMap, Write, read_set_aside};
 use oncue_testing::wait_until;
@@ -52,7 +53,7 @@ fn a_client_with_the_first_map_follows_a_shard_off_all_its_servers() {
     let never_called = cluster.session();
     (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
     assert!((0..6).all(|server| holds_it(&cluster, server) == (server >= 3)));
-    assert!((0..6).all(|server| folders_set_aside(&cluster, server).is_empty()));
+    assert!((0..6).all(|server| folders_set_aside(&cluster, server).len() == (server < 3).into()));
     read_and_write(&never_called);
     write(&session, Write::set("key", "value"));
 }
@@ -106,7 +107,7 @@ fn former_servers_set_aside_what_they_saved_as_a_second_shard() {
 
 #[test]
 fn a_second_shard_that_is_given_the_map_of_each_move_in_turn_keeps_its_write() {
-    assert!(copies_of_a_second_shards_write(|maps| maps) >= 1);
+    assert!(copies_of_a_second_shards_write(|maps| maps) >= 2);
 }
 
 /// Runs a shard's former servers on old disks, and then gives them `some` of the maps of its moves.
@@ -143,6 +144,40 @@ fn copies_of_a_second_shards_write(some: fn(&[ShardMap]) -> &[ShardMap]) -> usiz
     values.filter(|(key, _)| key == b"second").count()
 }
 
+/// Its peers are members still, but their disks are lost before it learns that it has left.
+#[test]
+fn a_leaver_keeps_what_may_be_the_last_copy() {
+    let (mut cluster, _) = cluster();
+    // A replica that is ready after a restart has flushed all that came before.
+    cluster.stop(0);
+    cluster.start_all();
+    cluster.stop(0);
+    make_move(&mut cluster, 0, 3);
+    (1..4).for_each(|server| cluster.empty(server));
+    cluster.start_stopped();
+    assert!(!holds_it(&cluster, 0));
+    let folders = folders_set_aside(&cluster, 0);
+    let mut values = folders.iter().flat_map(|folder| read_set_aside(folder).unwrap());
+    assert!(values.any(|(key, value)| key == b"key" && value.bytes == b"value"), "it is erased");
+}
+
+#[test]
+fn what_is_set_aside_is_deleted_only_when_its_time_is_up() {
+    let mut cluster = Cluster::configured(4, 1, |config| config.scrub_interval = Duration::ZERO);
+    write(&cluster.session(), Write::set("key", "value"));
+    make_move(&mut cluster, 0, 3);
+    let passes = || cluster.server(0).scrub_stats().passes;
+    let before = passes();
+    wait_until("it has looked more than once", || passes() > before + 2);
+    assert_eq!(folders_set_aside(&cluster, 0).len(), 1);
+    cluster.configure = |config| {
+        (config.scrub_interval, config.set_aside_time) = (Duration::ZERO, Duration::from_millis(50))
+    };
+    cluster.stop(0);
+    cluster.start_stopped();
+    wait_until("it is deleted", || folders_set_aside(&cluster, 0).is_empty());
+}
+
 #[test]
 fn a_power_cut_does_not_wait_for_ever_for_a_server_of_other_shards() {
     let (mut cluster, session) = cluster();
@@ -162,7 +197,7 @@ fn a_server_that_missed_its_removal_and_return_starts_afresh() {
     cluster.start_all();
     let newcomer = || cluster.server(1).status().into_iter().find(|it| it.cache == "test").unwrap();
     wait_until("it is back, at another rank", || newcomer().ready);
-    assert!(folders_set_aside(&cluster, 1).is_empty());
+    assert_eq!(folders_set_aside(&cluster, 1).len(), 1);
     cluster.stop_all();
     cluster.start_all();
     read_and_write(&session);

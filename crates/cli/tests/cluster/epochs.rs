@@ -132,9 +132,13 @@ impl Story {
 
     /// A gateway that remembers a later state would hide a loss by refusing, so this one is new.
     fn new_gateway(&self) -> (Process, Memcached) {
+        self.gateway_with(&self.cluster.map)
+    }
+
+    fn gateway_with(&self, map: &str) -> (Process, Memcached) {
         let address = (self.cluster.nodes.gateways[1].memcached.ip(), 7412).into();
         let words = [crate::support::ONCUE, "gateway", "--log-level=error", "--map"];
-        let rest = [self.cluster.map.clone(), format!("--listen={address}")];
+        let rest = [map.into(), format!("--listen={address}")];
         (respawn(&[&words.map(String::from)[..], &rest].concat()), Memcached::connect(address))
     }
 
@@ -150,7 +154,13 @@ impl Story {
 
     #[track_caller]
     fn assert_stands_still(&self) {
-        let ((_gateway, mut client), started) = (self.new_gateway(), Instant::now());
+        let (_gateway, client) = self.new_gateway();
+        self.assert_stands_still_for(client);
+    }
+
+    #[track_caller]
+    fn assert_stands_still_for(&self, mut client: Memcached) {
+        let started = Instant::now();
         for key in self.saved.keys().cycle().take_while(|_| started.elapsed() < STANDSTILL) {
             assert_eq!(read(&mut client, key), None, "{key}");
             assert!(client.first_line("set intruder 0 0 1\r\nx\r\n").starts_with("SERVER_ERROR"));
@@ -266,6 +276,56 @@ fn writes_after_a_trust_survive_although_the_servers_read_a_copy_of_the_map() {
     story.assert_all_are_read();
 }
 
+/// Has s2 overrule s0 and s1, and then die. Those two return with their proofs and their old map,
+/// which `meanwhile` is given while the new epoch runs.
+fn overrule_a_pair<T>(servers: &str, meanwhile: fn(&Story, &str) -> T) -> (Story, T) {
+    let mut story = Story::begin_with(&["--shards", "1", "--servers", servers], "first");
+    let old_map = story.folder.path().join("old.toml").display().to_string();
+    fs::copy(&story.cluster.map, &old_map).unwrap();
+    (0..2).for_each(|server| story.stop(server, SIGKILL));
+    story.disk(1).keep_copy().unwrap();
+    story.reboot(1, Empty);
+    story.trust_one_of(&[2, 1]);
+    story.save("k", "second");
+    let result = meanwhile(&story, &old_map);
+    (1..3).for_each(|server| story.stop(server, SIGKILL));
+    for (server, disk) in [(0, Kept), (1, Old)] {
+        let words = story.cluster.nodes.servers[server].command.iter_mut();
+        words.filter(|word| **word == story.cluster.map).for_each(|word| word.clone_from(&old_map));
+        story.restart(server, disk);
+    }
+    (story, result)
+}
+
+fn refuse_a_client_that_knows_better(gateway: fn(&Story, &str) -> (Process, Memcached)) {
+    let (story, (_gateway, client)) = overrule_a_pair("3", gateway);
+    // Nobody who knows better has reached them yet.
+    (0..2).for_each(|server| story.await_ready(server));
+    story.assert_stands_still_for(client);
+    (0..2).for_each(|server| story.await_page(server, "give this server the latest map"));
+}
+
+#[test]
+fn an_overruled_pair_serves_no_client_that_has_the_new_map() {
+    refuse_a_client_that_knows_better(|story, _| story.new_gateway());
+}
+
+#[test]
+fn an_overruled_pair_serves_no_client_that_has_read_in_the_new_epoch() {
+    refuse_a_client_that_knows_better(|story, old_map| {
+        let (gateway, mut client) = story.gateway_with(old_map);
+        wait_until("it reads", || read(&mut client, "k0").is_some());
+        (gateway, client)
+    });
+}
+
+/// The fourth server has no replica of the shard, but it has the map.
+#[test]
+fn an_overruled_pair_is_stopped_by_a_server_of_other_shards() {
+    let (story, ()) = overrule_a_pair("4", |_, _| ());
+    (0..2).for_each(|server| story.await_page(server, "give this server the latest map"));
+}
+
 #[test]
 fn an_empty_replica_is_not_trusted_over_an_intact_one() {
     let mut story = Story::begin("intact");
@@ -378,13 +438,7 @@ fn a_snapshot_from_before_the_cluster_was_begun_again_is_void_on_its_founder() {
 
 #[test]
 fn a_snapshot_of_writes_that_were_given_up_is_void_on_the_trusted_replica() {
-    restore_a_snapshot_of_an_earlier_epoch(Old, |story| {
-        story.trust_one_of(&[0]);
-        let snapshots = story.disk(0).path().join("snapshots");
-        wait_until("it has a snapshot of the new epoch", || {
-            fs::read_dir(&snapshots).unwrap().any(|it| it.unwrap().path().extension().is_none())
-        });
-    });
+    restore_a_snapshot_of_an_earlier_epoch(Old, |story| story.trust_one_of(&[0]));
 }
 
 /// Two volumes are lost, their servers start again by themselves, and then backups are restored.

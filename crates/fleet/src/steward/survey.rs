@@ -49,21 +49,21 @@ impl Survey {
         survey
     }
 
-    /// Shows the map's rosters to replicas that have earlier ones. Those may be former members that
-    /// have forgotten a move, with a map so old that it names nobody who knows.
+    /// Begins the servers' own exchange with those whose replicas are behind the map. They may have
+    /// missed a move or an epoch, and have a map so old that it names nobody who knows.
     pub(super) fn tell_stragglers(&self, client: &Client, map: &ShardMap) {
-        let later = |replica: &ReplicaStatus| {
-            let cache = map.cache(&replica.cache).ok()?;
-            cache.rosters.get(&replica.shard).filter(|it| it.version > replica.roster.version)?;
-            Some((map.shard_id(cache, replica.shard), map.roster(cache, replica.shard)))
+        let news = |replica: &ReplicaStatus| {
+            let (cache, shard) = (map.cache(&replica.cache).ok()?, replica.shard);
+            let latest = (shard < cache.shards.len()).then(|| map.latest(cache, shard))?;
+            latest.is_news_to(replica.latest()).then(|| (map.shard_id(cache, shard), latest))
         };
         let client = client.with_timeout(CALL_TIME);
         let tell = async |server: &ServerEntry| {
             let replicas = self.servers.get(&server.name).into_iter().flatten();
-            let rosters: Vec<_> = replicas.filter_map(later).collect();
-            if !rosters.is_empty() {
+            let shards: Vec<_> = replicas.filter_map(news).collect();
+            if !shards.is_empty() {
                 // If it is lost, the next survey shows that.
-                drop(admin::compare_rosters(&client, server.address, &rosters).await);
+                drop(admin::compare(&client, server.address, &shards).await);
             }
         };
         block_on(join_all(map.servers.iter().map(tell)));

@@ -86,7 +86,7 @@ impl Fleet {
                             == up.iter().find(|it| !self.unready.contains_key(&name(**it))),
                         disk: Disk::Whole,
                         epoch: oncue_cache::Epoch::FIRST,
-                        epoch_in_map: oncue_cache::Epoch::FIRST,
+                        latest_epoch: oncue_cache::Epoch::FIRST,
                         needs_operator: false,
                         log_end: (1, 1),
                         applied: 1,

@@ -4,16 +4,16 @@
 //! that it relies on, and a disk keeps its name across a restart only if the host can prove that it
 //! has forgotten nothing. Such a replica resumes as in plain Raft. Any other draws a new name, and
 //! is a *suspect*: it does not vote or campaign, and nobody counts it, until the other two have
-//! committed an entry that *admits* the new name.
+//! committed an entry that *admits* the new name. A replica that `marks` show to be old does the
+//! same while it runs, whatever its proof said.
 
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::recovery::Disk;
 use super::saving::AfterFlush;
-use super::settings::PRESENCE;
-use crate::REPLICAS_MAX;
 use crate::state::Action;
+use crate::{REPLICAS_MAX, Time};
 
 /// One life of a replica. Both parts are random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,13 @@ pub(crate) struct Incarnation {
     pub(super) disk_id: u64,
     /// New at every start.
     pub(super) start_id: u64,
+}
+
+impl Incarnation {
+    /// For a replica that starts over while it runs, and so has no random number to draw.
+    pub(super) fn next_start_id(self) -> u64 {
+        self.start_id.wrapping_add(1)
+    }
 }
 
 /// By rank, the incarnation that is admitted, if any.
@@ -36,25 +43,32 @@ pub(super) struct Life {
     pub(super) caught_up: bool,
     /// Its admission is applied, and the flush that makes it count is under way or done.
     admitted: bool,
+    /// When it first heard from a peer.
+    pub(super) greeted_at: Option<Time>,
 }
 
 impl Life {
     pub(super) fn new(incarnation: Incarnation, admitted: Option<Incarnation>) -> Self {
         let trusted = admitted.is_some_and(|admitted| admitted.disk_id == incarnation.disk_id);
-        Self { incarnation, trusted, caught_up: false, admitted: false }
+        Self { incarnation, trusted, caught_up: false, admitted: false, greeted_at: None }
+    }
+
+    /// Whether it is trusted, or will be once a flush has ended.
+    pub(super) fn holds_admission(&self) -> bool {
+        self.trusted || self.admitted
     }
 }
 
-/// What the whole log says of admissions, the entries that are not yet applied included.
-#[derive(Clone, Copy, Default)]
-pub(super) struct LoggedAdmissions {
-    last: Admissions,
+/// What a log's admissions amount to.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Admitted {
+    pub(super) last: Admissions,
     /// By rank, the index of the last entry that puts another disk in the place of the one before.
-    replaced_at: [u64; REPLICAS_MAX],
+    pub(super) replaced_at: [u64; REPLICAS_MAX],
 }
 
-impl LoggedAdmissions {
-    fn add(&mut self, index: u64, admissions: Admissions) {
+impl Admitted {
+    pub(crate) fn add(&mut self, index: u64, admissions: Admissions) {
         for (rank, next) in admissions.into_iter().enumerate() {
             let Some(next) = next else { continue };
             if self.last[rank].replace(next).is_none_or(|last| last.disk_id != next.disk_id) {
@@ -65,9 +79,9 @@ impl LoggedAdmissions {
 }
 
 impl Replica {
-    pub(super) fn admissions_in_log(&self) -> LoggedAdmissions {
-        let last = self.state.summary.admitted;
-        let mut logged = LoggedAdmissions { last, ..LoggedAdmissions::default() };
+    /// The entries that are not yet applied are included.
+    pub(super) fn admissions_in_log(&self) -> Admitted {
+        let mut logged = self.state.summary.admitted;
         for (index, action) in self.unapplied_actions() {
             if let Action::Admit(admissions) = action {
                 logged.add(index, admissions);
@@ -80,7 +94,7 @@ impl Replica {
     /// counting as soon as its successor is in the log, so the other two commit that entry between
     /// themselves. Otherwise the former disk could come back, with a proof that holds only for its
     /// own machine, and help to elect a leader that lacks what its successor has saved.
-    pub(super) fn is_admitted(&self, rank: usize, logged: &LoggedAdmissions) -> bool {
+    pub(super) fn is_admitted(&self, rank: usize, logged: &Admitted) -> bool {
         let both = logged.last[rank].zip(self.peers[rank].incarnation());
         logged.replaced_at[rank] <= self.state.summary.index
             && both.is_some_and(|(admitted, running)| admitted.disk_id == running.disk_id)
@@ -112,7 +126,7 @@ impl Replica {
         }
     }
 
-    fn incarnation_to_admit(&self, rank: usize) -> Option<Incarnation> {
+    fn incarnation_to_admit(&mut self, rank: usize) -> Option<Incarnation> {
         let (peer, last) = (&self.peers[rank], self.logged_admissions.last[rank]);
         let (running, is_trusted) = match peer.standing {
             _ if rank == self.settings.rank => (self.life.incarnation, self.life.trusted),
@@ -122,25 +136,22 @@ impl Replica {
         let is_due =
             last != Some(running) || !is_trusted && peer.admission_term != Some(self.term());
         let is_same_disk = last.is_some_and(|last| last.disk_id == running.disk_id);
-        // A late message may be from a life that is over. Proposing it would shut out the living
-        // one until the entry is committed, so the leader waits until that could happen at once.
-        let is_helper = |other: usize| {
-            other != rank
-                && self.counts(other)
-                && self.peers[other].followed_within(PRESENCE, self.now)
-        };
-        let may_propose = is_same_disk || !self.life.trusted || self.peer_ranks().any(is_helper);
-        (is_due && may_propose).then_some(running)
+        (is_due && (is_same_disk || !self.life.trusted || self.can_replace_disk_of(rank)))
+            .then_some(running)
+    }
+
+    /// Proposing another disk shuts out the one before until the entry is committed. So the leader
+    /// waits until the other two can commit it at once, and until the new one has answered. A bare
+    /// greeting may be late, or from a former machine that nobody sends to any more.
+    fn can_replace_disk_of(&mut self, rank: usize) -> bool {
+        self.peers[rank].has_answered(self.now)
+            && self.own_room().disk
+            && self.peer_ranks().any(|other| other != rank && self.is_in_step(other))
     }
 
     /// Called whenever the applied state changes.
     pub(super) fn notice_admission(&mut self) {
-        let roster = self.state.summary.roster;
-        self.adopt(roster);
-        if self.promises.applied_roster_version != roster.version {
-            self.promises.applied_roster_version = roster.version;
-            self.save_promises();
-        }
+        self.adopt(self.state.summary.roster);
         let admitted = self.promises.admitted(&self.state, self.settings.rank);
         if admitted == Some(self.life.incarnation) && !self.life.admitted {
             self.life.admitted = true;
@@ -159,8 +170,19 @@ impl Replica {
 
     /// Is a suspect until it is admitted in a later term than its present one.
     pub(super) fn become_suspect(&mut self) {
-        self.life = Life::new(self.life.incarnation, None);
         self.promises.admission_term_min = self.term() + 1;
+        self.stand_down(self.life.incarnation);
+    }
+
+    /// Does what a restart on a disk that is known to be old would do. The data stays as it is.
+    pub(super) fn disown_disk(&mut self) {
+        let start_id = self.life.incarnation.next_start_id();
+        (self.promises.disk_id, self.promises.disk) = (Some(start_id), Disk::Damaged);
+        self.stand_down(Incarnation { disk_id: start_id, start_id });
+    }
+
+    fn stand_down(&mut self, incarnation: Incarnation) {
+        self.life = Life::new(incarnation, None);
         self.save_promises();
         self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         self.serving.stop_reads();

@@ -3,6 +3,8 @@
 //! Both are an operator's doing, and are the same to a replica. The operator takes a new [`Epoch`]
 //! from the map and gives it to one replica, whose log becomes the truth. The others set their data
 //! aside and are filled from it. No replica ever makes an epoch up, so empty disks found nothing.
+//!
+//! Anyone's word of a later epoch stops a replica. Only the operator's lets it give up its data.
 
 use std::task::Poll;
 
@@ -13,7 +15,7 @@ use super::message::Standing;
 use super::recovery_election::RecoveryElection;
 use super::saving::AfterFlush;
 use super::{Disk, Promises, Recovery, Replica};
-use crate::{Epoch, Roster, Time};
+use crate::{Epoch, Latest, Roster, Time};
 
 /// An operator's order that a replica's log is to be the start of a new epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -38,11 +40,32 @@ impl NewEpoch {
 pub struct ReplicaChanged;
 
 impl Replica {
-    /// Takes the epoch that the map names. A replica of an earlier one takes no more part. A map
-    /// that lacks the epoch which the replica awaits is an old copy, and does not undo that.
+    /// Takes the epoch that the map names, which the replica may join. A map that lacks the epoch
+    /// which the replica awaits is an old copy, and does not undo that.
     pub fn handle_epoch(&mut self, epoch: Epoch) {
         self.epoch_in_map = epoch.max(self.promises.awaited_epoch);
-        self.stop_if_overruled();
+        self.hear_of_epoch(self.epoch_in_map);
+    }
+
+    /// Takes anyone's word that the shard has reached `epoch`. A replica of an earlier one takes no
+    /// more part, even after a restart, and keeps its data.
+    pub fn hear_of_epoch(&mut self, epoch: Epoch) {
+        if epoch > self.promises.heard_epoch {
+            self.promises.heard_epoch = epoch;
+            self.save_promises();
+            self.stop_if_overruled();
+        }
+    }
+
+    /// Takes what another server knows of the shard.
+    pub fn hear_of(&mut self, Latest { roster, epoch }: Latest) {
+        self.adopt(roster);
+        self.hear_of_epoch(epoch);
+    }
+
+    /// The latest epoch that it has had or heard of.
+    pub fn latest_epoch(&self) -> Epoch {
+        self.promises.epoch.max(self.promises.heard_epoch).max(self.roster().epoch)
     }
 
     pub(super) fn stop_if_overruled(&mut self) {
@@ -52,9 +75,9 @@ impl Replica {
         }
     }
 
-    /// Whether it has an epoch, and neither its map nor its roster names a later one.
+    /// Whether it has an epoch, and has heard of no later one.
     pub(super) fn is_in_current_epoch(&self) -> bool {
-        self.promises.epoch >= self.epoch_in_map.max(self.roster().epoch).max(Epoch::FIRST)
+        self.promises.epoch >= self.latest_epoch().max(Epoch::FIRST)
     }
 
     /// Takes the map's new epoch from the operator who is about to choose another replica for it.
@@ -64,7 +87,7 @@ impl Replica {
     /// The result is pending until the promise is on disk. Repeat the order to learn when it is.
     pub fn await_epoch(&mut self, order: NewEpoch) -> Poll<Result<(), ReplicaChanged>> {
         let NewEpoch { epoch, seen, .. } = order;
-        if self.promises.epoch != seen.0 || epoch < self.epoch_in_map {
+        if self.promises.epoch != seen.0 || epoch < self.promises.heard_epoch {
             return Poll::Ready(Err(ReplicaChanged));
         }
         if self.promises.awaited_epoch != epoch {
@@ -80,7 +103,7 @@ impl Replica {
     pub fn begin_epoch(&mut self, order: NewEpoch, now: Time) -> Result<(), ReplicaChanged> {
         let NewEpoch { epoch, roster, seen } = order;
         self.now = now;
-        let is_new = epoch > self.promises.epoch && epoch >= self.epoch_in_map;
+        let is_new = epoch > self.promises.epoch && epoch >= self.promises.heard_epoch;
         // The order may be late, and from a map that has since been replaced by a backup.
         let is_as_seen = self.promises.epoch == seen.0 && self.status(now).log_end() >= seen;
         if !is_new || !is_as_seen || !self.is_member() {
@@ -88,9 +111,13 @@ impl Replica {
         }
         roster.into_iter().for_each(|roster| self.adopt(roster));
         self.become_suspect();
-        self.promises = Promises { epoch, disk: Disk::Whole, marks: [0; _], ..self.promises };
-        if self.log_end().index == 0 {
-            self.promises.snapshot_epoch_min = epoch;
+        let (from, index) = self.promises.inherited.unwrap_or((self.promises.epoch, u64::MAX));
+        let inherited = Some((from, index.min(self.state.summary.index)));
+        let (disk, marks) = (Disk::Whole, Default::default());
+        self.promises = Promises { epoch, inherited, disk, marks, ..self.promises };
+        // The one on disk may be a leader's that came too late to be installed, and so is void now.
+        if self.log_end().index > 0 {
+            self.save_snapshot_soon();
         }
         self.recovery_election = RecoveryElection::default();
         // An operator's choice gets past a replica that is away. A new shard waits for all, so that
@@ -108,11 +135,9 @@ impl Replica {
     /// peer may be back from an epoch that the operator has long since overruled.
     pub(super) fn join_epoch_of(&mut self, sender: &Standing) {
         let has_data = self.log_end().index > 0;
-        let is_allowed = match has_data {
-            true => sender.epoch == self.epoch_in_map && sender.disk == Disk::Whole,
-            false => sender.epoch >= self.epoch_in_map,
-        };
-        if sender.epoch <= self.promises.epoch || !is_allowed {
+        let is_latest = sender.epoch > self.promises.epoch && sender.epoch == self.latest_epoch();
+        let may_give_up = sender.epoch == self.epoch_in_map && sender.disk == Disk::Whole;
+        if !is_latest || has_data && !may_give_up {
             return;
         }
         self.abandon_waiting();
@@ -120,12 +145,12 @@ impl Replica {
             term: self.term(),
             vote: self.node.raft.vote,
             epoch: sender.epoch,
-            snapshot_epoch_min: sender.epoch,
+            heard_epoch: sender.epoch,
             roster: self.roster(),
             ..Promises::default()
         };
         let recovery = Recovery::new(self.settings.clone(), Some(promises), None);
-        let start_id = self.life.incarnation.start_id.wrapping_add(1);
+        let start_id = self.life.incarnation.next_start_id();
         let old = std::mem::replace(self, Self::new(recovery, start_id, self.now));
         self.saving = old.saving.start_over(has_data);
         (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);

@@ -3,8 +3,7 @@
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
-use super::admission::Incarnation;
-use super::message::{Body, Kind, LogEnd, RaftMessage, Standing};
+use super::message::{Addressee, Body, Kind, LogEnd, RaftMessage, Standing};
 use super::peer::Peer;
 use super::settings::{LOYALTY, PRESENCE};
 use super::{Envelope, Output, Replica, raft_id};
@@ -14,7 +13,7 @@ use crate::{Member, Time};
 #[derive(Clone)]
 pub(super) struct Letter {
     to: usize,
-    addressee: Option<Incarnation>,
+    addressee: Option<Addressee>,
     body: Body,
 }
 
@@ -33,12 +32,16 @@ impl Replica {
         if from >= self.settings.replicas || from == self.settings.rank {
             return;
         }
+        // What the sender knows of the shard comes first, whoever it is and whoever it addresses.
+        self.hear_of_epoch(sender.epoch);
+        self.merge_marks(&sender);
+        let is_replaced = self.is_replaced(from, &sender);
         let Some(from) = self.compare_rosters(from, &sender, &body) else { return };
         self.join_epoch_of(&sender);
-        self.note_standing(from, sender);
-        self.merge_marks(&sender);
+        let echo = addressee.filter(|it| it.incarnation == self.life.incarnation).map(|it| it.echo);
+        let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
         let is_same_epoch = sender.epoch == self.promises.epoch && self.is_in_current_epoch();
-        if addressee != Some(self.life.incarnation) || !is_same_epoch {
+        if !is_noted || echo.is_none() || !is_same_epoch || self.has_diverged() {
             self.peers[from].needs_greeting = true;
             return;
         }
@@ -55,17 +58,25 @@ impl Replica {
         }
     }
 
-    fn note_standing(&mut self, from: usize, standing: Standing) {
-        // Incarnations have no order, so a late message brings an old one back for a moment. That
-        // costs only time.
-        if self.peers[from].incarnation() != Some(standing.incarnation) {
+    /// Returns whether the sender is taken for the rank's living incarnation. Of two, that is the
+    /// one that has heard from us last. The other is a life that is over, or runs on a former
+    /// machine, at an address that we no longer send to.
+    fn note_standing(&mut self, from: usize, standing: Standing, echo: u64) -> bool {
+        let known = &self.peers[from];
+        if known.incarnation() != Some(standing.incarnation) {
+            if known.present(self.now).is_some() && echo < known.echo {
+                return false;
+            }
             self.forget(from);
+            self.peers[from].sent_before = self.envelopes_sent;
         }
+        self.life.greeted_at.get_or_insert(self.now);
         let peer = &mut self.peers[from];
-        peer.heard_at = self.now;
+        (peer.heard_at, peer.echo) = (self.now, peer.echo.max(echo));
         if peer.standing.is_none_or(|known| known.number < standing.number) {
             peer.standing = Some(standing);
         }
+        true
     }
 
     /// Forgets what a peer's last incarnation acknowledged: the next may not have it.
@@ -168,7 +179,8 @@ impl Replica {
     }
 
     pub(super) fn letter(&self, to: usize, body: Body) -> Letter {
-        Letter { to, addressee: self.peers[to].incarnation(), body }
+        let address = |it: Standing| Addressee { incarnation: it.incarnation, echo: it.number };
+        Letter { to, addressee: self.peers[to].standing.map(address), body }
     }
 
     pub(super) fn send(&mut self, to: usize, body: Body) {
@@ -185,7 +197,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn post_to(&mut self, to: Member, addressee: Option<Incarnation>, body: Body) {
+    pub(super) fn post_to(&mut self, to: Member, addressee: Option<Addressee>, body: Body) {
         if self.is_epoch_saved {
             self.envelopes_sent += 1;
             self.outputs
@@ -228,6 +240,8 @@ impl Replica {
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,
+            applied: self.state.summary.index,
+            replaced_at: self.state.summary.admitted.replaced_at,
             marks: self.promises.marks,
         }
     }

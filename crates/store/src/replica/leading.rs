@@ -97,7 +97,18 @@ impl Replica {
             _ => ELECTION,
         } + ELECTION_STAGGER * self.settings.rank as u32;
         let able = self.may_campaign() && self.is_flushed();
-        able.then_some(self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
+        let due_at = self.leading.quiet_since + wait * (1 << self.leading.elections_lost);
+        Some(due_at.max(self.peers_awaited_until()?)).filter(|_| able)
+    }
+
+    /// Two replicas that have just started give the third time to speak before they elect one of
+    /// themselves, since it may know that the shard has gone on without their disks.
+    fn peers_awaited_until(&self) -> Option<Time> {
+        let has_heard_all = self.peer_ranks().all(|rank| self.peers[rank].standing.is_some());
+        match self.life.caught_up || has_heard_all {
+            true => Some(Time::ZERO),
+            false => Some(self.life.greeted_at? + PRESENCE),
+        }
     }
 
     pub(super) fn campaign_if_due(&mut self) {

@@ -1,34 +1,85 @@
-//! Telling an old disk by what the other replicas remember of it.
+//! Telling an old disk by what the other replicas remember of its rank.
 //!
-//! A log never loses an entry that is both committed and flushed. The leader notes how far that
-//! holds for each rank. The marks go on every envelope, and to disk with whatever is saved next. A
-//! log that ends before its mark has been set back, and counts as a lost disk. No promise rests on
-//! this: it only stops a shard that has had two bad disks at once.
+//! A proof says only that a disk is what its own machine last wrote. The server may have run on
+//! another machine since, or the machine may be a restored image. So the replicas remember how far
+//! each rank has come. These *marks* go on every envelope, and to disk with whatever is saved next.
+//! They cover only committed entries, which no log ever loses, so they never accuse a sound disk.
+
+use serde::{Deserialize, Serialize};
 
 use super::message::Standing;
 use super::recovery_election::Attendance;
 use super::{Disk, Replica};
 use crate::REPLICAS_MAX;
 
-/// By rank, the highest committed index that it is known to have flushed, in this epoch.
-pub(super) type Marks = [u64; REPLICAS_MAX];
+/// How far one rank is known to have come, as indices of this epoch's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Mark {
+    /// The highest committed entry that it has flushed.
+    flushed: u64,
+    /// The entry that admitted its latest disk. Two replaced disks that run by themselves for a
+    /// moment can outgrow `flushed`, but not this.
+    replaced_at: u64,
+}
+
+pub(super) type Marks = [Mark; REPLICAS_MAX];
+
+impl Mark {
+    fn raise(&mut self, other: Self) {
+        self.flushed = self.flushed.max(other.flushed);
+        self.replaced_at = self.replaced_at.max(other.replaced_at);
+    }
+}
 
 impl Replica {
     pub(super) fn mark_progress(&mut self) {
-        if !self.leads() {
-            return;
-        }
         for rank in 0..self.settings.replicas {
-            let index = self.progress_of(rank).matched.min(self.node.raft.raft_log.committed);
-            self.promises.marks[rank] = self.promises.marks[rank].max(index);
+            let matched = if self.leads() { self.progress_of(rank).matched } else { 0 };
+            let flushed = matched.min(self.node.raft.raft_log.committed);
+            let replaced_at = self.state.summary.admitted.replaced_at[rank];
+            self.promises.marks[rank].raise(Mark { flushed, replaced_at });
         }
     }
 
+    /// Takes a peer's marks, and stops if they show that the shard went on without this disk.
     pub(super) fn merge_marks(&mut self, sender: &Standing) {
-        if sender.epoch == self.promises.epoch {
-            let marks = self.promises.marks.iter_mut().zip(sender.marks);
-            marks.for_each(|(own, theirs)| *own = theirs.max(*own));
+        // The marks of another log would accuse sound disks.
+        if sender.epoch != self.promises.epoch
+            || self.is_divergent(sender.applied, sender.replaced_at)
+        {
+            return;
         }
+        let marks = self.promises.marks.iter_mut().zip(sender.marks);
+        marks.for_each(|(own, theirs)| own.raise(theirs));
+        let rank = self.settings.rank;
+        let Mark { flushed, replaced_at } = self.promises.marks[rank];
+        let is_old = self.log_end().index < flushed
+            || self.state.summary.admitted.replaced_at[rank] < replaced_at;
+        if is_old && self.life.holds_admission()
+            || self.promises.disk == Disk::Whole && self.has_diverged()
+        {
+            self.disown_disk();
+        }
+    }
+
+    pub(super) fn has_diverged(&self) -> bool {
+        let summary = &self.state.summary;
+        self.is_divergent(summary.index, summary.admitted.replaced_at)
+    }
+
+    /// Whether a replica has applied something else where the shard has an admission. It then ran
+    /// as one of a replaced pair. Raft cannot take back what is applied, so only an operator can
+    /// mend that.
+    fn is_divergent(&self, applied: u64, replaced_at: [u64; REPLICAS_MAX]) -> bool {
+        let mut pairs = self.promises.marks.iter().zip(replaced_at);
+        pairs.any(|(mark, at)| at < mark.replaced_at && mark.replaced_at <= applied)
+    }
+
+    /// Whether the sender still acts on a disk that has been replaced.
+    pub(super) fn is_replaced(&self, rank: usize, sender: &Standing) -> bool {
+        sender.epoch == self.promises.epoch
+            && sender.trusted
+            && sender.replaced_at[rank] < self.promises.marks[rank].replaced_at
     }
 
     /// Whether a saved write may have been only on disks that are known to be lost.
@@ -39,7 +90,8 @@ impl Replica {
     /// The ranks whose disks are known to be empty, damaged or old.
     pub(super) fn lost_disks(&self, attendance: &Attendance) -> Vec<usize> {
         let is_lost = |(rank, standing): &&(usize, Standing)| {
-            standing.disk != Disk::Whole || standing.log_end.index < self.promises.marks[*rank]
+            standing.disk != Disk::Whole
+                || standing.log_end.index < self.promises.marks[*rank].flushed
         };
         attendance.iter().filter(is_lost).map(|(rank, _)| *rank).collect()
     }

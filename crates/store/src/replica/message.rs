@@ -14,8 +14,16 @@ use crate::{Epoch, Member, REPLICAS_MAX, Roster};
 pub struct Envelope {
     pub(super) sender: Standing,
     /// The incarnation that the body is meant for. Any other ignores it.
-    pub(super) addressee: Option<Incarnation>,
+    pub(super) addressee: Option<Addressee>,
     pub(super) body: Body,
+}
+
+/// The receiver, as the sender last heard of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Addressee {
+    pub(super) incarnation: Incarnation,
+    /// The number of its latest standing.
+    pub(super) echo: u64,
 }
 
 /// How soon an [`Envelope`] should go. Those of one urgency should stay in order.
@@ -63,6 +71,9 @@ pub(super) struct Standing {
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
     pub(super) commit: u64,
+    pub(super) applied: u64,
+    /// By rank, the last of its applied entries that admitted another disk.
+    pub(super) replaced_at: [u64; REPLICAS_MAX],
     pub(super) marks: Marks,
 }
 

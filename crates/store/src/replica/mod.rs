@@ -5,7 +5,7 @@
 //! | `exchange` | which messages are believed, and who is sent what |
 //! | `admission` | which disks may vote, and how a restarted replica gets back in |
 //! | `recovery_election` | the election by all three, when no two are trusted |
-//! | `epoch` | founding a shard, and forcing a stopped one to go on |
+//! | `epoch` | founding a shard, forcing a stopped one to go on, and hearing of either |
 //! | `marks` | telling an old disk by what the others remember of it |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
@@ -37,7 +37,7 @@ mod transfer;
 
 use std::collections::VecDeque;
 
-pub(crate) use admission::Admissions;
+pub(crate) use admission::{Admissions, Admitted};
 pub use epoch::{NewEpoch, ReplicaChanged};
 pub use message::{Envelope, Urgency};
 use raft::{GetEntriesContext, RawNode, StateRole};
@@ -45,7 +45,7 @@ pub use recovery::{Disk, Promises, Recovery, Save};
 pub use settings::{Limits, Room, Settings};
 pub use status::{Problem, Status};
 
-use self::admission::{Incarnation, Life, LoggedAdmissions};
+use self::admission::{Incarnation, Life};
 use self::log::Log;
 use self::message::LogEnd;
 use self::peer::Peer;
@@ -89,7 +89,7 @@ pub struct Replica {
     envelopes_sent: u64,
     life: Life,
     /// Exact while it leads. Otherwise it is as of the last beat.
-    logged_admissions: LoggedAdmissions,
+    logged_admissions: Admitted,
     recovery_election: RecoveryElection,
     /// Or the awaited epoch, if the map is behind that.
     epoch_in_map: Epoch,
@@ -128,7 +128,7 @@ impl Replica {
             peers: Default::default(),
             envelopes_sent: 0,
             life: Life::new(Incarnation { disk_id, start_id }, admitted),
-            logged_admissions: LoggedAdmissions::default(),
+            logged_admissions: Admitted::default(),
             recovery_election: RecoveryElection::default(),
             epoch_in_map: promises.awaited_epoch,
             is_epoch_saved: true,

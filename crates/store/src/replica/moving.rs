@@ -63,7 +63,7 @@ impl Replica {
     }
 
     /// Takes a roster that is known to be committed, as is any that a map or another replica has.
-    pub fn adopt(&mut self, roster: Roster) {
+    pub(super) fn adopt(&mut self, roster: Roster) {
         let before = self.roster();
         if roster.version <= before.version {
             return;

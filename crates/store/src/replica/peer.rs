@@ -13,6 +13,10 @@ use crate::Time;
 pub(super) struct Peer {
     pub(super) standing: Option<Standing>,
     pub(super) heard_at: Time,
+    /// The number of our last envelope that it is known to have had, or 0.
+    pub(super) echo: u64,
+    /// How many envelopes we had sent when it appeared.
+    pub(super) sent_before: u64,
     /// It does not know our incarnation yet.
     pub(super) needs_greeting: bool,
     /// When it last answered us as its leader.
@@ -43,6 +47,11 @@ impl Peer {
     /// Its standing, if it is not away.
     pub(super) fn present(&self, now: Time) -> Option<&Standing> {
         self.standing.as_ref().filter(|_| now <= self.heard_at + PRESENCE)
+    }
+
+    /// Whether it is here, and has had an envelope that we sent after it appeared.
+    pub(super) fn has_answered(&self, now: Time) -> bool {
+        self.present(now).is_some() && self.echo > self.sent_before
     }
 
     pub(super) fn followed_within(&self, span: Time, now: Time) -> bool {

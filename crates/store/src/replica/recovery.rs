@@ -36,25 +36,25 @@ pub struct Promises {
     /// Admissions of earlier terms no longer make this replica trusted.
     pub(super) admission_term_min: u64,
     pub(super) epoch: Epoch,
-    /// Snapshots of earlier epochs are void. It is behind `epoch` only on a replica that an
-    /// operator chose, until that has replaced the snapshot that its log began with.
-    pub(super) snapshot_epoch_min: Epoch,
+    /// A snapshot of an earlier epoch may hold writes that an operator gave up, so it is void. But
+    /// the replica that was chosen may still depend on one: of this epoch, and up to this index.
+    pub(super) inherited: Option<(Epoch, u64)>,
     pub(super) disk: Disk,
     /// The latest that it has heard of.
     pub(super) roster: Roster,
     pub(super) marks: Marks,
-    /// An operator has said that this epoch is about to begin, so the replica takes no more part
-    /// in an earlier one, whatever its map says.
+    /// The latest that anyone has told it of. It takes no more part in an earlier one.
+    pub(super) heard_epoch: Epoch,
+    /// An operator has said that this epoch is about to begin, so the replica may join it although
+    /// its map does not name it.
     pub(super) awaited_epoch: Epoch,
-    /// The version of the latest roster that it has applied from its own log.
-    pub(super) applied_roster_version: u32,
 }
 
 impl Promises {
     /// The incarnation that `state` admits for this replica's rank, unless that is void.
     pub(super) fn admitted(&self, state: &State, rank: usize) -> Option<Incarnation> {
         let is_valid = state.summary.admission_terms[rank] >= self.admission_term_min;
-        state.summary.admitted[rank].filter(|_| is_valid)
+        state.summary.admitted.last[rank].filter(|_| is_valid)
     }
 
     /// The same, for a disk that may have forgotten something. **A host must apply this at every
@@ -75,15 +75,9 @@ impl Promises {
         self.term > 0
     }
 
-    /// Whether its own log has had every change before the roster of `version`. A replica that has
-    /// only been told of one may never have shared a log with the member that it brought.
-    pub fn took_part_until(&self, version: u32) -> bool {
-        version <= self.applied_roster_version + 1
-    }
-
-    /// The epoch that the log belongs to.
-    pub fn epoch(&self) -> Epoch {
-        self.epoch
+    fn voids(&self, Snapshot { state, epoch }: &Snapshot) -> bool {
+        let is_inherited = |(from, index)| *epoch == from && state.summary.index <= index;
+        *epoch < self.epoch && !self.inherited.is_some_and(is_inherited)
     }
 }
 
@@ -125,8 +119,9 @@ impl Recovery {
     /// Starts from what the disk holds, if anything. The log follows, through [`Recovery::push`].
     pub fn new(settings: Settings, promises: Option<Promises>, snapshot: Option<Snapshot>) -> Self {
         let mut promises = promises.unwrap_or_default();
-        let snapshot = snapshot.filter(|snapshot| snapshot.epoch >= promises.snapshot_epoch_min);
+        let snapshot = snapshot.filter(|snapshot| !promises.voids(snapshot));
         let epoch = snapshot.as_ref().map(|snapshot| snapshot.epoch).unwrap_or_default();
+        promises.inherited.take_if(|_| epoch >= promises.epoch);
         let log_is_void = epoch > promises.epoch;
         if log_is_void {
             promises = Promises { epoch, commit: 0, marks: Marks::default(), ..promises.damaged() };

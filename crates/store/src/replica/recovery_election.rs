@@ -71,6 +71,7 @@ impl Replica {
         if self.now < self.recovery_election.next_at
             || !self.is_member()
             || !self.is_in_current_epoch()
+            || self.has_diverged()
             || attendance.len() < self.recovery_votes_needed()
             || !(is_safe || is_forced)
         {

@@ -8,7 +8,7 @@ use raft::eraftpb::{Entry, MessageType};
 use super::exchange::Letter;
 use super::log::entry_bytes;
 use super::settings::FLUSH_STALL;
-use super::{Output, Promises, Recovery, Replica, Room, Save};
+use super::{Output, Recovery, Replica, Room, Save};
 use crate::{Epoch, Snapshot, Time};
 
 /// Once a flush has taken this long, no more entries are accepted, which bounds what waits for the
@@ -101,7 +101,7 @@ impl Replica {
                 self.saving.is_snapshot_wanted = true;
             }
             SnapshotJob::Own { index, log_bytes, epoch } => {
-                self.promises.snapshot_epoch_min = epoch;
+                self.promises.inherited = (epoch < self.promises.epoch).then_some((epoch, index));
                 self.saving.bytes_since_snapshot -= log_bytes;
                 self.saving.compact_before = Some(index + 1);
                 self.saving.needed = true;
@@ -247,17 +247,14 @@ impl Replica {
             self.settings.limits.log_on_disk_bytes.max(self.state.table.changed_bytes() / 2);
         // The replicas of a shard take turns, so that a majority's disks are seldom busy at once.
         let due = log_bytes > limit_bytes + limit_bytes / 8 * self.settings.rank as u64;
-        // Until it has one of this epoch, it cannot tell its own snapshot from a restored one that
-        // holds writes which the operator gave up.
-        let Promises { epoch, snapshot_epoch_min, .. } = self.promises;
-        if (due || self.saving.is_snapshot_wanted || snapshot_epoch_min < epoch)
+        if (due || self.saving.is_snapshot_wanted)
             && (self.life.trusted || self.is_learner())
             && self.saving.snapshot_job.is_none()
             && self.now >= self.saving.snapshot_after
         {
             self.saving.is_snapshot_wanted = false;
-            self.saving.snapshot_job =
-                Some(SnapshotJob::Own { index: self.state.summary.index, log_bytes, epoch });
+            let (index, epoch) = (self.state.summary.index, self.promises.epoch);
+            self.saving.snapshot_job = Some(SnapshotJob::Own { index, log_bytes, epoch });
             self.outputs.push_back(Output::SaveSnapshot(Box::new(self.snapshot())));
         }
     }

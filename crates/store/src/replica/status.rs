@@ -15,8 +15,8 @@ pub struct Status {
     pub disk: Disk,
     /// The epoch of its log.
     pub epoch: Epoch,
-    /// The epoch that its host's map names.
-    pub epoch_in_map: Epoch,
+    /// The latest epoch that its host's map, or anyone else, has named.
+    pub latest_epoch: Epoch,
     /// The term of its last entry.
     pub last_term: u64,
     /// The index of its last entry.
@@ -57,7 +57,7 @@ pub enum Problem {
     RuledOut,
     /// It has no epoch, or an earlier one than its map's, and hears no replica that has the map's.
     WaitingForEpoch,
-    /// A peer is in a later epoch, which this replica's map does not name.
+    /// It has data, and has heard of a later epoch, which its map does not name.
     MapLacksEpoch,
     /// It has what it needs, and will soon be ready.
     CatchingUp,
@@ -69,6 +69,8 @@ pub enum Problem {
     /// The disks of the replicas of these ranks are empty, damaged or old, so saved writes may be
     /// gone.
     DisksLost(Vec<usize>),
+    /// It ran with another replaced disk as a second shard, so its log differs from the shard's.
+    Diverged,
     /// Writes are refused, because too many disks are full or hang.
     DiskFull,
     /// Writes are refused, because a replica's host is at its memory limit.
@@ -78,8 +80,8 @@ pub enum Problem {
 impl Problem {
     /// Whether it lasts until a server or a disk comes back, or an operator acts.
     pub fn needs_operator(&self) -> bool {
-        use Problem::{DisksLost, MapLacksEpoch, WaitingFor, WaitingForEpoch};
-        matches!(self, WaitingFor(_) | DisksLost(_) | WaitingForEpoch | MapLacksEpoch)
+        use Problem::{DisksLost, Diverged, MapLacksEpoch, WaitingFor, WaitingForEpoch};
+        matches!(self, WaitingFor(_) | DisksLost(_) | Diverged | WaitingForEpoch | MapLacksEpoch)
     }
 }
 
@@ -98,7 +100,7 @@ impl Replica {
             leads: self.leads(),
             disk: self.promises.disk,
             epoch: self.promises.epoch,
-            epoch_in_map: self.epoch_in_map,
+            latest_epoch: self.latest_epoch(),
             last_term: self.log_end().term,
             last_index: self.log_end().index,
             applied: self.state.summary.index,
@@ -122,17 +124,19 @@ impl Replica {
     fn problem(&self, ready: bool) -> Option<Problem> {
         let attendance = self.attendance();
         let healthy = self.has_healthy_majority(&attendance);
-        let mut peers = self.peers.iter().filter_map(|peer| peer.present(self.now));
+        let is_map_behind = self.latest_epoch() > self.promises.epoch.max(self.epoch_in_map);
         if self.roster().rules_out(self.settings.member) {
             Some(Problem::RuledOut)
         } else if !self.is_member() {
             Some(Problem::Joining)
         } else if !self.own_room().disk {
             Some(Problem::DiskFull)
+        } else if is_map_behind && self.log_end().index > 0 {
+            Some(Problem::MapLacksEpoch)
         } else if !self.is_in_current_epoch() {
             Some(Problem::WaitingForEpoch)
-        } else if !healthy && peers.any(|peer| peer.epoch > self.promises.epoch) {
-            Some(Problem::MapLacksEpoch)
+        } else if self.has_diverged() {
+            Some(Problem::Diverged)
         } else if !healthy && self.has_lost_majority(&attendance) {
             Some(Problem::DisksLost(self.lost_disks(&attendance)))
         } else if !healthy && attendance.len() < self.settings.replicas {

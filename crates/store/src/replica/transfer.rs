@@ -223,6 +223,7 @@ impl Replica {
             self.let_go(replaced.table);
             *self.node.mut_store() = Log::new(self.settings.replicas, end);
             (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
+            self.promises.inherited = None;
             self.notice_admission();
         }
         self.drain_library();

@@ -11,7 +11,7 @@ use results::{Record, Results};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{Snapshot, SnapshotReader};
 
-use crate::replica::Admissions;
+use crate::replica::{Admissions, Admitted};
 use crate::table::{NEVER_MS, PRELOADED_CAS};
 use crate::{
     ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
@@ -53,7 +53,7 @@ pub(crate) struct Summary {
     pub(crate) index: u64,
     pub(crate) term: u64,
     pub(crate) time_ms: u64,
-    pub(crate) admitted: Admissions,
+    pub(crate) admitted: Admitted,
     /// By rank, the term of the entry that last admitted it.
     pub(crate) admission_terms: [u64; REPLICAS_MAX],
     /// The latest in the log, or the default.
@@ -92,12 +92,11 @@ impl View {
 
 impl State {
     pub(crate) fn new(table: Table) -> Self {
-        let admitted = [None; REPLICAS_MAX];
         let summary = Summary {
             index: 0,
             term: 0,
             time_ms: 0,
-            admitted,
+            admitted: Admitted::default(),
             admission_terms: [0; REPLICAS_MAX],
             roster: Roster::default(),
             last_cas: PRELOADED_CAS,
@@ -130,9 +129,9 @@ impl State {
         match action {
             Action::Tick => {}
             Action::Admit(admissions) => {
-                for (rank, next) in admissions.into_iter().enumerate().filter(|it| it.1.is_some()) {
-                    (self.summary.admitted[rank], self.summary.admission_terms[rank]) =
-                        (next, entry.term);
+                self.summary.admitted.add(entry.index, admissions);
+                for rank in (0..REPLICAS_MAX).filter(|&rank| admissions[rank].is_some()) {
+                    self.summary.admission_terms[rank] = entry.term;
                 }
             }
             Action::Seat(roster) => self.summary.roster.catch_up(roster),

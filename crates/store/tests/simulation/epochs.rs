@@ -26,7 +26,8 @@ fn three_empty_disks_found_nothing() {
 }
 
 /// Replica 0 is chosen twice, and then replica 2, which has heard of neither choice. If the map was
-/// set back meanwhile, the last choice even has a lower number than replica 0's.
+/// set back meanwhile, the last choice even has a lower number than replica 0's. No replica can
+/// tell that from being overruled, so the shard keeps its data and waits for another choice.
 #[test]
 fn a_replica_that_was_chosen_earlier_takes_nothing_from_a_later_choice() {
     for is_map_set_back in [false, true] {
@@ -52,7 +53,14 @@ fn a_replica_that_was_chosen_earlier_takes_nothing_from_a_later_choice() {
         world.run_ms(1_000);
         assert_eq!(world.status(0).unwrap().ready, !is_map_set_back);
         assert_eq!(world.servers[0].disk.set_aside, usize::from(!is_map_set_back));
-        assert_eq!(world.servers[2].disk.set_aside, 0);
+        assert!((1..3).all(|rank| world.servers[rank].disk.set_aside == 0));
+        if is_map_set_back {
+            assert!((1..3).all(|rank| problem(&world, rank) == Some(Problem::MapLacksEpoch)));
+            world.servers[2].epoch = world.status(2).unwrap().latest_epoch;
+            let best = (1..3).max_by_key(|&rank| world.status(rank).unwrap().log_end());
+            world.force(best.unwrap());
+            world.settle();
+        }
         world.await_write();
         world.crash(0);
         world.run_ms(1_000);
@@ -121,11 +129,53 @@ fn an_awaited_epoch_outlasts_a_restart_and_an_old_map() {
         let first = world.clients.sent.len();
         world.run_ms(2_500);
         assert_eq!(world.saved_since(first), 0, "restarted: {is_restarted}");
-        assert_eq!(world.status(1).unwrap().epoch_in_map, epoch);
+        assert_eq!(world.status(1).unwrap().latest_epoch, epoch);
 
         // The operator runs the command again, which takes an epoch after the awaited one.
         world.servers.iter_mut().for_each(|server| server.epoch = epoch);
         world.force(1);
         world.await_write();
+    }
+}
+
+/// Replica 0 is chosen with an old disk. The power fails before it has written any snapshot in the
+/// new epoch, and it comes back with one that holds the writes which were given up.
+#[test]
+fn a_snapshot_of_given_up_writes_is_void_from_the_moment_of_the_choice() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 3);
+        // In half of the runs the old disk depends on a snapshot of its own.
+        world.run_ms(seed % 2 * 4_000);
+        let old = world.servers[0].disk.clone();
+        world.run_until("it has another", |world| world.servers[0].disk.snapshot != old.snapshot);
+        world.run_ms(4_000);
+        world.clients.writing = false;
+        world.run_ms(200);
+        let given_up = world.servers[0].disk.snapshot.clone();
+        (0..3).for_each(|rank| world.crash(rank));
+        world.swap_disk(0, old);
+        world.start(0);
+        (1..3).for_each(|rank| empty(&mut world, rank));
+        world.clients = Clients::new(3, &mut world.random);
+        world.clients.writing = false;
+        world.servers[0].fails_snapshots = true;
+        world.force(0);
+        world.settle();
+        let value = |world: &World| {
+            let view = world.servers[0].readable_view(world.now).unwrap();
+            view.get(&[0]).unwrap().value.len()
+        };
+        let (chosen, chosen_index) = (value(&world), world.status(0).unwrap().applied);
+        for snapshot in [world.servers[0].disk.snapshot.clone(), given_up] {
+            let is_own = snapshot == world.servers[0].disk.snapshot;
+            (0..3).for_each(|rank| world.crash(rank));
+            (world.servers[0].disk.snapshot, world.servers[0].fails_snapshots) = (snapshot, is_own);
+            (0..3).for_each(|rank| world.start(rank));
+            let status = world.status(0).unwrap();
+            assert!(!is_own || status.disk == oncue_store::Disk::Whole);
+            assert!(status.applied < chosen_index + 100, "seed {seed}: given-up writes are back");
+            world.settle();
+            assert_eq!(value(&world), chosen, "seed {seed}");
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! `ONCUE_SEEDS=17..18 cargo test -p oncue-store --test simulation random_faults` replays a
 //! failure, and a longer range searches further.
 
+mod admissions;
 mod catch_up;
 mod clients;
 mod disk;
@@ -13,6 +14,7 @@ mod learner;
 mod moves;
 mod network;
 mod proofs;
+mod rollbacks;
 mod scenarios;
 mod server;
 mod world;

@@ -48,6 +48,7 @@ pub(crate) struct Server {
     pub(crate) clock_offset: Duration,
     pub(crate) paused_until: Time,
     pub(crate) disk_hangs_until: Time,
+    pub(crate) fails_snapshots: bool,
     pub(crate) snapshots_installed: u64,
 }
 
@@ -67,6 +68,7 @@ impl Server {
             clock_offset,
             paused_until,
             disk_hangs_until,
+            fails_snapshots: false,
             snapshots_installed: 0,
         }
     }
@@ -111,7 +113,9 @@ impl Server {
         let Some(process) = self.process.take() else { return };
         let reached = random.random_range(0..=process.unflushed.len());
         process.unflushed.into_iter().take(reached).for_each(|save| self.disk.flush(save));
-        if let Some(snapshot) = process.unsaved_snapshot.filter(|_| random.random()) {
+        if let Some(snapshot) =
+            process.unsaved_snapshot.filter(|_| random.random() && !self.fails_snapshots)
+        {
             self.disk.snapshot = Some(snapshot.into_chunks().collect());
         }
     }
@@ -156,7 +160,7 @@ impl Server {
         if let Some(snapshot) =
             process.unsaved_snapshot.take_if(|_| disk_works && random.random_bool(0.05))
         {
-            let saved = !random.random_bool(network.harm);
+            let saved = !random.random_bool(network.harm) && !self.fails_snapshots;
             if saved {
                 self.disk.snapshot = Some(snapshot.into_chunks().collect());
             }

@@ -1,9 +1,9 @@
 //! Whose data a folder holds, so that a wrong folder or a wrong map is an error and not a wrong
-//! answer, and so that nothing is deleted without proof that the shard has let it go.
+//! answer, and so that nothing is given up without proof that the shard has let it go.
 
 use std::path::Path;
 
-use oncue_store::{Epoch, Member, Roster, decode, encode};
+use oncue_store::{Member, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::stamp::{FORMAT, other_format};
@@ -52,17 +52,6 @@ struct ReplicaIdentity {
     roster: Roster,
 }
 
-/// A replica that a map takes away from this server.
-pub(super) struct Departure {
-    pub(super) shard_id: u64,
-    /// The one that the new map gives the shard.
-    pub(super) epoch: Epoch,
-    /// Of the new map's roster.
-    pub(super) version: u32,
-    /// The other two members of its last roster are members still.
-    pub(super) peers_stay: bool,
-}
-
 impl Identity {
     pub(super) fn new(server: &str, map: &ShardMap, slots: &[Slot], holdings: &[Holding]) -> Self {
         let identify = |&Holding { slot, rank, member, roster, .. }: &Holding| {
@@ -79,13 +68,13 @@ impl Identity {
     }
 
     /// Checks that a folder with the identity `saved` may be used under this one. Returns the
-    /// replicas that must go.
+    /// shards whose replicas must go, by their ids.
     pub(super) fn check(
         &self,
         saved: Option<&[u8]>,
         map: &ShardMap,
         folder: &Path,
-    ) -> Result<Vec<Departure>, Error> {
+    ) -> Result<Vec<u64>, Error> {
         let Some(saved) = saved else { return Ok(Vec::new()) };
         let departures = match decode::<Self>(saved) {
             Ok(saved) => self.departures_since(&saved, map),
@@ -94,7 +83,7 @@ impl Identity {
         departures.map_err(|problem| Error::Invalid(format!("{} {problem}", folder.display())))
     }
 
-    fn departures_since(&self, saved: &Self, map: &ShardMap) -> Result<Vec<Departure>, String> {
+    fn departures_since(&self, saved: &Self, map: &ShardMap) -> Result<Vec<u64>, String> {
         let Self { cluster, map_version, .. } = saved;
         if *cluster != self.cluster {
             return Err(format!("belongs to the cluster {cluster}; use that cluster's map"));
@@ -117,19 +106,11 @@ impl ReplicaIdentity {
     }
 
     /// Fails unless the map rules this replica out.
-    fn departure(&self, map: &ShardMap) -> Result<Departure, String> {
+    fn departure(&self, map: &ShardMap) -> Result<u64, String> {
         let Self { shard_id, cache, shard, member, .. } = self;
         let entry = map.cache(cache).ok().filter(|entry| map.shard_id(entry, *shard) == *shard_id);
-        if let Some(entry) = entry.filter(|entry| map.roster(entry, *shard).rules_out(*member)) {
-            let Roster { members, version, .. } = map.roster(entry, *shard);
-            let mut peers = (0..members.len()).filter(|&rank| rank != self.rank);
-            let peers_stay = peers.all(|rank| members[rank] == self.roster.members[rank]);
-            return Ok(Departure {
-                shard_id: *shard_id,
-                epoch: entry.epoch(*shard),
-                version,
-                peers_stay,
-            });
+        if entry.is_some_and(|entry| map.roster(entry, *shard).rules_out(*member)) {
+            return Ok(*shard_id);
         }
         Err(format!(
             "holds shard {shard} of {cache}, which this map places differently; use the map that \

@@ -15,6 +15,7 @@
 mod batches;
 mod device;
 mod export;
+mod given_up;
 mod headers;
 mod identity;
 mod log;
@@ -33,7 +34,8 @@ use std::time::{Duration, Instant, SystemTime};
 use oncue_store::{Promises, Recovery, Settings, Snapshot};
 
 pub use self::export::read_set_aside;
-use self::identity::{Departure, Identity};
+pub(super) use self::given_up::Pruner;
+use self::identity::Identity;
 pub use self::log::Log;
 use self::proof::Proof;
 use self::stamp::Stamp;
@@ -50,7 +52,8 @@ pub(super) const MAP_FILE: &str = "last.toml";
 /// What a map changes in the folder.
 pub(super) struct Change {
     identity: Identity,
-    departures: Vec<Departure>,
+    /// The shards that leave, by their ids.
+    departures: Vec<u64>,
 }
 
 /// An open data folder. No other process can open it meanwhile.
@@ -149,43 +152,17 @@ impl Disk {
     /// No departing replica may be running. A crash between two steps leaves the rest for the next
     /// start.
     pub(super) fn carry_out(&self, change: Change) -> Result<(), Error> {
-        for Departure { shard_id, epoch, version, peers_stay } in change.departures {
-            // Each write that this replica saved is on one of its two peers as well. That is no
-            // help if they have left too, or are only the map's and never shared its log, since it
-            // may have run in a second shard. Nor if an operator has since forced a new epoch.
-            let is_carried_on = |promises: Promises| {
-                peers_stay && promises.took_part_until(version) && promises.epoch() >= epoch
-            };
-            if !self.log.promises(shard_id).is_none_or(is_carried_on) {
+        for shard_id in change.departures {
+            let path = self.snapshot_path(shard_id);
+            if path.exists() || self.log.first_index(shard_id).is_some() {
                 self.set_replica_aside(shard_id).map_err(Error::at(&self.folder))?;
             }
-            let path = self.snapshot_path(shard_id);
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;
             if path.exists() {
                 fs::remove_file(&path).map_err(Error::at(&path))?;
             }
         }
         self.log.set_identity(change.identity.to_bytes()).map_err(Error::at(&self.folder))
-    }
-
-    /// Keeps a copy of a replica's snapshot and log, since they may hold the last copy of a write.
-    pub(super) fn set_replica_aside(&self, shard_id: u64) -> io::Result<()> {
-        let (parent, name) = (self.folder.join("set-aside"), format!("{shard_id:016x}"));
-        let (draft, snapshot) = (parent.join("draft"), self.snapshot_path(shard_id));
-        let _guard = self.setting_aside.lock();
-        if draft.exists() {
-            fs::remove_dir_all(&draft)?;
-        }
-        fs::create_dir_all(draft.join("snapshots"))?;
-        if snapshot.exists() {
-            fs::hard_link(snapshot, draft.join("snapshots").join(&name))?;
-        }
-        self.log.copy_to(&Log::open(&draft.join("log"))?, shard_id)?;
-        let aside = parent.join(dated(name));
-        fs::rename(&draft, &aside)?;
-        tracing::warn!("a replica gives up its data, and a copy is kept in {}", aside.display());
-        let folders = [&aside.join("snapshots"), &aside, &parent, &self.folder];
-        folders.into_iter().try_for_each(|folder| File::open(folder)?.sync_all())
     }
 
     fn snapshot_path(&self, shard_id: u64) -> PathBuf {

@@ -285,7 +285,8 @@ fn send(cluster: &Cluster, shard: usize, request: &WriteRequest) -> Vec<Reply> {
     let leader = cluster.address(number(&cluster.map.servers[cache.shards[shard][0]]));
     let (client, route) = (client.with_timeout(PATIENT_TIMEOUT), client.shard(&[leader]).unwrap());
     let message =
-        [&cluster.map.shard_id(cache, shard).to_le_bytes()[..], &[0; 8], &encode(request)].concat();
+        [&cluster.map.shard_id(cache, shard).to_le_bytes()[..], &[0; 10], &encode(request)]
+            .concat();
     let mut replies = Vec::new();
     oncue_testing::wait_until("the request is saved", || {
         let call = client.call(&route, Method::raw_write(CACHE, "write"), message.clone().into());
