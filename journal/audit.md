@@ -411,8 +411,9 @@ that index lags until the leader has committed in its own term. Followers now wa
 
 **After the last of these fixes, at `4a41e1f`, the same eight scenarios were clean**, in one run of 90 s each.
 
-**Left open.** Reads that go to such a server still get its error. Former servers that made a second shard erase its writes when they learn of the move, and could set them aside. A file that is deleted
-under a running server is not missed until the next start. A snapshot of given-up writes still passes if it is restored before the trusted replica has written its own.
+**Left open.** Reads that go to such a server still get its error. A file that is deleted under a running server is not missed until the next start.
+Two more were [closed later](restart-rule.md#one-rule-for-evidence). If a shard's former servers had run a second copy of it, they erased that copy's writes on learning that the shard had moved.
+And a snapshot of given-up writes passed if it was restored before the trusted replica had written its own.
 
 ### Changed tests
 

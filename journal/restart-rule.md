@@ -47,7 +47,7 @@ Five of the rules that it rejects were in our first design, or in our code:
 | A roster that cancels a move is a fact like any other. | 15 | The old epoch acted on a roster that its log never committed. The roster carries its epoch. |
 
 Others that it rejects, with their steps: trusting any disk (3), founding from empty disks (3), a suspect acknowledging its own admission (5), a recovery by two (5), no fence (7),
-a fence that ignores unapplied entries (7), separate admissions for the voters (11), and believing any peer's epoch (15), which is the bug that we began with. `rule.rs` lists all 25.
+a fence that ignores unapplied entries (7), separate admissions for the voters (11), and joining any peer's epoch (15), which is the bug that we began with. `rule.rs` lists all 25.
 One that it does not reject is joining an epoch on the word of an empty peer. We keep that check, so that nothing is set aside once the chosen disk has died.
 
 ## What we meant to delete, and could not
@@ -60,10 +60,38 @@ We hoped that the rule would replace the stamp, the marks and the roll call. It 
 
 So the store's code is longer than it was, and not shorter.
 
-## What a leaver may erase
+## One rule for evidence
 
-We first erased a departing replica unless the epoch had changed. But former servers that make a second shard do so in the same epoch, and the true map then erased all that they had saved.
-That the replica knows of its replacement is no evidence, since a steward tells a second shard too. So the folder records the last roster (disk format 6), and a leaver erases only if its two peers there are still members.
+A review of `2b30903` broke the rule above in five ways, on real processes or by reading. Three lay in seams between guards: the marks guarded only the recovery election,
+which a proof bypasses; and the roll call and the stewards spread rosters, but not epochs. So there is now one rule. **Evidence that the shard has moved on without this disk
+stops a replica, proved or not, and stopping erases nothing.**
+
+| what went wrong | now |
+|---|---|
+| Two servers were copied to new machines and rolled back. Their proofs fitted, and they overwrote the third. | Every replica holds every message's marks against its own disk. |
+| A pair that `trust` had overruled came back, and saved writes for a client with the new map. | A later epoch stops a replica, whoever tells of it, and requests carry their client's. |
+| A snapshot of given-up writes passed until the chosen replica had written its own. | The choice records how far an inherited snapshot may reach, so there is no window. |
+| A leaver erased the last copy. | It always sets its data aside. |
+| An admission that could not be committed shut out a good disk. | It waits for an answer from the new disk, and for room on the other two. |
+
+**Marks.** We first meant only to compare the log's length with its mark. But a pair that runs unheard for a moment outgrows that. So a mark also has the entry that admitted the rank's latest disk.
+A pair cannot outgrow that one, since it cannot admit a disk without the third. A replica that has applied something else at that index has *diverged*. It could set its data aside at once,
+but it may hold a month of writes and the third a minute, so it waits for an operator. We had not seen that its own marks are then poison: in the simulation they accused a sound disk that was put back. They are now ignored.
+
+**Epochs.** The first rule ignored a peer's later epoch, because it may be one that was overruled before the map was set back. A replica cannot tell that from being overruled itself. Stopping is safe in both cases,
+and costs an operator's command in the rarer one. Giving up data still takes the map's word. A read carries its epoch in the position that it already had, so it is no longer. It stops no replica, since positions also come from tokens.
+
+**Which incarnation is alive.** Requiring an answer before an admission was not enough. Each greeting from a former machine also made its peers forget its successor. Keeping the known incarnation until it falls silent
+would delay every restart by 220 ms. So each message echoes the number of the last one heard, and of two incarnations the one that has heard more wins. The same echo shows that a new disk has answered.
+
+**What a leaver may erase.** Twice we had tightened the conditions: the same epoch, then the same two peers, then every earlier move in its own log. None says that the peers still have their disks, and nothing that a leaver knows could.
+So the conditions are gone. Pruning counts the server's running time. By the wall clock, a machine that is started after a month to recover its data would delete it at once.
+
+**The roll call and the stewards** now make one exchange, of one type, which enters a replica in one place. Both still begin it. Only asking lets a power cut end as soon as all have answered, and only the stewards
+can reach servers whose map names no witness.
+
+**The code grew again**, by about 260 lines in the store and its server, comments included. The erase rules, one of the two ways to adopt a roster, and the snapshot's window went. But each stop needs evidence that was not carried before:
+the second half of a mark, the echo, and the client's epoch. And what is never erased must be pruned.
 
 ## From the first version
 
