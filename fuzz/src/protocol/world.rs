@@ -195,6 +195,7 @@ impl World {
         for machine in 0..=self.callers.len() {
             for sends in 0.. {
                 assert!(sends < SENDS_MAX, "a machine is spinning");
+                self.take_endings();
                 let now = self.now;
                 let it: &mut dyn Machine = match self.callers.get_mut(machine) {
                     Some((caller, ..)) => caller,
@@ -211,6 +212,9 @@ impl World {
             }
         }
         self.transmit = Some(transmit);
+    }
+
+    fn take_endings(&mut self) {
         for (caller, ..) in &mut self.callers {
             while let Some((call, ending)) = caller.poll_ending() {
                 assert!(self.records[call].ending.replace(ending).is_none(), "a call ended twice");
