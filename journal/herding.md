@@ -164,6 +164,10 @@ But **its share of all calls is mostly still over 99.9%**: 99.93, 99.94 and 99.8
 And with three replicas a shard, one server gets six calls in 50 µs, which is too few for a real stampede. It also shares all that we did
 at the builder, and knows every queue in the fleet for nothing. We did not weaken it.
 
+That control also let requests wait for a core for up to a second, which is why its longest wait is 5.1 ms. It now keeps the limit of 1 ms,
+so that it differs from what we ship only in where a call starts. A real stampede needs more than three replicas to choose from, and
+`--compute-replicas any` provides that.
+
 ## What it costs
 
 Deflection helps when some replicas are busier than others. On a small cluster one page loads all of them at

@@ -5,7 +5,6 @@
 //! order of their own, so the result does not depend on how hosts are grouped.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use anyhow::Result;
 use oncue_proto::Transmit;
@@ -16,6 +15,7 @@ use crate::books::Books;
 use crate::builder::Builder;
 use crate::hardware::{Packet, Wires};
 use crate::host::{Host, Surroundings};
+use crate::reports::Reports;
 use crate::world::World;
 use crate::{Balance, NEVER};
 
@@ -76,7 +76,7 @@ pub(crate) struct Fleet {
     /// How many were sent in the last window.
     last_packets: usize,
     /// Reports that are not old enough to be seen, with their times.
-    young_reports: VecDeque<(u64, Vec<(Duration, Duration)>)>,
+    young_reports: VecDeque<(u64, Reports)>,
 }
 
 impl Fleet {
@@ -148,7 +148,7 @@ impl Fleet {
             return;
         }
         let servers = (0..self.world.placement.servers).map(|server| self.host(server));
-        let reports = servers.flat_map(Host::queues).collect();
+        let reports = Reports::new(servers.map(|host| host.queues().collect()).collect());
         self.young_reports.push_back((self.now_ns, reports));
         let is_old = |(at_ns, _): &mut (u64, _)| *at_ns + REPORT_AGE_NS <= self.now_ns;
         while let Some((_, reports)) = self.young_reports.pop_front_if(is_old) {

@@ -21,6 +21,7 @@ mod fleet;
 mod hardware;
 mod host;
 mod options;
+mod reports;
 mod routes;
 mod run;
 mod server;

@@ -44,8 +44,8 @@ pub enum Balance {
     /// As the protocol does.
     #[default]
     Credit,
-    /// Every caller sees the same reports, 50 µs old, and takes the shortest queue. Nobody refuses.
-    /// There to compare with.
+    /// Every caller sees the same reports, 50 µs old, and starts at the shortest queue. Every other
+    /// defence and limit stays. There to compare with.
     LeastLoaded,
 }
 
@@ -59,6 +59,9 @@ pub enum ComputeReplicas {
     /// Where `oncue::scatter` puts them, as on the real rigs. Faults are still drawn for the ring.
     #[default]
     Scattered,
+    /// Every server can run every compute call. Each call is given three, drawn at random; with
+    /// [`Balance::LeastLoaded`], the first is the least loaded of the whole fleet.
+    Any,
 }
 
-oncue_proto::spelled!(ComputeReplicas { Ring => "ring", Scattered => "scattered" });
+oncue_proto::spelled!(ComputeReplicas { Ring => "ring", Scattered => "scattered", Any => "any" });

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use oncue_bench::payload::Pattern;
@@ -11,8 +10,11 @@ use oncue_bench::plan::{Key, Placement, Plan, REPLICAS, Size, Window};
 use oncue_bench::workload::{Effect, Loss, ServiceKind, Workload};
 use oncue_proto::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings};
 use oncue_sched::{MethodSpec, ServiceSpec};
+use rand::Rng;
+use rand::seq::index::sample_array;
 
 use crate::hardware::flight_ns;
+use crate::reports::Reports;
 use crate::{Balance, ComputeReplicas, NEVER, Options};
 
 /// The service that carries replication. It comes after the workload's own.
@@ -43,8 +45,8 @@ pub(crate) struct World {
     losses: Vec<(Window, Loss, BTreeSet<usize>)>,
     /// When the warm-up starts, which is the origin of the plan's times.
     pub(crate) epoch_ns: u64,
-    /// For [`Balance::LeastLoaded`]: each service's queue, server by server.
-    pub(crate) reports: Vec<(Duration, Duration)>,
+    /// What callers know under [`Balance::LeastLoaded`].
+    pub(crate) reports: Reports,
 }
 
 impl World {
@@ -91,7 +93,7 @@ impl World {
             placement: Placement { servers: servers.max(REPLICAS) },
             methods: services.iter().map(ids).collect(),
             epoch_ns: NEVER,
-            reports: vec![<_>::default(); servers.max(REPLICAS) * services.len()],
+            reports: Reports::idle(servers.max(REPLICAS), services.len()),
             plan,
             options,
             builders,
@@ -122,12 +124,31 @@ impl World {
         self.methods[service][usize::from(is_write)]
     }
 
-    /// The servers of a service's shard, if they are not those of the ring.
-    pub(crate) fn scattered(&self, service: usize, shard: usize) -> Option<[usize; REPLICAS]> {
-        let service = &self.plan.workload.services[service];
-        let is_scattered = self.options.compute_replicas == ComputeReplicas::Scattered
-            && matches!(service.kind, ServiceKind::Compute(_));
-        is_scattered.then(|| self.placement.scattered(&service.name, shard))
+    /// The servers that may answer one call to a service's shard, if they are not the ring's.
+    pub(crate) fn compute_replicas(
+        &self,
+        service: usize,
+        shard: usize,
+        random: &mut impl Rng,
+    ) -> Option<[usize; REPLICAS]> {
+        let spec = &self.plan.workload.services[service];
+        match (&spec.kind, self.options.compute_replicas) {
+            (ServiceKind::Cache(_), _) | (_, ComputeReplicas::Ring) => None,
+            (_, ComputeReplicas::Scattered) => Some(self.placement.scattered(&spec.name, shard)),
+            (_, ComputeReplicas::Any) => Some(self.any_servers(service, random)),
+        }
+    }
+
+    fn any_servers(&self, service: usize, random: &mut impl Rng) -> [usize; REPLICAS] {
+        let mut servers: [usize; REPLICAS] =
+            sample_array(random, self.placement.servers).expect("there are enough servers");
+        if self.options.balance == Balance::LeastLoaded {
+            let least_loaded = self.reports.least_loaded(service, random);
+            let place = servers.iter().position(|&server| server == least_loaded).unwrap_or(0);
+            servers[place] = servers[0];
+            servers[0] = least_loaded;
+        }
+        servers
     }
 
     /// Numbers the shards of all caches together.
@@ -156,18 +177,14 @@ impl World {
 }
 
 fn settings(workload: &Workload, options: &Options) -> Settings {
-    let mut settings = Settings {
+    Settings {
         grants: options.grants,
         prefix: options.prefix,
         mtu: workload.fleet.mtu,
         link_gbit: workload.fleet.link_gbit,
         port_buffer_bytes: workload.fleet.port_buffer_kb << 10,
         ..Settings::default()
-    };
-    if options.balance == Balance::LeastLoaded {
-        settings.core_wait_max = Duration::from_secs(1);
     }
-    settings
 }
 
 fn services(workload: &Workload) -> Vec<ServiceSpec> {
@@ -188,15 +205,43 @@ fn lasting(name: &str) -> &'static str {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+
+    const CACHE: usize = 0;
+    const COMPUTE: usize = 2;
+
+    fn herd(compute_replicas: ComputeReplicas, balance: Balance) -> World {
+        let workload: Workload = include_str!("../../../workloads/herd.toml").parse().unwrap();
+        World::new(&workload, Options { compute_replicas, balance, ..Options::default() }).unwrap()
+    }
+
+    fn replicas(world: &World, service: usize) -> Option<[usize; REPLICAS]> {
+        world.compute_replicas(service, 5, &mut rand::rng())
+    }
 
     #[test]
     fn compute_services_are_scattered_unless_a_ring_is_asked_for_and_caches_never_are() {
-        let workload: Workload = include_str!("../../../workloads/herd.toml").parse().unwrap();
-        let world = World::new(&workload, Options::default()).unwrap();
-        assert_eq!(world.scattered(0, 5), None);
-        assert!(world.scattered(2, 5).is_some_and(|it| it != world.placement.replicas(5)));
-        let ring = Options { compute_replicas: ComputeReplicas::Ring, ..Options::default() };
-        assert_eq!(World::new(&workload, ring).unwrap().scattered(2, 5), None);
+        let world = herd(ComputeReplicas::default(), Balance::Credit);
+        assert_eq!(replicas(&world, CACHE), None);
+        assert!(replicas(&world, COMPUTE).is_some_and(|it| it != world.placement.replicas(5)));
+        assert_eq!(replicas(&herd(ComputeReplicas::Ring, Balance::Credit), COMPUTE), None);
+    }
+
+    #[test]
+    fn with_any_server_allowed_only_the_control_crowds_onto_the_least_loaded() {
+        let firsts = |balance| -> BTreeSet<usize> {
+            let mut world = herd(ComputeReplicas::Any, balance);
+            let queue = |server| (Duration::from_micros(u64::from(server != 7)), Duration::ZERO);
+            let services = world.services.len();
+            world.reports = Reports::new((0..1000).map(|it| vec![queue(it); services]).collect());
+            assert_eq!(replicas(&world, CACHE), None);
+            let draws = (0..5000).map(|_| replicas(&world, COMPUTE).unwrap());
+            let distinct = draws.inspect(|&it| assert_eq!(BTreeSet::from(it).len(), REPLICAS));
+            distinct.map(|servers| servers[0]).collect()
+        };
+        assert_eq!(firsts(Balance::LeastLoaded), BTreeSet::from([7]));
+        assert!(firsts(Balance::Credit).len() > 900);
     }
 }

@@ -98,10 +98,10 @@ impl Builder {
         let (pending, world, now) = (self.pending[key], context.world, context.now());
         let is_incast = pending.offer.is_some_and(|offer| offer.class == Class::Incast);
         let ranks = if is_incast { 1 } else { to.ranks };
-        let scattered = world.scattered(to.service, to.shard);
-        let servers = scattered.unwrap_or_else(|| world.placement.replicas(to.shard));
+        let off_ring = world.compute_replicas(to.service, to.shard, context.random);
+        let servers = off_ring.unwrap_or_else(|| world.placement.replicas(to.shard));
         let routes = &mut self.client(pending.client, context).routes;
-        let replicas = if ranks == ALL_RANKS && scattered.is_none() || world.is_slice() {
+        let replicas = if ranks == ALL_RANKS && off_ring.is_none() || world.is_slice() {
             routes.shard(to.shard, context)
         } else {
             let chosen = (0..REPLICAS).filter(|rank| ranks >> rank & 1 == 1);
@@ -110,8 +110,7 @@ impl Builder {
         let (method, entropy) = (world.method(to.service, false), context.random.random::<u32>());
         let first_replica = match world.options.balance {
             Balance::LeastLoaded if ranks == ALL_RANKS && !world.is_slice() => {
-                let report =
-                    |rank: usize| world.reports[servers[rank] * world.services.len() + to.service];
+                let report = |rank: usize| world.reports.queue(servers[rank], to.service);
                 let ranks = (0..REPLICAS).map(|rank| (rank + entropy as usize) % REPLICAS);
                 ranks.min_by_key(|&rank| report(rank)).expect("there are replicas")
             }

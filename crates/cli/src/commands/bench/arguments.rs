@@ -91,7 +91,7 @@ pub(crate) struct Arguments {
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
-    /// Where compute services' replicas are: scattered, or in the simulator ring.
+    /// Where compute services' replicas are: scattered, or in the simulator ring or any.
     #[arg(long, default_value_t)]
     compute_replicas: ComputeReplicas,
 }
@@ -135,7 +135,8 @@ impl Arguments {
         );
         ensure!(
             self.compute_replicas == ComputeReplicas::Scattered,
-            "ring exists only in the simulator; use --on sim, or --compute-replicas scattered"
+            "{} exists only in the simulator; use --on sim, or --compute-replicas scattered",
+            self.compute_replicas
         );
         ensure!(
             self.rtt_us.is_none(),
