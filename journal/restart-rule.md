@@ -77,6 +77,7 @@ stops a replica, proved or not, and stopping erases nothing.**
 **Marks.** We first meant only to compare the log's length with its mark. But a pair that runs unheard for a moment outgrows that. So a mark also has the entry that admitted the rank's latest disk.
 A pair cannot outgrow that one, since it cannot admit a disk without the third. A replica that has applied something else at that index has *diverged*. It could set its data aside at once,
 but it may hold a month of writes and the third a minute, so it waits for an operator. We had not seen that its own marks are then poison: in the simulation they accused a sound disk that was put back. They are now ignored.
+The model then found that a pair which only holds elections applies nothing, so has not diverged, and yet has the latest term. In 16 steps it won a recovery election. So a log that lacks a committed admission is now passed over.
 
 **Epochs.** The first rule ignored a peer's later epoch, because it may be one that was overruled before the map was set back. A replica cannot tell that from being overruled itself. Stopping is safe in both cases,
 and costs an operator's command in the rarer one. Giving up data still takes the map's word. A read carries its epoch in the position that it already had, so it is no longer. It stops no replica, since positions also come from tokens.

@@ -162,6 +162,7 @@ impl Replica {
     }
 
     pub(super) fn become_trusted(&mut self) {
+        self.stop_if_old();
         if self.life.admitted && self.is_member() && self.is_in_current_epoch() {
             (self.life.trusted, self.life.caught_up) = (true, true);
             self.postpone_election();

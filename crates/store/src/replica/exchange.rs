@@ -233,6 +233,7 @@ impl Replica {
             trusted: self.life.trusted,
             led: self.is_led_within(PRESENCE),
             spurns: std::array::from_fn(|rank| self.spurns(rank)),
+            lacks_admission: !self.is_following() && self.lacks_admission(),
             doubts_roster: self.doubts_roster(),
             disk: self.promises.disk,
             room: self.own_room(),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::message::Standing;
 use super::recovery_election::Attendance;
-use super::{Disk, Replica};
+use super::{Admitted, Disk, Replica};
 use crate::REPLICAS_MAX;
 
 /// How far one rank is known to have come, as indices of this epoch's log.
@@ -51,6 +51,10 @@ impl Replica {
         }
         let marks = self.promises.marks.iter_mut().zip(sender.marks);
         marks.for_each(|(own, theirs)| own.raise(theirs));
+        self.stop_if_old();
+    }
+
+    pub(super) fn stop_if_old(&mut self) {
         let rank = self.settings.rank;
         let Mark { flushed, replaced_at } = self.promises.marks[rank];
         let is_old = self.log_end().index < flushed
@@ -60,6 +64,17 @@ impl Replica {
         {
             self.disown_disk();
         }
+    }
+
+    /// Whether its log lacks an admission that is known to be committed. Such a log is never the
+    /// most advanced, even if a replaced pair has given it the latest term.
+    pub(super) fn lacks_admission(&self) -> bool {
+        let is_behind = |admitted: Admitted| {
+            let mut pairs = self.promises.marks.iter().zip(admitted.replaced_at);
+            pairs.any(|(mark, at)| at < mark.replaced_at)
+        };
+        // The first test spares it the search of its log.
+        is_behind(self.state.summary.admitted) && is_behind(self.admissions_in_log())
     }
 
     pub(super) fn has_diverged(&self) -> bool {

@@ -62,6 +62,8 @@ pub(super) struct Standing {
     pub(super) led: bool,
     /// By rank, whether it would not count that peer, because its log names or brings in another.
     pub(super) spurns: [bool; REPLICAS_MAX],
+    /// It has no leader, and its log lacks an admission that is known to be committed.
+    pub(super) lacks_admission: bool,
     /// It cannot tell yet that the shard has not moved away.
     pub(super) doubts_roster: bool,
     pub(super) disk: Disk,

@@ -71,13 +71,15 @@ impl Replica {
         if self.now < self.recovery_election.next_at
             || !self.is_member()
             || !self.is_in_current_epoch()
+            || self.lacks_admission()
             || self.has_diverged()
             || attendance.len() < self.recovery_votes_needed()
             || !(is_safe || is_forced)
         {
             return;
         }
-        let best = attendance.iter().max_by_key(|(rank, it)| (it.log_end, Reverse(*rank)));
+        let fit = attendance.iter().filter(|(_, standing)| !standing.lacks_admission);
+        let best = fit.max_by_key(|(rank, it)| (it.log_end, Reverse(*rank)));
         if (is_forced || best.is_some_and(|(rank, _)| *rank == self.settings.rank))
             && self.is_flushed()
         {
@@ -124,7 +126,12 @@ impl Replica {
     pub(super) fn handle_recovery_vote_request(&mut self, from: usize, term: u64, log_end: LogEnd) {
         // Not even a repeat gets a second vote: the candidate may have led this very term in a life
         // that it forgot.
-        if term <= self.term() || log_end < self.log_end() {
+        if term <= self.term() {
+            return;
+        }
+        // An admission that this log lacks is on the other two disks. The good one of those has all
+        // that was saved before it too, and does compare.
+        if log_end < self.log_end() && !self.lacks_admission() {
             return;
         }
         self.prepare_recovery_vote(term, log_end);

@@ -4,7 +4,7 @@ use oncue_store::{Epoch, Problem};
 
 use crate::clients::Clients;
 use crate::disk::Disk;
-use crate::scenarios::problem;
+use crate::scenarios::{leader, problem};
 use crate::world::World;
 
 const PAIR: [usize; 2] = [0, 1];
@@ -90,6 +90,37 @@ fn a_rolled_back_pair_that_has_run_by_itself_stops_when_the_third_returns() {
         assert_eq!(problem(&world, 0), Some(Problem::Diverged), "seed {seed}");
         world.swap_disk(0, Disk::default());
         world.start(0);
+        world.check();
+    }
+}
+
+/// The pair holds elections by itself but commits nothing, so its log is short and ends in the
+/// latest term. Then the power fails, and one of the true disks is put back.
+#[test]
+fn an_old_disk_with_the_latest_term_does_not_win_a_recovery_election() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 3);
+        let left = go_on_from_copies(&mut world, false);
+        let true_term = world.status(2).unwrap().last_term;
+        (0..3).for_each(|rank| world.crash(rank));
+        let true_disks = PAIR.map(|rank| world.servers[rank].disk.clone());
+        put_back(&mut world, left);
+        let clients = std::mem::replace(&mut world.clients, Clients::new(3, &mut world.random));
+        world.clients.writing = false;
+        let mut winner = 0;
+        while world.servers[winner].disk.entries.values().all(|entry| entry.term <= true_term) {
+            world.run_until("one leads", |world| leader(world).is_some());
+            winner = leader(&world).unwrap();
+            world.kill(1 - winner);
+            world.run_ms(20);
+            world.kill(winner);
+            PAIR.into_iter().for_each(|rank| world.start(rank));
+        }
+        world.crash(winner);
+        world.swap_disk(1 - winner, true_disks[1 - winner].clone());
+        world.clients = clients;
+        (0..3).for_each(|rank| world.start(rank));
+        world.clients.writing = true;
         world.check();
     }
 }

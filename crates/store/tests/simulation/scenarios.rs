@@ -13,7 +13,7 @@ pub(crate) fn problem(world: &World, rank: usize) -> Option<Problem> {
     world.status(rank).unwrap().problem
 }
 
-fn leader(world: &World) -> Option<usize> {
+pub(crate) fn leader(world: &World) -> Option<usize> {
     (0..3).find(|&rank| world.status(rank).is_some_and(|status| status.leads))
 }
 
