@@ -33,8 +33,8 @@ proofs off. Refusing to start would have let them stop the server instead, and f
 
 ## What the model found
 
-It was written apart from the code, and has moves, a rank that runs on two machines, and the operator's commands. The default run searches 13.5 million states in 25 s on 8 cores,
-and `--ignored` 113 million. One search, of a forced epoch beside a second machine with three terms, was stopped at 36 million. It leaves out reads, snapshots, unflushed writes and timers.
+This is the model as of `2b30903`, and [restart-model](restart-model.md) has what it gained since. It was written apart from the code, and had moves, a rank that runs on two machines, and the operator's commands.
+The default run searched 13.5 million states in 25 s on 8 cores, and `--ignored` 113 million. One search, of a forced epoch beside a second machine with three terms, was stopped at 36 million. It left out reads, snapshots, unflushed writes and timers.
 
 Five of the rules that it rejects were in our first design, or in our code:
 
@@ -47,7 +47,7 @@ Five of the rules that it rejects were in our first design, or in our code:
 | A roster that cancels a move is a fact like any other. | 15 | The old epoch acted on a roster that its log never committed. The roster carries its epoch. |
 
 Others that it rejects, with their steps: trusting any disk (3), founding from empty disks (3), a suspect acknowledging its own admission (5), a recovery by two (5), no fence (7),
-a fence that ignores unapplied entries (7), separate admissions for the voters (11), and joining any peer's epoch (15), which is the bug that we began with. `rule.rs` lists all 25.
+a fence that ignores unapplied entries (7), separate admissions for the voters (11), and joining any peer's epoch (15), which is the bug that we began with. `rule.rs` lists them all.
 One that it does not reject is joining an epoch on the word of an empty peer. We keep that check, so that nothing is set aside once the chosen disk has died.
 
 ## What we meant to delete, and could not

@@ -2,10 +2,12 @@
 
 use arrayvec::ArrayVec;
 
-/// Machines 0 to 2 hold the ranks 0 to 2 at first. This one may run one of those ranks as well.
-pub(crate) const TWIN: usize = 3;
+use crate::marks::{Applied, Marks};
+
+/// Machines 0 to 2 hold the ranks 0 to 2 at first. The three from this one on may run them as well.
+pub(crate) const TWINS: usize = 3;
 /// This machine takes the leaver's rank in a move.
-pub(crate) const NEWCOMER: usize = 4;
+pub(crate) const NEWCOMER: usize = 6;
 
 /// A `disk_id`. The model has no `start_id`, so a proven restart can also receive what was sent to
 /// the start before it. That asks more of the rule.
@@ -34,6 +36,8 @@ pub(crate) type Disks = [Option<DiskName>; 3];
 pub(crate) enum Command {
     /// This also stands for a new leader's empty entry, and for admitting a proven restart.
     Write,
+    /// A write of a client whose epoch has this number, which is later than the leader's.
+    WriteFor(u8),
     Admit(Disks),
     /// The newcomer takes this rank.
     Replace(u8),
@@ -112,10 +116,18 @@ pub(crate) struct Map {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Body {
     Hello,
-    AskVote { log_end: LogEnd, recovery: bool },
+    AskVote {
+        log_end: LogEnd,
+        recovery: bool,
+    },
     Vote,
     Append(Log),
-    Acknowledge { length: u8 },
+    Acknowledge {
+        length: u8,
+    },
+    /// Asks whether the sender still leads, for a linearizable read.
+    Heartbeat,
+    StillFollowing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -130,4 +142,6 @@ pub(crate) struct Message {
     pub(crate) epoch: Epoch,
     pub(crate) roster: Roster,
     pub(crate) term: u8,
+    pub(crate) marks: Option<Marks>,
+    pub(crate) applied: Applied,
 }

@@ -1,82 +1,131 @@
 //! Checks the rules for restarts, moves and epochs in every state that a small shard can reach, and
 //! shows that each weaker rule breaks a promise. `--nocapture` prints the sizes of the searches.
 //!
-//! The model is of the rule, not of the code: it has no reads, snapshots, marks, timers or
-//! unflushed writes. `tests/simulation` runs the code.
+//! The model is of the rule, not of the code: it has no snapshots, timers or unflushed writes.
+//! `tests/simulation` runs the code. `properties` has the promises, and `bad_disks` what they
+//! assume.
 
+mod bad_disks;
+mod evidence;
 mod log;
+mod marks;
 mod properties;
 mod replica;
 mod rule;
 mod shard;
+mod start;
 mod state;
 
-use properties::{SAFETY, broken_promise};
+use properties::{Promise, SAFETY, broken_promise};
 use rule::Rule;
-use shard::{Bounds, Shard, Start};
+use shard::{Bounds, Shard};
+use start::Start;
+use state::ANY;
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
-/// All the bounds cannot be large at once, so each search widens a few of these.
+/// All the bounds cannot be large at once, so each search widens a few of these. Only the terms
+/// limit elections, so any number of candidates may compete in each.
 const BASE: Bounds = Bounds {
     terms: 2,
     entries: 2,
     restarts: 0,
-    elections: 1,
-    recoveries: 1,
+    elections: ANY,
+    recoveries: ANY,
     delayed: 0,
-    twin: None,
+    twins: &[],
+    migrants: &[],
+    has_marks: false,
+    may_fork: false,
+    has_clients: false,
     leaver: None,
     chosen: &[],
     start: Start::Elected,
 };
-const TWIN: Bounds = Bounds { twin: Some(2), ..BASE };
+const TWIN: Bounds = Bounds { twins: &[2], ..BASE };
 const MOVE: Bounds = Bounds { leaver: Some(1), restarts: 1, ..BASE };
-const FORCE: Bounds = Bounds { chosen: &[0], elections: 0, ..BASE };
+const FORCE: Bounds = Bounds { chosen: &[0], ..BASE };
 const FOUND: Bounds = Bounds { start: Start::EmptyDisks, entries: 1, ..FORCE };
+const MARKS: Bounds = Bounds { has_marks: true, ..BASE };
 
 // The shipped rule is checked within the very bounds in which a weaker one fails.
-const TWO_RESTARTS: Bounds = Bounds { restarts: 2, elections: 2, recoveries: 2, ..BASE };
+const TWO_RESTARTS: Bounds = Bounds { restarts: 2, ..BASE };
 const TWIN_AND_RESTART: Bounds = Bounds { restarts: 1, ..TWIN };
 const TWIN_IN_THREE_TERMS: Bounds = Bounds { terms: 3, ..TWIN };
 const MOVE_AND_TWO_RESTARTS: Bounds = Bounds { restarts: 2, ..MOVE };
-const FORCE_AND_RESTART: Bounds = Bounds { entries: 1, restarts: 1, recoveries: 2, ..FORCE };
+const FORCE_AND_RESTART: Bounds = Bounds { entries: 1, restarts: 1, ..FORCE };
 /// Machine 2 stays away in its own epoch while the others begin another, and then returns.
 const FORCE_TWICE: Bounds = Bounds { chosen: &[2, 0], start: Start::Written, ..FORCE };
 const FORCE_THE_LEAVER: Bounds = Bounds { chosen: &[1], leaver: Some(1), ..FORCE };
-const FOUND_AND_RESTART: Bounds = Bounds { restarts: 1, recoveries: 2, ..FOUND };
-const FOUND_WITH_TWIN: Bounds = Bounds { terms: 3, recoveries: 3, twin: Some(0), ..FOUND };
+const FOUND_AND_RESTART: Bounds = Bounds { restarts: 1, ..FOUND };
+const FOUND_WITH_TWIN: Bounds = with_elections(Bounds { terms: 3, twins: &[0], ..FOUND }, 0, 3);
+const TWO_MIGRANTS: Bounds = Bounds { migrants: &[0, 1], entries: 1, ..MARKS };
+const PAIR_REPLACED: Bounds = Bounds { start: Start::PairReplaced, terms: 3, ..MARKS };
+const PAIR_FORKS: Bounds = Bounds { may_fork: true, elections: 2, recoveries: 1, ..PAIR_REPLACED };
+/// The operator needs a second replica, so only a twin can leave two behind.
+const FORCE_BESIDE_TWIN: Bounds = Bounds {
+    chosen: &[2],
+    twins: &[1],
+    has_clients: true,
+    entries: 1,
+    elections: 1,
+    recoveries: 1,
+    ..BASE
+};
 
-fn checker(rule: Rule, bounds: Bounds) -> CheckerBuilder<Shard> {
+/// Some searches are too large unless they begin only so many elections of each kind.
+const fn with_elections(bounds: Bounds, elections: u8, recoveries: u8) -> Bounds {
+    Bounds { elections, recoveries, ..bounds }
+}
+
+fn checker(shard: Shard) -> CheckerBuilder<Shard> {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    Shard { rule, bounds }.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures)
+    shard.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures)
 }
 
 /// A search in depth needs far less memory than one in breadth.
 fn assert_safe(rule: Rule, bounds: &[Bounds]) {
     for &bounds in bounds {
-        let checker = checker(rule, bounds).spawn_dfs().join();
+        let checker = checker(Shard { rule, bounds, promises: Promise::ALL }).spawn_dfs().join();
         println!("{rule:?} within {bounds:?}: {} states", checker.unique_state_count());
+        if let Some(path) = checker.discovery(SAFETY) {
+            println!("it breaks {:?}", broken_promise(checker.model(), path.last_state()));
+        }
         checker.assert_properties();
     }
 }
 
 /// A search in breadth finds a short counterexample.
-fn assert_unsafe(rules: &[Rule], bounds: Bounds) {
+fn assert_breaks(rules: &[Rule], promises: &'static [Promise], bounds: Bounds) {
     for &rule in rules {
-        let found = checker(rule, bounds).spawn_bfs().join().discovery(SAFETY);
+        let checker = checker(Shard { rule, bounds, promises }).spawn_bfs().join();
+        let found = checker.discovery(SAFETY);
         let path = found.unwrap_or_else(|| panic!("{rule:?} passed within {bounds:?}"));
-        let promise = broken_promise(path.last_state()).expect("a counterexample breaks one");
-        println!("{rule:?} takes {} steps to break: {promise}", path.into_actions().len());
+        let promise = broken_promise(checker.model(), path.last_state()).expect("it broke one");
+        println!("{rule:?} takes {} steps to break {promise:?}", path.into_actions().len());
     }
+}
+
+fn assert_unsafe(rules: &[Rule], bounds: Bounds) {
+    assert_breaks(rules, Promise::ALL, bounds);
 }
 
 #[test]
 fn the_shipped_rule_is_safe_and_lets_replicas_back_in() {
-    let delayed = Bounds { restarts: 1, elections: 2, delayed: 1, ..BASE };
-    let three_terms = Bounds { terms: 3, restarts: 1, elections: 2, ..BASE };
-    let twin_of_leader = Bounds { twin: Some(0), ..TWIN_IN_THREE_TERMS };
-    assert_safe(Rule::Shipped, &[TWO_RESTARTS, delayed, three_terms]);
-    assert_safe(Rule::Shipped, &[TWIN_AND_RESTART, TWIN_IN_THREE_TERMS, twin_of_leader]);
+    let delayed = Bounds { restarts: 1, delayed: 1, ..BASE };
+    let short_and_delayed = Bounds { entries: 1, delayed: 1, ..TWO_RESTARTS };
+    let three_terms = Bounds { terms: 3, restarts: 1, ..BASE };
+    assert_safe(Rule::Shipped, &[TWO_RESTARTS, delayed, short_and_delayed, three_terms]);
+    assert_safe(Rule::Shipped, &[Bounds { restarts: 1, ..MARKS }]);
+}
+
+#[test]
+fn a_twin_of_a_follower_is_safe() {
+    assert_safe(Rule::Shipped, &[TWIN_AND_RESTART, TWIN_IN_THREE_TERMS]);
+}
+
+#[test]
+fn a_twin_of_the_leader_is_safe() {
+    assert_safe(Rule::Shipped, &[Bounds { twins: &[0], ..TWIN_IN_THREE_TERMS }]);
 }
 
 #[test]
@@ -88,14 +137,49 @@ fn every_weaker_rule_is_unsafe() {
     assert_unsafe(&[RecoveryAsksLatecomers], TWIN_AND_RESTART);
     assert_unsafe(&[VotersStayTrusted, EarlierAdmissionsCount], TWIN_AND_RESTART);
     assert_unsafe(&[SeparateAdmissions, RecoveryVotersAlwaysCount], TWIN_IN_THREE_TERMS);
+    assert_breaks(&[NoFence], &[Promise::BarrierIsCurrent], TWIN_AND_RESTART);
+}
+
+#[test]
+fn a_rolled_back_pair_stops_once_it_is_told() {
+    let followers = Bounds { migrants: &[1, 2], ..TWO_MIGRANTS };
+    assert_safe(Rule::Shipped, &[TWO_MIGRANTS, followers, PAIR_REPLACED]);
+}
+
+#[test]
+fn a_rolled_back_pair_that_ran_unheard_does_not_overwrite_the_third() {
+    use Rule::*;
+    assert_safe(Shipped, &[PAIR_FORKS, Bounds { may_fork: true, ..TWO_MIGRANTS }]);
+    let weaker = [MarksLackAdmissions, ReplacedSendersAreBelieved, ForkedLogsStand];
+    assert_breaks(&weaker, &[Promise::ThirdKeepsItsLog], PAIR_FORKS);
+}
+
+#[test]
+fn a_rolled_back_pair_outvotes_the_third_if_proofs_outrank_marks() {
+    assert_breaks(&[Rule::ProofOutranksEverything], &[Promise::LeaderIsComplete], TWO_MIGRANTS);
+    assert_unsafe(&[Rule::ProofOutranksMarks], TWO_MIGRANTS);
+}
+
+#[test]
+fn an_overruled_pair_serves_no_client_of_the_new_epoch() {
+    assert_safe(Rule::Shipped, &[FORCE_BESIDE_TWIN]);
+}
+
+#[test]
+fn an_overruled_pair_saves_writes_if_requests_carry_no_epoch() {
+    let weaker = [Rule::ProofOutranksEverything, Rule::RequestsCarryNoEpoch];
+    assert_breaks(&weaker, &[Promise::ClientsWriteLasts], FORCE_BESIDE_TWIN);
+    assert_breaks(&weaker, &[Promise::ClientReadsNothingGivenUp], FORCE_BESIDE_TWIN);
+    assert_unsafe(&[Rule::PeersEpochIsIgnored, Rule::OverruledReplicasGoOn], FORCE_BESIDE_TWIN);
 }
 
 #[test]
 fn a_move_is_safe_and_lets_the_newcomer_in() {
     let first_leader_leaves = Bounds { leaver: Some(0), ..MOVE };
     let longer = Bounds { entries: 3, restarts: 0, ..MOVE };
-    let with_twin = Bounds { twin: Some(2), restarts: 0, ..MOVE };
-    assert_safe(Rule::Shipped, &[MOVE, first_leader_leaves, longer, with_twin]);
+    let with_twin = Bounds { twins: &[2], restarts: 0, ..MOVE };
+    let with_marks = Bounds { has_marks: true, restarts: 0, ..MOVE };
+    assert_safe(Rule::Shipped, &[MOVE, first_leader_leaves, longer, with_twin, with_marks]);
 }
 
 #[test]
@@ -104,8 +188,12 @@ fn every_weaker_rule_for_moves_is_unsafe() {
 }
 
 #[test]
-fn an_operators_commands_are_safe_and_start_the_shard() {
+fn founding_is_safe_and_starts_the_shard() {
     assert_safe(Rule::Shipped, &[FOUND_AND_RESTART, FOUND_WITH_TWIN]);
+}
+
+#[test]
+fn forcing_is_safe_and_starts_the_shard() {
     assert_safe(Rule::Shipped, &[FORCE_AND_RESTART, FORCE_TWICE, FORCE_THE_LEAVER]);
 }
 
@@ -127,9 +215,28 @@ fn the_shipped_rule_is_safe_within_wider_bounds() {
         Bounds { restarts: 2, entries: 3, ..BASE },
         Bounds { restarts: 3, ..BASE },
         Bounds { terms: 3, ..TWO_RESTARTS },
+    ];
+    assert_safe(Rule::Shipped, &bounds);
+}
+
+#[test]
+#[ignore = "takes minutes on eight cores"]
+fn twins_are_safe_within_wider_bounds() {
+    let bounds = [
         Bounds { restarts: 1, ..TWIN_IN_THREE_TERMS },
-        Bounds { entries: 3, twin: Some(0), ..TWIN_IN_THREE_TERMS },
+        Bounds { entries: 3, twins: &[0], ..TWIN_IN_THREE_TERMS },
         Bounds { delayed: 1, ..TWIN },
+        Bounds { has_marks: true, ..TWIN },
+    ];
+    assert_safe(Rule::Shipped, &bounds.map(|it| with_elections(it, 1, 1)));
+}
+
+#[test]
+#[ignore = "takes minutes on eight cores"]
+fn a_rolled_back_pair_is_safe_within_wider_bounds() {
+    let bounds = [
+        Bounds { restarts: 1, ..with_elections(PAIR_REPLACED, 1, 1) },
+        Bounds { entries: 3, ..with_elections(PAIR_REPLACED, 1, 1) },
     ];
     assert_safe(Rule::Shipped, &bounds);
 }
@@ -142,25 +249,30 @@ fn a_move_is_safe_within_wider_bounds() {
         Bounds { entries: 3, ..MOVE },
         Bounds { entries: 3, leaver: Some(0), ..MOVE },
         Bounds { delayed: 1, ..MOVE },
-        Bounds { terms: 3, elections: 2, leaver: Some(0), ..MOVE },
-        Bounds { terms: 3, elections: 2, ..MOVE },
-        Bounds { twin: Some(1), restarts: 0, ..MOVE },
+        Bounds { terms: 3, leaver: Some(0), ..MOVE },
+        Bounds { terms: 3, ..MOVE },
+        Bounds { twins: &[1], restarts: 0, ..MOVE },
     ];
     assert_safe(Rule::Shipped, &bounds);
-    assert_unsafe(&[Rule::RosterIsNotSaved], MOVE_AND_TWO_RESTARTS);
+    assert_unsafe(&[Rule::RosterIsNotSaved], with_elections(MOVE_AND_TWO_RESTARTS, 1, 1));
 }
 
 #[test]
 #[ignore = "takes minutes on eight cores"]
 fn an_operators_commands_are_safe_within_wider_bounds() {
+    let force = with_elections(FORCE, 0, 1);
+    let force_the_leaver = with_elections(FORCE_THE_LEAVER, 0, 1);
     let bounds = [
-        Bounds { entries: 2, elections: 1, ..FOUND_AND_RESTART },
-        Bounds { restarts: 1, ..FORCE },
-        Bounds { terms: 3, elections: 1, ..FORCE },
-        Bounds { entries: 1, delayed: 1, ..FORCE },
-        Bounds { entries: 1, twin: Some(0), ..FORCE },
-        Bounds { chosen: &[2], ..FORCE_THE_LEAVER },
-        Bounds { entries: 1, restarts: 1, chosen: &[0], ..FORCE_THE_LEAVER },
+        Bounds { entries: 2, ..FOUND_AND_RESTART },
+        with_elections(FOUND_WITH_TWIN, ANY, ANY),
+        with_elections(FORCE_BESIDE_TWIN, ANY, ANY),
+        Bounds { restarts: 1, ..force },
+        Bounds { terms: 3, elections: 1, ..force },
+        Bounds { entries: 1, delayed: 1, ..force },
+        Bounds { entries: 1, twins: &[0], ..force },
+        Bounds { has_marks: true, has_clients: true, ..force },
+        Bounds { chosen: &[2], ..force_the_leaver },
+        Bounds { entries: 1, restarts: 1, chosen: &[0], ..force_the_leaver },
     ];
     assert_safe(Rule::Shipped, &bounds);
 }
@@ -168,7 +280,7 @@ fn an_operators_commands_are_safe_within_wider_bounds() {
 #[test]
 #[ignore = "takes minutes on eight cores"]
 fn a_late_call_from_an_abandoned_map_is_refused() {
-    let bounds = Bounds { entries: 1, restarts: 1, chosen: &[2, 0], ..FORCE };
+    let bounds = with_elections(Bounds { chosen: &[2, 0], ..FORCE_AND_RESTART }, 0, 1);
     assert_safe(Rule::Shipped, &[bounds]);
     assert_unsafe(&[Rule::LateCallIsObeyed], bounds);
 }
@@ -176,16 +288,16 @@ fn a_late_call_from_an_abandoned_map_is_refused() {
 #[test]
 #[ignore = "takes minutes on eight cores"]
 fn an_overruled_epoch_does_not_act_on_the_next_ones_roster() {
-    let bounds = Bounds { restarts: 1, ..FORCE_THE_LEAVER };
+    let bounds = with_elections(Bounds { restarts: 1, ..FORCE_THE_LEAVER }, 0, 1);
     assert_safe(Rule::Shipped, &[bounds]);
-    assert_unsafe(&[Rule::RosterCrossesEpochs], bounds);
+    // This failed as long as an old copy of the map could undo the news of an epoch.
+    assert_safe(Rule::RosterCrossesEpochs, &[bounds]);
 }
 
-/// Within these bounds, no promise of the model rests on any one of these clauses.
+/// Within these bounds, no promise of the model rests on either of these clauses.
 #[test]
 #[ignore = "takes minutes on eight cores"]
 fn some_clauses_are_only_precautions() {
     assert_safe(Rule::EmptyPeersAreBelieved, &[FORCE_AND_RESTART, FORCE_TWICE]);
-    assert_safe(Rule::OverruledReplicasGoOn, &[FORCE_AND_RESTART, FORCE_TWICE]);
     assert_safe(Rule::ChosenOutlastsVote, &[FORCE_AND_RESTART, FOUND_WITH_TWIN]);
 }

@@ -2,42 +2,124 @@
 
 use stateright::Property;
 
-use crate::log::{Command, DiskName, Entry, Epoch, NEWCOMER, TWIN};
+use crate::log::{Command, DiskName, Entry, Epoch, NEWCOMER, TWINS};
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
-use crate::shard::{Shard, Start};
-use crate::state::State;
+use crate::shard::Shard;
+use crate::start::Start;
+use crate::state::{Record, State};
 
 pub(crate) const SAFETY: &str = "no promise is broken";
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Promise {
+    /// Within an epoch.
+    TermHasOneLeader,
+    /// Within an epoch.
+    IndexHasOneCommittedEntry,
+    /// The last leader of an epoch has all that was committed in it.
+    LeaderIsComplete,
+    /// What the latest epoch committed is not all set aside.
+    LatestEpochIsHeld,
+    /// A move of an earlier epoch takes no copy of a write from the latest.
+    MovesStayInTheirEpoch,
+    OnlyAnOperatorFounds,
+    /// A linearizable read sees all that was committed in its epoch before it began.
+    BarrierIsCurrent,
+    /// A write that is saved for a client is in that client's epoch.
+    ClientsWriteLasts,
+    /// A client is shown nothing that its own epoch has given up.
+    ClientReadsNothingGivenUp,
+    /// A replica answers no read once it has heard from one that knows of something later.
+    ToldDiskIsSilent,
+    /// Marks stop no disk that is the only one of its rank.
+    NoFalseAlarm,
+    /// A replica that knew better when a pair forked keeps the committed entries that it had.
+    ThirdKeepsItsLog,
+}
+
+impl Promise {
+    pub(crate) const ALL: &[Self] = &[
+        Self::TermHasOneLeader,
+        Self::IndexHasOneCommittedEntry,
+        Self::LeaderIsComplete,
+        Self::LatestEpochIsHeld,
+        Self::MovesStayInTheirEpoch,
+        Self::OnlyAnOperatorFounds,
+        Self::BarrierIsCurrent,
+        Self::ClientsWriteLasts,
+        Self::ClientReadsNothingGivenUp,
+        Self::ToldDiskIsSilent,
+        Self::NoFalseAlarm,
+        Self::ThirdKeepsItsLog,
+    ];
+
+    fn is_broken(self, state: &State, rule: Rule) -> bool {
+        let (latest, lapses) = (state.latest(), state.lapses);
+        let mut records = state.epochs.iter();
+        match self {
+            Self::ThirdKeepsItsLog => state.bad_disks.fork.is_some_and(|fork| {
+                let had = &latest.committed[..fork.length.into()];
+                !state.replica(fork.third.into()).log.starts_with(had)
+            }),
+            Self::ToldDiskIsSilent => lapses.has_ignored_evidence,
+            _ if state.bad_disks.fork.is_some() => false,
+            Self::TermHasOneLeader => lapses.has_rival_leaders,
+            Self::IndexHasOneCommittedEntry => lapses.has_rival_commits,
+            Self::LeaderIsComplete => state.replicas().any(|it| leads_with_a_gap(state, it)),
+            Self::LatestEpochIsHeld => {
+                let is_holder = |it: &Replica| {
+                    it.epoch == latest.map.epoch && it.log.starts_with(&latest.committed)
+                };
+                latest.has_own_commit && !state.replicas().any(is_holder)
+            }
+            Self::MovesStayInTheirEpoch => has_inherited_a_move(state),
+            Self::OnlyAnOperatorFounds => records.any(|it| it.terms_led != 0 && !it.is_founded),
+            Self::BarrierIsCurrent => lapses.has_stale_barrier,
+            Self::ClientsWriteLasts => records.any(|it| has_lost_a_write(it, latest)),
+            Self::ClientReadsNothingGivenUp => {
+                state.replicas().any(|it| shows_what_was_given_up(state, it, rule))
+            }
+            Self::NoFalseAlarm => lapses.has_false_alarm,
+        }
+    }
+}
+
 /// The first promise that this state breaks.
-pub(crate) fn broken_promise(state: &State) -> Option<&'static str> {
-    let lacks_committed = |replica: &Replica| {
-        let Some(record) = state.epochs.get(replica.epoch.serial()) else { return false };
-        let is_last_leader = replica.role == Role::Leader && record.terms_led >> replica.term == 1;
-        is_last_leader && !replica.log.starts_with(&record.committed)
-    };
+pub(crate) fn broken_promise(shard: &Shard, state: &State) -> Option<Promise> {
+    let has_reader =
+        |it: &Promise| *it != Promise::ClientReadsNothingGivenUp || shard.bounds.has_clients;
+    shard.promises.iter().copied().filter(has_reader).find(|it| it.is_broken(state, shard.rule))
+}
+
+fn leads_with_a_gap(state: &State, replica: &Replica) -> bool {
+    let Some(record) = state.epochs.get(replica.epoch.serial()) else { return false };
+    let is_last_leader = replica.role == Role::Leader && record.terms_led >> replica.term == 1;
+    is_last_leader && !replica.log.starts_with(&record.committed)
+}
+
+fn has_inherited_a_move(state: &State) -> bool {
     let latest = state.latest();
-    let holds_latest =
-        |it: &Replica| it.epoch == latest.map.epoch && it.log.starts_with(&latest.committed);
     let is_forced = latest.map.epoch != Epoch::FIRST && latest.has_own_commit;
     let has_moved = latest.committed.iter().any(|it| matches!(it.command, Command::Replace(_)));
     let has_other_members = |it: &Replica| {
         it.epoch == latest.map.epoch && it.roster.replaced != latest.map.roster.replaced
     };
-    if state.is_broken {
-        Some("within an epoch, a term has one leader and an index one committed entry")
-    } else if state.replicas().any(lacks_committed) {
-        Some("the last leader of an epoch has all that was committed in it")
-    } else if latest.has_own_commit && !state.replicas().any(holds_latest) {
-        Some("what the latest epoch committed is not all set aside")
-    } else if is_forced && !has_moved && state.replicas().any(has_other_members) {
-        Some("a move of an earlier epoch takes no copy of a write from the latest")
-    } else if state.epochs.iter().any(|record| record.terms_led != 0 && !record.is_founded) {
-        Some("only an operator founds a shard")
-    } else {
-        None
-    }
+    is_forced && !has_moved && state.replicas().any(has_other_members)
+}
+
+fn has_lost_a_write(record: &Record, latest: &Record) -> bool {
+    let is_for_latest = |it: &&Entry| it.command == Command::WriteFor(latest.map.epoch.number);
+    record.committed.iter().filter(is_for_latest).any(|it| !latest.committed.contains(it))
+}
+
+/// The reader has the latest epoch from its map, and has seen nothing yet. A map that was set back
+/// can hand out a number again, and a client cannot tell two epochs of one number apart.
+fn shows_what_was_given_up(state: &State, replica: &Replica, rule: Rule) -> bool {
+    let (latest, view) = (state.latest(), replica.appliable(state.committed(replica.epoch)));
+    replica.epoch.number < latest.map.epoch.number
+        && replica.answers_read(latest.map.epoch.number, rule)
+        && !latest.committed.starts_with(view)
 }
 
 fn is_back(replica: &Replica) -> bool {
@@ -49,7 +131,7 @@ fn leads(state: &State, machine: usize) -> bool {
 }
 
 pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
-    let safety = Property::always(SAFETY, |_, state| broken_promise(state).is_none());
+    let safety = Property::always(SAFETY, |shard, state| broken_promise(shard, state).is_none());
     let mut properties = vec![safety];
     let mut possible = |applies: bool, name, condition| {
         if applies && shard.rule == Rule::Shipped {
@@ -57,7 +139,7 @@ pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
         }
     };
     let bounds = shard.bounds;
-    let is_running = bounds.start != Start::EmptyDisks;
+    let is_running = matches!(bounds.start, Start::Elected | Start::Written);
     possible(is_running && bounds.restarts > 0, "a suspect is admitted", |_, state: &State| {
         state.epochs[0].terms_led == 1 << 1 && state.replicas().any(is_back)
     });
@@ -65,9 +147,9 @@ pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
     possible(
         is_running && bounds.elections > 0,
         "a proven restart commits beside a dead replica",
-        |_, state| {
+        |shard: &Shard, state| {
             let [restarted, dead] = [0, 2].map(|machine| state.replica(machine));
-            let is_plain = state.restarts == 0 && state.recoveries == 0;
+            let is_plain = state.restarts.0 == shard.bounds.restarts && restarted.trusted;
             is_plain && restarted.term == 2 && restarted.commit > 0 && dead.term == 1
         },
     );
@@ -76,8 +158,22 @@ pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
         let is_recovered = |it: &&Replica| it.trusted && it.log.iter().any(admits_all);
         state.replicas().filter(is_recovered).count() == 3
     });
-    possible(bounds.twin.is_some(), "a twin is trusted", |_, state| {
-        state.machines[TWIN].as_ref().is_some_and(|twin| twin.trusted)
+    let twins = bounds.twins.len() + bounds.migrants.len();
+    possible(twins > 0, "every twin is trusted", |shard, state| {
+        let is_trusted =
+            |rank: &usize| state.machines[TWINS + rank].as_ref().is_some_and(|it| it.trusted);
+        shard.bounds.twins.iter().chain(shard.bounds.migrants).all(is_trusted)
+    });
+    possible(
+        twins > 1 || bounds.start == Start::PairReplaced,
+        "a rolled-back pair is stopped",
+        |_, state| {
+            let is_stopped = |it: &&Replica| it.disk.machine() < TWINS && !it.whole;
+            state.replicas().filter(is_stopped).count() == 2
+        },
+    );
+    possible(bounds.may_fork, "a rolled-back pair commits on its own", |_, state| {
+        !state.committed_in_fork.is_empty()
     });
     // The first leader can leave only after an election, which leaves none for the newcomer.
     let can_move =

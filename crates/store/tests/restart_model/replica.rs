@@ -9,6 +9,7 @@ use crate::log::{
     Body, Command, DiskName, Disks, Entry, Epoch, Log, LogEnd, Map, Message, Roster, last_admitted,
     prefix,
 };
+use crate::marks::{Applied, Marks};
 use crate::rule::Rule;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,14 +38,20 @@ pub(crate) struct Replica {
     pub(crate) trusted: bool,
     /// Admissions of earlier terms do not make it trusted.
     pub(crate) admission_term_min: u8,
-    /// False from when the disk is known to be empty until it is admitted.
+    /// False from when the disk is known to be empty or old until it is admitted.
     pub(crate) whole: bool,
     pub(crate) epoch: Epoch,
     pub(crate) epoch_in_map: Epoch,
+    /// The latest that it has heard of, from anyone.
+    pub(crate) heard_epoch: Epoch,
     pub(crate) roster: Roster,
     pub(crate) term: u8,
     pub(crate) vote: Option<u8>,
     pub(crate) log: Log,
+    /// Marks multiply the states, so only some searches have them.
+    pub(crate) marks: Option<Marks>,
+    /// Kept only together with marks.
+    pub(crate) applied: Applied,
     // In memory.
     pub(crate) role: Role,
     pub(crate) chosen: Option<Chosen>,
@@ -56,7 +63,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     /// A replica on an empty disk.
-    pub(crate) fn new(rank: usize, disk: DiskName) -> Self {
+    pub(crate) fn new(rank: usize, disk: DiskName, has_marks: bool) -> Self {
         Self {
             rank,
             disk,
@@ -65,10 +72,13 @@ impl Replica {
             whole: false,
             epoch: Epoch::NONE,
             epoch_in_map: Epoch::FIRST,
+            heard_epoch: Epoch::FIRST,
             roster: Roster::default(),
             term: 0,
             vote: None,
             log: Log::new(),
+            marks: has_marks.then(Marks::default),
+            applied: Applied::default(),
             role: Role::Follower,
             chosen: None,
             recovery_voters: Disks::default(),
@@ -82,7 +92,8 @@ impl Replica {
 
     pub(crate) fn message(&self, to: DiskName, body: Body) -> Message {
         let Self { disk: from, rank, trusted, whole, epoch, roster, term, .. } = *self;
-        Message { to, body, from, rank, trusted, whole, epoch, roster, term }
+        let Self { marks, applied, .. } = *self;
+        Message { to, body, from, rank, trusted, whole, epoch, roster, term, marks, applied }
     }
 
     pub(crate) fn is_member(&self) -> bool {
@@ -94,7 +105,7 @@ impl Replica {
     }
 
     fn is_overruled(&self, rule: Rule) -> bool {
-        self.epoch < self.epoch_in_map && rule != Rule::OverruledReplicasGoOn
+        self.epoch < self.heard_epoch && rule != Rule::OverruledReplicasGoOn
             || self.epoch < self.roster.epoch && rule != Rule::RosterCrossesEpochs
     }
 
@@ -108,7 +119,7 @@ impl Replica {
         (self.trusted, self.admission_term_min) = (false, admission_term_min);
     }
 
-    fn applied(&self, committed: &[Entry]) -> &[Entry] {
+    pub(crate) fn appliable(&self, committed: &[Entry]) -> &[Entry] {
         &self.log[..self.log.iter().zip(committed).take_while(|(own, it)| own == it).count()]
     }
 
@@ -118,15 +129,18 @@ impl Replica {
             entry.admits(self.rank) == Some(self.disk)
                 && (entry.term >= self.admission_term_min || rule == Rule::EarlierAdmissionsCount)
         };
-        if self.takes_part(rule) && self.applied(committed).iter().any(admits) {
+        let applied = &committed[..self.appliable(committed).len()];
+        if self.takes_part(rule) && applied.iter().any(admits) {
             (self.trusted, self.admission_term_min, self.whole, self.chosen) =
                 (true, 0, true, None);
         }
+        self.note_applied(applied);
+        self.stop_if_outdated(rule);
     }
 
     /// The fence: whether the log names this disk for its rank, with no successor pending.
     pub(crate) fn is_admitted(&self, peer: &Message, committed: &[Entry], rule: Rule) -> bool {
-        let applied = self.applied(committed);
+        let applied = self.appliable(committed);
         let mut pending = self.log[applied.len()..].iter().filter_map(|it| it.admits(peer.rank));
         peer.trusted && rule == Rule::NoFence
             || last_admitted(applied, peer.rank) == peer.from
@@ -181,6 +195,10 @@ impl Replica {
     pub(crate) fn read_map(&mut self, map: Map, rule: Rule) {
         self.epoch_in_map = map.epoch;
         self.adopt(map.roster);
+        self.hear_epoch(map.epoch, rule);
+    }
+
+    pub(crate) fn stop_if_overruled(&mut self, rule: Rule) {
         if self.is_overruled(rule) && (self.trusted || self.role != Role::Follower) {
             self.become_suspect(self.term + 1);
         }
@@ -188,28 +206,26 @@ impl Replica {
 
     /// Takes the operator's call, unless it knows of something later. Returns whether it did.
     pub(crate) fn begin_epoch(&mut self, map: Map) -> bool {
-        let is_new = map.epoch > self.epoch && map.epoch >= self.epoch_in_map && self.is_member();
+        let is_new = map.epoch > self.epoch && map.epoch >= self.heard_epoch && self.is_member();
         if is_new {
             self.adopt(map.roster);
             self.become_suspect(self.term + 1);
-            (self.epoch, self.whole) = (map.epoch, true);
+            (self.epoch, self.heard_epoch, self.whole) = (map.epoch, map.epoch, true);
+            self.marks = self.marks.and(Some(Marks::default()));
             self.chosen = Some(if self.log.is_empty() { Chosen::ToFound } else { Chosen::ToForce });
         }
         is_new
     }
 
     fn join_epoch_of(&mut self, peer: &Message, rule: Rule) {
-        let is_allowed = if self.log.is_empty() {
-            peer.epoch >= self.epoch_in_map
-        } else {
-            (peer.epoch == self.epoch_in_map || rule == Rule::AnyLaterEpochIsBelieved)
-                && (peer.whole || rule == Rule::EmptyPeersAreBelieved)
-        };
-        if peer.epoch > self.epoch && is_allowed {
-            let Self { rank, disk, epoch_in_map, roster, term, vote, .. } = *self;
-            let epoch = peer.epoch;
-            *self =
-                Self { epoch, epoch_in_map, roster, term, vote, ..Self::new(rank, disk.next()) };
+        let is_allowed = self.log.is_empty()
+            || (peer.epoch == self.epoch_in_map || rule == Rule::AnyLaterEpochIsBelieved)
+                && (peer.whole || rule == Rule::EmptyPeersAreBelieved);
+        if peer.epoch > self.epoch && peer.epoch >= self.heard_epoch && is_allowed {
+            let Self { epoch_in_map, roster, term, vote, .. } = *self;
+            let (epoch, heard_epoch) = (peer.epoch, peer.epoch);
+            let empty = Self::new(self.rank, self.disk.next(), self.marks.is_some());
+            *self = Self { epoch, epoch_in_map, heard_epoch, roster, term, vote, ..empty };
         }
     }
 
@@ -220,9 +236,17 @@ impl Replica {
             && message.term >= self.term
             && match message.body {
                 Body::Vote => matches!(self.role, Role::Candidate | Role::Recovering(_)),
-                Body::Acknowledge { length } => self.role == Role::Leader && length > self.commit,
+                Body::Acknowledge { length } => {
+                    self.role == Role::Leader && length > self.known_to_hold(message.rank)
+                }
+                Body::StillFollowing => self.role == Role::Leader,
                 _ => true,
             }
+    }
+
+    /// An acknowledgement of no more entries than this would tell a leader nothing.
+    pub(crate) fn known_to_hold(&self, rank: usize) -> u8 {
+        self.marks.map_or(self.commit, |marks| marks.flushed[rank].min(self.commit))
     }
 
     /// Returns the reply, if there is one.
@@ -233,16 +257,21 @@ impl Replica {
         rule: Rule,
     ) -> Option<Message> {
         self.adopt(message.roster);
+        self.take_evidence(message, rule);
         let is_listed = self.roster.lists(message.rank, message.from);
         if message.roster != self.roster || !is_listed || !self.is_member() {
             return None;
         }
         self.join_epoch_of(message, rule);
-        if !self.could_use(message) || !self.takes_part(rule) {
+        if !self.could_use(message) || !self.takes_part(rule) || self.disbelieves(message, rule) {
             return None;
         }
         let reply = match message.body {
-            Body::Hello => None,
+            Body::Hello | Body::StillFollowing => None,
+            Body::Heartbeat => {
+                self.follow(message.term);
+                Some(Body::StillFollowing)
+            }
             Body::AskVote { log_end, recovery } => self.consider(message, log_end, recovery, rule),
             Body::Vote => self.count_vote(message, committed, rule),
             Body::Append(ref log) => Some(self.append(message.term, log, rule)),
@@ -279,7 +308,8 @@ impl Replica {
         } else {
             self.trusted && (is_new || is_repeat || self.vote.is_none())
         };
-        if !may_vote || end < self.log_end() {
+        let is_better = end < self.log_end() && !(recovery && self.lacks_admission(rule));
+        if !may_vote || is_better {
             return None;
         }
         if recovery {
@@ -328,8 +358,13 @@ impl Replica {
         rule: Rule,
     ) -> Option<Body> {
         let log = prefix(&self.log, length);
-        if self.counts(message, committed, rule) && log.last()?.term == self.term {
+        if !self.counts(message, committed, rule) {
+            return None;
+        }
+        self.note_flushes(message.rank, length);
+        if length > self.commit && log.last()?.term == self.term {
             self.commit = length;
+            self.note_flushes(message.rank, length);
             self.notice_admission(&log, rule);
             for entry in log {
                 if let Command::Replace(leaver) = entry.command {

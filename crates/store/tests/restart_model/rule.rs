@@ -68,9 +68,32 @@ pub(crate) enum Rule {
     /// A new epoch leaves a pending move, and the roster's version, as they were.
     NoRosterBump,
 
+    // Evidence that the shard has moved on.
+    /// Marks stop nobody, and only guard a recovery election.
+    ProofOutranksMarks,
+    /// Marks say how much each rank has flushed, and not when its disk was replaced.
+    MarksLackAdmissions,
+    /// A replica follows, and votes for, a disk that it knows to have been replaced.
+    ReplacedSendersAreBelieved,
+    /// A log that lacks an admission may win a recovery election, if it ends in a later term.
+    ForkedLogsStand,
+    /// Only the map and the operator can tell a replica that it is overruled.
+    PeersEpochIsIgnored,
+    /// A replica serves a client of a later epoch.
+    RequestsCarryNoEpoch,
+    /// The rule of `2b30903`, which is all of those.
+    ProofOutranksEverything,
+
     // The shipped rule, beyond what it promises.
     /// Two ranks have bad disks at once.
     TwoBadDisks,
     /// A map is set back, and a replica later reads a copy from before that.
     AbandonedMapReturns,
+}
+
+impl Rule {
+    /// Whether it is weaker in this one of the clauses about evidence.
+    pub(crate) fn has(self, weakness: Self) -> bool {
+        self == weakness || self == Self::ProofOutranksEverything
+    }
 }

@@ -2,11 +2,13 @@
 
 use stateright::{Model, Property};
 
-use crate::log::{Body, Command, DiskName, Disks, Entry, Epoch, Log, Map, Message, Roster};
-use crate::log::{NEWCOMER, TWIN, last_admitted, prefix};
+use crate::log::{Body, Command, DiskName, Disks, Entry, Epoch, Map, Message, Roster};
+use crate::log::{NEWCOMER, last_admitted, prefix};
+use crate::properties::Promise;
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
-use crate::state::{Action, Fate, Found, Record, State};
+use crate::start::Start;
+use crate::state::{Action, Fate, Found, State};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bounds {
@@ -19,8 +21,15 @@ pub(crate) struct Bounds {
     /// Recovery elections that are begun.
     pub(crate) recoveries: u8,
     pub(crate) delayed: usize,
-    /// The rank that may get a twin.
-    pub(crate) twin: Option<usize>,
+    /// The ranks that may get a twin, from a copy of any age.
+    pub(crate) twins: &'static [usize],
+    /// The ranks that may be stopped and copied to another machine, and later rolled back.
+    pub(crate) migrants: &'static [usize],
+    pub(crate) has_marks: bool,
+    /// Whether a rolled-back pair may run before it has heard from a replica that knows better.
+    pub(crate) may_fork: bool,
+    /// Whether there are clients that have the map's later epochs.
+    pub(crate) has_clients: bool,
     /// The rank that the map wants moved.
     pub(crate) leaver: Option<u8>,
     /// The machines to which the operator may hand an epoch, one after the other.
@@ -28,27 +37,25 @@ pub(crate) struct Bounds {
     pub(crate) start: Start,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Start {
-    EmptyDisks,
-    /// Rank 0 has just won the first term.
-    Elected,
-    /// It has also committed a write, which all three hold.
-    Written,
-}
-
 pub(crate) struct Shard {
     pub(crate) rule: Rule,
     pub(crate) bounds: Bounds,
+    /// Those that are checked.
+    pub(crate) promises: &'static [Promise],
 }
 
 impl Shard {
     fn faults(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
         // A proven restart opens nothing new to any other replica, so the search leaves it out.
-        let may_stand_again =
-            replica.role == Role::Leader && state.elections < self.bounds.elections;
+        let may_stand_again = replica.role == Role::Leader && state.elections.is_left();
         if may_stand_again || replica.chosen.is_some() {
             add(Action::ProvenRestart);
+        }
+        let machine = replica.disk.machine();
+        let is_single = !state.has_twins(replica.rank);
+        let is_first_life = replica.trusted && replica.disk == DiskName::first_of(machine);
+        if is_single && is_first_life && self.bounds.migrants.contains(&machine) {
+            add(Action::Migrate);
         }
         // No copy of a chosen replica's disk has the new epoch and only a part of its log.
         let is_only_copy =
@@ -57,14 +64,14 @@ impl Shard {
         let other_epochs: &[Found] = match self.bounds.start {
             _ if self.bounds.chosen.is_empty() => &[],
             Start::EmptyDisks => &[Found::Nothing],
-            Start::Elected | Start::Written => &[Found::FirstEpoch, Found::Nothing],
+            _ => &[Found::FirstEpoch, Found::Nothing],
         };
         let old = lengths.map(Found::Entries).chain(other_epochs.iter().copied());
         for found in old.chain([Found::Everything]) {
-            if state.restarts < self.bounds.restarts {
+            if state.restarts.is_left() {
                 add(Action::UnprovenRestart(found));
             }
-            if self.bounds.twin == Some(replica.disk.machine()) && state.machines[TWIN].is_none() {
+            if is_single && self.bounds.twins.contains(&machine) {
                 add(Action::StartTwin(found));
             }
         }
@@ -73,28 +80,35 @@ impl Shard {
     /// The code holds a recovery election only when it must. The model may at any time, which asks
     /// more of the rule.
     fn elections(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
-        let is_allowed =
-            state.elections < self.bounds.elections && replica.term < self.bounds.terms;
+        let is_allowed = state.elections.is_left() && replica.term < self.bounds.terms;
         if is_allowed && replica.trusted && replica.role != Role::Leader {
             add(Action::Campaign);
         }
+        if !replica.may_stand_for_recovery(self.rule) {
+            return;
+        }
         let mut stand = |peers: &[&Replica]| {
-            let empty = peers.iter().chain([&replica]).filter(|it| !it.whole).count();
+            let lost =
+                peers.iter().chain([&replica]).filter(|it| replica.counts_as_lost(it)).count();
             let is_excused =
                 replica.chosen.is_some() || self.rule == Rule::RecoveryIgnoresEmptyDisks;
             let mut disks = Disks::default();
             for peer in peers.iter().filter(|_| self.rule != Rule::RecoveryAsksLatecomers) {
                 disks[peer.rank] = Some(peer.disk);
             }
-            let is_best = peers.iter().all(|peer| peer.log_end() <= replica.log_end());
-            if is_best && (empty < 2 || is_excused) {
+            let is_best = peers
+                .iter()
+                .all(|peer| peer.log_end() <= replica.log_end() || peer.lacks_admission(self.rule));
+            // Whoever is present has been heard, marks and all.
+            let has_heard = peers.iter().all(|peer| !replica.would_raise_marks(peer, self.rule));
+            if is_best && has_heard && (lost < 2 || is_excused) {
                 // Its news of the others' terms may be late.
                 let highest = peers.iter().map(|peer| peer.term).fold(replica.term, u8::max);
                 let terms = replica.term + 1..=self.bounds.terms.min(highest + 1);
                 terms.for_each(|term| add(Action::Recover { term, peers: disks }));
             }
         };
-        for one in peers_of(state, replica).filter(|_| state.recoveries < self.bounds.recoveries) {
+        for one in peers_of(state, replica).filter(|_| state.recoveries.is_left()) {
             if replica.recovery_votes_needed(self.rule) == 2 {
                 stand(&[one]);
             }
@@ -105,8 +119,7 @@ impl Shard {
     }
 
     fn proposals(&self, state: &State, leader: &Replica, add: &mut impl FnMut(Action)) {
-        let twin = self.bounds.twin.filter(|_| state.machines[TWIN].is_some());
-        twin.into_iter().map(Action::Forget).for_each(&mut *add);
+        (0..3).filter(|&rank| state.has_twins(rank)).map(Action::Forget).for_each(&mut *add);
         // A second write in a row would show nothing new.
         if leader.log.last() != Some(&Entry { term: leader.term, command: Command::Write }) {
             add(Action::Propose(Command::Write));
@@ -116,7 +129,12 @@ impl Shard {
         {
             return add(Action::Propose(Command::Admit(disks)));
         }
-        for replica in peers_of(state, leader).chain([leader]) {
+        // It admits only a disk that it has heard, marks and all, and that it believes.
+        let is_heard = |peer: &&Replica| {
+            let greeting = peer.message(leader.disk, Body::Hello);
+            !leader.would_raise_marks(peer, self.rule) && !leader.disbelieves(&greeting, self.rule)
+        };
+        for replica in peers_of(state, leader).filter(is_heard).chain([leader]) {
             let is_proposed =
                 |it: &Entry| it.term == leader.term && it.admits(replica.rank).is_some();
             let is_named = last_admitted(&leader.log, replica.rank) == replica.disk;
@@ -137,7 +155,13 @@ impl Shard {
     fn operator(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
         let current = state.epochs.last().expect("the map always has an epoch").map;
         for (serial, record) in state.epochs.iter().enumerate() {
-            if record.call.is_some_and(|(to, _)| usize::from(to) == replica.disk.machine()) {
+            // The operator first tells another replica of the epoch. Only clients could notice, so
+            // the searches without them do not wait for that.
+            let is_told =
+                |it: &Replica| it.rank != replica.rank && it.heard_epoch == record.map.epoch;
+            if record.call.is_some_and(|(to, _)| usize::from(to) == replica.disk.machine())
+                && (!self.bounds.has_clients || state.replicas().any(is_told))
+            {
                 add(Action::Call(serial));
             }
             let is_abandoned =
@@ -158,11 +182,21 @@ impl Shard {
         // The map may have been set back to its first epoch, with no replica in reach that knows
         // better than the chosen one.
         for known in [current.epoch, Epoch::FIRST] {
-            let number = known.max(replica.epoch).number + 1;
+            let number = known.max(replica.heard_epoch).number + 1;
             let epoch = Epoch { number, nonce: current.epoch.nonce - 1 };
             let bumped = Roster { version: 2, epoch, ..replica.roster };
             let roster = if is_bumped { bumped } else { replica.roster };
             add(Action::SwapMap(Map { epoch, roster }));
+        }
+    }
+
+    /// A client of the replica's own epoch, or of an earlier one, asks for a `Command::Write`.
+    fn clients(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
+        let numbers = state.epochs.iter().filter(|it| it.is_founded).map(|it| it.map.epoch.number);
+        let has_room = replica.role != Role::Leader || replica.log.len() < self.bounds.entries;
+        let is_later = |&number: &u8| number > replica.epoch.number;
+        if self.bounds.has_clients && has_room {
+            numbers.filter(is_later).map(Action::ClientWrite).for_each(add);
         }
     }
 
@@ -174,7 +208,8 @@ impl Shard {
         to: &Replica,
         send: &mut impl FnMut(Message),
     ) {
-        if from.roster > to.roster || from.epoch > to.epoch {
+        let has_marks_for = to.would_raise_marks(from, self.rule);
+        if from.roster > to.roster || from.epoch > to.epoch || has_marks_for {
             send(from.message(to.disk, Body::Hello));
         }
         let is_heeded = from.epoch == to.epoch && from.term >= to.term;
@@ -194,17 +229,23 @@ impl Shard {
             }
             Role::Leader => {
                 let peer = to.message(from.disk, Body::Hello);
-                if from.counts(&peer, state.committed(from.epoch), self.rule)
+                if from.counts(&peer, state.committed_for(from), self.rule)
                     || self.rule == Rule::LeaderSendsToAnyone
                 {
                     let is_news = |&length: &u8| {
-                        length > from.commit
+                        length > from.known_to_hold(to.rank)
                             || to.term < from.term
                             || to.role != Role::Follower
                             || !to.log.starts_with(&from.log[..length.into()])
                     };
                     // A batch or a snapshot may stop short of the end of the log.
-                    (0..=from.log.len() as u8).filter(is_news).map(append).for_each(send);
+                    (0..=from.log.len() as u8).filter(is_news).map(append).for_each(&mut *send);
+                    // The search tries only the linearizable reads that would miss something.
+                    let is_behind =
+                        (1..state.committed(from.epoch).len()).contains(&from.commit.into());
+                    if from.trusted && is_behind {
+                        send(from.message(to.disk, Body::Heartbeat));
+                    }
                 } else if self.rule == Rule::TrustOnceCaughtUp {
                     send(append(from.commit));
                 }
@@ -228,35 +269,7 @@ impl Model for Shard {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        let Bounds { leaver, start, .. } = self.bounds;
-        let starts_empty = start == Start::EmptyDisks;
-        let write = Entry { term: 1, command: Command::Write };
-        let log = prefix(&[write], (start == Start::Written).into());
-        let replica = |rank, machine| {
-            let empty = Replica::new(rank, DiskName::first_of(machine));
-            let has_epoch = !starts_empty || self.rule == Rule::EmptyDisksFound;
-            let epoch = if has_epoch { Epoch::FIRST } else { Epoch::NONE };
-            let trusted = !starts_empty && machine != NEWCOMER;
-            let role = if trusted && rank == 0 { Role::Leader } else { Role::Follower };
-            let whole = has_epoch && machine != NEWCOMER;
-            let log = if trusted { log.clone() } else { Log::new() };
-            Replica { epoch, whole, trusted, role, term: trusted.into(), log, ..empty }
-        };
-        let [first, second, third] = [0, 1, 2].map(|rank| Some(replica(rank, rank)));
-        let newcomer = leaver.map(|rank| replica(rank.into(), NEWCOMER));
-        let mut record = Record::new(Map { epoch: Epoch::FIRST, roster: Roster::default() }, None);
-        (record.is_founded, record.terms_led) = (!starts_empty, u8::from(!starts_empty) << 1);
-        record.committed = log;
-        vec![State {
-            machines: [first, second, third, None, newcomer],
-            delayed: Default::default(),
-            epochs: [record].into_iter().collect(),
-            bad_disk: None,
-            restarts: 0,
-            elections: 0,
-            recoveries: 0,
-            is_broken: false,
-        }]
+        vec![crate::start::state(self)]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -278,11 +291,12 @@ impl Model for Shard {
             }
             self.faults(state, replica, add);
             self.operator(state, replica, add);
+            self.clients(state, replica, add);
             if !replica.takes_part(self.rule) {
                 continue;
             }
             self.elections(state, replica, add);
-            if !replica.trusted {
+            if !replica.trusted || self.bounds.has_marks {
                 add(Action::Apply);
             }
             if replica.role == Role::Leader && replica.log.len() < self.bounds.entries {

@@ -2,10 +2,9 @@
 
 use arrayvec::ArrayVec;
 
-use crate::log::{
-    Command, DiskName, Disks, Entry, Epoch, Log, Map, Message, NEWCOMER, Roster, TWIN,
-    last_admitted, prefix,
-};
+use crate::bad_disks::BadDisks;
+use crate::log::{Body, Command, DiskName, Disks, Entry, Epoch, Log, Map, Message, Roster};
+use crate::log::{NEWCOMER, TWINS, prefix};
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
 
@@ -35,7 +34,10 @@ pub(crate) enum Action {
     UnprovenRestart(Found),
     /// Its rank starts on another machine too, with this much of a copy of its disk.
     StartTwin(Found),
-    /// It learns that its admission is committed, by whatever means.
+    /// It is stopped, and starts on another machine with a whole copy of its disk. The first
+    /// machine keeps its disk and its proof, and may start again at any time.
+    Migrate,
+    /// It learns that the admissions in its log are committed, by whatever means.
     Apply,
     Campaign,
     /// It stands in a recovery election, and will ask these disks.
@@ -44,6 +46,8 @@ pub(crate) enum Action {
         peers: Disks,
     },
     Propose(Command),
+    /// A client of the epoch with this number, which is later than the replica's, asks for a write.
+    ClientWrite(u8),
     /// As leader, it hears the twin of its recovery voter of this rank, and forgets that vote.
     Forget(usize),
     /// As leader, it gives the newcomer so many entries ahead of the move.
@@ -54,6 +58,23 @@ pub(crate) enum Action {
     SwapMap(Map),
     /// The operator's call for the epoch with this serial arrives.
     Call(usize),
+}
+
+/// How many more times something may happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Allowance(pub(crate) u8);
+
+/// No limit but the terms. Nothing is counted, so states that differ only in a count are one.
+pub(crate) const ANY: u8 = u8::MAX;
+
+impl Allowance {
+    pub(crate) fn is_left(self) -> bool {
+        self.0 > 0
+    }
+
+    fn spend(&mut self) {
+        self.0 -= u8::from(self.0 != ANY);
+    }
 }
 
 /// What has really happened in one epoch. No replica sees this, except as `replica` explains.
@@ -77,20 +98,30 @@ impl Record {
     }
 }
 
+/// Broken promises that leave no other trace in the state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Lapses {
+    pub(crate) has_rival_leaders: bool,
+    pub(crate) has_rival_commits: bool,
+    pub(crate) has_stale_barrier: bool,
+    pub(crate) has_ignored_evidence: bool,
+    pub(crate) has_false_alarm: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct State {
-    pub(crate) machines: [Option<Replica>; 5],
+    pub(crate) machines: [Option<Replica>; NEWCOMER + 1],
     /// Messages that may arrive at any later time, any number of times. Others arrive at once.
     pub(crate) delayed: ArrayVec<Message, 2>,
     /// By serial. The last one's map is the current one.
     pub(crate) epochs: ArrayVec<Record, 3>,
-    /// The rank whose disk is bad.
-    pub(crate) bad_disk: Option<usize>,
-    pub(crate) restarts: u8,
-    pub(crate) elections: u8,
-    pub(crate) recoveries: u8,
-    /// A term has had two leaders, or two leaders have committed different entries.
-    pub(crate) is_broken: bool,
+    /// What a rolled-back pair has committed on its own.
+    pub(crate) committed_in_fork: Log,
+    pub(crate) bad_disks: BadDisks,
+    pub(crate) restarts: Allowance,
+    pub(crate) elections: Allowance,
+    pub(crate) recoveries: Allowance,
+    pub(crate) lapses: Lapses,
 }
 
 impl State {
@@ -115,36 +146,17 @@ impl State {
         self.epochs.iter().rfind(|record| record.is_founded).unwrap_or(&self.epochs[0])
     }
 
-    /// A leaver's disk is no longer one of the shard's three once its move is committed.
-    fn has_left(&self, replica: &Replica) -> bool {
-        let is_move = |it: &Entry| it.command == Command::Replace(replica.rank as u8);
-        self.epochs.len() == 1
-            && replica.disk.machine() != NEWCOMER
-            && self.epochs[0].committed.iter().any(is_move)
-    }
-
-    /// Whether this is one of two twins, and not the one that was admitted last.
-    fn is_stale_twin(&self, replica: &Replica) -> bool {
-        let admitted = last_admitted(&self.latest().committed, replica.rank);
-        self.machines[TWIN].as_ref().is_some_and(|twin| twin.rank == replica.rank)
-            && ![admitted.machine(), NEWCOMER].contains(&replica.disk.machine())
-    }
-
-    /// Counts this machine's disk as the bad one, or fails if another rank has that.
-    fn spoil(&mut self, machine: usize, rule: Rule) -> Option<()> {
-        let replica = self.replica(machine);
-        let rank = replica.rank;
-        let is_free = self.has_left(replica) || rule == Rule::TwoBadDisks;
-        (is_free || *self.bad_disk.get_or_insert(rank) == rank).then_some(())
-    }
-
-    /// A stale twin is a bad disk only from when it acts, so it can sleep through other faults.
-    fn wake(&mut self, machine: usize, rule: Rule) -> Option<()> {
-        if self.is_stale_twin(self.replica(machine)) { self.spoil(machine, rule) } else { Some(()) }
+    /// What a replica may have applied. In a fork, that is of the side that its log is on.
+    pub(crate) fn committed_for(&self, replica: &Replica) -> &[Entry] {
+        let sides = [&self.committed_in_fork[..], self.committed(replica.epoch)];
+        sides[usize::from(replica.appliable(sides[0]).len() <= replica.appliable(sides[1]).len())]
     }
 
     /// Returns nothing if the action would need a second bad disk.
     pub(crate) fn act(&mut self, machine: usize, action: Action, rule: Rule) -> Option<()> {
+        if let Action::Receive(message, Fate::Answered | Fate::ReplyLost) = &action {
+            self.note_telling(message);
+        }
         self.wake(machine, rule)?;
         let replica = self.replica_mut(machine);
         match action {
@@ -158,13 +170,16 @@ impl State {
                 if rule == Rule::TrustAtOnce {
                     (replica.disk, replica.trusted) = (disk, true);
                 }
-                self.restarts += 1;
+                self.restarts.spend();
                 if found != Found::Everything {
-                    self.spoil(machine, rule)?;
+                    self.set_back(machine, rule)?;
                 }
             }
-            Action::StartTwin(found) => {
-                self.machines[TWIN] = Some(restart(replica, DiskName::first_of(TWIN), found, rule));
+            Action::StartTwin(found) => self.start_twin(machine, found, rule),
+            Action::Migrate => {
+                replica.become_follower();
+                self.start_twin(machine, Found::Everything, rule);
+                self.bad_disks.note_migration(machine);
             }
             Action::Apply => {
                 self.step(machine, |replica, committed| replica.notice_admission(committed, rule));
@@ -172,16 +187,22 @@ impl State {
             Action::Campaign => {
                 replica.vote_for(replica.rank, replica.term + 1);
                 replica.role = Role::Candidate;
-                self.elections += 1;
+                self.elections.spend();
             }
             Action::Recover { term, peers } => {
                 replica.demote(term, replica.log_end(), rule);
                 replica.vote_for(replica.rank, term);
                 replica.role = Role::Recovering(peers);
-                self.recoveries += 1;
+                self.recoveries.spend();
             }
             Action::Forget(rank) => replica.recovery_voters[rank] = None,
             Action::Propose(command) => replica.propose(command, rule),
+            Action::ClientWrite(number) => {
+                replica.hear_client(number, rule);
+                if replica.role == Role::Leader && replica.trusted {
+                    replica.propose(Command::WriteFor(number), rule);
+                }
+            }
             Action::FillNewcomer(length) => {
                 self.replica_mut(NEWCOMER).log = prefix(&self.replica(machine).log, length);
             }
@@ -199,6 +220,11 @@ impl State {
         Some(())
     }
 
+    fn start_twin(&mut self, machine: usize, found: Found, rule: Rule) {
+        let twin = restart(self.replica(machine), DiskName::first_of(TWINS + machine), found, rule);
+        self.machines[TWINS + machine] = Some(twin);
+    }
+
     fn call(&mut self, machine: usize, serial: usize, rule: Rule) {
         let Record { map, call, .. } = self.epochs[serial];
         let replica = self.replica_mut(machine);
@@ -214,19 +240,34 @@ impl State {
 
     fn transmit(&mut self, message: Message, fate: Fate, rule: Rule) -> Option<()> {
         self.wake(message.from.machine(), rule)?;
-        let deliver = |state: &mut Self, message: &Message| {
-            state.step(message.to.machine(), |it, committed| it.receive(message, committed, rule))
-        };
         if fate == Fate::Delayed {
             self.delayed.push(message);
             return Some(());
         }
-        match (deliver(self, &message), fate) {
-            (Some(reply), Fate::Answered) => drop(deliver(self, &reply)),
+        match (self.deliver(&message, rule), fate) {
+            (Some(reply), Fate::Answered) => drop(self.deliver(&reply, rule)),
             (Some(reply), Fate::ReplyDelayed) => self.delayed.push(reply),
             _ => {}
         }
         Some(())
+    }
+
+    fn deliver(&mut self, message: &Message, rule: Rule) -> Option<Message> {
+        let machine = message.to.machine();
+        let Replica { rank, disk, epoch, .. } = *self.replica(machine);
+        let is_told = message.epoch > epoch
+            || self.knows_better(message.marks, message.epoch, self.replica(machine));
+        let reply = self.step(machine, |it, committed| it.receive(message, committed, rule));
+        let replica = self.replica(machine);
+        let is_stopped = replica.disk != disk && replica.epoch == epoch;
+        let passes_barrier = message.body == Body::StillFollowing
+            && replica.could_use(message)
+            && !replica.disbelieves(message, rule)
+            && replica.counts(message, self.committed_for(replica), rule);
+        self.lapses.has_ignored_evidence |= is_told && replica.trusted;
+        self.lapses.has_false_alarm |= is_stopped && !self.has_twins(rank);
+        self.lapses.has_stale_barrier |= passes_barrier;
+        reply
     }
 
     /// Lets a replica take a step, and checks what it does against the record of its epoch.
@@ -234,45 +275,64 @@ impl State {
         let mut replica = self.replica(machine).clone();
         let (led, was_trusted) = (replica.role == Role::Leader, replica.trusted);
         let had_left = [0, 1, 2].map(|rank| self.has_left(self.replica(rank)));
-        let committed = self.committed(replica.epoch);
+        let committed = self.committed_for(&replica);
         let result = step(&mut replica, committed);
         if replica.role == Role::Leader {
-            let record = &mut self.epochs[replica.epoch.serial()];
-            self.is_broken |= !led && record.terms_led >> replica.term & 1 == 1;
-            record.terms_led |= 1 << replica.term;
-            let committed = prefix(&replica.log, replica.commit);
-            record.has_own_commit |= !committed.is_empty();
-            if committed.starts_with(&record.committed) {
-                record.committed = committed;
-            } else {
-                self.is_broken |= !record.committed.starts_with(&committed);
-            }
+            self.record_leader(&replica, led);
         }
         let is_current = replica.epoch == self.latest().map.epoch && !self.is_stale_twin(&replica);
-        let is_mended = replica.trusted && !was_trusted && is_current;
-        let gone = (0..3).find(|&rank| self.has_left(self.replica(rank)) && !had_left[rank]);
-        self.bad_disk.take_if(|&mut rank| rank == replica.rank && is_mended || Some(rank) == gone);
+        if replica.trusted && !was_trusted && is_current {
+            self.mend(replica.rank);
+        }
+        if let Some(gone) = (0..3).find(|&it| self.has_left(self.replica(it)) && !had_left[it]) {
+            self.mend(gone);
+        }
         self.machines[machine] = Some(replica);
         result
+    }
+
+    fn record_leader(&mut self, leader: &Replica, led_before: bool) {
+        let record = &mut self.epochs[leader.epoch.serial()];
+        self.lapses.has_rival_leaders |= !led_before && record.terms_led >> leader.term & 1 == 1;
+        record.terms_led |= 1 << leader.term;
+        let committed = prefix(&leader.log, leader.commit);
+        record.has_own_commit |= !committed.is_empty();
+        if committed.starts_with(&record.committed) {
+            record.committed = committed;
+        } else if !record.committed.starts_with(&committed) {
+            self.lapses.has_rival_commits = true;
+            if !self.committed_in_fork.starts_with(&committed) {
+                self.committed_in_fork = committed;
+            }
+        }
     }
 }
 
 /// The replica that starts from what it finds of another's disk, and has no proof.
 fn restart(old: &Replica, disk: DiskName, found: Found, rule: Rule) -> Replica {
-    let Replica { rank, epoch, epoch_in_map, whole, roster, term, vote, .. } = *old;
-    let empty = Replica::new(rank, disk);
+    let Replica { rank, epoch, whole, roster, .. } = *old;
+    let empty = Replica::new(rank, disk, old.marks.is_some());
     match found {
         Found::Everything => {
             let roster = if rule == Rule::RosterIsNotSaved { Roster::default() } else { roster };
-            let log = old.log.clone();
-            Replica { epoch, epoch_in_map, whole, roster, term, vote, log, ..empty }
+            let Replica { epoch_in_map, heard_epoch, term, vote, marks, applied, .. } = *old;
+            let old = Replica { epoch, epoch_in_map, heard_epoch, log: old.log.clone(), ..empty };
+            Replica { whole, roster, term, vote, marks, applied, ..old }
         }
         Found::Entries(length) => {
             let log = prefix(&old.log, length);
             // A later epoch reached the disk together with its roster.
             let roster = if epoch == Epoch::FIRST { Roster::default() } else { roster };
             let term = log.last().map_or(0, |entry| entry.term);
-            Replica { epoch, whole, roster, term, log, ..empty }
+            Replica {
+                epoch,
+                heard_epoch: epoch.max(Epoch::FIRST),
+                whole,
+                roster,
+                term,
+                log,
+                ..empty
+            }
         }
         Found::FirstEpoch => Replica { epoch: Epoch::FIRST, whole: true, ..empty },
         Found::Nothing => empty,

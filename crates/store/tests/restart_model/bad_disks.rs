@@ -1,0 +1,154 @@
+//! The assumptions about disks under which the promises hold. No replica sees any of this.
+//!
+//! 1. At most one rank has a bad disk at a time.
+//! 2. But two ranks may be rolled back to their former machines, proofs and all, **once one of
+//!    those has heard from a replica that knows better of both**. Until then nothing could tell the
+//!    pair from a shard that never went on without it, which is a limit in `docs/promises.md`.
+//!
+//! A search may drop the condition in bold, and let the pair *fork*: run as a second shard before
+//! it hears. Two promises are then left: each stops when it hears, and a third replica that knew of
+//! both admissions when the pair woke keeps what it has.
+
+use crate::log::{Command, Entry, Epoch, Message, NEWCOMER, TWINS, last_admitted};
+use crate::marks::Marks;
+use crate::replica::Replica;
+use crate::rule::Rule;
+use crate::state::State;
+
+/// A bit for each machine.
+type Machines = u8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct BadDisks {
+    bad: Machines,
+    /// A rolled-back pair of which one has been told so.
+    told: Machines,
+    /// Those that were stopped, and then copied whole to their twins.
+    migrated: Machines,
+    may_fork: bool,
+    pub(crate) fork: Option<Fork>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Fork {
+    pair: Machines,
+    /// The machine that knew better when the pair woke, and the committed entries that it had.
+    pub(crate) third: u8,
+    pub(crate) length: u8,
+}
+
+impl BadDisks {
+    pub(crate) fn new(may_fork: bool) -> Self {
+        Self { may_fork, ..Self::default() }
+    }
+
+    pub(crate) fn note_migration(&mut self, machine: usize) {
+        self.migrated |= 1 << machine;
+    }
+
+    fn forget_telling(&mut self, machines: Machines) {
+        if self.told & machines != 0 {
+            self.told = 0;
+        }
+    }
+}
+
+impl State {
+    fn machines_where(&self, condition: impl Fn(&Replica) -> bool) -> Machines {
+        self.replicas().filter(|it| condition(it)).map(|it| 1 << it.disk.machine()).sum()
+    }
+
+    /// A leaver's disk is no longer one of the shard's three once its move is committed.
+    pub(crate) fn has_left(&self, replica: &Replica) -> bool {
+        let is_move = |it: &Entry| it.command == Command::Replace(replica.rank as u8);
+        self.epochs.len() == 1
+            && replica.disk.machine() != NEWCOMER
+            && self.epochs[0].committed.iter().any(is_move)
+    }
+
+    pub(crate) fn has_twins(&self, rank: usize) -> bool {
+        self.machines[TWINS + rank].is_some()
+    }
+
+    /// Whether this is one of two twins, and not the one that the shard relies on.
+    pub(crate) fn is_stale_twin(&self, replica: &Replica) -> bool {
+        let (rank, machine) = (replica.rank, replica.disk.machine());
+        if !self.has_twins(rank) || machine == NEWCOMER {
+            return false;
+        }
+        let committed = &self.latest().committed;
+        let has_migrated = self.bad_disks.migrated >> rank & 1 == 1;
+        if has_migrated && committed.iter().all(|entry| entry.admits(rank).is_none()) {
+            return machine != TWINS + rank;
+        }
+        machine != last_admitted(committed, rank).machine()
+    }
+
+    /// Whether these marks say that a stale twin's rank has flushed more than that disk shows, or
+    /// has had another disk admitted by an entry that it lacks.
+    pub(crate) fn knows_better(&self, marks: Option<Marks>, epoch: Epoch, twin: &Replica) -> bool {
+        let Some(marks) = marks.filter(|_| epoch == twin.epoch) else { return false };
+        let admission = self.committed(epoch).get(..marks.replaced_at[twin.rank].into());
+        let lacks_admission = admission.is_some_and(|entries| !twin.log.starts_with(entries));
+        (twin.log_end().1 < marks.flushed[twin.rank] || lacks_admission) && self.is_stale_twin(twin)
+    }
+
+    /// Takes note of a message that is about to arrive.
+    pub(crate) fn note_telling(&mut self, message: &Message) {
+        let pair = self.machines_where(|it| self.knows_better(message.marks, message.epoch, it));
+        let is_for_a_sleeper = (pair & !self.bad_disks.bad) >> message.to.machine() & 1 == 1;
+        if pair.count_ones() == 2 && is_for_a_sleeper && !self.bad_disks.may_fork {
+            self.bad_disks.told = pair;
+        }
+    }
+
+    /// The pair that wakes untold, if the third rank knows that both have been replaced.
+    fn fork_of(&self, pair: Machines) -> Option<Fork> {
+        let knows_both = |one: &&Replica| {
+            let admissions = one.marks.map(|marks| Marks { flushed: [0; 3], ..marks });
+            self.machines_where(|it| it.rank == one.rank) & pair == 0
+                && self.machines_where(|it| self.knows_better(admissions, one.epoch, it)) == pair
+        };
+        let third = self.replicas().find(knows_both)?;
+        let length = third.appliable(self.committed(third.epoch)).len() as u8;
+        Some(Fork { pair, third: third.disk.machine() as u8, length })
+    }
+
+    /// Counts this machine's disk as a bad one, or fails if the assumptions do not allow that.
+    fn spoil(&mut self, machine: usize, rule: Rule) -> Option<()> {
+        let rank = self.replica(machine).rank;
+        if self.has_left(self.replica(machine)) || rule == Rule::TwoBadDisks {
+            return Some(());
+        }
+        self.bad_disks.bad |= 1 << machine;
+        let BadDisks { bad, told, may_fork, fork, .. } = self.bad_disks;
+        if let Some(fork) = fork {
+            return (bad & !fork.pair == 0).then_some(());
+        }
+        if bad & self.machines_where(|it| it.rank != rank) == 0 || bad & !told == 0 {
+            return Some(());
+        }
+        self.bad_disks.fork = may_fork.then(|| self.fork_of(bad))?;
+        self.bad_disks.fork.map(drop)
+    }
+
+    /// The disk has lost something, and with it whatever it had been told.
+    pub(crate) fn set_back(&mut self, machine: usize, rule: Rule) -> Option<()> {
+        self.bad_disks.forget_telling(1 << machine);
+        self.spoil(machine, rule)
+    }
+
+    /// A stale twin is a bad disk only from when it acts, so it can sleep through other faults.
+    pub(crate) fn wake(&mut self, machine: usize, rule: Rule) -> Option<()> {
+        if self.is_stale_twin(self.replica(machine)) { self.spoil(machine, rule) } else { Some(()) }
+    }
+
+    /// The rank has a good disk again. One that was rolled back stays bad, since each of its two
+    /// machines may have cast a vote that the other does not know of.
+    pub(crate) fn mend(&mut self, rank: usize) {
+        let has_migrated = self.bad_disks.migrated >> rank & 1 == 1;
+        let machines = self.machines_where(|it| it.rank == rank && !has_migrated);
+        self.bad_disks.bad &= !machines;
+        self.bad_disks.forget_telling(machines);
+    }
+}

@@ -1,0 +1,119 @@
+//! One rule for disks: evidence that the shard has moved on without a disk stops its replica,
+//! whether or not the disk is proved. Stopping erases nothing.
+
+use crate::log::{Entry, Epoch, Message};
+use crate::marks::{Applied, Marks};
+use crate::replica::Replica;
+use crate::rule::Rule;
+
+impl Replica {
+    pub(crate) fn hear_epoch(&mut self, epoch: Epoch, rule: Rule) {
+        self.heard_epoch = self.heard_epoch.max(epoch);
+        self.stop_if_overruled(rule);
+    }
+
+    /// A write or a barrier carries the number of its client's epoch.
+    pub(crate) fn hear_client(&mut self, number: u8, rule: Rule) {
+        if !rule.has(Rule::RequestsCarryNoEpoch) {
+            self.hear_epoch(Epoch { number, nonce: 0 }, rule);
+        }
+    }
+
+    /// Comes before the message's body, whoever it is addressed to.
+    pub(crate) fn take_evidence(&mut self, message: &Message, rule: Rule) {
+        if !rule.has(Rule::PeersEpochIsIgnored) {
+            self.hear_epoch(message.epoch, rule);
+        }
+        if let Some(marks) = self.believable(message.marks, message.epoch, message.applied, rule) {
+            self.raise_marks(marks);
+            self.stop_if_outdated(rule);
+        }
+    }
+
+    /// The marks of another log would accuse sound disks.
+    fn believable(
+        &self,
+        marks: Option<Marks>,
+        epoch: Epoch,
+        applied: Applied,
+        rule: Rule,
+    ) -> Option<Marks> {
+        marks.filter(|_| epoch == self.epoch && !self.is_divergent(applied, rule))
+    }
+
+    fn raise_marks(&mut self, marks: Marks) {
+        self.marks = self.marks.map(|own| own.merged(marks));
+    }
+
+    pub(crate) fn would_raise_marks(&self, peer: &Replica, rule: Rule) -> bool {
+        let marks = self.marks.zip(self.believable(peer.marks, peer.epoch, peer.applied, rule));
+        marks.is_some_and(|(own, theirs)| own.merged(theirs) != own)
+    }
+
+    pub(crate) fn note_applied(&mut self, entries: &[Entry]) {
+        if self.marks.is_some() {
+            self.applied = Applied::of(entries);
+            self.raise_marks(Marks { replaced_at: self.applied.replaced_at, ..Marks::default() });
+        }
+    }
+
+    /// As leader, it has heard that a peer holds so many entries.
+    pub(crate) fn note_flushes(&mut self, peer: usize, length: u8) {
+        let mut marks = Marks::default();
+        (marks.flushed[peer], marks.flushed[self.rank]) = (length.min(self.commit), self.commit);
+        self.raise_marks(marks);
+    }
+
+    fn is_replaced(&self, rank: usize, applied: Applied, rule: Rule) -> bool {
+        self.marks.is_some_and(|marks| applied.replaced_at[rank] < marks.replaced_at[rank])
+            && !rule.has(Rule::MarksLackAdmissions)
+    }
+
+    fn is_divergent(&self, applied: Applied, rule: Rule) -> bool {
+        self.marks.is_some_and(|marks| marks.contradict(applied))
+            && !rule.has(Rule::MarksLackAdmissions)
+    }
+
+    fn is_set_back(&self, peer: &Replica) -> bool {
+        self.marks.is_some_and(|marks| peer.log_end().1 < marks.flushed[peer.rank])
+    }
+
+    /// It does in place what a restart on a disk that is known to be old does.
+    pub(crate) fn stop_if_outdated(&mut self, rule: Rule) {
+        let is_old = self.is_set_back(self) || self.is_replaced(self.rank, self.applied, rule);
+        let must_stop =
+            self.trusted && is_old || self.whole && self.is_divergent(self.applied, rule);
+        if must_stop && !rule.has(Rule::ProofOutranksMarks) {
+            self.become_follower();
+            (self.disk, self.trusted, self.whole) = (self.disk.next(), false, false);
+        }
+    }
+
+    /// A replica that has run in a fork heeds nobody, and nobody heeds a disk that takes itself for
+    /// trusted and is known to have a successor.
+    pub(crate) fn disbelieves(&self, sender: &Message, rule: Rule) -> bool {
+        let is_replaced = sender.trusted && self.is_replaced(sender.rank, sender.applied, rule);
+        self.is_divergent(self.applied, rule)
+            || is_replaced && !rule.has(Rule::ReplacedSendersAreBelieved)
+    }
+
+    /// Such a log cannot win a recovery election, even if a fork has given it the latest term.
+    pub(crate) fn lacks_admission(&self, rule: Rule) -> bool {
+        let is_behind = |rank| self.is_replaced(rank, Applied::of(&self.log), rule);
+        self.marks.is_some() && (0..3).any(is_behind) && !rule.has(Rule::ForkedLogsStand)
+    }
+
+    pub(crate) fn may_stand_for_recovery(&self, rule: Rule) -> bool {
+        !self.is_divergent(self.applied, rule) && !self.lacks_admission(rule)
+    }
+
+    /// How it judges a disk, its own included, before a recovery election.
+    pub(crate) fn counts_as_lost(&self, peer: &Replica) -> bool {
+        !peer.whole || self.is_set_back(peer)
+    }
+
+    /// A read carries its client's epoch as the least position that may answer it.
+    pub(crate) fn answers_read(&self, number: u8, rule: Rule) -> bool {
+        self.trusted && (number <= self.epoch.number || rule.has(Rule::RequestsCarryNoEpoch))
+    }
+}

@@ -1,0 +1,77 @@
+//! Where a search begins.
+
+use crate::bad_disks::BadDisks;
+use crate::log::{
+    Body, Command, DiskName, Entry, Epoch, Log, Map, NEWCOMER, Roster, TWINS, prefix,
+};
+use crate::replica::{Replica, Role};
+use crate::rule::Rule;
+use crate::shard::{Bounds, Shard};
+use crate::state::{Action, Allowance, Fate, Record, State};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Start {
+    EmptyDisks,
+    /// Rank 0 has just won the first term.
+    Elected,
+    /// It has also committed a write, which all three hold.
+    Written,
+    /// Ranks 0 and 1 have migrated, and a recovery election has admitted their twins. Other
+    /// searches get here by themselves, but cannot afford to go much further.
+    PairReplaced,
+}
+
+pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
+    let Bounds { leaver, start, .. } = bounds;
+    let starts_empty = start == Start::EmptyDisks;
+    let write = Entry { term: 1, command: Command::Write };
+    let log = prefix(&[write], (start == Start::Written).into());
+    let replica = |rank, machine| {
+        let empty = Replica::new(rank, DiskName::first_of(machine), bounds.has_marks);
+        let has_epoch = !starts_empty || rule == Rule::EmptyDisksFound;
+        let epoch = if has_epoch { Epoch::FIRST } else { Epoch::NONE };
+        let trusted = !starts_empty && machine != NEWCOMER;
+        let role = if trusted && rank == 0 { Role::Leader } else { Role::Follower };
+        let whole = has_epoch && machine != NEWCOMER;
+        let log = if trusted { log.clone() } else { Log::new() };
+        Replica { epoch, whole, trusted, role, term: trusted.into(), log, ..empty }
+    };
+    let [first, second, third] = [0, 1, 2].map(|rank| Some(replica(rank, rank)));
+    let newcomer = leaver.map(|rank| replica(rank.into(), NEWCOMER));
+    let mut record = Record::new(Map { epoch: Epoch::FIRST, roster: Roster::default() }, None);
+    (record.is_founded, record.terms_led) = (!starts_empty, u8::from(!starts_empty) << 1);
+    record.committed = log;
+    let mut state = State {
+        machines: [first, second, third, None, None, None, newcomer],
+        delayed: Default::default(),
+        epochs: [record].into_iter().collect(),
+        committed_in_fork: Log::new(),
+        bad_disks: BadDisks::new(bounds.may_fork),
+        restarts: Allowance(bounds.restarts),
+        elections: Allowance(bounds.elections),
+        recoveries: Allowance(bounds.recoveries),
+        lapses: Default::default(),
+    };
+    if start == Start::PairReplaced {
+        state.recoveries = Allowance(1);
+        replace_pair(&mut state, rule).expect("no disk is bad yet");
+        state.recoveries = Allowance(bounds.recoveries);
+    }
+    state
+}
+
+fn replace_pair(state: &mut State, rule: Rule) -> Option<()> {
+    let [first, second, third] = [TWINS, TWINS + 1, 2].map(DiskName::first_of);
+    let tell_twins = |state: &mut State, body: Body| {
+        [first, second].into_iter().try_for_each(|to| {
+            let message = state.replica(2).message(to, body.clone());
+            state.act(to.machine(), Action::Receive(message, Fate::Answered), rule)
+        })
+    };
+    (0..2).try_for_each(|machine| state.act(machine, Action::Migrate, rule))?;
+    state.act(2, Action::Recover { term: 2, peers: [Some(first), Some(second), None] }, rule)?;
+    tell_twins(state, Body::AskVote { log_end: (0, 0), recovery: true })?;
+    state.act(2, Action::Propose(Command::Write), rule)?;
+    state.act(2, Action::Propose(Command::Admit([first, second, third].map(Some))), rule)?;
+    tell_twins(state, Body::Append(state.replica(2).log.clone()))
+}
