@@ -91,7 +91,7 @@ So the conditions are gone. Pruning counts the server's running time. By the wal
 **The roll call and the stewards** now make one exchange, of one type, which enters a replica in one place. Both still begin it. Only asking lets a power cut end as soon as all have answered, and only the stewards
 can reach servers whose map names no witness.
 
-**The code grew again**, by about 260 lines in the store and its server, comments included. The erase rules, one of the two ways to adopt a roster, and the snapshot's window went. But each stop needs evidence that was not carried before:
+**The code grew again**, by about 270 lines in the store and its server, comments included. The erase rules, one of the two ways to adopt a roster, and the snapshot's window went. But each stop needs evidence that was not carried before:
 the second half of a mark, the echo, and the client's epoch. And what is never erased must be pruned.
 
 ## From the first version

@@ -143,6 +143,9 @@ impl Replica {
     /// Proposing another disk shuts out the one before until the entry is committed. So the leader
     /// waits until the other two can commit it at once, and until the new one has answered. A bare
     /// greeting may be late, or from a former machine that nobody sends to any more.
+    ///
+    /// Safety needs this too. A replaced pair can admit no disk without having heard the third
+    /// replica's marks, which stop it.
     fn can_replace_disk_of(&mut self, rank: usize) -> bool {
         self.peers[rank].has_answered(self.now)
             && self.own_room().disk
