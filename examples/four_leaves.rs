@@ -74,7 +74,7 @@ async fn build_pages(pages: u64) -> Result<()> {
         ticks.tick().await;
         let started = Instant::now();
         let calls = shards.iter().cycle().zip(0..CALLS_A_PAGE);
-        let outcomes = client.with_page(page).fan_out(SEARCH, calls).await;
+        let outcomes = client.fan_out(SEARCH, calls).await;
         let latency = started.elapsed();
 
         let (mut busy, mut timed_out) = (0, 0);

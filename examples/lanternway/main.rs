@@ -18,38 +18,43 @@ const REPLICAS: u64 = 3;
 const USERS: u64 = 10_000;
 const FRIENDS: u64 = 280;
 const RANKERS: usize = 20;
+/// The page does without a ranker that takes longer.
+const RANKING_TIME: Duration = Duration::from_millis(15);
 const PAGES: u64 = 10;
 
-struct Page {
+struct Feed {
     /// The authors of the best posts, best first.
     top_authors: Vec<String>,
     /// Calls that were refused or timed out. A page is better with a hole than late.
     holes: usize,
 }
 
-async fn build_page(client: &Client, shards: &[Shard], viewer: u64) -> Page {
-    // Under overload every host gives up the same pages, so that the others stay whole.
-    let client = client.with_page(viewer);
-    let friends: Vec<u64> = (1..=FRIENDS).map(|step| (viewer + 31 * step) % USERS).collect();
-    let lookups = friends.iter().map(|&friend| (&shards[(friend % SERVERS) as usize], friend));
-    let outcomes = client.fan_out(PROFILE, lookups).await;
-    let profiles: HashMap<u64, Profile> = friends
-        .iter()
-        .zip(outcomes)
-        .filter_map(|(&friend, it)| Some((friend, value(it)?)))
+async fn build_page(client: &Client, shards: &[Shard], viewer: u64) -> Feed {
+    let mut page = client.page();
+    let friends = (1..=FRIENDS).map(|step| (viewer + 31 * step) % USERS);
+    let look_up =
+        |friend| (friend, page.call(&shards[(friend % SERVERS) as usize], PROFILE, friend));
+    let lookups: Vec<_> = friends.map(look_up).collect();
+    page.all().await;
+    let profiles: HashMap<u64, Profile> = lookups
+        .into_iter()
+        .filter_map(|(friend, lookup)| Some((friend, value(page.take(lookup).outcome)?)))
         .collect();
 
     let posts: Vec<u64> = profiles.values().flat_map(|it| it.recent_posts.clone()).collect();
     let parts = posts.chunks(posts.len().div_ceil(RANKERS).max(1));
     let requests = parts.map(|posts| Candidates { viewer, posts: posts.to_vec() });
-    let outcomes = client.fan_out(RANK, shards.iter().cycle().zip(requests)).await;
-    let mut ranked: Vec<_> = outcomes.into_iter().filter_map(value).collect();
+    let rankings: Vec<_> =
+        shards.iter().cycle().zip(requests).map(|(shard, it)| page.call(shard, RANK, it)).collect();
+    page.until(oncue::now() + RANKING_TIME).await;
+    let mut ranked: Vec<_> =
+        rankings.into_iter().filter_map(|it| value(page.take(it).outcome)).collect();
 
     ranked.sort_by_key(|it| std::cmp::Reverse(it.score));
     let author = |post: u64| profiles[&(post / shards::POSTS_A_USER)].name.clone();
-    Page {
+    Feed {
         top_authors: ranked.iter().take(3).map(|it| author(it.post)).collect(),
-        holes: friends.len() - profiles.len() + RANKERS - ranked.len(),
+        holes: FRIENDS as usize - profiles.len() + RANKERS - ranked.len(),
     }
 }
 
@@ -87,7 +92,7 @@ async fn main() -> anyhow::Result<()> {
             servers.pop();
         }
         let started = Instant::now();
-        let Page { top_authors, holes } = build_page(&client, &shards, viewer).await;
+        let Feed { top_authors, holes } = build_page(&client, &shards, viewer).await;
         println!(
             "page {viewer:2}: {:5.1?}, {holes} holes, led by {top_authors:?}",
             started.elapsed()

@@ -115,7 +115,8 @@ impl Impostor {
             0 => ToHost::Leave,
             1 => ToHost::Ready { started_at_ns: 0 },
             2..100 => ToHost::Wake { request: call },
-            100..200 => ToHost::Cancel { call, replicas },
+            100..190 => ToHost::Cancel { call, replicas },
+            190..200 => ToHost::Timer { call, at_ns: call },
             _ => {
                 let name = self.mostly("neighbour", &["impostor", "oncue"]);
                 let MethodId { service, method } = MethodId::new(name, "echo");

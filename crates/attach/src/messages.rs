@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::seat::Garbled;
 
 /// Goes up with any change to these messages or to a seat. The first two of each kind never change.
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 
 /// Bounds what a core does for one turn, besides its answer. More go by the line.
 pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
@@ -44,6 +44,11 @@ pub(crate) enum ToHost<'a> {
     Cancel {
         call: u64,
         replicas: Addresses,
+    },
+    /// A call that goes nowhere, and times out at that time.
+    Timer {
+        call: u64,
+        at_ns: u64,
     },
 }
 

@@ -103,7 +103,7 @@ unsafe extern "C" fn oncue_call_start(
     // SAFETY: both are valid until the call starts.
     let (client, shard) = unsafe { ((*client).inner.clone(), (*shard).clone()) };
     let sink = Then(move |ending, bytes: &[u8]| callback(data, ending, Bytes::of(bytes)));
-    client.batch().start(&shard, *method, request.copy(), Arc::new(sink), 0);
+    client.start(&shard, *method, request.copy(), Arc::new(sink), 0);
 }
 
 #[unsafe(no_mangle)]
@@ -117,7 +117,7 @@ extern "C" fn oncue_call(
     let (sender, receiver) = mpsc::sync_channel(1);
     let sink =
         Then(move |ending, bytes: &[u8]| _ = sender.send((ending, Box::<[u8]>::from(bytes))));
-    client.inner.batch().start(shard, *method, request.copy(), Arc::new(sink), 0);
+    client.inner.start(shard, *method, request.copy(), Arc::new(sink), 0);
     let (ending, bytes) = receiver.recv().expect("every call ends");
     answer.write(Bytes { size: bytes.len(), data: Box::into_raw(bytes).cast() });
     ending

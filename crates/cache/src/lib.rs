@@ -39,7 +39,7 @@ mod server;
 mod wire;
 
 pub use admin::{Capacity, ReplicaStatus};
-pub use client::{Cache, Item, Position, ReadSink, Reader, Session};
+pub use client::{Cache, Found, Item, Position, ReadSink, Reader, Session};
 pub use error::Error;
 pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 pub use oncue_store::{

@@ -103,7 +103,7 @@ fn run(
         for (service, times) in SERVICES.into_iter().zip(&times) {
             let (request, token) =
                 (errand::request(1, 100, 100), if call < WARM_UP { 0 } else { due_ns });
-            client.batch().start(&shard, tenant::read(service), request, times.clone(), token);
+            client.start(&shard, tenant::read(service), request, times.clone(), token);
         }
     }
     std::thread::sleep(Duration::from_millis(50));

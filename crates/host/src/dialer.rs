@@ -1,9 +1,10 @@
 //! How any thread hands calls to a host's cores.
 
+use std::cell::Cell;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use oncue_proto::{
     Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Refusal, Settings, Time,
@@ -11,12 +12,21 @@ use oncue_proto::{
 use oncue_sync::atomic::AtomicBool;
 
 use crate::Sink;
-use crate::lane::{Command, Completion, HostCaller, Station};
+use crate::lane::{Command, Completion, HostCaller, Piece, Station};
 use crate::sleep::Sleep;
 
-/// The lanes that have been given calls and not yet been told.
-#[derive(Debug, Default)]
-pub struct Wakeups(u64);
+/// Bounds how long a lane's lock is held to start one piece. A larger part of a page is cut up.
+const PIECE_CALLS_MAX: usize = 256;
+const IDS_A_BLOCK: u64 = 1 << 20;
+
+/// Names a call, or a page's calls on one lane, for [`Dialer::cancel`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ticket {
+    /// Modulo the number of lanes.
+    pub lane: usize,
+    /// No other open call on that lane has it.
+    pub cancel_id: u64,
+}
 
 /// The calling side of a host. It can outlive the host, and then refuses every call.
 pub struct Dialer {
@@ -54,27 +64,73 @@ impl Dialer {
         Origin::new(&self.settings, source, link)
     }
 
-    /// Queues a call, which leaves after the next [`wake`](Self::wake) at the latest. Returns its
-    /// lane, for [`cancel`](Self::cancel).
+    /// How many lanes it has.
+    pub fn lanes(&self) -> usize {
+        self.callers.len()
+    }
+
+    /// Starts one call, and returns its lane. With a `cancel_id` it can be given up.
     pub fn start(
         &self,
         call: Call,
         (sink, token): (Arc<dyn Sink>, u64),
-        wakeups: &mut Wakeups,
+        cancel_id: Option<u64>,
     ) -> usize {
-        let lane = call.replicas.lane(call.first_replica) % self.callers.len();
-        let mut completion = Completion::new(sink, token);
-        if call.payload.len() > MESSAGE_BYTES_MAX {
-            completion.end(Ending::too_large(call.payload.len()));
-        } else if self.is_stopped() {
-            completion.end(Ending::Busy(Refusal::Stopped));
-        } else if let Err(Command::Start(_, mut completion)) =
-            self.callers[lane].post(thread_stripe(), Command::Start(call, completion))
-        {
-            completion.end(Ending::Busy(Refusal::CallerOverloaded));
+        let (lane, bytes) = (self.lane_of(&call), call.payload.len());
+        let mut piece = Piece::new(sink, cancel_id, 1);
+        piece.push(call, token);
+        if bytes > MESSAGE_BYTES_MAX {
+            piece.refuse(|| Ending::too_large(bytes));
+        } else {
+            self.post(lane, piece);
         }
-        wakeups.0 |= 1 << lane;
         lane
+    }
+
+    /// Starts a page's calls, each with its token, and hands each lane its calls in one piece. Adds
+    /// a ticket for each piece to `tickets`.
+    pub fn start_page(
+        &self,
+        calls: Vec<(Call, u64)>,
+        sink: &Arc<dyn Sink>,
+        tickets: &mut Vec<Ticket>,
+    ) {
+        let mut calls_left = vec![0; self.lanes()];
+        calls.iter().for_each(|(call, _)| calls_left[self.lane_of(call)] += 1);
+        let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
+        for (call, token) in calls {
+            let lane = self.lane_of(&call);
+            if call.payload.len() > MESSAGE_BYTES_MAX {
+                sink.finish(token, Ending::too_large(call.payload.len()).into());
+            } else {
+                let piece = pieces[lane].get_or_insert_with(|| {
+                    let cancel_id = new_cancel_id();
+                    tickets.push(Ticket { lane, cancel_id });
+                    let capacity = PIECE_CALLS_MAX.min(calls_left[lane]);
+                    Piece::new(Arc::clone(sink), Some(cancel_id), capacity)
+                });
+                piece.push(call, token);
+            }
+            calls_left[lane] -= 1;
+            let is_ready = |it: &mut Piece| calls_left[lane] == 0 || it.len() == PIECE_CALLS_MAX;
+            if let Some(piece) = pieces[lane].take_if(is_ready) {
+                self.post(lane, piece);
+            }
+        }
+    }
+
+    fn lane_of(&self, call: &Call) -> usize {
+        call.replicas.lane(call.first_replica) % self.lanes()
+    }
+
+    fn post(&self, lane: usize, piece: Piece) {
+        if self.is_stopped() {
+            return piece.refuse(|| Ending::Busy(Refusal::Stopped));
+        }
+        match self.callers[lane].post(thread_stripe(), Command::Start(piece)) {
+            Err(Command::Start(piece)) => piece.refuse(|| Ending::Busy(Refusal::CallerOverloaded)),
+            _ => self.wake(lane),
+        }
     }
 
     /// Has a core give `sink` a timeout at `at`, or when the host stops. Returns false, and tells
@@ -84,32 +140,30 @@ impl Dialer {
             return false;
         }
         let lane = thread_stripe() % self.callers.len();
-        let timer = Command::Timer(at, Completion::new(sink, token));
+        let timer = Command::Timer(at, Completion::of_timer(sink, token));
         if let Err(Command::Timer(_, completion)) = self.callers[lane].post(thread_stripe(), timer)
         {
             completion.dismiss();
             return false;
         }
-        self.wake(&mut Wakeups(1 << lane));
+        self.wake(lane);
         true
     }
 
-    /// Gives up a call. If this cannot be queued, the call's deadline does the same later.
-    pub fn cancel(&self, lane: usize, cancel_id: u64) {
+    /// Gives calls up. If this cannot be queued, their deadline does the same later.
+    pub fn cancel(&self, Ticket { lane, cancel_id }: Ticket) {
         let lane = lane % self.callers.len();
         let _ = self.callers[lane].post(thread_stripe(), Command::Cancel(cancel_id));
-        self.wake(&mut Wakeups(1 << lane));
+        self.wake(lane);
     }
 
     /// Tells the cores about what has been queued.
-    pub fn wake(&self, wakeups: &mut Wakeups) {
-        for lane in oncue_sched::lanes_in(std::mem::take(&mut wakeups.0)) {
-            self.callers[lane].kick();
-            if self.is_stopped() {
-                self.callers[lane].drop_mail();
-            } else {
-                self.sleep.wake_one();
-            }
+    fn wake(&self, lane: usize) {
+        self.callers[lane].kick();
+        if self.is_stopped() {
+            self.callers[lane].drop_mail();
+        } else {
+            self.sleep.wake_one();
         }
     }
 
@@ -132,6 +186,17 @@ impl Dialer {
 
 fn new_caller(settings: Settings, lane: usize) -> HostCaller {
     HostCaller::new(Caller::new(settings, lane as u8, crate::runtime::fresh_seed()))
+}
+
+/// A number that no other call of this process has, and that is not zero. Threads take them in
+/// blocks, so that they seldom touch the same memory.
+pub fn new_cancel_id() -> u64 {
+    static NEXT_BLOCK: AtomicU64 = AtomicU64::new(IDS_A_BLOCK);
+    thread_local!(static NEXT_ID: Cell<u64> = const { Cell::new(0) });
+    if NEXT_ID.get().is_multiple_of(IDS_A_BLOCK) {
+        NEXT_ID.set(NEXT_BLOCK.fetch_add(IDS_A_BLOCK, Relaxed));
+    }
+    NEXT_ID.replace(NEXT_ID.get() + 1)
 }
 
 /// A thread keeps to one stripe, so that its calls stay in order unless that stripe is stuck.

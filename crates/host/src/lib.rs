@@ -32,7 +32,7 @@ mod stripes;
 
 pub use crate::core::TASKS_A_SERVICE_MAX;
 pub use config::{Config, Cores, Datapath};
-pub use dialer::{Dialer, Wakeups};
+pub use dialer::{Dialer, Ticket, new_cancel_id};
 pub use error::Error;
 pub use guest::{Guest, Order, Unfinished, this_core};
 pub use handler::{Handler, Hosted, Poller, Request, Started, panicked};

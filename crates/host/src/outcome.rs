@@ -7,6 +7,12 @@ pub trait Sink: Send + Sync {
     /// Called exactly once for each call, on any thread. It may start further calls. It usually
     /// runs on a polling core, so it must not block.
     fn finish(&self, token: u64, outcome: Outcome<Buffer>);
+
+    /// Takes all of `outcomes`, which are of one page's calls that ended together, in place of a
+    /// [`finish`](Self::finish) for each.
+    fn finish_many(&self, outcomes: &mut Vec<(u64, Outcome<Buffer>)>) {
+        outcomes.drain(..).for_each(|(token, outcome)| self.finish(token, outcome));
+    }
 }
 
 /// The one result of a call.

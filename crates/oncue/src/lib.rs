@@ -2,6 +2,7 @@
 //!
 //! A [`Host`] owns some cores and a UDP port. It runs [`Service`]s, and its [`Client`] calls those
 //! of other hosts. Every call ends in exactly one [`Outcome`]: a response, `Busy` or `Timeout`.
+//! Calls that belong together, as those of one page view do, are best made as a [`Page`].
 //!
 //! Every datagram is encrypted. Hosts in different processes need the same [`Secret`].
 //!
@@ -33,7 +34,10 @@ mod service;
 mod trace;
 
 pub use attachment::Attachment;
-pub use client::{Answering, Batch, Client, Endpoint, FanOut, Pending, Shard};
+pub use client::{
+    Answering, Client, Decode, Endpoint, FanOut, Handle, Page, Pending, Resolver, Reviewer, Shard,
+    Step, Timed,
+};
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable};

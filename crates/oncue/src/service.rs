@@ -54,6 +54,11 @@ impl Context {
         self.trace.as_deref()
     }
 
+    /// The rank of the page that the call is part of. An overload refuses the lowest first.
+    pub fn page_rank(&self) -> u8 {
+        self.priority
+    }
+
     /// A client whose calls have this one's deadline, page and trace context.
     pub fn client(&self) -> Client {
         self.client.nested(self.deadline, self.priority, self.trace.clone())

@@ -49,7 +49,6 @@ fn request(payload_bytes: usize) -> Transmit {
         priority: u8::MAX,
         may_hedge: false,
         may_retry: false,
-        cancel_id: None,
     };
     let (mut caller, mut transmit) = (Caller::new(settings, 0, [1; 32]), Transmit::default());
     caller.start(Time::ZERO, call, ());

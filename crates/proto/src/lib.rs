@@ -19,7 +19,9 @@ mod wire;
 
 use std::net::{IpAddr, SocketAddr};
 
-pub use caller::{Call, Caller, Ending, Origin, REPLICAS_MAX, Refusal, Replicas, Route};
+pub use caller::{
+    Call, CallKey, Caller, Ending, Origin, REPLICAS_MAX, Refusal, Replicas, Route, plan_page,
+};
 pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;

@@ -75,7 +75,6 @@ pub(crate) fn plain_call(
         may_hedge: false,
         may_retry: false,
         is_traced: false,
-        cancel_id: None,
     }
 }
 

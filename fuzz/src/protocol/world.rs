@@ -20,6 +20,7 @@ const WIRE_DATAGRAMS_MAX: usize = 512;
 const SENDS_MAX: usize = 10_000;
 
 struct Record {
+    key: oncue_proto::CallKey,
     caller: usize,
     is_write: bool,
     sizes: (usize, usize),
@@ -85,7 +86,6 @@ impl World {
 
     pub(super) fn call(&mut self, caller: usize, is_write: bool, sizes: (usize, usize)) {
         let id = self.records.len();
-        self.records.push(Record { caller, is_write, sizes, runs: 0, ending: None });
         let payload =
             if caller == SOUND { message(id, sizes.0) } else { vec![sizes.1 as u8; sizes.0] };
         let call = Call {
@@ -99,13 +99,15 @@ impl World {
             priority: id as u8,
             may_hedge: true,
             may_retry: true,
-            cancel_id: Some(id as u64),
         };
-        self.callers[caller].0.start(self.now, call, id);
+        let key = self.callers[caller].0.start_cancellable(self.now, call, id);
+        self.records.push(Record { key, caller, is_write, sizes, runs: 0, ending: None });
     }
 
-    pub(super) fn cancel(&mut self, call: u64) {
-        self.callers.iter_mut().for_each(|(caller, ..)| caller.cancel(call));
+    pub(super) fn cancel(&mut self, call: usize) {
+        if let Some(record) = self.records.get(call) {
+            self.callers[record.caller].0.cancel(record.key, &call);
+        }
     }
 
     pub(super) fn wait(&mut self, time: Duration) {

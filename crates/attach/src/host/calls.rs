@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use oncue_host::{Error, Outcome, Sink, Wakeups, now};
+use oncue_host::{Error, Outcome, Sink, Ticket, now};
 use oncue_proto::{Buffer, Call, MethodId, Replicas, Status, TIMEOUT_MAX, Time};
 use parking_lot::Mutex;
 
@@ -76,16 +76,9 @@ impl Tenancy {
     pub(super) fn call(self: &Arc<Self>, outgoing: Outgoing<'_>, visit: Option<&Arc<Visit>>) {
         let Outgoing { call: id, replicas, service, method, may_hedge, may_retry, content } =
             outgoing;
-        let used_bytes = self.calls.budget.used_bytes();
-        let is_over_budget = used_bytes > BUDGET_BYTES;
-        if is_over_budget {
-            self.calls.turned_away.fetch_add(1, Relaxed);
-        }
-        if used_bytes > HELD_BYTES_MAX {
-            return self.evict("it makes calls and does not take their outcomes");
-        }
-        let charge = self.calls.budget.charge(content.payload.len());
-        let errand = Errand { tenancy: Arc::clone(self), visit: visit.cloned(), _charge: charge };
+        let Some((errand, is_over_budget)) = self.errand(content.payload.len(), visit) else {
+            return;
+        };
         let replicas = match self.shard(&replicas) {
             Ok(_) if is_over_budget => return errand.end(id, Verdict::Busy),
             Ok(replicas) => replicas,
@@ -106,18 +99,46 @@ impl Tenancy {
             priority: content.priority,
             may_hedge,
             may_retry,
-            cancel_id: Some(id ^ self.calls.secret),
         };
-        let mut wakeups = Wakeups::default();
-        self.house.dialer.start(call, (Arc::new(errand), id), &mut wakeups);
-        self.house.dialer.wake(&mut wakeups);
+        self.house.dialer.start(call, (Arc::new(errand), id), Some(id ^ self.calls.secret));
+    }
+
+    /// A timer that there is no room for ends at once.
+    pub(super) fn start_timer(self: &Arc<Self>, id: u64, at: Time, visit: Option<&Arc<Visit>>) {
+        let Some((errand, is_over_budget)) = self.errand(0, visit) else { return };
+        let (errand, at) = (Arc::new(errand), at.min(now() + TIMEOUT_MAX));
+        if is_over_budget || !self.house.dialer.start_timer(at, (errand.clone(), id)) {
+            errand.end(id, Verdict::Nothing);
+        }
+    }
+
+    /// Charges the service for a call of `bytes`, and says if it was over its budget already.
+    /// `None` if it has been detached instead.
+    fn errand(
+        self: &Arc<Self>,
+        bytes: usize,
+        visit: Option<&Arc<Visit>>,
+    ) -> Option<(Errand, bool)> {
+        let used_bytes = self.calls.budget.used_bytes();
+        let is_over_budget = used_bytes > BUDGET_BYTES;
+        if is_over_budget {
+            self.calls.turned_away.fetch_add(1, Relaxed);
+        }
+        if used_bytes > HELD_BYTES_MAX {
+            self.evict("it makes calls and does not take their outcomes");
+            return None;
+        }
+        let charge = self.calls.budget.charge(bytes);
+        let errand = Errand { tenancy: Arc::clone(self), visit: visit.cloned(), _charge: charge };
+        Some((errand, is_over_budget))
     }
 
     /// The call is on the lane of one of its replicas. The others ignore this.
     pub(super) fn cancel(&self, call: u64, addresses: &Addresses) {
         let Ok(replicas) = self.shard(addresses) else { return };
         for replica in 0..addresses.len() {
-            self.house.dialer.cancel(replicas.lane(replica), call ^ self.calls.secret);
+            let (lane, cancel_id) = (replicas.lane(replica), call ^ self.calls.secret);
+            self.house.dialer.cancel(Ticket { lane, cancel_id });
         }
     }
 

@@ -106,6 +106,7 @@ impl Tenancy {
         match message {
             ToHost::Call(call) => self.call(call, visit),
             ToHost::Cancel { call, replicas } => self.cancel(call, &replicas),
+            ToHost::Timer { call, at_ns } => self.start_timer(call, Time::from_nanos(at_ns), visit),
             ToHost::Wake { request } => {
                 let desk = &self.desks[request as usize % self.desks.len()];
                 let visit = desk.visits.lock().open.get(&request).and_then(Weak::upgrade);

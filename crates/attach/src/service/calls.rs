@@ -42,7 +42,7 @@ impl Session {
         }
         let replicas: Addresses = call.replicas.addresses().collect();
         let mut calls = self.calls.lock();
-        if self.is_over() || calls.len() >= CALLS_MAX || self.budget.used_bytes() > BUDGET_BYTES {
+        if !self.has_room(&calls) {
             drop(calls);
             turned_away.fetch_add(1, Relaxed);
             return sink.finish(token, Outcome::Busy);
@@ -56,6 +56,22 @@ impl Session {
         let (service, method) = (method.service, method.method);
         let call = Outgoing { call: id, replicas, service, method, may_hedge, may_retry, content };
         self.send(&ToHost::Call(call), payload.len());
+    }
+
+    /// Says whether there was room for the timer.
+    pub(super) fn start_timer(&self, id: u64, at: Time, sink: Arc<dyn Sink>, token: u64) -> bool {
+        let mut calls = self.calls.lock();
+        if !self.has_room(&calls) {
+            return false;
+        }
+        calls.insert(id, OpenCall { sink, token, deadline: at, replicas: Addresses::new() });
+        drop(calls);
+        self.send(&ToHost::Timer { call: id, at_ns: at.as_nanos() }, 0);
+        true
+    }
+
+    fn has_room(&self, calls: &OpenCalls) -> bool {
+        !self.is_over() && calls.len() < CALLS_MAX && self.budget.used_bytes() <= BUDGET_BYTES
     }
 
     pub(super) fn cancel_call(&self, id: u64) {

@@ -121,6 +121,13 @@ impl Uplink {
         id
     }
 
+    /// Has the host give `sink` a timeout at `at`. Returns false, and tells the sink nothing, if
+    /// there is no host or no room on the way to it.
+    pub fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> bool {
+        let id = self.calls_started.fetch_add(1, SeqCst);
+        self.session.load().as_ref().is_some_and(|session| session.start_timer(id, at, sink, token))
+    }
+
     /// How many calls were refused here, for want of a host or of room on the way to it.
     pub fn calls_turned_away(&self) -> u64 {
         self.calls_turned_away.load(SeqCst)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use oncue::{Batch, Outcome};
+use oncue::{Client, Outcome};
 use oncue_cache::{Change, ItemRef, ReadSink, Reader, Reply, Session, Value, Write};
 use oncue_history::{Ending, Event, Record};
 use parking_lot::Mutex;
@@ -38,10 +38,10 @@ impl CacheSession {
         }
     }
 
-    pub(super) fn read(&self, batch: &mut Batch, opening: Opening, key: Key, work_ns: u32) {
+    pub(super) fn read(&self, client: &Client, opening: Opening, key: Key, work_ns: u32) {
         if let Some(token) = self.witness.ledger.open(opening, Expected::Value(key)) {
             self.reader.start(
-                batch,
+                client,
                 key.shard(),
                 &key.name(),
                 work_order(key.service(), work_ns),

@@ -126,7 +126,6 @@ impl Calls for Caller {
         // The time by which the generator is late comes out of the call's own.
         let deadline = self.ledger.deadline(intended_ns);
         let client = self.client.with_page(page_id).with_deadline(deadline);
-        let mut batch = client.batch();
         for call in calls {
             let opening = Opening::of(call, intended_ns, origin);
             match (&self.services[call.service], call.operation) {
@@ -137,10 +136,10 @@ impl Calls for Caller {
                     let Some(token) = self.ledger.open(opening, Expected::Answer(answer)) else {
                         continue;
                     };
-                    batch.start(&shards[call.shard], *method, payload, self.ledger.clone(), token);
+                    client.start(&shards[call.shard], *method, payload, self.ledger.clone(), token);
                 }
                 (Route::Cache(session), Operation::Read(key, work_ns)) => {
-                    session.read(&mut batch, opening, key, work_ns)
+                    session.read(&client, opening, key, work_ns)
                 }
                 (Route::Cache(session), Operation::Write(key)) => session.write(opening, key),
                 _ => unreachable!("the plan draws only calls of the service's kind"),

@@ -2,6 +2,7 @@
 //! only waits for something that is already under way.
 
 mod barrier;
+mod page;
 mod pause;
 mod place;
 mod position;
@@ -13,6 +14,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use page::Found;
 pub use position::Position;
 pub use read::{Item, ReadSink, Reader};
 pub use session::Session;

@@ -1,9 +1,10 @@
 //! Reads. The usual one is a single call that allocates nothing and remembers nothing: when a
 //! second call is needed, the response says what the first one asked.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use oncue::{Batch, Buffer, CallError, ErrorKind, Outcome, Sink, Time};
+use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Sink, Time};
 use oncue_store::wire::{GetRequest, GetResponse};
 use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
@@ -53,55 +54,113 @@ impl Reader {
         Self(Arc::new(Call { routes, sink, reading: Reading::default() }))
     }
 
-    /// Adds a read to a batch of the session's client, whose deadline it keeps however many
-    /// calls it takes. `work` goes to the server's read hook.
+    /// Starts a read through `client`, which is a clone of the session's. It keeps that one's
+    /// deadline however many calls it takes. `work` goes to the server's read hook.
     ///
     /// # Panics
     /// If the cache has no such shard.
-    pub fn start(&self, batch: &mut Batch<'_>, shard: usize, key: &[u8], work: u64, token: u64) {
-        let (routes, place) = (&self.0.routes, self.0.routes.place(shard));
+    pub fn start(&self, client: &Client, shard: usize, key: &[u8], work: u64, token: u64) {
+        match self.0.routes.first_request(shard, key, work, client.deadline_from(oncue::now())) {
+            Ok(request) => self.0.send(client, (shard, Target::Any), request, token),
+            Err(error) => self.0.end(token, Err(error)),
+        }
+    }
+
+    pub(super) fn ask_again(&self, again: Again, token: u64) {
+        self.0.ask_again(again, token);
+    }
+}
+
+/// Where a read stands after a response.
+pub(super) enum Progress<'a> {
+    Missing,
+    Found {
+        value: Cow<'a, [u8]>,
+        flags: u32,
+        cas: u64,
+    },
+    Again(Again),
+    /// It is over, and has no response.
+    Failed(Outcome<Buffer>),
+}
+
+/// A read's next call.
+pub(super) struct Again {
+    to: (usize, Target),
+    request: Buffer,
+    deadline: Time,
+    needs_pause: bool,
+    reading: Reading,
+}
+
+impl Routes {
+    pub(super) fn first_request(
+        &self,
+        shard: usize,
+        key: &[u8],
+        work: u64,
+        deadline: Time,
+    ) -> Result<Buffer, CallError> {
+        check_key(key).map_err(|error| call_error(ErrorKind::Service, error))?;
         let request = GetRequest {
-            shard_id: place.id.into(),
-            position: routes.position(shard).max(place.position_min()).into(),
+            shard_id: self.place(shard).id.into(),
+            position: self.position(shard).max(self.place(shard).position_min()).into(),
             work: work.into(),
             shard: (shard as u32).into(),
-            deadline_ns: batch.deadline().as_nanos().into(),
+            deadline_ns: deadline.as_nanos().into(),
             wants_rest: 0,
         };
-        match check_key(key) {
-            Ok(()) => {
-                self.0.send(batch, (shard, Target::Any), join(&[request.as_bytes(), key]), token)
+        Ok(join(&[request.as_bytes(), key]))
+    }
+
+    /// Learns from a response how far its shard has come, and where it is.
+    pub(super) fn hear_read<'a>(&self, reading: &Reading, response: &'a [u8]) -> Progress<'a> {
+        let malformed = || Progress::Failed(Outcome::Response(Err(undecodable())));
+        let Ok((header, rest)) = GetResponse::read_from_prefix(response) else {
+            return malformed();
+        };
+        let shard = header.shard.get() as usize;
+        let Some(place) = self.cache.shards.get(shard) else { return malformed() };
+        place.hear_of_epoch(Epoch::of_position(header.position.get()));
+        self.advance(shard, header.position.get());
+        let has_moved =
+            |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));
+        match reading.hear(&header, rest, has_moved) {
+            Some(Heard::Missing) => Progress::Missing,
+            Some(Heard::Found(value)) => {
+                Progress::Found { value, flags: header.flags.get(), cas: header.cas.get() }
             }
-            Err(error) => self.0.end(token, Err(call_error(ErrorKind::Service, error))),
+            Some(Heard::Again(NextCall { target, request, key, needs_pause, reading })) => {
+                let deadline = Time::from_nanos(request.deadline_ns.get());
+                let (to, request) = ((shard, target), join(&[request.as_bytes(), key]));
+                Progress::Again(Again { to, request, deadline, needs_pause, reading })
+            }
+            Some(Heard::Busy) => Progress::Failed(Outcome::Busy),
+            None => malformed(),
         }
     }
 }
 
 impl Sink for Call {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
-        match outcome {
-            Outcome::Response(Ok(response)) => {
-                if self.hear(token, &response).is_none() {
-                    self.end(token, Err(undecodable()));
-                }
+        let fail = |failure: Outcome<_>| self.sink.finish(token, failure.and_then(|_| Ok(None)));
+        let Outcome::Response(Ok(response)) = &outcome else { return fail(outcome) };
+        match self.routes.hear_read(&self.reading, response) {
+            Progress::Missing => self.end(token, Ok(None)),
+            Progress::Found { value, flags, cas } => {
+                self.end(token, Ok(Some(ItemRef { value: &value, flags, cas })));
             }
-            failed => self.sink.finish(token, failed.and_then(|_| Ok(None))),
+            Progress::Again(again) => self.ask_again(again, token),
+            Progress::Failed(failure) => fail(failure),
         }
     }
 }
 
 impl Call {
-    fn send(
-        self: &Arc<Self>,
-        batch: &mut Batch<'_>,
-        to: (usize, Target),
-        request: Buffer,
-        token: u64,
-    ) {
+    fn send(self: &Arc<Self>, client: &Client, to: (usize, Target), request: Buffer, token: u64) {
+        let method = self.routes.cache.methods.get;
         match self.routes.to_read(to.0, to.1) {
-            Ok(route) => {
-                batch.start(&route, self.routes.cache.methods.get, request, self.clone(), token)
-            }
+            Ok(route) => client.start(&route, method, request, self.clone(), token),
             Err(error) => self.end(token, Err(error)),
         }
     }
@@ -110,36 +169,10 @@ impl Call {
         self.sink.finish(token, Outcome::Response(result));
     }
 
-    /// Returns `None` if the response is malformed.
-    fn hear(&self, token: u64, response: &[u8]) -> Option<()> {
-        let (header, rest) = GetResponse::read_from_prefix(response).ok()?;
-        let shard = header.shard.get() as usize;
-        let place = self.routes.cache.shards.get(shard)?;
-        place.hear_of_epoch(Epoch::of_position(header.position.get()));
-        self.routes.advance(shard, header.position.get());
-        let has_moved =
-            |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));
-        match self.reading.hear(&header, rest, has_moved)? {
-            Heard::Missing => self.end(token, Ok(None)),
-            Heard::Found(value) => {
-                let (flags, cas) = (header.flags.get(), header.cas.get());
-                self.end(token, Ok(Some(ItemRef { value: &value, flags, cas })));
-            }
-            Heard::Again(next) => self.ask_again(shard, next, token),
-            Heard::Busy => self.sink.finish(token, Outcome::Busy),
-        }
-        Some(())
-    }
-
-    fn ask_again(&self, shard: usize, next: NextCall<'_>, token: u64) {
-        let NextCall { target, request, key, needs_pause, reading } = next;
-        let deadline = Time::from_nanos(request.deadline_ns.get());
-        let request = join(&[request.as_bytes(), key]);
+    fn ask_again(&self, Again { to, request, deadline, needs_pause, reading }: Again, token: u64) {
         let call = Arc::new(Self { routes: self.routes.clone(), sink: self.sink.clone(), reading });
-        let send = move || {
-            let client = call.routes.client.with_deadline(deadline);
-            call.send(&mut client.batch(), (shard, target), request, token);
-        };
+        let send =
+            move || call.send(&call.routes.client.with_deadline(deadline), to, request, token);
         if needs_pause { pause::then(&self.routes.client, send) } else { send() }
     }
 }

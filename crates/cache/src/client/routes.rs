@@ -118,7 +118,7 @@ impl Routes {
             Ok(route) => {
                 let client = self.client.with_deadline(deadline).with_hedging(false);
                 let sink = Arc::new(Once(Mutex::new(Some(then))));
-                client.with_retries(false).batch().start(&route, method, payload, sink, 0);
+                client.with_retries(false).start(&route, method, payload, sink, 0);
             }
             Err(error) => then(Outcome::Response(Err(error))),
         }

@@ -5,23 +5,25 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use oncue::{ErrorKind, Outcome, Time};
+use oncue::{ErrorKind, Handle, Outcome, Page, Time};
 use parking_lot::Mutex;
 
 use super::barrier::Barrier;
+use super::page::{PageReader, add_write};
 use super::routes::Routes;
 use super::write::ShardWriter;
-use super::{Item, Position, ReadSink, Reader};
+use super::{Found, Item, Position, ReadSink, Reader};
 use crate::wire::call_error;
 use crate::{Change, Error, ItemRef, Reply, Write};
 
 /// One client of a cache: its writes apply in the order of the calls, and its reads see its saved
 /// writes and never go backwards. Clones are the same session.
 ///
-/// Every call starts at once. Dropping its future does not call it off.
+/// Every call that is not added to a page starts at once. Dropping a write does not call it off.
 #[derive(Clone)]
 pub struct Session {
     routes: Arc<Routes>,
+    page_reader: Arc<PageReader>,
     writers: Arc<[OnceLock<Arc<ShardWriter>>]>,
     deadline: Time,
 }
@@ -29,7 +31,8 @@ pub struct Session {
 impl Session {
     pub(super) fn new(routes: Arc<Routes>) -> Self {
         let writers = routes.cache.shards.iter().map(|_| OnceLock::new()).collect();
-        Self { routes, writers, deadline: Time::NEVER }
+        let page_reader = Arc::new(PageReader { routes: Arc::clone(&routes), has_room: None });
+        Self { routes, page_reader, writers, deadline: Time::NEVER }
     }
 
     /// The same session, but calls through the result end by `deadline` if that comes before their
@@ -51,9 +54,9 @@ impl Session {
 
     /// Reads a key from any replica that has everything that this session has seen.
     pub fn get(&self, key: &[u8]) -> impl Future<Output = Outcome<Option<Item>>> + Send + use<> {
-        let (gather, outcomes) = Gather::new(1, |_| true);
-        self.start_reads(&[key], Duration::MAX, gather);
-        async { outcomes.await.remove(0) }
+        let (sink, outcome) = Single::new();
+        self.reader(sink).start(&self.read_client(Duration::MAX), self.shard_of(key), key, 0, 0);
+        outcome
     }
 
     /// Reads a key as of some moment during the call. It costs a round of heartbeats more.
@@ -61,14 +64,34 @@ impl Session {
         &self,
         key: &[u8],
     ) -> impl Future<Output = Outcome<Option<Item>>> + Send + use<> {
-        let (gather, outcomes) = Gather::new(1, |_| true);
-        Barrier::start(Arc::clone(&self.routes), key, self.deadline, gather);
-        async { outcomes.await.remove(0) }
+        let (sink, outcome) = Single::new();
+        Barrier::start(Arc::clone(&self.routes), key, self.deadline, sink);
+        outcome
     }
 
-    /// Reads many keys as one fan-out, and gives each one's outcome, in the same order.
+    /// Adds a read to `page`, which must be from a clone of the session's client. It has that
+    /// page's deadline and rank.
+    pub fn get_in(&self, page: &mut Page, key: &[u8]) -> Handle<Option<Found>> {
+        self.get_in_shard(page, self.shard_of(key), key, 0)
+    }
+
+    /// The same, from a shard of the caller's choice. `work` goes to the server's read hook.
+    ///
+    /// # Panics
+    /// If the cache has no such shard.
+    pub fn get_in_shard(
+        &self,
+        page: &mut Page,
+        shard: usize,
+        key: &[u8],
+        work: u64,
+    ) -> Handle<Option<Found>> {
+        self.page_reader.add(page, (shard, key), work)
+    }
+
+    /// Reads many keys as one page, and gives each one's outcome, in the same order.
     pub fn get_many(&self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Gathered {
-        self.get_many_within(keys, Duration::MAX, |_| true)
+        self.read_page(&self.page_reader, keys, Duration::MAX)
     }
 
     /// The same, for a caller that bounds its time and memory. As each read ends, `has_room` is
@@ -80,21 +103,35 @@ impl Session {
         timeout: Duration,
         has_room: impl Fn(usize) -> bool + Send + Sync + 'static,
     ) -> Gathered {
-        let keys: Vec<_> = keys.into_iter().collect();
-        let (gather, outcomes) = Gather::new(keys.len(), has_room);
-        self.start_reads(&keys, timeout, gather);
-        Box::pin(outcomes)
+        let (routes, has_room) = (Arc::clone(&self.routes), Some(Arc::new(has_room) as _));
+        self.read_page(&Arc::new(PageReader { routes, has_room }), keys, timeout)
     }
 
-    fn start_reads(&self, keys: &[impl AsRef<[u8]>], timeout: Duration, sink: Arc<dyn ReadSink>) {
-        let cache = &self.routes.cache;
-        let deadline = self.deadline.min(oncue::now() + timeout.min(cache.read_timeout));
-        let reader = Reader::new(Arc::clone(&self.routes), sink);
-        let client = self.routes.client.with_deadline(deadline);
-        let mut batch = client.batch();
-        for (token, key) in (0..).zip(keys) {
-            reader.start(&mut batch, cache.shard_of(key.as_ref()), key.as_ref(), 0, token);
+    fn read_page(
+        &self,
+        reader: &Arc<PageReader>,
+        keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        timeout: Duration,
+    ) -> Gathered {
+        let (mut page, mut handles) = (self.read_client(timeout).page(), Vec::new());
+        for key in keys {
+            handles.push(reader.add(&mut page, (self.shard_of(key.as_ref()), key.as_ref()), 0));
         }
+        page.send();
+        Box::pin(async move {
+            page.all().await;
+            let owned = |found: Option<Found>| Ok(found.map(|found| found.item().into()));
+            handles.into_iter().map(|handle| page.take(handle).outcome.and_then(owned)).collect()
+        })
+    }
+
+    fn read_client(&self, timeout: Duration) -> oncue::Client {
+        let timeout = timeout.min(self.routes.cache.read_timeout);
+        self.routes.client.with_deadline(self.deadline.min(oncue::now() + timeout))
+    }
+
+    fn shard_of(&self, key: &[u8]) -> usize {
+        self.routes.cache.shard_of(key)
     }
 
     /// A way to read without futures or allocation. Make it once and keep it.
@@ -107,7 +144,14 @@ impl Session {
     /// A reply means that it is saved. `Busy` means that it never runs. `Timeout` means that it
     /// runs at most once, and if so before the session's later writes to the key.
     pub fn write(&self, write: Write) -> impl Future<Output = Outcome<Reply>> + Send + use<> {
-        self.write_to(self.routes.cache.shard_of(&write.key), write)
+        self.write_to(self.shard_of(&write.key), write)
+    }
+
+    /// The same, as a call of `page`. It takes its place among the session's writes when the page
+    /// is sent, and has the session's timeout.
+    pub fn write_in(&self, page: &mut Page, write: Write) -> Handle<Reply> {
+        let (session, shard) = (self.clone(), self.shard_of(&write.key));
+        add_write(page, move |done| session.start_write(shard, write, done))
     }
 
     fn write_to(&self, shard: usize, write: Write) -> impl Future<Output = Outcome<Reply>> + use<> {
@@ -180,48 +224,21 @@ type Outcomes = Vec<Outcome<Option<Item>>>;
 /// Boxed, so that it is seen not to borrow the keys.
 type Gathered = std::pin::Pin<Box<dyn Future<Output = Outcomes> + Send + Sync>>;
 
-/// Collects reads by token, and wakes their caller once.
-struct Gather<HasRoom>(Mutex<Gathering>, HasRoom);
+/// Hears the end of one read.
+struct Single(Mutex<Option<oneshot::Sender<Outcome<Option<Item>>>>>);
 
-struct Gathering {
-    outcomes: Outcomes,
-    missing: usize,
-    sender: Option<oneshot::Sender<Outcomes>>,
-}
-
-impl<HasRoom: Fn(usize) -> bool> Gather<HasRoom> {
-    fn new(count: usize, has_room: HasRoom) -> (Arc<Self>, impl Future<Output = Outcomes>) {
+impl Single {
+    fn new() -> (Arc<Self>, impl Future<Output = Outcome<Option<Item>>>) {
         let (sender, receiver) = oneshot::channel();
-        let unanswered = move || vec![Outcome::Timeout; count];
-        let gathering = Gathering { outcomes: unanswered(), missing: count, sender: Some(sender) };
-        let outcomes = async move {
-            if count == 0 { Vec::new() } else { receiver.await.unwrap_or_else(|_| unanswered()) }
-        };
-        (Arc::new(Self(Mutex::new(gathering), has_room)), outcomes)
+        let outcome = async { receiver.await.unwrap_or(Outcome::Timeout) };
+        (Arc::new(Self(Mutex::new(Some(sender)))), outcome)
     }
 }
 
-impl<HasRoom: Fn(usize) -> bool + Send + Sync> ReadSink for Gather<HasRoom> {
-    fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
-        let has_room = (self.1)(match &outcome {
-            Outcome::Response(Ok(Some(item))) => item.value.len(),
-            _ => 0,
-        });
-        let outcome = outcome.and_then(|item| match has_room {
-            true => Ok(item.map(Item::from)),
-            false => {
-                Err(call_error(ErrorKind::Service, "no room for the value; read fewer at once"))
-            }
-        });
-        let mut gathering = self.0.lock();
-        gathering.outcomes[token as usize] = outcome;
-        gathering.missing -= 1;
-        if gathering.missing == 0 {
-            let (sender, outcomes) =
-                (gathering.sender.take(), std::mem::take(&mut gathering.outcomes));
-            drop(gathering);
-            // The caller may have stopped waiting.
-            let _ = sender.expect("each read ends once").send(outcomes);
-        }
+impl ReadSink for Single {
+    fn finish(&self, _: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
+        let sender = self.0.lock().take().expect("a read ends once");
+        // The caller may have stopped waiting.
+        let _ = sender.send(outcome.and_then(|item| Ok(item.map(Item::from))));
     }
 }

@@ -120,7 +120,7 @@ impl Links {
                 };
                 let frame = Buffer::from(bytes);
                 receipts.awaited.store(link.has_more(), SeqCst);
-                self.client.batch().start(route, REPLICATE, frame, receipts.clone(), token);
+                self.client.start(route, REPLICATE, frame, receipts.clone(), token);
             }
         }
         wake_at

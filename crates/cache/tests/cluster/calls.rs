@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures_lite::future::block_on;
 use oncue::Outcome;
-use oncue_cache::{Cache, Change, Item, ItemRef, ReadSink, Reply, VALUE_BYTES_MAX, Value, Write};
+use oncue_cache::{
+    Cache, Change, Found, Item, ItemRef, ReadSink, Reply, VALUE_BYTES_MAX, Value, Write,
+};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, insist, write};
@@ -116,6 +118,26 @@ impl ReadSink for Forward {
 }
 
 #[test]
+fn a_page_reads_and_writes_with_one_outcome_for_each_however_many_calls_it_takes() {
+    let cluster = Cluster::configured(3, 2, |_| {});
+    let (session, large) = (cluster.session(), vec![7; VALUE_BYTES_MAX]);
+    write(&session, Write::set("large", large.clone()));
+    let mut page = cluster.client().page();
+    let writes = ["old", "new"].map(|value| session.write_in(&mut page, Write::set("k", value)));
+    block_on(page.all());
+    for handle in writes {
+        assert!(matches!(page.take(handle).outcome.into_result(), Ok(Reply::Stored { .. })));
+    }
+    let reads = ["k", "large", "absent", ""].map(|key| session.get_in(&mut page, key.as_bytes()));
+    block_on(page.all());
+    let value = |handle| {
+        let found: Option<Found> = page.take(handle).outcome.into_result().ok()?;
+        Some(found.map(|found| found.item().value.to_vec()))
+    };
+    assert!(reads.map(value) == [Some(Some(b"new".into())), Some(Some(large)), Some(None), None]);
+}
+
+#[test]
 fn a_read_of_two_calls_has_one_deadline() {
     let cluster = Cluster::configured(1, 1, |config| {
         config.read_hook =
@@ -125,7 +147,7 @@ fn a_read_of_two_calls_has_one_deadline() {
     write(&session, Write::set("k", vec![0; VALUE_BYTES_MAX]));
     // There is time for either part of the value, but not for both.
     let client = cluster.client().with_timeout(Duration::from_millis(1000)).with_hedging(false);
-    session.reader(Arc::new(Forward(sender))).start(&mut client.batch(), 0, b"k", 600, 0);
+    session.reader(Arc::new(Forward(sender))).start(&client, 0, b"k", 600, 0);
     assert!(!matches!(receiver.recv().unwrap().1, Outcome::Response(_)));
 }
 
@@ -140,7 +162,7 @@ fn a_reader_gets_preloaded_keys_and_runs_the_hook() {
     let (sender, receiver) = mpsc::channel();
     let (client, reader) = (cluster.client(), cluster.session().reader(Arc::new(Forward(sender))));
     let item = insist(|| {
-        reader.start(&mut client.batch(), 1, b"k", 77, 5);
+        reader.start(&client, 1, b"k", 77, 5);
         let (token, outcome) = receiver.recv().unwrap();
         assert_eq!(token, 5);
         std::future::ready(outcome)

@@ -56,7 +56,7 @@ pub(crate) fn run(
             let method = if is_write { tenant::write(service) } else { tenant::read(service) };
             open.insert(id, Call { start_ns: now_ns(), is_write, response_bytes });
             let request = errand::request(id, bytes, response_bytes);
-            client.batch().start(&shard, method, request, mailbox.clone(), id.into());
+            client.start(&shard, method, request, mailbox.clone(), id.into());
         }
         let (id, outcome) = endings.recv().unwrap();
         journal.lock().note(id, open.remove(&id), outcome);

@@ -118,7 +118,7 @@ impl Caller {
             journal.tally.dropped += 1;
             return journal.writes.push(record(id, &call, now_ns(), Ending::Timeout));
         }
-        client.batch().start(&self.shard, method, request, mailbox.clone(), id.into());
+        client.start(&self.shard, method, request, mailbox.clone(), id.into());
         self.open.insert(id, call);
     }
 

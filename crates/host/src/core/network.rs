@@ -3,12 +3,12 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use oncue_proto::{Arrival, Direction, Ending, RequestHandle, Time};
+use oncue_proto::{Arrival, Buffer, Direction, RequestHandle, Time};
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
-use crate::lane::{Completion, Half, JobNews, Station};
-use crate::os;
+use crate::lane::{Ended, Half, JobNews, Station, deliver};
+use crate::{Outcome, os};
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -16,14 +16,15 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub(super) struct Network {
     jobs: Vec<JobNews>,
     abandoned: Vec<RequestHandle>,
-    endings: Vec<(Completion, Ending)>,
+    endings: Vec<Ended>,
+    outcomes: Vec<(u64, Outcome<Buffer>)>,
     warn_at: Time,
 }
 
 impl Network {
     pub(super) fn new() -> Self {
-        let (jobs, abandoned, endings) = Default::default();
-        Self { jobs, abandoned, endings, warn_at: Time::ZERO }
+        let (jobs, abandoned, endings, outcomes) = Default::default();
+        Self { jobs, abandoned, endings, outcomes, warn_at: Time::ZERO }
     }
 }
 
@@ -132,9 +133,13 @@ impl Core<'_> {
         let shared = self.shared;
         self.planner.note_flushed(lane);
         let mut jobs = std::mem::take(&mut self.network.jobs);
-        let queue = |core: &mut Self, news| match news {
-            JobNews::Admitted(job) => core.queue_job(lane, job),
-            JobNews::Abandoned(handle) => core.network.abandoned.push(handle),
+        let queue = |core: &mut Self, jobs: &mut Vec<_>| {
+            for news in jobs.drain(..) {
+                match news {
+                    JobNews::Admitted(job) => core.queue_job(lane, job),
+                    JobNews::Abandoned(handle) => core.network.abandoned.push(handle),
+                }
+            }
         };
         let had_work = self.drive_station(lane, &shared.lanes[lane].server, &mut jobs, queue);
         self.network.jobs = jobs;
@@ -147,9 +152,9 @@ impl Core<'_> {
     fn drive_caller(&mut self, lane: usize) -> bool {
         let shared = self.shared;
         let mut endings = std::mem::take(&mut self.network.endings);
-        let end = |core: &mut Self, (mut completion, ending): (Completion, Ending)| {
-            shared.presences[core.index].calls.add(1);
-            completion.end(ending);
+        let end = |core: &mut Self, ended: &mut Vec<_>| {
+            shared.presences[core.index].calls.add(ended.len() as u64);
+            deliver(ended, &mut core.network.outcomes);
         };
         let had_work = self.drive_station(lane, &shared.dialer.callers[lane], &mut endings, end);
         self.network.endings = endings;
@@ -162,7 +167,7 @@ impl Core<'_> {
         lane: usize,
         station: &Station<M>,
         outputs: &mut Vec<M::Output>,
-        mut take: impl FnMut(&mut Self, M::Output),
+        mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
     ) -> bool {
         let mut had_work = false;
         for _ in 0..SENDS_A_VISIT {
@@ -170,7 +175,9 @@ impl Core<'_> {
             self.keep_home(now);
             let Some(is_sending) = station.step(now, outputs, &mut self.transmit) else { break };
             had_work |= is_sending || !outputs.is_empty();
-            outputs.drain(..).for_each(|output| take(self, output));
+            if !outputs.is_empty() {
+                take(self, outputs);
+            }
             if is_sending {
                 self.send(now, lane);
             }

@@ -96,7 +96,7 @@ fn a_core_that_goes_to_sleep_sees_new_work_or_is_woken() {
         let host = unstarted_host();
         let dialer = host.dialer();
         scope(|scope| {
-            let caller = scope.spawn(|| dialer.cancel(0, 7));
+            let caller = scope.spawn(|| dialer.cancel(crate::Ticket::default()));
             // The kernel's wait cannot be scheduled, so the core waits here, just before it.
             dialer.sleep.sleep(Default::default(), || {
                 let sees_work = dialer.callers[0].due_at() <= NOW;

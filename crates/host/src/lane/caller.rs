@@ -3,14 +3,35 @@
 use std::collections::BTreeMap;
 
 use oncue_proto::{Arrival, Caller, Counters, Ending, Machine, Time, Transmit};
+use rustc_hash::FxHashMap;
+use slab::Slab;
 
-use super::{Command, Completion, Half};
+use super::{Completion, Ended, Half, Piece};
 
 /// With more than this, the earliest ends before its time.
 const TIMERS_MAX: usize = 1 << 16;
 
+pub(crate) enum Command {
+    Start(Piece),
+    /// Gives up the piece with this `cancel_id`.
+    Cancel(u64),
+    /// Ends the completion at that time.
+    Timer(Time, Completion),
+}
+
+/// A call, by its piece's key and its position there.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Place {
+    piece: usize,
+    position: usize,
+}
+
 pub(crate) struct HostCaller {
-    calls: Caller<Completion>,
+    calls: Caller<Place>,
+    pieces: Slab<Completion>,
+    piece_of_cancel_id: FxHashMap<u64, usize>,
+    /// That of the last output, until there are no more.
+    last_piece: Option<usize>,
     /// By their time, and then by the order in which they were set.
     timers: BTreeMap<(Time, u64), Completion>,
     timers_set: u64,
@@ -18,12 +39,31 @@ pub(crate) struct HostCaller {
 }
 
 impl HostCaller {
-    pub(crate) fn new(calls: Caller<Completion>) -> Self {
-        Self { calls, timers: BTreeMap::new(), timers_set: 0, now: Time::ZERO }
+    pub(crate) fn new(calls: Caller<Place>) -> Self {
+        let (pieces, piece_of_cancel_id, last_piece, timers) = Default::default();
+        let (timers_set, now) = (0, Time::ZERO);
+        Self { calls, pieces, piece_of_cancel_id, last_piece, timers, timers_set, now }
     }
 
     fn next_timer_at(&self) -> Time {
         self.timers.first_key_value().map_or(Time::NEVER, |(&(at, _), _)| at)
+    }
+
+    fn start(&mut self, now: Time, Piece { calls, mut completion }: Piece) {
+        let piece = self.pieces.vacant_key();
+        let keys = completion.calls.iter_mut().flatten().map(|(_, key)| key);
+        for (position, (call, key)) in calls.into_iter().zip(keys).enumerate() {
+            *key = self.calls.start_cancellable(now, call, Place { piece, position });
+        }
+        self.piece_of_cancel_id.extend(completion.cancel_id.map(|id| (id, piece)));
+        self.pieces.insert(completion);
+    }
+
+    fn cancel(&mut self, cancel_id: u64) {
+        let Some(&piece) = self.piece_of_cancel_id.get(&cancel_id) else { return };
+        for (position, call) in self.pieces[piece].calls.iter().enumerate() {
+            call.inspect(|&(_, key)| self.calls.cancel(key, &Place { piece, position }));
+        }
     }
 }
 
@@ -52,12 +92,12 @@ impl Machine for HostCaller {
 
 impl Half for HostCaller {
     type Input = Command;
-    type Output = (Completion, Ending);
+    type Output = Ended;
 
     fn apply(&mut self, now: Time, command: Command) {
         match command {
-            Command::Start(call, completion) => self.calls.start(now, call, completion),
-            Command::Cancel(cancel_id) => self.calls.cancel(cancel_id),
+            Command::Start(piece) => self.start(now, piece),
+            Command::Cancel(cancel_id) => self.cancel(cancel_id),
             Command::Timer(at, completion) => {
                 self.timers_set += 1;
                 self.timers.insert((at, self.timers_set), completion);
@@ -65,10 +105,22 @@ impl Half for HostCaller {
         }
     }
 
-    fn poll_output(&mut self) -> Option<Self::Output> {
+    fn weight(command: &Command) -> usize {
+        if let Command::Start(piece) = command { piece.len() } else { 1 }
+    }
+
+    fn poll_output(&mut self) -> Option<Ended> {
+        let last_piece = self.last_piece.take();
         if self.next_timer_at() <= self.now || self.timers.len() > TIMERS_MAX {
-            return self.timers.pop_first().map(|(_, completion)| (completion, Ending::Timeout));
+            return self.timers.pop_first().map(|(_, mut it)| it.end(0, Ending::Timeout, false));
         }
-        self.calls.poll_ending()
+        let (Place { piece, position }, ending) = self.calls.poll_ending()?;
+        let ended = self.pieces[piece].end(position, ending, last_piece == Some(piece));
+        if !self.pieces[piece].is_over() {
+            self.last_piece = Some(piece);
+        } else if let Some(cancel_id) = self.pieces.remove(piece).cancel_id {
+            self.piece_of_cancel_id.remove(&cancel_id);
+        }
+        Some(ended)
     }
 }

@@ -1,8 +1,9 @@
 //! A lane: a socket, the protocol state of the sessions that are steered to it, and a queue.
 
 mod caller;
-mod halves;
+mod piece;
 mod queue;
+mod server;
 mod station;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,9 +15,10 @@ use oncue_sched::tuning::TAKE_OVER_AFTER;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 use socket2::Socket;
 
-pub(crate) use self::caller::HostCaller;
-pub(crate) use self::halves::{Command, Completion, JobNews};
+pub(crate) use self::caller::{Command, HostCaller};
+pub(crate) use self::piece::{Completion, Ended, Piece, deliver};
 pub(crate) use self::queue::{Queue, Work};
+pub(crate) use self::server::JobNews;
 pub(crate) use self::station::{Half, Station};
 
 /// The serving half of a lane. Its calling half is in the `Dialer`, which clients keep alive.

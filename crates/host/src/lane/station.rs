@@ -14,7 +14,7 @@ const LOCK_SPINS: usize = 256;
 
 const MAIL_MAX: usize = 1 << 15;
 
-/// Bounds how long the lock is held.
+/// Bounds how long the lock is held. It counts mail by its [weight](Half::weight).
 const MAIL_A_STEP: usize = 256;
 
 /// A machine with its inputs and outputs other than datagrams.
@@ -24,6 +24,11 @@ pub(crate) trait Half: Machine {
 
     /// Gives the machine an input.
     fn apply(&mut self, now: Time, input: Self::Input);
+
+    /// How many calls' worth of work the input is.
+    fn weight(_: &Self::Input) -> usize {
+        1
+    }
 
     fn poll_output(&mut self) -> Option<Self::Output>;
 }
@@ -112,20 +117,31 @@ impl<M: Half> Station<M> {
         if self.due.is_kicked.load(Relaxed) {
             self.due.is_kicked.swap(false, SeqCst);
         }
-        for mail in std::iter::from_fn(|| self.mail.pop(0)).take(MAIL_A_STEP) {
-            match mail {
-                Mail::Datagram(arrival, datagram) => {
-                    machine.handle_datagram(now, arrival, &datagram)
-                }
-                Mail::Input(input) => machine.apply(now, input),
-            }
-        }
+        self.take_mail(now, &mut machine);
         machine.handle_timers(now);
         outputs.extend(std::iter::from_fn(|| machine.poll_output()));
         let has_transmit = machine.poll_transmit(now, transmit);
         let due_at = if self.mail.is_empty() { machine.due_at() } else { Time::ZERO };
         self.due.at_ns.store(due_at.as_nanos(), Relaxed);
         Some(has_transmit)
+    }
+
+    fn take_mail(&self, now: Time, machine: &mut M) {
+        let mut weight = 0;
+        while weight < MAIL_A_STEP
+            && let Some(mail) = self.mail.pop(0)
+        {
+            match mail {
+                Mail::Datagram(arrival, datagram) => {
+                    weight += 1;
+                    machine.handle_datagram(now, arrival, &datagram);
+                }
+                Mail::Input(input) => {
+                    weight += M::weight(&input);
+                    machine.apply(now, input);
+                }
+            }
+        }
     }
 
     pub(crate) fn mail_turned_away(&self) -> u64 {

@@ -4,10 +4,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use oncue_attach::Uplink;
-use oncue_host::{Dialer, Wakeups};
+use oncue_host::{Dialer, Ticket};
 use oncue_proto::{Call, Downlink, Origin, Settings};
 
-use crate::Sink;
+use crate::{Sink, Time};
 
 #[derive(Clone)]
 pub(super) enum Link {
@@ -31,29 +31,54 @@ impl Link {
         if let Self::Own(dialer) = self { Some(dialer.address()) } else { None }
     }
 
-    /// Returns a ticket for [`cancel`](Self::cancel).
+    /// How many cores end its calls.
+    pub(super) fn cores(&self) -> usize {
+        if let Self::Own(dialer) = self { dialer.lanes() } else { 0 }
+    }
+
+    /// The ticket is of use only if there is a `cancel_id`.
     pub(super) fn start(
         &self,
         call: Call,
         (sink, token): (Arc<dyn Sink>, u64),
-        wakeups: &mut Wakeups,
-    ) -> u64 {
+        cancel_id: Option<u64>,
+    ) -> Ticket {
         match self {
-            Self::Own(dialer) => dialer.start(call, (sink, token), wakeups) as u64,
-            Self::Attached(uplink) => uplink.start(call, sink, token),
+            Self::Own(dialer) => {
+                let lane = dialer.start(call, (sink, token), cancel_id);
+                Ticket { lane, cancel_id: cancel_id.unwrap_or_default() }
+            }
+            Self::Attached(uplink) => {
+                Ticket { lane: 0, cancel_id: uplink.start(call, sink, token) }
+            }
         }
     }
 
-    pub(super) fn wake(&self, wakeups: &mut Wakeups) {
+    /// An attached service's calls reach its host one by one, which chooses their replicas anew.
+    pub(super) fn start_page(
+        &self,
+        calls: Vec<(Call, u64)>,
+        sink: &Arc<dyn Sink>,
+        tickets: &mut Vec<Ticket>,
+    ) {
         if let Self::Own(dialer) = self {
-            dialer.wake(wakeups);
+            return dialer.start_page(calls, sink, tickets);
+        }
+        let start = |(call, token)| self.start(call, (Arc::clone(sink), token), None);
+        tickets.extend(calls.into_iter().map(start));
+    }
+
+    pub(super) fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> bool {
+        match self {
+            Self::Own(dialer) => dialer.start_timer(at, (sink, token)),
+            Self::Attached(uplink) => uplink.start_timer(at, sink, token),
         }
     }
 
-    pub(super) fn cancel(&self, ticket: u64, cancel_id: u64) {
+    pub(super) fn cancel(&self, ticket: Ticket) {
         match self {
-            Self::Own(dialer) => dialer.cancel(ticket as usize, cancel_id),
-            Self::Attached(uplink) => uplink.cancel(ticket),
+            Self::Own(dialer) => dialer.cancel(ticket),
+            Self::Attached(uplink) => uplink.cancel(ticket.cancel_id),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Making calls.
 
-mod batch;
 mod endpoint;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod link;
+mod page;
 mod pending;
 mod shard;
 
@@ -13,16 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_attach::{Resolve, Uplink};
-use oncue_host::Dialer;
-use oncue_proto::TIMEOUT_MAX;
+use oncue_host::{Dialer, Ticket};
+use oncue_proto::{Call, TIMEOUT_MAX};
 
-pub use self::batch::Batch;
 pub use self::endpoint::{Answering, Endpoint};
 use self::link::Link;
-pub use self::pending::{FanOut, Pending};
+pub use self::page::{Decode, FanOut, Handle, Page, Resolver, Reviewer, Step, Timed};
+pub use self::pending::Pending;
+use self::pending::Slot;
 use self::shard::Identity;
 pub use self::shard::Shard;
-use crate::{Error, Method, Sink, Time, Trace};
+use crate::{Buffer, Error, Method, Outcome, RawMethod, Sink, Time, Trace};
 
 /// Leaves room under the promised 50 ms for a core that stalls just as the deadline falls due.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -34,7 +35,8 @@ pub struct Client {
     identity: Arc<Identity>,
     timeout: Duration,
     deadline: Time,
-    priority: u8,
+    /// Without one, each page draws its own, and a single call has the highest.
+    priority: Option<u8>,
     may_hedge: bool,
     may_retry: bool,
     trace: Option<Arc<Trace>>,
@@ -60,7 +62,7 @@ impl Client {
             identity: Arc::new(identity),
             timeout: DEFAULT_TIMEOUT,
             deadline: Time::NEVER,
-            priority: u8::MAX,
+            priority: None,
             may_hedge: true,
             may_retry: true,
             trace: None,
@@ -68,7 +70,7 @@ impl Client {
     }
 
     pub(crate) fn nested(&self, deadline: Time, priority: u8, trace: Option<Arc<Trace>>) -> Self {
-        Self { timeout: TIMEOUT_MAX, deadline, priority, trace, ..self.clone() }
+        Self { timeout: TIMEOUT_MAX, deadline, priority: Some(priority), trace, ..self.clone() }
     }
 
     /// Gives each call this long instead of 20 ms, up to a minute.
@@ -89,13 +91,14 @@ impl Client {
         Self { deadline: deadline.min(self.deadline), ..self.clone() }
     }
 
-    /// Marks calls as parts of one page. Every overloaded host refuses the same pages first, so
-    /// that a few pages fail instead of most having a hole.
+    /// Gives calls and pages the rank of the page view with this number. Every overloaded host
+    /// refuses the lowest ranks first, so that a few pages fail instead of most having a hole. A
+    /// [`Page`] draws its own, so this is for a view that is made of several, or of single calls.
     #[must_use]
     pub fn with_page(&self, page: u64) -> Self {
         // The top bits of this product are evenly spread, even for pages numbered in order.
         let priority = (page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
-        Self { priority, ..self.clone() }
+        Self { priority: Some(priority), ..self.clone() }
     }
 
     /// Sends `trace` with each call. Handlers pass it on to the calls that they make.
@@ -128,11 +131,30 @@ impl Client {
         method: Method<Request, Response>,
         request: Request,
     ) -> Pending<Response> {
-        self.batch().call(shard, method, request)
+        let (slot, id) = Slot::take();
+        let (payload, sink) = ((method.request.encode)(request), Arc::clone(&slot));
+        let ticket = self.submit(shard, (&method, payload), (sink, id), Some(id));
+        Pending::new(slot, method.response, self.identity.link.clone(), ticket)
     }
 
-    /// Starts many calls at once, and gives each one's outcome, in the same order. Calls to one
-    /// host share datagrams.
+    /// Starts one call at once, without a future. Its outcome goes to `sink`, with `token`.
+    pub fn start(
+        &self,
+        shard: &Shard,
+        method: RawMethod,
+        payload: Buffer,
+        sink: Arc<dyn Sink>,
+        token: u64,
+    ) {
+        self.submit(shard, (&method, payload), (sink, token), None);
+    }
+
+    /// An empty page, for calls of any methods that belong together.
+    pub fn page(&self) -> Page {
+        Page::new(self)
+    }
+
+    /// Starts a [`Page`] of calls to one method at once, and gives their outcomes in order.
     pub fn fan_out<'a, Request, Response, Calls>(
         &self,
         method: Method<Request, Response>,
@@ -141,22 +163,20 @@ impl Client {
     where
         Calls: IntoIterator<Item = (&'a Shard, Request)>,
     {
-        let mut batch = self.batch();
-        calls.into_iter().map(|(shard, request)| batch.call(shard, method, request)).collect()
+        let mut page = self.page();
+        let handles = calls.into_iter().map(|(shard, request)| page.call(shard, method, request));
+        let handles = handles.collect();
+        FanOut::new(page, handles)
     }
 
     /// Has one of the host's cores give `sink` a `Timeout` with `token` at `at`, or when the host
     /// stops. It is for code that pauses between calls: unlike a thread of its own, the cores do
     /// not fall behind when that thread has no CPU. Beyond 65,536 timers on a core, some end early.
     ///
-    /// Returns false, and tells the sink nothing, if the host has stopped, has no room, or is in
-    /// another process.
+    /// Returns false, and tells the sink nothing, if the host has stopped or has no room.
     #[must_use]
     pub fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> bool {
-        match &self.identity.link {
-            Link::Own(dialer) => dialer.start_timer(at, (sink, token)),
-            Link::Attached(_) => false,
-        }
+        self.identity.link.start_timer(at, sink, token)
     }
 
     /// One method of one shard, as a [`tower_service::Service`].
@@ -168,8 +188,49 @@ impl Client {
         Endpoint { client: self.clone(), shard: shard.clone(), method }
     }
 
-    /// Gathers calls of any methods, so that those to one host share datagrams.
-    pub fn batch(&self) -> Batch<'_> {
-        Batch::new(self)
+    /// When a call that starts at `now` times out.
+    pub fn deadline_from(&self, now: Time) -> Time {
+        self.deadline.min(now + self.timeout)
+    }
+
+    fn submit<Request, Response>(
+        &self,
+        shard: &Shard,
+        (method, payload): (&Method<Request, Response>, Buffer),
+        (sink, token): (Arc<dyn Sink>, u64),
+        cancel_id: Option<u64>,
+    ) -> Ticket {
+        let now = crate::now();
+        let mut call = self.describe(shard, method, payload, self.deadline_from(now));
+        if call.deadline <= now {
+            // A caller that has fallen behind must not load its host's cores further. Nothing
+            // cancels a call that has ended, so its ticket is never used.
+            sink.finish(token, Outcome::Timeout);
+            return Ticket::default();
+        }
+        call.first_replica = shard.0.choose(now, method.id.service, rand::random());
+        self.identity.link.start(call, (sink, token), cancel_id)
+    }
+
+    /// A call whose first replica is still to be chosen.
+    fn describe<Request, Response>(
+        &self,
+        shard: &Shard,
+        method: &Method<Request, Response>,
+        mut payload: Buffer,
+        deadline: Time,
+    ) -> Call {
+        Call {
+            replicas: Arc::clone(&shard.0),
+            first_replica: 0,
+            method: method.id,
+            is_write: method.is_write,
+            is_traced: self.trace.as_ref().is_some_and(|it| it.append_to(&mut payload)),
+            payload,
+            deadline,
+            priority: self.priority.unwrap_or(u8::MAX),
+            may_hedge: self.may_hedge,
+            may_retry: self.may_retry,
+        }
     }
 }

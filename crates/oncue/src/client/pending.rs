@@ -1,12 +1,11 @@
-//! The futures of calls.
+//! The future of a single call.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, Waker};
 
+use oncue_host::{Ticket, new_cancel_id};
 use oncue_sync::Mutex;
 
 use super::link::Link;
@@ -14,14 +13,9 @@ use crate::method::Codec;
 use crate::{Buffer, CallError, ErrorKind, Outcome, Sink};
 
 const SPARE_SLOTS_MAX: usize = 4096;
-const IDS_A_BLOCK: u64 = 1 << 20;
 
 oncue_sync::thread_local! {
     static SPARE_SLOTS: RefCell<Vec<Arc<Slot>>> = const { RefCell::new(Vec::new()) };
-}
-
-thread_local! {
-    static NEXT_ID: Cell<u64> = const { Cell::new(0) };
 }
 
 /// Where a call's outcome meets its future. Slots are reused, so that a call allocates nothing.
@@ -40,7 +34,7 @@ impl Slot {
     /// An empty slot, and an identifier that no other call of this process has.
     pub(super) fn take() -> (Arc<Self>, u64) {
         let spare = SPARE_SLOTS.try_with(|spare| spare.borrow_mut().pop());
-        let (slot, id) = (spare.ok().flatten().unwrap_or_default(), next_id());
+        let (slot, id) = (spare.ok().flatten().unwrap_or_default(), new_cancel_id());
         *slot.0.lock() = Meeting { id, outcome: None, waker: None };
         (slot, id)
     }
@@ -53,15 +47,6 @@ impl Slot {
             }
         });
     }
-}
-
-/// Threads take identifiers in blocks, so that they seldom touch the same memory.
-fn next_id() -> u64 {
-    static NEXT_BLOCK: AtomicU64 = AtomicU64::new(IDS_A_BLOCK);
-    if NEXT_ID.get().is_multiple_of(IDS_A_BLOCK) {
-        NEXT_ID.set(NEXT_BLOCK.fetch_add(IDS_A_BLOCK, Relaxed));
-    }
-    NEXT_ID.replace(NEXT_ID.get() + 1)
 }
 
 impl Sink for Slot {
@@ -85,11 +70,11 @@ pub struct Pending<Response> {
     slot: Option<Arc<Slot>>,
     codec: Codec<Response>,
     link: Link,
-    ticket: u64,
+    ticket: Ticket,
 }
 
 impl<Response> Pending<Response> {
-    pub(super) fn new(slot: Arc<Slot>, codec: Codec<Response>, link: Link, ticket: u64) -> Self {
+    pub(super) fn new(slot: Arc<Slot>, codec: Codec<Response>, link: Link, ticket: Ticket) -> Self {
         Self { slot: Some(slot), codec, link, ticket }
     }
 }
@@ -110,7 +95,7 @@ impl<Response> Future for Pending<Response> {
     }
 }
 
-fn undecodable(error: String) -> CallError {
+pub(super) fn undecodable(error: String) -> CallError {
     let message = format!("cannot read the response ({error}); give both sides the same types");
     CallError { kind: ErrorKind::Undecodable, message }
 }
@@ -120,43 +105,8 @@ impl<Response> Drop for Pending<Response> {
         let Some(slot) = self.slot.take() else { return };
         let meeting = std::mem::take(&mut *slot.0.lock());
         if meeting.outcome.is_none() {
-            self.link.cancel(self.ticket, meeting.id);
+            self.link.cancel(self.ticket);
         }
         slot.recycle();
-    }
-}
-
-/// Many calls that have started. Await it for all their outcomes, in order; drop it to give them
-/// up. Collect it from [`Batch::call`](super::Batch::call)s, or use
-/// [`fan_out`](super::Client::fan_out).
-#[must_use = "dropping calls gives them up"]
-pub struct FanOut<Response> {
-    calls: Vec<Pending<Response>>,
-    outcomes: Vec<Outcome<Response>>,
-}
-
-impl<Response> FromIterator<Pending<Response>> for FanOut<Response> {
-    fn from_iter<Calls: IntoIterator<Item = Pending<Response>>>(calls: Calls) -> Self {
-        let calls: Vec<_> = calls.into_iter().collect();
-        Self { outcomes: Vec::with_capacity(calls.len()), calls }
-    }
-}
-
-/// Nothing in it is ever pinned, whatever the response is.
-impl<Response> Unpin for FanOut<Response> {}
-
-impl<Response> Future for FanOut<Response> {
-    type Output = Vec<Outcome<Response>>;
-
-    /// Waits on one call at a time, from the last. That is likely to end last too, so the task is
-    /// woken a few times instead of once for each call.
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        while let Some(call) = self.calls.last_mut() {
-            let outcome = ready!(Pin::new(call).poll(context));
-            self.outcomes.push(outcome);
-            self.calls.pop();
-        }
-        self.outcomes.reverse();
-        Poll::Ready(std::mem::take(&mut self.outcomes))
     }
 }

@@ -91,6 +91,16 @@ async fn every_size_and_every_error_comes_through() {
 }
 
 #[tokio::test]
+async fn it_builds_a_page_whose_time_the_host_keeps() {
+    const BUILD: Method<(), ()> = Method::write("test", "build");
+    let (site, (service, _server)) = (Site::new(config()), crate::pages::building_service(BUILD));
+    let (attachment, thread) = site.attach(service);
+    assert_eq!(site.pair.client.call(&site.pair.shard, BUILD, ()).await.into_result(), Ok(()));
+    attachment.stop();
+    thread.join().unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn its_calls_leave_by_the_host_with_their_deadline_and_trace() {
     let site = Site::new(config());
     let address = site.pair.server.address();

@@ -74,7 +74,7 @@ async fn the_sockets_queues_and_timers_of_a_frozen_core_are_carried_on() {
             let shard = client.shard(&[silent.local_addr().unwrap()]).unwrap();
             client.with_timeout(Duration::from_millis(300)).call(&shard, ECHO, pattern(1))
         });
-        let lost: oncue::FanOut<_> = lost.collect();
+        let lost: Vec<_> = lost.collect();
         freezer.is_armed.store(true, SeqCst);
         freezer.gate.wait_for(1);
 
@@ -84,7 +84,9 @@ async fn the_sockets_queues_and_timers_of_a_frozen_core_are_carried_on() {
             let outcome = client.call(&shard, ECHO, pattern(9000)).await;
             assert_eq!(outcome.into_result().unwrap(), pattern(9000));
         }
-        assert!(lost.await.iter().all(|outcome| *outcome == Outcome::Timeout));
+        for call in lost {
+            assert_eq!(call.await, Outcome::Timeout);
+        }
         assert_eq!(freezer.gate.held.load(SeqCst), 1, "the core was frozen throughout");
         freezer.gate.open();
     }
@@ -166,15 +168,15 @@ async fn six_services_share_one_core_and_a_flood_does_not_starve_the_rest() {
     };
     let pair = Pair::with(one_core(), names.map(service));
     let client = pair.client.with_hedging(false);
-    let mut batch = client.batch();
+    let mut page = client.page();
     let calls = std::iter::repeat_n("flood", 100).chain(names);
-    let calls =
-        calls.map(|name| batch.call(&pair.shard, Method::raw_read(name, "run"), pattern(0)));
-    let calls: oncue::FanOut<_> = calls.collect();
-    drop(batch);
+    let calls = calls.map(|name| page.call(&pair.shard, Method::raw_read(name, "run"), pattern(0)));
+    let calls: Vec<_> = calls.collect();
+    page.send();
     wait_until("all have been sent and probed for", || pair.caller.stats().probes > 1000);
     gate.open();
-    assert!(calls.await.into_iter().all(|outcome| outcome.into_result().is_ok()));
+    page.all().await;
+    assert!(calls.into_iter().all(|call| page.take(call).outcome.into_result().is_ok()));
     let order = order.lock().unwrap();
     assert!(order[50..].iter().all(|&name| name == "flood"), "{order:?}");
 }

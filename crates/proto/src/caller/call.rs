@@ -20,7 +20,7 @@ const ATTEMPTS_MAX: u32 = 6;
 /// A call that has not ended, and its attempts that are open.
 pub(super) struct OpenCall<T> {
     pub(super) call: Call,
-    token: T,
+    pub(super) token: T,
     pub(super) attempts: ArrayVec<usize, OPEN_ATTEMPTS_MAX>,
     pub(super) attempts_made: u32,
     /// One bit for each replica.
@@ -51,14 +51,10 @@ impl<T> Caller<T> {
             return self.endings.push_back((token, Ending::Busy(Refusal::Overloaded)));
         }
         self.ping_silent_replicas(now, &call);
-        let cancel_id = call.cancel_id;
         let (attempts, started_at, retry_at) = (ArrayVec::new(), now, Time::NEVER);
         let open =
             OpenCall { call, token, attempts, attempts_made: 0, tried: 0, started_at, retry_at };
         let key = self.calls.insert(open);
-        if let Some(cancel_id) = cancel_id {
-            self.key_of_cancel_id.insert(cancel_id, key);
-        }
         self.open_or_hold(now, key);
     }
 
@@ -80,9 +76,6 @@ impl<T> Caller<T> {
         }
         self.timers.cancel(key);
         let open = self.calls.remove(key);
-        if let Some(cancel_id) = open.call.cancel_id {
-            self.key_of_cancel_id.remove(&cancel_id);
-        }
         self.endings.push_back((open.token, ending));
     }
 

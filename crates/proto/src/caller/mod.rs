@@ -9,11 +9,14 @@
 //! | `session`, `receive`, `transmit` | speaking to one server |
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
 //! | `replicas`, `route` | choosing a server, by what is known of each |
+//! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin` | what all lanes have learned of each method |
 //! | `shedding` | giving up whole pages while an overload lasts |
 
 mod attempt;
 mod call;
+mod cancel;
+mod cover;
 mod grant;
 mod hold;
 mod origin;
@@ -29,11 +32,12 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::attempt::Attempt;
 use self::call::OpenCall;
+pub use self::cancel::CallKey;
+pub use self::cover::plan_page;
 use self::grant::Line;
 pub use self::origin::Origin;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
@@ -47,7 +51,7 @@ use crate::{Arrival, Buffer, Counters, Machine, MethodId, Settings, Status, Time
 pub struct Call {
     /// Who can answer.
     pub replicas: Arc<Replicas>,
-    /// Who is asked first, from [`Replicas::choose`].
+    /// Who is asked first, from [`Replicas::choose`] or [`plan_page`].
     pub first_replica: usize,
     /// What to run.
     pub method: MethodId,
@@ -65,8 +69,6 @@ pub struct Call {
     pub may_hedge: bool,
     /// Whether a refused call may be tried again.
     pub may_retry: bool,
-    /// A number that no other open call has, for [`Caller::cancel`].
-    pub cancel_id: Option<u64>,
 }
 
 /// How a call ended.
@@ -116,7 +118,6 @@ pub struct Caller<T> {
     sessions: Sessions,
     calls: Slab<OpenCall<T>>,
     attempts: Slab<Attempt>,
-    key_of_cancel_id: FxHashMap<u64, usize>,
     backlog: Backlog,
     /// One for each call, never later than the first thing that it has due.
     timers: Timers,
@@ -138,7 +139,6 @@ impl<T> Caller<T> {
             sessions: Sessions::default(),
             calls: Slab::new(),
             attempts: Slab::new(),
-            key_of_cancel_id: FxHashMap::default(),
             backlog: Backlog::default(),
             timers: Timers::default(),
             line: Line::default(),
@@ -146,13 +146,6 @@ impl<T> Caller<T> {
             unbooked_sent: Unbooked::default(),
             endings: VecDeque::new(),
             counters: Counters::default(),
-        }
-    }
-
-    /// Ends a call now as a timeout, and has its servers free what they hold for it.
-    pub fn cancel(&mut self, cancel_id: u64) {
-        if let Some(&key) = self.key_of_cancel_id.get(&cancel_id) {
-            self.end(key, Ending::Timeout);
         }
     }
 

@@ -77,7 +77,7 @@ fn a_deferred_call_that_is_dropped_leaves_the_line() {
     let call = world.call(0, WRITE, (50, 8));
     world.run_for(micros(1000));
     assert_eq!(world.host.workers.open_claims(), 1);
-    world.clients[0].caller.cancel(call as u64);
+    world.cancel(0, call);
     world.run_for(micros(30));
     assert_eq!(world.host.workers.open_claims(), 0);
     world.host.workers.set_start_us(READ, 0);

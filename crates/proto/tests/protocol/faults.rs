@@ -119,7 +119,7 @@ fn assert_promises_through_everything(prepare: fn(&mut World)) -> Counters {
                 0 => world.restart_server(),
                 1 => world.is_down = true,
                 2 => world.clients[client].is_cut_off = true,
-                3..6 => world.clients[client].caller.cancel(call as u64),
+                3..6 => world.cancel(client, call),
                 6..10 => world.host.workers.set_start_us(READ, world.random.random_range(0..1500)),
                 10..20 => (world.is_down, world.clients[client].is_cut_off) = (false, false),
                 20 => world.run_for(micros(60_000)),

@@ -216,7 +216,7 @@ fn a_dropped_call_frees_both_ends_at_once() {
         let call = world.call(0, READ, sizes);
         world.run_for(micros(200));
         assert_eq!(world.host.lanes[0].held_bytes(), MESSAGE_BYTES_MAX);
-        world.clients[0].caller.cancel(call as u64);
+        world.cancel(0, call);
         world.run_for(micros(30));
         assert_eq!(world.clients[0].origin.credit_held_bytes(), 0);
         assert_eq!((world.host.lanes[0].held_bytes(), world.host.link.granted_bytes()), (0, 0));

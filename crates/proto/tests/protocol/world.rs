@@ -33,6 +33,7 @@ pub(crate) struct Weather {
 }
 
 pub(crate) struct Record {
+    key: oncue_proto::CallKey,
     pub(crate) is_write: bool,
     pub(crate) started_at: Time,
     deadline: Time,
@@ -208,10 +209,10 @@ impl World {
             may_hedge: true,
             may_retry: true,
             is_traced: false,
-            cancel_id: Some(id as u64),
         };
         let call = change(call);
         self.records.push(Record {
+            key: <_>::default(),
             is_write,
             started_at,
             deadline: call.deadline,
@@ -221,9 +222,14 @@ impl World {
             ending: None,
         });
         self.clients[client].awaited.insert((call.deadline, id));
-        self.clients[client].caller.start(self.now, call, id);
+        self.records[id].key = self.clients[client].caller.start_cancellable(self.now, call, id);
         self.clients[client].assert_wakes_in_time();
         id
+    }
+
+    /// Does nothing if the call is another client's.
+    pub(crate) fn cancel(&mut self, client: usize, call: usize) {
+        self.clients[client].caller.cancel(self.records[call].key, &call);
     }
 
     /// Delivers `datagram` at once, on the wire between `client` and the server.

@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use oncue_bench::measure::{Class, Ending as Verdict, Offer};
 use oncue_bench::plan::{Arrivals, Call, IncastStart, Operation};
-use oncue_proto::{Downlink, Ending};
+use oncue_proto::{Downlink, Ending, plan_page};
 use rand::Rng;
 use slab::Slab;
 
 use self::ledger::{Expected, Page, Pending};
 use self::writes::{Probe, WriteLane};
+use crate::Balance;
 use crate::NEVER;
 use crate::host::Context;
 use crate::routes::{Routes, written};
@@ -142,10 +143,14 @@ impl Builder {
             page = self.open_page(due_ns, calls.len(), context);
         }
         let (client, priority) = (random.random_range(0..self.clients.len()), random.random());
+        let first_call = context.calls.len();
         for call in calls {
             let is_write = matches!(call.operation, Operation::Write(_));
             let class = if is_write { Class::Write } else { Class::Service(call.service) };
             self.start_call(client, call, (offer(class), page, priority), context);
+        }
+        if page.is_some() && context.world.options.balance == Balance::Credit {
+            plan_page(context.now(), &mut context.calls[first_call..], context.random);
         }
     }
 

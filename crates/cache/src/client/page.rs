@@ -1,0 +1,133 @@
+//! A session's reads and writes as calls of an [`oncue::Page`].
+
+use std::sync::Arc;
+
+use oncue::{Buffer, Handle, Outcome, Page, Resolver, Reviewer, Step};
+use oncue_store::wire::{FOUND, GetResponse, MISSING};
+use oncue_store::{Reading, Target, decode, encode};
+use parking_lot::Mutex;
+use zerocopy::{FromBytes, FromZeros, IntoBytes};
+
+use super::read::{Progress, ReadSink, Reader};
+use super::routes::Routes;
+use crate::wire::{call_error, join};
+use crate::{ItemRef, Reply};
+
+/// A stored value, in the buffer that it came in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found(Buffer);
+
+impl Found {
+    /// The value, its flags and its version.
+    pub fn item(&self) -> ItemRef<'_> {
+        item_in(&self.0).expect("it was made from a response that has a value")
+    }
+
+    fn decode(response: Buffer) -> Result<Option<Self>, String> {
+        Ok(item_in(&response).is_some().then_some(Self(response)))
+    }
+}
+
+fn item_in(response: &[u8]) -> Option<ItemRef<'_>> {
+    let (header, value) = GetResponse::read_from_prefix(response).ok()?;
+    let (flags, cas) = (header.flags.get(), header.cas.get());
+    (header.verdict == FOUND).then_some(ItemRef { value, flags, cas })
+}
+
+/// The response that a read of one call would have had.
+fn response_with(item: Option<ItemRef<'_>>) -> Buffer {
+    let mut header = GetResponse { verdict: MISSING, ..GetResponse::new_zeroed() };
+    let Some(ItemRef { value, flags, cas }) = item else { return header.as_bytes().into() };
+    (header.verdict, header.flags, header.cas) = (FOUND, flags.into(), cas.into());
+    join(&[header.as_bytes(), value])
+}
+
+/// Is told the size of each read's value, or 0 without one, and says whether to keep it.
+pub(super) type HasRoom = Arc<dyn Fn(usize) -> bool + Send + Sync>;
+
+/// Reviews the first call of each of a session's reads, and makes the others if it needs any.
+#[derive(Clone)]
+pub(super) struct PageReader {
+    pub(super) routes: Arc<Routes>,
+    pub(super) has_room: Option<HasRoom>,
+}
+
+impl PageReader {
+    pub(super) fn add(
+        self: &Arc<Self>,
+        page: &mut Page,
+        (shard, key): (usize, &[u8]),
+        work: u64,
+    ) -> Handle<Option<Found>> {
+        let request = self.routes.first_request(shard, key, work, page.deadline());
+        match request.and_then(|request| Ok((self.routes.to_read(shard, Target::Any)?, request))) {
+            Ok((route, request)) => {
+                let call = (self.routes.cache.methods.get, request);
+                page.call_reviewed(&route, call, self, Found::decode)
+            }
+            Err(error) => {
+                let mut outcome = Outcome::Response(Err(error));
+                self.check_room(&mut outcome);
+                page.call_with(Box::new(|resolver| resolver.resolve(outcome)), Found::decode)
+            }
+        }
+    }
+
+    fn check_room(&self, outcome: &mut Outcome<Buffer>) {
+        let Some(has_room) = &self.has_room else { return };
+        let response =
+            if let Outcome::Response(Ok(response)) = outcome { &**response } else { &[] };
+        let item = item_in(response);
+        if !has_room(item.map_or(0, |item| item.value.len())) && item.is_some() {
+            let advice = "no room for the value; read fewer at once";
+            *outcome = Outcome::Response(Err(call_error(oncue::ErrorKind::Service, advice)));
+        }
+    }
+}
+
+impl Reviewer for PageReader {
+    fn review(&self, outcome: &mut Outcome<Buffer>) -> Option<Step> {
+        if let Outcome::Response(Ok(response)) = outcome {
+            match self.routes.hear_read(&Reading::default(), response) {
+                // The value of a first call is the rest of its response.
+                Progress::Found { .. } | Progress::Missing => {}
+                Progress::Failed(failure) => *outcome = failure,
+                Progress::Again(next) => {
+                    let reader = self.clone();
+                    return Some(Box::new(move |resolver| {
+                        let routes = Arc::clone(&reader.routes);
+                        let sink = Arc::new(Reread(reader, Mutex::new(Some(resolver))));
+                        Reader::new(routes, sink).ask_again(next, 0);
+                    }));
+                }
+            }
+        }
+        self.check_room(outcome);
+        None
+    }
+}
+
+/// Ends a read that took more than one call.
+struct Reread(PageReader, Mutex<Option<Resolver>>);
+
+impl ReadSink for Reread {
+    fn finish(&self, _: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
+        let mut outcome = outcome.and_then(|item| Ok(response_with(item)));
+        self.0.check_room(&mut outcome);
+        let resolver = self.1.lock().take();
+        resolver.expect("a read ends once").resolve(outcome);
+    }
+}
+
+/// Adds a write to `page`. `start` is to start it, and to pass its outcome on.
+pub(super) fn add_write(
+    page: &mut Page,
+    start: impl FnOnce(super::write::Done) + Send + Sync + 'static,
+) -> Handle<Reply> {
+    let step = |resolver: Resolver| {
+        start(Box::new(|outcome| {
+            resolver.resolve(outcome.and_then(|reply| Ok(encode(&reply).into())));
+        }));
+    };
+    page.call_with(Box::new(step), |reply| decode(&reply).map_err(|error| error.to_string()))
+}

@@ -1,0 +1,195 @@
+//! The calls of one page view, as one object.
+
+mod compound;
+mod handle;
+mod record;
+mod waiting;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use oncue_host::Ticket;
+use oncue_proto::Call;
+
+use self::compound::Round;
+pub use self::compound::{Resolver, Reviewer, Step};
+pub use self::handle::{Decode, Handle, Timed};
+pub(super) use self::record::Record;
+pub use self::waiting::FanOut;
+use super::{Client, Shard};
+use crate::{Buffer, Method, Outcome, Sink, Time};
+
+/// The calls of one page view, of any methods. Make it with [`Client::page`].
+///
+/// Calls are gathered until the page is [sent](Self::send), or is awaited in one of three ways: for
+/// [all](Self::all) its outcomes, for [each as it comes](Self::next_ended), or [until a
+/// deadline](Self::until). Then [`take`](Self::take) gives a call's outcome. More calls may be
+/// added at any time, and leave together as another *round*.
+///
+/// A round costs less than the same calls made one by one. Its replicas are chosen together, so
+/// that it touches few servers, its largest requests leave first, and its task is woken once. All
+/// rounds have the same rank, so an overload costs a few pages whole instead of a part of each.
+///
+/// Dropping it gives up the calls that have not ended. A write may still run, once.
+///
+/// ```
+/// use std::time::Duration;
+/// use oncue::{Client, Method, Outcome, Shard};
+///
+/// const NAME: Method<u64, String> = Method::read("profiles", "name");
+/// const UNREAD: Method<u64, u32> = Method::read("inbox", "unread");
+///
+/// async fn heading(client: &Client, shard: &Shard, user: u64) -> anyhow::Result<String> {
+///     let mut page = client.page();
+///     let (name, unread) = (page.call(shard, NAME, user), page.call(shard, UNREAD, user));
+///     page.until(oncue::now() + Duration::from_millis(5)).await;
+///     let name = page.take(name).outcome.into_result()?;
+///     Ok(match page.take(unread).outcome {
+///         Outcome::Response(Ok(unread)) => format!("{name} ({unread})"),
+///         _ => name,
+///     })
+/// }
+/// ```
+#[must_use = "dropping a page gives its calls up"]
+pub struct Page {
+    client: Client,
+    /// Tells its handles from those of other pages.
+    id: u64,
+    record: Arc<Record>,
+    /// One for each call that has been sent, by its number.
+    stages: Vec<Stage>,
+    unsent: Unsent,
+    /// How many outcomes have been collected from the record.
+    ended_calls: usize,
+    /// Those of them that `next_ended` has yet to name, by number.
+    unnamed: VecDeque<usize>,
+    tickets: Vec<Ticket>,
+    /// No call that has been sent is open after this.
+    ends_by: Time,
+}
+
+enum Stage {
+    Open { sent_at: Time },
+    Ended(Timed<Buffer>),
+    Taken,
+}
+
+/// The next round.
+#[derive(Default)]
+struct Unsent {
+    /// Each with its [token](Round::token).
+    calls: Vec<(Call, u64)>,
+    /// Each with its call's number.
+    steps: Vec<(Step, usize)>,
+    reviewers: Vec<Arc<dyn Reviewer>>,
+    deadline: Option<Time>,
+}
+
+impl Page {
+    pub(super) fn new(client: &Client) -> Self {
+        let priority = Some(client.priority.unwrap_or_else(rand::random));
+        Self {
+            client: Client { priority, ..client.clone() },
+            id: oncue_host::new_cancel_id(),
+            record: Arc::new(Record::new(client.identity.link.cores())),
+            stages: Vec::new(),
+            unsent: Unsent::default(),
+            ended_calls: 0,
+            unnamed: VecDeque::new(),
+            tickets: Vec::new(),
+            ends_by: Time::ZERO,
+        }
+    }
+
+    /// Adds a call to the next round.
+    pub fn call<Request, Response>(
+        &mut self,
+        shard: &Shard,
+        method: Method<Request, Response>,
+        request: Request,
+    ) -> Handle<Response> {
+        let (handle, deadline) = (self.next_handle(method.response.decode), self.deadline());
+        let call = self.client.describe(shard, &method, (method.request.encode)(request), deadline);
+        self.unsent.calls.push((call, Round::token(handle.number(), None)));
+        handle
+    }
+
+    /// When the next round's calls time out. The client's timeout runs from its first call.
+    pub fn deadline(&mut self) -> Time {
+        *self.unsent.deadline.get_or_insert_with(|| self.client.deadline_from(crate::now()))
+    }
+
+    /// Starts the calls that have been added, without waiting for any.
+    pub fn send(&mut self) {
+        let Unsent { mut calls, steps, reviewers, deadline } = std::mem::take(&mut self.unsent);
+        if calls.is_empty() && steps.is_empty() {
+            return;
+        }
+        let (now, deadline) = (crate::now(), deadline.unwrap_or(Time::NEVER));
+        self.stages.extend((0..calls.len() + steps.len()).map(|_| Stage::Open { sent_at: now }));
+        self.ends_by = self.ends_by.max(if steps.is_empty() { deadline } else { Time::NEVER });
+        let round: Arc<dyn Sink> = Arc::new(Round::new(Arc::clone(&self.record), reviewers));
+        if deadline <= now {
+            // A caller that has fallen behind must not load its host's cores further.
+            round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Timeout)).collect());
+        } else {
+            oncue_proto::plan_page(now, &mut calls, &mut rand::rng());
+            // The whole round is known here, with its first replicas, and none of it has left.
+            self.client.identity.link.start_page(calls, &round, &mut self.tickets);
+        }
+        steps.into_iter().for_each(|(step, number)| step(Resolver::new(&self.record, number)));
+    }
+
+    /// The outcome of a call. One that has not ended is a timeout, whatever comes for it later.
+    ///
+    /// # Panics
+    /// If the handle is another page's, or its outcome has been taken already.
+    pub fn take<T>(&mut self, handle: Handle<T>) -> Timed<T> {
+        assert!(handle.page == self.id, "a handle was given to a page that did not make it");
+        if handle.number() >= self.stages.len() {
+            self.send();
+        }
+        if matches!(self.stages[handle.number()], Stage::Open { .. }) {
+            self.collect();
+        }
+        match std::mem::replace(&mut self.stages[handle.number()], Stage::Taken) {
+            Stage::Ended(timed) => handle.decode(timed),
+            Stage::Open { sent_at } => Timed::new(Outcome::Timeout, sent_at, crate::now()),
+            Stage::Taken => panic!("a call's outcome was taken twice; keep the first"),
+        }
+    }
+
+    fn next_handle<T>(&self, decode: Decode<T>) -> Handle<T> {
+        let number = self.stages.len() + self.unsent.calls.len() + self.unsent.steps.len();
+        Handle::new(self.id, number, decode)
+    }
+
+    /// Moves the outcomes that have come from the record to their calls.
+    fn collect(&mut self) {
+        if self.record.ended_calls() <= self.ended_calls {
+            return;
+        }
+        self.record.drain(|number, outcome, ended_at| {
+            self.ended_calls += 1;
+            match self.stages[number] {
+                Stage::Open { sent_at } => {
+                    self.stages[number] = Stage::Ended(Timed::new(outcome, sent_at, ended_at));
+                    self.unnamed.push_back(number);
+                }
+                Stage::Ended(_) => unreachable!("a call ends once"),
+                Stage::Taken => {}
+            }
+        });
+        if self.ended_calls == self.stages.len() {
+            self.tickets.clear();
+        }
+    }
+}
+
+impl Drop for Page {
+    fn drop(&mut self) {
+        if self.record.ended_calls() < self.stages.len() {
+            self.tickets.iter().for_each(|&ticket| self.client.identity.link.cancel(ticket));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
+
+use super::*;
+use crate::wire::Report;
+use crate::{Downlink, MethodId, Origin, Replicas, Settings};
+
+const NOW: Time = Time::from_nanos(1_000_000_000);
+const GET: MethodId = MethodId::new("cache", "get");
+const RANK: MethodId = MethodId::new("ranker", "rank");
+const PAGES: usize = 200;
+
+struct Fleet {
+    origin: Arc<Origin>,
+    routes: Vec<Arc<Route>>,
+    random: StdRng,
+}
+
+impl Fleet {
+    fn new(servers: u16) -> Self {
+        let settings = Settings::default();
+        let origin = Origin::new(&settings, None, Arc::new(Downlink::new(&settings, 1)));
+        let route = |port| Arc::new(Route::new(([10, 0, 0, 1], port).into(), 0, 0));
+        let routes = (0..servers).map(route).collect();
+        Self { origin: Arc::new(origin), routes, random: StdRng::seed_from_u64(1) }
+    }
+
+    /// A cache's replicas are neighbours, and a ranker's are scattered.
+    fn call(&mut self, method: MethodId) -> Call {
+        let count = self.routes.len();
+        let scattered = sample(&mut self.random, count, 3).into_vec();
+        let (servers, bytes) = match method {
+            GET => ((0..3).map(|step| (scattered[0] + step) % count).collect(), 50),
+            _ => (scattered, 9000),
+        };
+        let routes = servers.into_iter().map(|server| Arc::clone(&self.routes[server]));
+        Call {
+            replicas: Arc::new(Replicas::new(Arc::clone(&self.origin), routes)),
+            first_replica: 0,
+            method,
+            is_write: false,
+            payload: vec![0; bytes].into(),
+            is_traced: false,
+            deadline: Time::NEVER,
+            priority: 0,
+            may_hedge: true,
+            may_retry: true,
+        }
+    }
+
+    fn plan(&mut self, gets: usize, ranks: usize) -> Vec<(Call, usize)> {
+        let methods = std::iter::repeat_n(GET, gets).chain(std::iter::repeat_n(RANK, ranks));
+        let mut calls: Vec<_> = methods.map(|method| self.call(method)).zip(0..).collect();
+        plan_page(NOW, &mut calls, &mut self.random);
+        calls
+    }
+
+    /// For each of many pages, how many calls each server got.
+    fn pages(&mut self, gets: usize, ranks: usize) -> Vec<Vec<usize>> {
+        let page = |_| {
+            let mut counts = vec![0; self.routes.len()];
+            for (call, _) in self.plan(gets, ranks) {
+                counts[usize::from(call.replicas.routes[call.first_replica].address.port())] += 1;
+            }
+            counts
+        };
+        (0..PAGES).map(page).collect()
+    }
+}
+
+fn mean(pages: &[Vec<usize>], figure: impl Fn(&[usize]) -> usize) -> f64 {
+    pages.iter().map(|counts| figure(counts)).sum::<usize>() as f64 / pages.len() as f64
+}
+
+#[test]
+fn a_page_touches_few_servers_of_a_fleet_and_gives_none_many_calls() {
+    let pages = Fleet::new(1000).pages(270, 30);
+    let touched = mean(&pages, |counts| counts.iter().filter(|&&calls| calls > 0).count());
+    println!("{touched}");
+    assert!(touched < 180.0, "{touched}, where a draw for each call touches 259");
+    assert!(pages.iter().flatten().all(|&calls| calls <= 5));
+}
+
+#[test]
+fn a_small_cluster_shares_each_page_evenly() {
+    for counts in Fleet::new(8).pages(270, 30) {
+        assert!(counts.iter().all(|calls| (33..=42).contains(calls)), "{counts:?}");
+    }
+    assert!(Fleet::new(3).pages(0, 3).iter().all(|counts| counts == &[1, 1, 1]));
+}
+
+#[test]
+fn a_loaded_server_gets_few_calls_and_a_silent_one_none() {
+    for servers in [8, 1000] {
+        let mut fleet = Fleet::new(servers);
+        // Every fourth server has a queue nearly a third of the time.
+        let report = Report { load: u8::MAX / 10 * 3, ..Report::NONE };
+        fleet.routes.iter().step_by(4).for_each(|it| it.note_report(NOW, GET.service, report));
+        fleet.routes[1].note_silence(NOW);
+        let pages = fleet.pages(300, 0);
+        let loaded = mean(&pages, |counts| counts.iter().step_by(4).sum());
+        assert!(loaded > 0.0 && loaded < 12.0, "{loaded}, where an even share is 75");
+        assert!(pages.iter().all(|counts| counts[1] == 0));
+    }
+}
+
+#[test]
+fn large_requests_start_first_and_the_rest_keep_their_order() {
+    let order: Vec<_> = Fleet::new(8).plan(3, 2).into_iter().map(|(_, number)| number).collect();
+    assert_eq!(order, [3, 4, 0, 1, 2]);
+}
