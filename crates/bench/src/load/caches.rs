@@ -3,25 +3,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use oncue::{Client, Outcome};
-use oncue_cache::{Change, ItemRef, ReadSink, Reader, Reply, Session, Value, Write};
+use oncue::{Buffer, CallError, Client, ErrorKind, Handle, Outcome, Page, Resolver};
+use oncue_cache::{Change, Found, ItemRef, ReadSink, Reader, Reply, Session, Value, Write};
 use oncue_history::{Ending, Event, Record};
 use parking_lot::Mutex;
 
-use super::ledger::{Expected, Ledger, Opening};
+use super::ledger::{Answered, Expected, Ledger, Opening};
 use crate::node::work_order;
 use crate::plan::Key;
 
 /// One caller's use of one cache: a client, in the sense of the store's promises.
 pub(super) struct CacheSession {
     reader: Reader,
-    /// Locked from a write's start time until it is handed over, so that the times give the order.
-    session: Mutex<Session>,
+    session: Session,
+    /// Held from a write's start time until it is handed over, so that the times give the order.
+    writing: Mutex<()>,
     write_timeout: Duration,
-    witness: Arc<Witness>,
+    pub(super) witness: Arc<Witness>,
 }
 
-struct Witness {
+/// Checks and records what one client is told.
+pub(super) struct Witness {
     ledger: Arc<Ledger>,
     client: u32,
 }
@@ -32,7 +34,8 @@ impl CacheSession {
             Arc::new(Witness { ledger: ledger.clone(), client: ledger.recorder.new_id() });
         Self {
             reader: session.reader(witness.clone()),
-            session: Mutex::new(session),
+            session,
+            writing: Mutex::new(()),
             write_timeout,
             witness,
         }
@@ -50,36 +53,61 @@ impl CacheSession {
         }
     }
 
-    /// The write's ID travels in the value's flags, since a value may be too short to hold it.
+    pub(super) fn read_in(&self, page: &mut Page, key: Key, work_ns: u32) -> Handle<Option<Found>> {
+        let work = work_order(key.service(), work_ns);
+        self.session.get_in_shard(page, key.shard(), &key.name(), work)
+    }
+
     pub(super) fn write(&self, opening: Opening, key: Key) {
+        let ledger = self.witness.ledger.clone();
+        let Some(token) = ledger.open(opening, Expected::Saved) else { return };
+        self.start_write(key, opening.offer.intended_ns, move |outcome| {
+            ledger.close(token, outcome, |_, _| Ok(()));
+        });
+    }
+
+    /// As [`Session::write_in`], with the write's own start and end recorded.
+    pub(super) fn write_in(
+        self: &Arc<Self>,
+        page: &mut Page,
+        key: Key,
+        intended_ns: u64,
+    ) -> Handle<Buffer> {
+        let this = Arc::clone(self);
+        let step = move |resolver: Resolver| {
+            this.start_write(key, intended_ns, |outcome| resolver.resolve(outcome));
+        };
+        page.call_with(Box::new(step), Ok)
+    }
+
+    /// The write's ID travels in the value's flags, since a value may be too short to hold it.
+    /// `done` is given an empty response if it was stored, and an error for any other reply.
+    fn start_write(
+        &self,
+        key: Key,
+        intended_ns: u64,
+        done: impl FnOnce(Outcome<Buffer>) + Send + 'static,
+    ) {
         let (witness, ledger) = (self.witness.clone(), &self.witness.ledger);
         let id = ledger.recorder.new_id();
         let bytes = ledger.plan.value(key, id).to_vec();
         let write = Write::new(key.name(), Change::Set(Value { bytes, flags: id, ttl: None }));
-        let Some(token) = ledger.open(opening, Expected::Saved) else { return };
+        let session =
+            self.session.with_deadline(ledger.clock.time_of(intended_ns) + self.write_timeout);
 
-        let deadline = ledger.clock.time_of(opening.offer.intended_ns) + self.write_timeout;
-        let session = self.session.lock();
+        let _writing = self.writing.lock();
         let start_ns = ledger.clock.now_ns();
-        ledger.recorder.add_write(witness.record(
-            key,
-            start_ns,
-            u64::MAX,
-            Event::Write { id, ending: Ending::Never },
-        ));
-        session.with_deadline(deadline).start_write(key.shard(), write, move |outcome| {
-            let (ledger, ending) = (&witness.ledger, ending_of(&outcome));
-            let end_ns = ledger.clock.now_ns();
-            ledger.recorder.add_write(witness.record(
-                key,
-                start_ns,
-                end_ns,
-                Event::Write { id, ending },
-            ));
-            ledger.close(token, outcome, |_, reply| match reply {
-                Reply::Stored { .. } => Ok(()),
-                other => Err(format!("{other:?}")),
-            });
+        let record = move |witness: &Witness, end_ns, ending| {
+            let record = witness.record(key, start_ns, end_ns, Event::Write { id, ending });
+            witness.ledger.recorder.add_write(record);
+        };
+        record(&witness, u64::MAX, Ending::Never);
+        session.start_write(key.shard(), write, move |outcome| {
+            record(&witness, witness.ledger.clock.now_ns(), ending_of(&outcome));
+            done(outcome.and_then(|reply| match reply {
+                Reply::Stored { .. } => Ok(Buffer::new()),
+                _ => Err(CallError { kind: ErrorKind::Service, message: format!("{reply:?}") }),
+            }));
         });
     }
 }
@@ -97,20 +125,23 @@ impl Witness {
     fn record(&self, key: Key, start_ns: u64, end_ns: u64, event: Event) -> Record {
         Record { client: self.client, shard: key.shard_id(), key: key.0, start_ns, end_ns, event }
     }
+
+    /// Says what is wrong with a read's answer, or else records it.
+    pub(super) fn check_read(&self, call: Answered, item: Option<ItemRef>) -> Result<(), String> {
+        let (Expected::Value(key), Some(item)) = (call.expected, item) else {
+            return Err("no value".into());
+        };
+        if !self.ledger.plan.value(key, item.flags).matches(item.value) {
+            return Err(format!("bytes that write {} did not store", item.flags));
+        }
+        let event = Event::Read { saw: item.flags, version: item.cas };
+        self.ledger.recorder.add_read(self.record(key, call.start_ns, call.end_ns, event));
+        Ok(())
+    }
 }
 
 impl ReadSink for Witness {
     fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
-        self.ledger.close(token, outcome, |call, item| {
-            let (Expected::Value(key), Some(item)) = (call.expected, item) else {
-                return Err("no value".into());
-            };
-            if !self.ledger.plan.value(key, item.flags).matches(item.value) {
-                return Err(format!("bytes that write {} did not store", item.flags));
-            }
-            let event = Event::Read { saw: item.flags, version: item.cas };
-            self.ledger.recorder.add_read(self.record(key, call.start_ns, call.end_ns, event));
-            Ok(())
-        });
+        self.ledger.close(token, outcome, |call, item| self.check_read(call, item));
     }
 }

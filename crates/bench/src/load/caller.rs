@@ -31,6 +31,12 @@ pub(super) trait Calls: Send + Sync + 'static {
     fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin);
 }
 
+impl Origin {
+    pub(super) fn page(self) -> Option<PageNumber> {
+        if let Self::Page(page) = self { Some(page) } else { None }
+    }
+}
+
 impl Opening {
     pub(super) fn of(call: &Call, intended_ns: u64, origin: Origin) -> Self {
         let class = match (origin, call.operation) {
@@ -38,8 +44,7 @@ impl Opening {
             (_, Operation::Write(_)) => Class::Write,
             _ => Class::Service(call.service),
         };
-        let page = if let Origin::Page(page) = origin { Some(page) } else { None };
-        Self { offer: Offer { intended_ns, class }, page }
+        Self { offer: Offer { intended_ns, class }, page: origin.page() }
     }
 }
 
@@ -51,7 +56,7 @@ pub(super) struct Reach {
     timeout: Option<Duration>,
 }
 
-enum Route<Replicas, Store> {
+pub(super) enum Route<Replicas, Store> {
     /// With the replicas of each shard.
     Compute(RawMethod, Vec<Replicas>),
     Cache(Store),
@@ -59,9 +64,9 @@ enum Route<Replicas, Store> {
 
 /// A host with an identity of its own, and a client in the sense of the store's promises.
 pub(super) struct Caller {
-    client: Client,
-    ledger: Arc<Ledger>,
-    services: Vec<Route<Shard, CacheSession>>,
+    pub(super) client: Client,
+    pub(super) ledger: Arc<Ledger>,
+    pub(super) services: Vec<Route<Shard, Arc<CacheSession>>>,
 }
 
 impl Reach {
@@ -113,7 +118,7 @@ impl Caller {
                     let cache = patient.as_ref().unwrap_or(cache);
                     let session = cache.session(client.clone());
                     reach.position.iter().try_for_each(|position| session.observe(position))?;
-                    Route::Cache(CacheSession::new(session, cache.write_timeout(), ledger))
+                    Route::Cache(CacheSession::new(session, cache.write_timeout(), ledger).into())
                 }
             });
         }
@@ -121,6 +126,7 @@ impl Caller {
     }
 }
 
+/// Each call by itself, as a slice and an incast make them.
 impl Calls for Caller {
     fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin) {
         // The time by which the generator is late comes out of the call's own.

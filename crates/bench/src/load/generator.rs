@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crossbeam_utils::CachePadded;
-use oncue::{Binding, Client, Poller, Time};
+use oncue::{Binding, Client, Poller, Stats, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::caller::{Caller, Calls, Origin, Reach};
 use super::ledger::{Ledger, Pulse};
 use super::next_page::NextPage;
+use super::page_builder::PageBuilder;
+use super::tasks::Tasks;
 use crate::clock::RunClock;
 use crate::measure::Tally;
 use crate::node::{BuilderSpec, NodeSpec};
@@ -41,6 +43,8 @@ pub(crate) struct Generator {
     /// One for each core.
     streams: Vec<Stream>,
     incasts: Vec<Incast>,
+    /// Where whole pages are built.
+    tasks: Option<Tasks>,
 }
 
 struct Stream {
@@ -66,12 +70,16 @@ impl Generator {
         clock: RunClock,
         node: &NodeSpec,
         spec: &BuilderSpec,
-        binding: &Binding,
+        (binding, tasks): (&Binding, Option<Tasks>),
     ) -> Result<Self> {
-        let ledger = Arc::new(Ledger::new(plan.clone(), clock, node, spec));
-        let callers = |clients: &[Client], only_server| {
+        let workers = tasks.as_ref().map(Tasks::workers);
+        let ledger = Arc::new(Ledger::new(plan.clone(), clock, node, spec, workers));
+        let callers = |clients: &[Client], only_server, tasks: Option<&Tasks>| {
             let reach = Reach::new(&plan, node, only_server)?;
-            let boxed = |caller| Box::new(caller) as Box<dyn Calls>;
+            let boxed = |caller: Caller| match tasks.map(Tasks::spawner) {
+                Some(spawner) => Box::new(PageBuilder { caller: caller.into(), spawner }),
+                None => Box::new(caller) as Box<dyn Calls>,
+            };
             let caller = |client: &Client| {
                 Caller::new(client.with_hedging(node.policies.hedging), &reach, &ledger).map(boxed)
             };
@@ -81,11 +89,13 @@ impl Generator {
         if clients.is_empty() {
             clients.push(binding.client());
         }
-        let builders = callers(&clients, (!plan.size.whole_pages).then_some(0))?;
+        let builders = callers(&clients, (!plan.size.whole_pages).then_some(0), tasks.as_ref())?;
         let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
-        Self::with_callers(ledger.clone(), node, spec, builders, |senders, shard| {
-            callers(&extra[..senders], Some(shard))
-        })
+        let generator =
+            Self::with_callers(ledger.clone(), node, spec, builders, |senders, shard| {
+                callers(&extra[..senders], Some(shard), None)
+            })?;
+        Ok(Self { tasks, ..generator })
     }
 
     /// `incast_callers` makes that many of the incasts' hosts, which all call that server.
@@ -118,7 +128,12 @@ impl Generator {
             let senders = incast_callers(incast.senders, shard)?;
             incasts.push(Incast { event, senders, next: <_>::default() });
         }
-        Ok(Self { plan, clock, ledger, builders, streams, incasts })
+        Ok(Self { plan, clock, ledger, builders, streams, incasts, tasks: None })
+    }
+
+    /// Adds to the host's `stats` the work that it does on other threads.
+    pub(crate) fn add_usage(&self, stats: &mut Stats) {
+        self.tasks.iter().for_each(|tasks| tasks.add_usage(stats));
     }
 
     pub(crate) fn pulse(&self) -> Pulse {
@@ -134,6 +149,7 @@ impl Generator {
         for incast in &self.incasts {
             while self.run_incast(incast, now_ns) <= now_ns {}
         }
+        self.tasks.iter().for_each(Tasks::wait_until_offered);
         let tally = self.ledger.tally();
         self.ledger
             .recorder

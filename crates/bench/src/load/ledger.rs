@@ -88,12 +88,15 @@ struct Pending {
 }
 
 impl Ledger {
+    /// `workers` is the number of threads that build pages, if the host's cores do not.
     pub(super) fn new(
         plan: Arc<Plan>,
         clock: RunClock,
         node: &NodeSpec,
         spec: &BuilderSpec,
+        workers: Option<usize>,
     ) -> Self {
+        let cores = node.cores.count();
         let lane = || Lane {
             opened: AtomicU64::new(0),
             slots: (0..SLOTS_PER_LANE).map(|_| Mutex::new(None)).collect(),
@@ -101,10 +104,10 @@ impl Ledger {
             pulse: <_>::default(),
         };
         Self {
-            lanes: Lanes::new(node.cores.count(), lane),
+            lanes: Lanes::new(cores + workers.unwrap_or(0), lane),
             pages: Pages::new(),
             timeout: node.visit.as_ref().and_then(|visit| visit.timeout).unwrap_or(TIMEOUT),
-            recorder: Recorder::new(&plan, node, spec),
+            recorder: Recorder::new(&plan, node, spec, workers.unwrap_or(cores)),
             plan,
             clock,
         }
@@ -165,29 +168,41 @@ impl Ledger {
         };
         let answered =
             Answered { expected: call.expected, start_ns: call.start_ns, end_ns: now_ns };
-        let ending = match outcome {
-            Outcome::Response(Ok(response)) => match check(answered, response) {
-                Ok(()) => Ending::Right,
-                Err(what) => {
-                    Ending::Wrong(format!("expected {:x?}, but got {what}", call.expected))
-                }
-            },
-            Outcome::Response(Err(error)) => Ending::Wrong(format!("a call failed: {error}")),
-            Outcome::Busy => Ending::Refused,
-            Outcome::Timeout => Ending::TimedOut,
-        };
+        let ending = judge(answered, outcome, check);
         let is_right = ending == Ending::Right;
-        let [calls, calls_within_slo, pages_whole, page_latencies_ns] = &lane.pulse;
         let mut tally = lane.tally.lock();
-        calls.fetch_add(1, Relaxed);
-        calls_within_slo.fetch_add(tally.end(call.offer, ending, now_ns).into(), Relaxed);
+        lane.count_calls(1, tally.end(call.offer, ending, now_ns).into());
         if call.page.is_some_and(|page| self.pages.end_call(page, is_right)) {
             // Read anew: another core may have ended a call of the page since this one's arrived.
-            let now_ns = self.clock.now_ns();
-            tally.complete_page(call.offer.intended_ns, now_ns);
-            pages_whole.fetch_add(1, Relaxed);
-            page_latencies_ns.fetch_add(now_ns - call.offer.intended_ns, Relaxed);
+            lane.count_whole_page(&mut tally, call.offer.intended_ns, self.clock.now_ns());
         }
+    }
+
+    /// Counts the calls of a page that follows them itself. They were sent at `sent_ns`, or never.
+    pub(super) fn offer_all(&self, offers: impl Iterator<Item = Offer>, sent_ns: Option<u64>) {
+        let mut tally = self.lanes.own().tally.lock();
+        offers.for_each(|offer| tally.offer(offer, sent_ns));
+    }
+
+    /// Counts how each of those calls ended, and when. Their task had them all at `now_ns`.
+    pub(super) fn close_page(
+        &self,
+        page: Option<PageNumber>,
+        endings: Vec<(Offer, Ending, u64)>,
+        now_ns: u64,
+    ) {
+        let (lane, calls, intended_ns) =
+            (self.lanes.own(), endings.len() as u64, endings[0].0.intended_ns);
+        let mut tally = lane.tally.lock();
+        tally.note_outcome(intended_ns, now_ns);
+        if let Some(page) = page {
+            self.pages.close(page);
+            if endings.iter().all(|(_, ending, _)| *ending == Ending::Right) {
+                lane.count_whole_page(&mut tally, intended_ns, now_ns);
+            }
+        }
+        let end = |(offer, ending, end_ns)| u64::from(tally.end(offer, ending, end_ns));
+        lane.count_calls(calls, endings.into_iter().map(end).sum());
     }
 
     pub(super) fn note_incast(&self, start: IncastStart) {
@@ -215,12 +230,49 @@ impl Ledger {
     }
 }
 
+impl Lane {
+    fn count_calls(&self, ended: u64, within_slo: u64) {
+        let [calls, calls_within_slo, ..] = &self.pulse;
+        calls.fetch_add(ended, Relaxed);
+        calls_within_slo.fetch_add(within_slo, Relaxed);
+    }
+
+    fn count_whole_page(&self, tally: &mut Tally, intended_ns: u64, now_ns: u64) {
+        let [.., pages_whole, page_latencies_ns] = &self.pulse;
+        tally.complete_page(intended_ns, now_ns);
+        pages_whole.fetch_add(1, Relaxed);
+        page_latencies_ns.fetch_add(now_ns - intended_ns, Relaxed);
+    }
+}
+
+/// `check` says what is wrong with a response.
+pub(super) fn judge<T>(
+    call: Answered,
+    outcome: Outcome<T>,
+    check: impl FnOnce(Answered, T) -> Result<(), String>,
+) -> Ending {
+    let expected = call.expected;
+    match outcome {
+        Outcome::Response(Ok(response)) => match check(call, response) {
+            Ok(()) => Ending::Right,
+            Err(what) => Ending::Wrong(format!("expected {expected:x?}, but got {what}")),
+        },
+        Outcome::Response(Err(error)) => Ending::Wrong(format!("a call failed: {error}")),
+        Outcome::Busy => Ending::Refused,
+        Outcome::Timeout => Ending::TimedOut,
+    }
+}
+
+pub(super) fn check_answer(call: Answered, bytes: Buffer) -> Result<(), String> {
+    match call.expected {
+        Expected::Answer(answer) if answer.matches(&bytes) => Ok(()),
+        _ => Err("other bytes".into()),
+    }
+}
+
 impl Sink for Ledger {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
-        self.close(token, outcome, |call, bytes| match call.expected {
-            Expected::Answer(answer) if answer.matches(&bytes) => Ok(()),
-            _ => Err("other bytes".into()),
-        });
+        self.close(token, outcome, check_answer);
     }
 }
 

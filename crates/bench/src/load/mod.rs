@@ -1,6 +1,7 @@
 //! The builders' side of a run: starts calls when the plan says, and checks how each ends.
 //!
-//! Nothing here allocates for a read or a compute call, or can be held up by one stalled core.
+//! The host's cores keep the time, so that no one stalled core holds the load up. They start single
+//! calls themselves, and spawn a tokio task for each whole page.
 
 mod caches;
 mod caller;
@@ -8,10 +9,12 @@ mod generator;
 mod lanes;
 mod ledger;
 mod next_page;
+mod page_builder;
 mod pages;
 mod peer;
 mod probes;
 mod recorder;
+mod tasks;
 #[cfg(test)]
 mod tests;
 
@@ -21,3 +24,4 @@ pub use ledger::Pulse;
 pub use peer::{Answer, PeerClient, Recipient, Request, Ticket};
 pub(crate) use probes::probe_writes;
 pub(crate) use recorder::load_history;
+pub(crate) use tasks::Tasks;

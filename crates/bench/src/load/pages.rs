@@ -37,6 +37,11 @@ impl Pages {
         Some(PageNumber(number as u16))
     }
 
+    /// Frees the place of a page whose calls were followed elsewhere.
+    pub(super) fn close(&self, number: PageNumber) {
+        self.table[usize::from(number.0)].calls_left.store(0, Release);
+    }
+
     /// Counts the end of one call. Returns whether that made the page whole.
     pub(super) fn end_call(&self, number: PageNumber, is_right: bool) -> bool {
         let page = &self.table[usize::from(number.0)];

@@ -91,7 +91,8 @@ impl Generator {
         spec: &BuilderSpec,
         (client, builders): (&Arc<dyn PeerClient>, usize),
     ) -> Result<Self> {
-        let ledger: &Arc<_> = Box::leak(Box::new(Arc::new(Ledger::new(plan, clock, node, spec))));
+        let ledger: &Arc<_> =
+            Box::leak(Box::new(Arc::new(Ledger::new(plan, clock, node, spec, None))));
         let callers = |senders: Range<usize>| {
             let caller = |sender| PeerCaller { client: client.clone(), ledger, sender };
             senders.map(|sender| Box::new(caller(sender)) as Box<dyn Calls>).collect()

@@ -37,13 +37,13 @@ struct Reads {
 }
 
 impl Recorder {
-    pub(super) fn new(plan: &Plan, node: &NodeSpec, spec: &BuilderSpec) -> Self {
+    /// `cores` is the number of threads that hear reads.
+    pub(super) fn new(plan: &Plan, node: &NodeSpec, spec: &BuilderSpec, cores: usize) -> Self {
         let calls_per_page =
             plan.workload.caches().map(|(index, _)| plan.workload.services[index].calls_per_page);
         let pages = plan.pages_per_second() * spec.page_share * plan.end_ns() as f64 / 1e9;
         let reads = pages * calls_per_page.sum::<f64>();
         let stride = (reads * f64::from(spec.processes) / READS_MAX).ceil().max(1.0);
-        let cores = node.cores.count();
         let room = 10_000 + (reads / stride * LANE_SLACK) as usize / cores;
         let lane = || {
             // Written once now, so that no page fault falls in the measured time.

@@ -6,7 +6,7 @@ use oncue::{Buffer, Config, Context, Host, Outcome, Poller, Service, Sink, Time}
 use oncue_testing::wait_until;
 
 use super::ledger::{Expected, Ledger, Opening};
-use super::{Answer, Generator, PeerClient, Recipient, Request, Ticket};
+use super::{Answer, Generator, PeerClient, Recipient, Request, Tasks, Ticket};
 use crate::clock::RunClock;
 use crate::measure::{CallFigures, Class, Offer, Report, Slo, Tally};
 use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Policies, compute_method};
@@ -55,8 +55,15 @@ impl Builder {
 
     fn generator(&self) -> (oncue::Binding, Arc<Generator>) {
         let binding = Host::bind(Config::new(any_port())).unwrap();
-        let generator =
-            Generator::new(self.plan.clone(), self.clock.clone(), &self.node, &self.spec, &binding);
+        let mut node = NodeSpec { builder: Some(self.spec.clone()), ..self.node.clone() };
+        let tasks = Tasks::start(&mut node).unwrap();
+        let generator = Generator::new(
+            self.plan.clone(),
+            self.clock.clone(),
+            &node,
+            &self.spec,
+            (&binding, tasks),
+        );
         (binding, Arc::new(generator.unwrap()))
     }
 
@@ -130,8 +137,13 @@ fn a_call_that_the_generator_reaches_after_its_deadline_is_never_sent_by_any_sys
 #[test]
 fn a_second_outcome_is_wrong() {
     let builder = Builder::new(any_port());
-    let ledger =
-        Ledger::new(builder.plan.clone(), builder.clock.clone(), &builder.node, &builder.spec);
+    let ledger = Ledger::new(
+        builder.plan.clone(),
+        builder.clock.clone(),
+        &builder.node,
+        &builder.spec,
+        None,
+    );
     let opening = Opening { offer: Offer { intended_ns: 0, class: Class::Service(0) }, page: None };
     let answer = Pattern { seed: 7, bytes: 20 };
     let token = ledger.open(opening, Expected::Answer(answer)).unwrap();

@@ -124,7 +124,7 @@ impl Tally {
             self.count_wrong(why);
         }
         let Some(tenth) = self.tenth(offer.intended_ns) else { return is_within_slo };
-        self.outcome_max_ns = self.outcome_max_ns.max(latency_ns);
+        self.note_outcome(offer.intended_ns, now_ns);
         match ending {
             Ending::Right | Ending::Wrong(_) => self.responses += 1,
             Ending::Refused => self.refusals.record(latency_ns),
@@ -136,6 +136,13 @@ impl Tally {
             self.timeline[tenth].within_page_limit += u64::from(latency_ns <= self.slo.page_ns());
         }
         is_within_slo
+    }
+
+    /// Notes that the caller had, at `now_ns`, the outcome of a call that was meant to start then.
+    pub fn note_outcome(&mut self, intended_ns: u64, now_ns: u64) {
+        if intended_ns >= self.measure_from_ns {
+            self.outcome_max_ns = self.outcome_max_ns.max(now_ns.saturating_sub(intended_ns));
+        }
     }
 
     /// Counts a broken promise.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use oncue::{Attachable, Config, Cores, Host, Secret, Time};
+use oncue::{Attachable, Config, Cores, Host, Secret, Stats, Time};
 use oncue_cache::Server;
 use serde::de::DeserializeOwned;
 
@@ -31,7 +31,7 @@ pub(crate) use reporter::Reporter;
 pub(crate) use usage::Usage;
 
 use crate::clock::RunClock;
-use crate::load::{Generator, probe_writes};
+use crate::load::{Generator, Tasks, probe_writes};
 use crate::plan::{OUTCOME_LIMIT_NS, Plan};
 use crate::workload::ServiceKind;
 use attached::Attached;
@@ -66,7 +66,7 @@ pub fn main() -> Result<()> {
     let reporter = Reporter {
         plan: &node.plan,
         clock: &node.clock,
-        stats: &|| node.host.stats(),
+        stats: &|| node.stats(),
         handler_waits: &|| Ok([waits::recorded(), node.attached.handler_waits()?].iter().sum()),
         is_ready: &|| node.store.as_ref().is_none_or(Server::is_ready),
         generator: node.generator.as_deref(),
@@ -97,6 +97,8 @@ struct Node {
 
 impl Node {
     fn start(spec: &NodeSpec) -> Result<Self> {
+        let spec = &mut spec.clone();
+        let tasks = Tasks::start(spec)?;
         let (plan, clock) =
             (Arc::new(Plan::new(spec.workload.clone(), spec.size)), RunClock::default());
         let mut binding = Host::bind(config(spec)?)?;
@@ -126,8 +128,13 @@ impl Node {
             }
         }
         if let Some(builder) = &spec.builder {
-            let made =
-                Arc::new(Generator::new(plan.clone(), clock.clone(), spec, builder, &binding)?);
+            let made = Arc::new(Generator::new(
+                plan.clone(),
+                clock.clone(),
+                spec,
+                builder,
+                (&binding, tasks),
+            )?);
             binding = binding.poller(made.clone());
             generator = Some(made);
         }
@@ -137,6 +144,12 @@ impl Node {
         let host = binding.start()?;
         attached.wait()?;
         Ok(Self { plan, clock, host, attached, store, generator })
+    }
+
+    fn stats(&self) -> Stats {
+        let mut stats = self.host.stats();
+        self.generator.iter().for_each(|generator| generator.add_usage(&mut stats));
+        stats
     }
 }
 
