@@ -81,7 +81,7 @@ async fn build_pages(pages: u64) -> Result<()> {
         for (query, outcome) in (0..CALLS_A_PAGE).zip(outcomes) {
             match outcome {
                 Outcome::Response(answer) => assert_eq!(answer?, !query),
-                Outcome::Busy => busy += 1,
+                Outcome::Busy(_) => busy += 1,
                 Outcome::Timeout => timed_out += 1,
             }
         }

@@ -61,7 +61,7 @@ async fn build_page(client: &Client, shards: &[Shard], viewer: u64) -> Feed {
 fn value<T>(outcome: Outcome<T>) -> Option<T> {
     match outcome {
         Outcome::Response(result) => result.inspect_err(|error| eprintln!("{error}")).ok(),
-        Outcome::Busy | Outcome::Timeout => None,
+        Outcome::Busy(_) | Outcome::Timeout => None,
     }
 }
 

@@ -10,7 +10,7 @@ use futures_lite::future::block_on;
 use oncue::{
     AttachConfig, Attachable, Attachment, Config, Cores, Host, Method, RawMethod, Service,
 };
-use oncue_proto::{MESSAGE_BYTES_MAX, MethodId, Status, Time};
+use oncue_proto::{MESSAGE_BYTES_MAX, MethodId, Refusal, Status, Time};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -96,7 +96,7 @@ impl Impostor {
         }
         let end = match self.random.random_range(0..5) {
             0 => ToHost::Waiting,
-            1 => ToHost::Answer(Verdict::Busy),
+            1 => ToHost::Answer(Verdict::Busy(Refusal::Deadline)),
             2 => ToHost::Answer(Verdict::Nothing),
             3 => ToHost::Answer(Verdict::Response(Status::Failed, self.payload())),
             _ => ToHost::Answer(Verdict::Response(Status::Ok, self.payload())),

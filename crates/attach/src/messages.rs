@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use oncue_host::{ErrorKind, Outcome};
-use oncue_proto::{Answer, Buffer, Ending, REPLICAS_MAX, Status};
+use oncue_proto::{Answer, Buffer, Ending, REPLICAS_MAX, Refusal, Status};
 use serde::{Deserialize, Serialize};
 
 use crate::seat::Garbled;
@@ -124,7 +124,8 @@ pub(crate) struct Content<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Verdict<'a> {
     Response(#[serde(with = "StatusCode")] Status, #[serde(with = "serde_bytes")] &'a [u8]),
-    Busy,
+    /// The reason is of a call. A request's host has its own.
+    Busy(#[serde(with = "RefusalCode")] Refusal),
     /// For a request, its handler declined it. For a call, it timed out.
     Nothing,
 }
@@ -140,11 +141,22 @@ enum StatusCode {
     Undecodable,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Refusal")]
+enum RefusalCode {
+    Overloaded,
+    Deadline,
+    Declined,
+    Unreachable,
+    CallerOverloaded,
+    Stopped,
+}
+
 impl<'a> From<&'a Answer> for Verdict<'a> {
     fn from(answer: &'a Answer) -> Self {
         match answer {
             Answer::Response(status, body) => Self::Response(*status, body),
-            Answer::Busy => Self::Busy,
+            Answer::Busy => Self::Busy(Refusal::Deadline),
             Answer::Declined => Self::Nothing,
         }
     }
@@ -154,7 +166,7 @@ impl From<Verdict<'_>> for Answer {
     fn from(verdict: Verdict<'_>) -> Self {
         match verdict {
             Verdict::Response(status, body) => Self::Response(status, body.into()),
-            Verdict::Busy => Self::Busy,
+            Verdict::Busy(_) => Self::Busy,
             Verdict::Nothing => Self::Declined,
         }
     }
@@ -165,7 +177,7 @@ impl<'a> From<&'a Outcome<Buffer>> for Verdict<'a> {
         let error = match outcome {
             Outcome::Response(Ok(body)) => return Self::Response(Status::Ok, body),
             Outcome::Response(Err(error)) => error,
-            Outcome::Busy => return Self::Busy,
+            Outcome::Busy(why) => return Self::Busy(*why),
             Outcome::Timeout => return Self::Nothing,
         };
         let status = match error.kind {
@@ -185,7 +197,7 @@ impl From<Verdict<'_>> for Outcome<Buffer> {
     fn from(verdict: Verdict<'_>) -> Self {
         match verdict {
             Verdict::Response(status, body) => Ending::Response(status, body.into()).into(),
-            Verdict::Busy => Self::Busy,
+            Verdict::Busy(why) => Self::Busy(why),
             Verdict::Nothing => Self::Timeout,
         }
     }

@@ -35,7 +35,7 @@ impl<Finish: Fn(Ending, &[u8]) + Send + Sync> Sink for Then<Finish> {
         match outcome {
             Outcome::Response(Ok(response)) => self.0(Ending::Ok, &response),
             Outcome::Response(Err(error)) => self.0(Ending::Error, error.message.as_bytes()),
-            Outcome::Busy => self.0(Ending::Busy, &[]),
+            Outcome::Busy(_) => self.0(Ending::Busy, &[]),
             Outcome::Timeout => self.0(Ending::Timeout, &[]),
         }
     }

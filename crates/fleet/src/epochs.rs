@@ -212,9 +212,10 @@ impl Choice {
                 Outcome::Response(Ok(true)) => return Ok(()),
                 Outcome::Response(Err(error)) => break error.to_string(),
                 // After a timeout it may have begun the epoch, and even lost its disk since.
-                Outcome::Busy | Outcome::Response(Ok(false)) if started.elapsed() < ORDER_TIME => {}
+                Outcome::Busy(_) | Outcome::Response(Ok(false))
+                    if started.elapsed() < ORDER_TIME => {}
                 Outcome::Response(Ok(false)) => break "its disk is slow".into(),
-                Outcome::Busy | Outcome::Timeout => break "it did not answer".into(),
+                Outcome::Busy(_) | Outcome::Timeout => break "it did not answer".into(),
             }
         };
         Err(invalid(format!(

@@ -32,7 +32,7 @@ where
         let pauses_ms = FIRST_PAUSES_MS.into_iter().chain(std::iter::repeat(LATER_PAUSES_MS));
         for pause in pauses_ms.map(Duration::from_millis) {
             let refused: Vec<_> =
-                (0..keys.len()).filter(|&index| matches!(outcomes[index], Outcome::Busy)).collect();
+                (0..keys.len()).filter(|&index| outcomes[index].is_busy()).collect();
             if refused.is_empty() || Instant::now() + pause + ROUND_TIME_MIN > deadline {
                 break;
             }
@@ -60,14 +60,18 @@ mod tests {
             let earlier = rounds.borrow().len();
             rounds.borrow_mut().push(keys.len());
             let outcome = |key: &Bytes| {
-                if key.len() > earlier { Outcome::Busy } else { Outcome::Response(Ok(())) }
+                if key.len() > earlier {
+                    Outcome::Busy(oncue::Refusal::Deadline)
+                } else {
+                    Outcome::Response(Ok(()))
+                }
             };
             std::future::ready(keys.iter().map(outcome).collect())
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let keys = keys.iter().map(|&key| key.into()).collect();
         let outcomes = runtime.block_on(read_until(Instant::now() + patience, keys, ask));
-        (rounds.take(), outcomes.iter().map(|outcome| !matches!(outcome, Outcome::Busy)).collect())
+        (rounds.take(), outcomes.iter().map(|outcome| !outcome.is_busy()).collect())
     }
 
     #[test]

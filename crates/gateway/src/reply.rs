@@ -24,7 +24,7 @@ pub(crate) enum Failure {
 pub(crate) fn answer<T>(outcome: Outcome<T>) -> Result<T, Failure> {
     match outcome {
         Outcome::Response(result) => result.map_err(|error| Failure::Error(error.message)),
-        Outcome::Busy => Err(Failure::Busy),
+        Outcome::Busy(_) => Err(Failure::Busy),
         Outcome::Timeout => Err(Failure::Timeout),
     }
 }
@@ -96,7 +96,7 @@ mod tests {
     #[test]
     fn each_failure_is_one_line() {
         let line = |outcome: Outcome<()>| failure(&answer(outcome).unwrap_err());
-        assert_eq!(line(Outcome::Busy), "SERVER_ERROR busy");
+        assert_eq!(line(Outcome::Busy(oncue::Refusal::Overloaded)), "SERVER_ERROR busy");
         assert_eq!(line(Outcome::Timeout), "SERVER_ERROR timeout");
         assert_eq!(failure(&Failure::Error("no\nEND".into())), "SERVER_ERROR no END");
     }

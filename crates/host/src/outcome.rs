@@ -1,6 +1,6 @@
 //! How a call ends.
 
-use oncue_proto::{Buffer, Ending, Status};
+use oncue_proto::{Buffer, Ending, Refusal, Status};
 
 /// Hears how calls end, without a future for each.
 pub trait Sink: Send + Sync {
@@ -21,8 +21,8 @@ pub trait Sink: Send + Sync {
 pub enum Outcome<T> {
     /// The call was answered, with a value or with an error.
     Response(Result<T, CallError>),
-    /// The call was refused. A write has not run, and never will.
-    Busy,
+    /// The call was refused, for this reason. A write has not run, and never will.
+    Busy(Refusal),
     /// No answer came in time. A write may have run, once, or may still.
     Timeout,
 }
@@ -32,16 +32,21 @@ impl<T> Outcome<T> {
     pub fn and_then<U>(self, convert: impl FnOnce(T) -> Result<U, CallError>) -> Outcome<U> {
         match self {
             Self::Response(result) => Outcome::Response(result.and_then(convert)),
-            Self::Busy => Outcome::Busy,
+            Self::Busy(why) => Outcome::Busy(why),
             Self::Timeout => Outcome::Timeout,
         }
+    }
+
+    /// Whether the call was refused, for any reason.
+    pub fn is_busy(&self) -> bool {
+        matches!(self, Self::Busy(_))
     }
 
     /// The value, with everything else as an error.
     pub fn into_result(self) -> Result<T, Unanswered> {
         match self {
             Self::Response(result) => result.map_err(Unanswered::Error),
-            Self::Busy => Err(Unanswered::Busy),
+            Self::Busy(why) => Err(Unanswered::Busy(why)),
             Self::Timeout => Err(Unanswered::Timeout),
         }
     }
@@ -51,7 +56,7 @@ impl From<Ending> for Outcome<Buffer> {
     fn from(ending: Ending) -> Self {
         let (status, body) = match ending {
             Ending::Response(status, body) => (status, body),
-            Ending::Busy(_) => return Self::Busy,
+            Ending::Busy(why) => return Self::Busy(why),
             Ending::Timeout => return Self::Timeout,
         };
         let kind = match status {
@@ -99,9 +104,20 @@ pub enum Unanswered {
     #[error(transparent)]
     Error(CallError),
     /// As [`Outcome::Busy`].
-    #[error("the call was refused because its shard is busy; try again later, or add capacity")]
-    Busy,
+    #[error("the call was refused: {}", explain(*.0))]
+    Busy(Refusal),
     /// As [`Outcome::Timeout`].
     #[error("no answer came in time; check that the shard's hosts are up and can be reached")]
     Timeout,
+}
+
+fn explain(why: Refusal) -> &'static str {
+    match why {
+        Refusal::Overloaded => "its service is overloaded; try again later, or add capacity",
+        Refusal::Deadline => "it could not have started in time; give it longer, or add capacity",
+        Refusal::Declined => "its servers would not run it; try again later, or see their logs",
+        Refusal::Unreachable => "its servers are silent; check that they are up and can be reached",
+        Refusal::CallerOverloaded => "this host is overloaded; make fewer calls, or give it cores",
+        Refusal::Stopped => "this client's host is not running; start it, and keep it alive",
+    }
 }

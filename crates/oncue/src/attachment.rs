@@ -60,7 +60,7 @@ impl Attachment {
     /// let client = attachment.client();
     /// let shard = client.shard(&["127.0.0.1:7400".parse()?])?;
     /// let call = client.call(&shard, Method::<(), ()>::read("clock", "tick"), ());
-    /// assert_eq!(futures_lite::future::block_on(call), Outcome::Busy);
+    /// assert_eq!(futures_lite::future::block_on(call), Outcome::Busy(oncue::Refusal::Stopped));
     /// assert_eq!(attachment.calls_turned_away(), 1);
     /// # anyhow::Ok(())
     /// ```

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use oncue_host::{Error, Outcome, Sink, Ticket, now};
-use oncue_proto::{Buffer, Call, MethodId, Replicas, Status, TIMEOUT_MAX, Time};
+use oncue_proto::{Buffer, Call, MethodId, Refusal, Replicas, Status, TIMEOUT_MAX, Time};
 use parking_lot::Mutex;
 
 use super::tenancy::Tenancy;
@@ -80,7 +80,9 @@ impl Tenancy {
             return;
         };
         let replicas = match self.shard(&replicas) {
-            Ok(_) if is_over_budget => return errand.end(id, Verdict::Busy),
+            Ok(_) if is_over_budget => {
+                return errand.end(id, Verdict::Busy(Refusal::CallerOverloaded));
+            }
             Ok(replicas) => replicas,
             Err(error) => {
                 return errand

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_host::{Outcome, Sink};
-use oncue_proto::{Buffer, Call, Ending, MESSAGE_BYTES_MAX, Time};
+use oncue_proto::{Buffer, Call, Ending, MESSAGE_BYTES_MAX, Refusal, Time};
 use rustc_hash::FxHashMap;
 
 use super::session::Session;
@@ -45,7 +45,8 @@ impl Session {
         if !self.has_room(&calls) {
             drop(calls);
             turned_away.fetch_add(1, Relaxed);
-            return sink.finish(token, Outcome::Busy);
+            let why = if self.is_over() { Refusal::Stopped } else { Refusal::CallerOverloaded };
+            return sink.finish(token, Outcome::Busy(why));
         }
         let Call { method, is_write, is_traced, deadline, priority, may_hedge, may_retry, .. } =
             *call;

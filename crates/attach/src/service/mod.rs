@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use oncue_host::{Error, Hosted, Outcome, Sink};
-use oncue_proto::{Call, Time};
+use oncue_proto::{Call, Refusal, Time};
 
 use self::session::Session;
 use crate::messages::ToHost;
@@ -115,7 +115,7 @@ impl Uplink {
             Some(session) => session.start_call(id, &call, sink, token, &self.calls_turned_away),
             None => {
                 self.calls_turned_away.fetch_add(1, SeqCst);
-                sink.finish(token, Outcome::Busy)
+                sink.finish(token, Outcome::Busy(Refusal::Stopped))
             }
         }
         id

@@ -115,7 +115,7 @@ impl CacheSession {
 fn ending_of(outcome: &Outcome<Reply>) -> Ending {
     match *outcome {
         Outcome::Response(Ok(Reply::Stored { cas })) => Ending::Saved { version: cas },
-        Outcome::Busy => Ending::Busy,
+        Outcome::Busy(_) => Ending::Busy,
         // Any other response counts as wrong already, and may have run.
         Outcome::Response(_) | Outcome::Timeout => Ending::Timeout,
     }

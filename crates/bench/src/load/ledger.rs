@@ -258,7 +258,7 @@ pub(super) fn judge<T>(
             Err(what) => Ending::Wrong(format!("expected {expected:x?}, but got {what}")),
         },
         Outcome::Response(Err(error)) => Ending::Wrong(format!("a call failed: {error}")),
-        Outcome::Busy => Ending::Refused,
+        Outcome::Busy(_) => Ending::Refused,
         Outcome::Timeout => Ending::TimedOut,
     }
 }

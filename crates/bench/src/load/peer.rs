@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use oncue::{Outcome, Sink, Time};
+use oncue::{Outcome, Refusal, Sink, Time};
 use oncue_history::{Ending, Event, Record};
 
 use super::Generator;
@@ -199,7 +199,7 @@ impl Ticket {
             ledger.recorder.add_write(Record { end_ns, event, ..started });
         }
         let answer = match answer {
-            Answer::Refused => return ledger.finish(token, Outcome::Busy),
+            Answer::Refused => return ledger.finish(token, Outcome::Busy(Refusal::Overloaded)),
             Answer::TimedOut => return ledger.finish(token, Outcome::Timeout),
             answer => Outcome::Response(Ok(answer)),
         };

@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use oncue::{Buffer, Config, Host, Outcome, Secret, Stats, Time};
+use oncue::{Buffer, Config, Host, Outcome, Refusal, Secret, Stats, Time};
 use oncue_cache::{Cache, Reply, ShardMap, Write};
 use oncue_rig::{ClusterFile, OwnUsage};
 
@@ -148,9 +148,9 @@ impl RunningCluster {
             // An overloaded server refuses this call like any other.
             let tries =
                 (0..1000).map(|_| pollster::block_on(client.call(&shard, STATS, Buffer::new())));
-            let outcome = tries.into_iter().find(|outcome| !matches!(outcome, Outcome::Busy));
+            let outcome = tries.into_iter().find(|outcome| !outcome.is_busy());
             let json = outcome
-                .unwrap_or(Outcome::Busy)
+                .unwrap_or(Outcome::Busy(Refusal::Overloaded))
                 .into_result()
                 .map_err(|error| anyhow!("{error}"))?;
             let (stats, process, handler_waits) = serde_json::from_slice(&json)?;

@@ -39,9 +39,14 @@ impl Barrier {
     fn ask(mut self, rank: usize) {
         let now = oncue::now();
         if now >= self.deadline {
-            return self
-                .sink
-                .finish(0, if self.silences > 0 { Outcome::Timeout } else { Outcome::Busy });
+            return self.sink.finish(
+                0,
+                if self.silences > 0 {
+                    Outcome::Timeout
+                } else {
+                    Outcome::Busy(oncue::Refusal::Declined)
+                },
+            );
         }
         self.attempts += 1;
         let routes = Arc::clone(&self.routes);
@@ -58,7 +63,7 @@ impl Barrier {
             Outcome::Response(Err(error)) => {
                 return self.sink.finish(0, Outcome::Response(Err(error)));
             }
-            Outcome::Busy => Answer::Refused(Refusal::NotLeader(None)),
+            Outcome::Busy(_) => Answer::Refused(Refusal::NotLeader(None)),
             Outcome::Timeout => Answer::Unknown,
         };
         self.silences += u32::from(answer == Answer::Unknown);

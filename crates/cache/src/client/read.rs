@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Sink, Time};
+use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Refusal, Sink, Time};
 use oncue_store::wire::{GetRequest, GetResponse};
 use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
@@ -135,7 +135,7 @@ impl Routes {
                 let (to, request) = ((shard, target), join(&[request.as_bytes(), key]));
                 Progress::Again(Again { to, request, deadline, needs_pause, reading })
             }
-            Some(Heard::Busy) => Progress::Failed(Outcome::Busy),
+            Some(Heard::Busy) => Progress::Failed(Outcome::Busy(Refusal::Declined)),
             None => malformed(),
         }
     }

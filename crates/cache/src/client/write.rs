@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crossbeam_utils::atomic::AtomicCell;
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
 use oncue_store::wire::PART_BYTES_MAX;
 use oncue_store::{Answer, Ending, Refusal, Step, Writer, encode};
@@ -16,19 +17,20 @@ use crate::{Reply, Write};
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 
-/// An attempt that did not reach the replica's log.
-const UNDELIVERED: Answer = Answer::Refused(Refusal::NotLeader(None));
-
 /// The [`Writer`] decides under a lock. This then sends, pauses or ends writes without it.
 pub(super) struct ShardWriter {
     routes: Arc<Routes>,
     shard: usize,
     writer: Mutex<Writer<Done>>,
+    /// Why the latest attempt did not run, which is what a write that is given up is told.
+    last_refusal: AtomicCell<oncue::Refusal>,
 }
 
 enum Input {
     Write(Write, Time, Done),
     Answer(Answer),
+    /// The attempt did not reach the replica's log.
+    Undelivered(oncue::Refusal),
     /// The server declined the call itself, so asking again will not help.
     Error(CallError),
     Resume,
@@ -43,7 +45,12 @@ enum Next {
 impl ShardWriter {
     pub(super) fn new(routes: Arc<Routes>, shard: usize) -> Arc<Self> {
         let writer = Mutex::new(Writer::new(rand::random(), routes.place(shard).replicas));
-        Arc::new(Self { routes, shard, writer })
+        Arc::new(Self {
+            routes,
+            shard,
+            writer,
+            last_refusal: AtomicCell::new(oncue::Refusal::Deadline),
+        })
     }
 
     pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, done: Done) {
@@ -66,7 +73,7 @@ impl ShardWriter {
             done(match (ending, &error) {
                 (Ending::Saved(reply), _) => Outcome::Response(Ok(reply)),
                 (Ending::Busy, Some(error)) => Outcome::Response(Err(error.clone())),
-                (Ending::Busy, None) => Outcome::Busy,
+                (Ending::Busy, None) => Outcome::Busy(self.last_refusal.load()),
                 (Ending::Timeout, _) => Outcome::Timeout,
             });
         }
@@ -81,15 +88,18 @@ impl ShardWriter {
                 writer.learn(place.hints());
                 if writer.is_full() {
                     self.routes.writes_turned_away.fetch_add(1, Relaxed);
+                    self.last_refusal.store(oncue::Refusal::CallerOverloaded);
                 }
                 let deadline = oncue_store::Time::from_nanos(deadline.as_nanos());
                 writer.push(write, deadline.min(now + self.routes.cache.write_timeout), done);
             }
             Input::Answer(answer) => {
-                writer
-                    .handle_answer_choosing(answer, |rank| self.routes.next_rank(self.shard, rank));
-                self.routes.advance(self.shard, writer.progress().position);
-                place.share(writer.hints());
+                self.last_refusal.store(refusal_of(&answer));
+                self.hear(&mut writer, answer);
+            }
+            Input::Undelivered(why) => {
+                self.last_refusal.store(why);
+                self.hear(&mut writer, Answer::Refused(Refusal::NotLeader(None)));
             }
             Input::Error(_) => {
                 writer.handle_answer(Answer::Refused(Refusal::Invalid));
@@ -109,6 +119,12 @@ impl ShardWriter {
         (next, writer.take_ended())
     }
 
+    fn hear(&self, writer: &mut Writer<Done>, answer: Answer) {
+        writer.handle_answer_choosing(answer, |rank| self.routes.next_rank(self.shard, rank));
+        self.routes.advance(self.shard, writer.progress().position);
+        self.routes.place(self.shard).share(writer.hints());
+    }
+
     fn send(self: &Arc<Self>, rank: usize, request: Vec<u8>, deadline: Time) {
         let place = self.routes.place(self.shard);
         if request.len() <= PART_BYTES_MAX {
@@ -125,7 +141,8 @@ impl ShardWriter {
             move |outcome| match outcome {
                 Outcome::Response(Ok(_)) => this.send_write(rank, start, deadline),
                 Outcome::Response(Err(error)) => this.handle(Input::Error(error)),
-                Outcome::Busy | Outcome::Timeout => this.handle(Input::Answer(UNDELIVERED)),
+                Outcome::Busy(why) => this.handle(Input::Undelivered(why)),
+                Outcome::Timeout => this.handle(Input::Undelivered(oncue::Refusal::Unreachable)),
             },
         );
     }
@@ -140,9 +157,20 @@ impl ShardWriter {
                 Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
                     Input::Error(error)
                 }
-                Outcome::Busy => Input::Answer(UNDELIVERED),
+                Outcome::Busy(why) => Input::Undelivered(why),
                 Outcome::Response(Err(_)) | Outcome::Timeout => Input::Answer(Answer::Unknown),
             });
         });
+    }
+}
+
+/// Why a write is `Busy` if it is given up after this answer.
+fn refusal_of(answer: &Answer) -> oncue::Refusal {
+    match answer {
+        Answer::Refused(Refusal::Overloaded | Refusal::TooHeavy(_)) => oncue::Refusal::Overloaded,
+        Answer::Refused(_) => oncue::Refusal::Declined,
+        Answer::Unknown => oncue::Refusal::Unreachable,
+        // It waited behind the writes that ran.
+        Answer::Done(..) => oncue::Refusal::Deadline,
     }
 }

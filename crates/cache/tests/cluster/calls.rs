@@ -25,7 +25,7 @@ fn one_two_or_more_servers_read_their_own_writes() {
         }
         for (key, outcome) in keys.iter().zip(block_on(session.get_many(&keys))) {
             assert!(
-                outcome == Outcome::Busy
+                outcome.is_busy()
                     || outcome.into_result().unwrap().unwrap().value == key.as_bytes()
             );
         }
@@ -177,7 +177,10 @@ fn at_the_memory_limit_only_writes_that_free_memory_run() {
     let session = cluster.session();
     write(&session, Write::set("large", vec![1; 10_000]));
     cluster.await_problem(0, "memory limit");
-    assert_eq!(block_on(session.write(Write::set("more", "v"))), Outcome::Busy);
+    assert_eq!(
+        block_on(session.write(Write::set("more", "v"))),
+        Outcome::Busy(oncue::Refusal::Declined)
+    );
     assert_eq!((get(&session, "large").is_some(), get(&session, "more")), (true, None));
     assert_eq!(write(&session, Write::delete("large")), Reply::Deleted);
     write(&session, Write::set("more", "v"));

@@ -105,7 +105,10 @@ fn two_empty_disks_wait_for_an_operator() {
     cluster.await_problem(2, "without s0 and s1");
     cluster.start_stopped();
     cluster.await_problem(2, "the disks of s0 and s1");
-    assert_eq!(block_on(cluster.session_at(0, &cluster.session()).get(b"k0")), Outcome::Busy);
+    assert_eq!(
+        block_on(cluster.session_at(0, &cluster.session()).get(b"k0")),
+        Outcome::Busy(oncue::Refusal::Declined)
+    );
     let epoch = Epoch::FIRST.next(7).unwrap();
     cluster.map.caches.iter_mut().for_each(|cache| cache.epochs = vec![epoch]);
     cluster.publish();
@@ -212,7 +215,7 @@ fn full_disks_refuse_writes_and_lose_nothing() {
         let cache = oncue_cache::Cache::new(&cluster.map, "test").unwrap();
         let filler = cache.with_timeouts(timeout, timeout).session(cluster.client());
         wait_until("a write is refused for want of space", || {
-            block_on(filler.write(Write::set("filler", vec![0; 300_000]))) == Outcome::Busy
+            block_on(filler.write(Write::set("filler", vec![0; 300_000]))).is_busy()
                 && cluster
                     .server(0)
                     .status()

@@ -163,10 +163,10 @@ impl Cluster {
 
 /// Repeats a call for as long as it is `Busy`, which it may be at any time on a loaded machine.
 pub(crate) fn insist<T, Call: Future<Output = Outcome<T>>>(mut call: impl FnMut() -> Call) -> T {
-    let mut outcome = Outcome::Busy;
+    let mut outcome = Outcome::Busy(oncue::Refusal::Declined);
     wait_until("a call is not refused", || {
         outcome = block_on(call());
-        !matches!(outcome, Outcome::Busy)
+        !outcome.is_busy()
     });
     outcome.into_result().unwrap()
 }

@@ -92,7 +92,7 @@ pub(crate) fn call(arguments: Arguments) -> Result<()> {
 fn answer<T>(call: impl Future<Output = Outcome<T>>) -> Result<T> {
     match node::runtime(1)?.block_on(call) {
         Outcome::Response(result) => Ok(result?),
-        Outcome::Busy => bail!("busy, so nothing was done; try again, or see `oncue services`"),
+        Outcome::Busy(_) => bail!("busy, so nothing was done; try again, or see `oncue services`"),
         Outcome::Timeout => bail!(
             "no answer in time, and a write may have run; check --host, and that --secret-file is \
              the host's"

@@ -93,7 +93,7 @@ fn answer<T>(outcome: Outcome<T>, on_timeout: &str) -> Result<T> {
     match outcome {
         Outcome::Response(Ok(value)) => Ok(value),
         Outcome::Response(Err(error)) => bail!("{}", error.message),
-        Outcome::Busy => bail!("busy, so nothing was done; try again, or {ADVICE}"),
+        Outcome::Busy(_) => bail!("busy, so nothing was done; try again, or {ADVICE}"),
         Outcome::Timeout => bail!("{on_timeout}; {ADVICE}"),
     }
 }

@@ -114,7 +114,7 @@ impl Caller {
     ) -> Outcome<T> {
         loop {
             match call().await {
-                Outcome::Busy if Instant::now() < self.give_up_at => {
+                Outcome::Busy(_) if Instant::now() < self.give_up_at => {
                     tokio::time::sleep(RETRY_INTERVAL).await
                 }
                 outcome => return outcome,

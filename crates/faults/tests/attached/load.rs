@@ -78,7 +78,7 @@ impl Journal {
             Outcome::Response(Ok(bytes)) if *bytes == pattern(!id, response_bytes) => {
                 Ending::Saved { version: 0 }
             }
-            Outcome::Busy => Ending::Busy,
+            Outcome::Busy(_) => Ending::Busy,
             Outcome::Timeout => Ending::Timeout,
             // Its process failed, or its own call did. Either way it may have run.
             Outcome::Response(Err(error))

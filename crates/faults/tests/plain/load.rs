@@ -140,7 +140,7 @@ impl Caller {
                 tally.largest_responses += u64::from(call.response_bytes == MESSAGE_BYTES_MAX);
                 Ending::Saved { version: 0 }
             }
-            Outcome::Busy => {
+            Outcome::Busy(_) => {
                 tally.refused += 1;
                 Ending::Busy
             }

@@ -142,7 +142,7 @@ fn read_line(stream: &mut impl BufRead) -> String {
 
 fn failure<T>(line: &str) -> Option<Outcome<T>> {
     match line {
-        "SERVER_ERROR busy" => Some(Outcome::Busy),
+        "SERVER_ERROR busy" => Some(Outcome::Busy(oncue::Refusal::Declined)),
         "SERVER_ERROR timeout" => Some(Outcome::Timeout),
         _ => None,
     }

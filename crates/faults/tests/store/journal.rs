@@ -85,7 +85,7 @@ impl Journal {
             Outcome::Response(Ok(Reply::Stored { cas })) => {
                 (Ending::Saved { version: cas }, &mut self.tally.saved[shard(occasion.key)])
             }
-            Outcome::Busy => (Ending::Busy, &mut self.tally.writes_refused),
+            Outcome::Busy(_) => (Ending::Busy, &mut self.tally.writes_refused),
             Outcome::Timeout => (Ending::Timeout, &mut self.tally.writes_timed_out),
             Outcome::Response(_) => {
                 return self
@@ -106,7 +106,7 @@ impl Journal {
         let (value, version) = match outcome {
             Outcome::Response(Ok(Some(item))) => (&item.value[..], item.cas),
             Outcome::Response(Ok(None)) => (&[][..], 0),
-            Outcome::Busy | Outcome::Timeout => return self.tally.reads_failed += 1,
+            Outcome::Busy(_) | Outcome::Timeout => return self.tally.reads_failed += 1,
             Outcome::Response(Err(error)) => {
                 return self
                     .findings

@@ -11,7 +11,7 @@ use oncue_sync::explore::{block_on, schedules, spawn};
 
 use super::page::Record;
 use super::pending::{Pending, Slot};
-use crate::{Binding, Buffer, Config, Cores, Host, Outcome, RawMethod, Sink, Time};
+use crate::{Binding, Buffer, Config, Cores, Host, Outcome, RawMethod, Refusal, Sink, Time};
 
 const METHOD: RawMethod = RawMethod::raw_read("service", "method");
 
@@ -28,7 +28,7 @@ fn a_call_that_starts_while_its_host_stops_still_ends() {
         let (client, address) = (host.client(), host.address());
         let stopper = spawn(|| drop(host));
         let call = client.call(&client.shard(&[address]).unwrap(), METHOD, Buffer::new());
-        assert!(matches!(block_on(call), Outcome::Busy | Outcome::Timeout));
+        assert!(matches!(block_on(call), Outcome::Busy(_) | Outcome::Timeout));
         stopper.join().unwrap();
     });
 }
@@ -48,7 +48,7 @@ fn a_call_that_was_given_up_does_not_end_the_next_one_in_its_slot() {
             );
             (call, spawn(move || slot.finish(id, outcome)))
         };
-        let (given_up, first_core) = start(Outcome::Busy);
+        let (given_up, first_core) = start(Outcome::Busy(Refusal::Stopped));
         drop(given_up);
         let (call, second_core) = start(Outcome::Timeout);
         assert!(matches!(block_on(call), Outcome::Timeout));
@@ -65,7 +65,7 @@ fn a_page_that_is_sent_while_its_host_stops_still_ends() {
         let shard = client.shard(&[address]).unwrap();
         let calls = client.fan_out(METHOD, [(); 2].map(|()| (&shard, Buffer::new())));
         let outcomes = block_on(calls);
-        assert!(matches!(outcomes[..], [Outcome::Busy | Outcome::Timeout, _]));
+        assert!(matches!(outcomes[..], [Outcome::Busy(_) | Outcome::Timeout, _]));
         assert_eq!(outcomes[0], outcomes[1]);
         stopper.join().unwrap();
     });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use oncue::{
     AttachConfig, Attachable, Attachment, Config, Cores, Error, ErrorKind, Failure, Host,
-    MESSAGE_BYTES_MAX, Method, Outcome, RawMethod, Service,
+    MESSAGE_BYTES_MAX, Method, Outcome, RawMethod, Refusal, Service,
 };
 use oncue_testing::wait_until;
 use tempfile::TempDir;
@@ -67,7 +67,7 @@ async fn every_size_and_every_error_comes_through() {
     const PANIC: RawMethod = Method::raw_write("test", "panic");
     let site = Site::new(config());
     let Pair { client, shard, .. } = &site.pair;
-    assert_eq!(site.ask().await, Outcome::Busy);
+    assert_eq!(site.ask().await, Outcome::Busy(Refusal::Declined));
     let service = echo()
         .handle(GROW, |_, _| Ok(pattern(4 * MESSAGE_BYTES_MAX)))
         .handle(PANIC, |_, _| panic!("on purpose"))
@@ -76,7 +76,7 @@ async fn every_size_and_every_error_comes_through() {
     for len in [0, 1, 5000, MESSAGE_BYTES_MAX] {
         assert_eq!(client.call(shard, ECHO, pattern(len)).await.into_result(), Ok(pattern(len)));
     }
-    assert_eq!(site.ask().await, Outcome::Busy);
+    assert_eq!(site.ask().await, Outcome::Busy(Refusal::Declined));
     for (method, kind) in [
         (GROW, ErrorKind::TooLarge),
         (PANIC, ErrorKind::Panicked),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use oncue::{ErrorKind, Failure, Grants, MESSAGE_BYTES_MAX, Outcome};
+use oncue::{ErrorKind, Failure, Grants, MESSAGE_BYTES_MAX, Outcome, Refusal};
 use oncue_testing::{Need, rebind, require, wait_until};
 
 use super::*;
@@ -143,5 +143,5 @@ async fn calls_end_when_nobody_answers_and_when_their_host_stops() {
     let open = client.call(&shard, ECHO, pattern(1));
     drop(caller);
     assert_eq!(open.await, Outcome::Timeout);
-    assert_eq!(client.call(&shard, ECHO, pattern(1)).await, Outcome::Busy);
+    assert_eq!(client.call(&shard, ECHO, pattern(1)).await, Outcome::Busy(Refusal::Stopped));
 }

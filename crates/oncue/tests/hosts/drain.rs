@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use oncue::Outcome;
+use oncue::{Outcome, Refusal};
 use oncue_testing::wait_until;
 
 use super::*;
@@ -54,7 +54,10 @@ async fn a_started_call_is_finished_and_a_later_one_is_refused() {
     wait_until("it runs", || released.lock().unwrap().is_none());
 
     assert!(!pair.server.drain(Duration::ZERO));
-    assert_eq!(pair.client.call(&pair.shard, ECHO, pattern(8)).await, Outcome::Busy);
+    assert_eq!(
+        pair.client.call(&pair.shard, ECHO, pattern(8)).await,
+        Outcome::Busy(Refusal::Declined)
+    );
     release.send(()).unwrap();
     assert!(pair.server.drain(PATIENCE));
     assert_eq!(started.await.into_result().unwrap(), pattern(500_000));

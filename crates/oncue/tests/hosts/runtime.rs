@@ -124,8 +124,8 @@ async fn a_request_that_cannot_start_in_time_is_deferred_or_refused_and_never_st
     let pair =
         Pair::with(Config { core_wait_max: Duration::from_millis(1), ..one_core() }, [service]);
     let writes = |first: usize, count| (first as u64..).take(count).map(|id| (&pair.shard, id));
-    let mut outcomes = Vec::new();
-    while outcomes.iter().filter(|&outcome| *outcome != Outcome::Busy).count() < 30 {
+    let mut outcomes: Vec<Outcome<_>> = Vec::new();
+    while outcomes.iter().filter(|outcome| !outcome.is_busy()).count() < 30 {
         outcomes.extend(pair.client.fan_out(NOTE, writes(outcomes.len(), 50)).await);
     }
     assert!(!outcomes.contains(&Outcome::Timeout));
@@ -134,13 +134,13 @@ async fn a_request_that_cannot_start_in_time_is_deferred_or_refused_and_never_st
     // This is four times what the core can do by the deadline.
     let hurried = pair.client.with_timeout(Duration::from_micros(SLEEP_US * 250));
     let rushed = hurried.fan_out(NOTE, writes(outcomes.len(), 1000)).await;
-    assert!(rushed.contains(&Outcome::Busy));
+    assert!(rushed.iter().any(Outcome::is_busy));
     outcomes.extend(rushed);
-    while pair.client.call(&pair.shard, NOTE, u64::MAX).await == Outcome::Busy {}
+    while pair.client.call(&pair.shard, NOTE, u64::MAX).await.is_busy() {}
     let runs = runs.lock().unwrap();
     for (id, outcome) in (0..).zip(&outcomes) {
         let allowed = match outcome {
-            Outcome::Busy => 0..=0,
+            Outcome::Busy(_) => 0..=0,
             Outcome::Timeout => 0..=1,
             Outcome::Response(_) => 1..=1,
         };

@@ -84,7 +84,6 @@ pub enum Ending {
 
 /// Why a call was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[non_exhaustive]
 pub enum Refusal {
     /// Its service is overloaded, and takes only pages of a higher priority for now.
     Overloaded,

@@ -78,7 +78,7 @@ impl Journal {
             Outcome::Response(Ok(Reply::Stored { cas })) => {
                 (Ending::Saved { version: cas }, |tally| &mut tally.saved)
             }
-            Outcome::Busy => (Ending::Busy, |tally| &mut tally.refused),
+            Outcome::Busy(_) => (Ending::Busy, |tally| &mut tally.refused),
             Outcome::Timeout => (Ending::Timeout, |tally| &mut tally.timed_out),
             Outcome::Response(other) => return self.add_wrong(occasion, other),
         };
@@ -176,7 +176,7 @@ mod tests {
         for id in [1, 2] {
             journal.add_write(next(1), id, Outcome::Response(Ok(Reply::Stored { cas: id.into() })));
         }
-        journal.add_write(next(1), 3, Outcome::Busy);
+        journal.add_write(next(1), 3, Outcome::Busy(oncue::Refusal::Overloaded));
         for ids in values {
             let value = ids.iter().flat_map(|id| id.to_le_bytes()).collect();
             let item = Item { value, flags: 0, cas: ids[ids.len() - 1].into() };

@@ -61,14 +61,14 @@ impl Client {
     fn answer(&mut self, key: u64, request: Request, said: Said) -> Option<Answer> {
         Some(match said {
             Said::Read(mut outcomes) => match outcomes.remove(0) {
-                Outcome::Busy | Outcome::Timeout => return None,
+                Outcome::Busy(_) | Outcome::Timeout => return None,
                 Outcome::Response(item) => item.unwrap().map_or(Answer::Absent, |item| {
                     let number = str::from_utf8(&item.value).unwrap().parse().unwrap();
                     self.last_number = Some((key, number, item.cas));
                     Answer::Value(number)
                 }),
             },
-            Said::Written(Outcome::Busy) => return None,
+            Said::Written(Outcome::Busy(_)) => return None,
             Said::Written(Outcome::Timeout) => Answer::Unknown,
             Said::Written(Outcome::Response(reply)) => match reply.unwrap() {
                 Reply::Stored { .. } | Reply::Deleted => Answer::Done,

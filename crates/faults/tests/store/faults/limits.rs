@@ -88,7 +88,7 @@ fn the_memory_limit_refuses_writes_and_evicts_nothing() {
                 .is_ok()
         });
         assert!(
-            outcome == Outcome::Timeout || item.is_none() == (outcome == Outcome::Busy),
+            outcome == Outcome::Timeout || item.is_none() == outcome.is_busy(),
             "{key}: {outcome:?}"
         );
         let delete = || block_on(session.write(Write::delete(key.clone()))).into_result().is_ok();

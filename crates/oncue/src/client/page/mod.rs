@@ -87,7 +87,8 @@ struct Unsent {
 
 impl Page {
     pub(super) fn new(client: &Client) -> Self {
-        let priority = Some(client.priority.unwrap_or_else(rand::random));
+        // The highest is left to single calls, such as those by which the store replicates.
+        let priority = client.priority.or_else(|| Some(rand::random_range(..u8::MAX)));
         Self {
             client: Client { priority, ..client.clone() },
             id: oncue_host::new_cancel_id(),
