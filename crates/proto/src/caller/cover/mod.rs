@@ -6,11 +6,12 @@
 //!
 //! - A replica is *eligible* with the chance `its weight / the best replica's weight`. The draw is
 //!   made once for each server and page.
-//! - A server is given at most `log2(servers within the page's reach) / 2` calls in this way.
+//! - A server is given at most `log2(servers within the page's reach) / 2` calls in this way, and
+//!   none if the page has a call for each of them, since it then touches most of them anyway.
 //!
 //! A call with no such replica goes to the one with the least `(calls so far + a draw) / weight`,
 //! which deals each service's calls out in proportion to the weights. On a small cluster that is
-//! nearly all of them.
+//! all of them.
 
 use std::cmp::Reverse;
 use std::ptr;
@@ -31,10 +32,13 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         let add = |route: &_| cover.add(now, route, call.method.service, random);
         candidates.extend(call.replicas.routes.iter().map(|route| &**route).map(add));
     }
+    let servers = cover.servers.len();
+    let calls_max = if calls.len() < servers { servers.ilog2() / 2 } else { 0 };
+    // From the last, so that the few large calls choose among the servers of the many small ones.
     let mut rest = &candidates[..];
-    for (call, _) in calls {
-        let own = rest.split_off(..call.replicas.routes.len()).expect("each replica was added");
-        call.first_replica = cover.assign(own);
+    for (call, _) in calls.iter_mut().rev() {
+        let own = rest.split_off(rest.len() - call.replicas.routes.len()..);
+        call.first_replica = cover.assign(own.expect("each replica was added"), calls_max);
     }
 }
 
@@ -67,7 +71,7 @@ struct Cover {
 impl Cover {
     fn with_capacity(calls: usize) -> Self {
         Self {
-            servers: Vec::with_capacity(3 * calls),
+            servers: Vec::with_capacity(2 * calls),
             candidates: Vec::with_capacity(3 * calls),
             server_of_route: FxHashMap::with_capacity_and_hasher(2 * calls, FxBuildHasher),
             candidate_of_service: FxHashMap::with_capacity_and_hasher(3 * calls, FxBuildHasher),
@@ -92,8 +96,8 @@ impl Cover {
     }
 
     /// Gives a call to one of its `replicas`, and returns that one's place among them.
-    fn assign(&mut self, replicas: &[usize]) -> usize {
-        let chosen = self.choose(replicas);
+    fn assign(&mut self, replicas: &[usize], calls_max: u32) -> usize {
+        let chosen = self.choose(replicas, calls_max);
         for &replica in replicas {
             self.servers[self.candidates[replica].server].calls_in_reach -= 1;
         }
@@ -103,13 +107,12 @@ impl Cover {
         chosen
     }
 
-    fn choose(&self, replicas: &[usize]) -> usize {
+    fn choose(&self, replicas: &[usize], calls_max: u32) -> usize {
         let all = replicas.iter().map(|&replica| &self.candidates[replica]);
         let best_class = all.clone().map(|it| it.class).min();
         let best = (all.enumerate().filter(|(_, it)| Some(it.class) == best_class))
             .map(|(place, it)| (place, it, &self.servers[it.server]));
         let weight_max = best.clone().map(|(_, it, _)| it.weight).fold(0.0, f32::max);
-        let calls_max = self.servers.len().ilog2() / 2;
 
         let eligible = (best.clone())
             .filter(|(_, it, server)| server.draw * weight_max < it.weight)
