@@ -40,6 +40,7 @@ impl Queue {
 
     /// Gives `work` back if the queue is stuck, or full. A task that resumes has been counted
     /// against another bound, and always has room.
+    #[expect(clippy::result_large_err, reason = "to box the work would allocate for each request")]
     pub(crate) fn push(&self, now: Time, work: Work) -> Result<(), Work> {
         let has_room = |len| len < QUEUED_MAX || matches!(work, Work::Resume { .. });
         let waiting = lock_briefly(&self.waiting, QUEUE_SPINS);

@@ -12,6 +12,8 @@ use crate::Time;
 pub const REPLICAS_MAX: usize = 8;
 
 /// The servers that can answer for one shard, as one origin sees them.
+// Every call changes the count in its `Arc`, which this keeps off the line that all lanes read.
+#[repr(align(64))]
 pub struct Replicas {
     pub(super) origin: Arc<Origin>,
     pub(super) routes: ArrayVec<Arc<Route>, REPLICAS_MAX>,

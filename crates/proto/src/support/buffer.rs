@@ -5,6 +5,12 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Mutex;
 use std::{fmt, io, mem};
 
+use smallvec::SmallVec;
+
+/// A message this short, such as a read of a key, is kept in the buffer itself, which is then one
+/// cache line. Memory from the pool was last used by another core, and costs each side a miss.
+const INLINE_BYTES: usize = 56;
+
 /// Capacities are powers of two, from `1 << SMALLEST_LOG2` to the largest message.
 const SMALLEST_LOG2: usize = 8;
 const CLASSES: usize = 13;
@@ -26,22 +32,22 @@ static SHARED: [Mutex<Shelf>; CLASSES] = [const { Mutex::new(Vec::new()) }; CLAS
 
 /// A growable run of bytes, like `Vec<u8>`, whose memory comes from a pool and returns to it.
 #[derive(Default, PartialEq, Eq, Hash)]
-pub struct Buffer(Vec<u8>);
+pub struct Buffer(SmallVec<[u8; INLINE_BYTES]>);
 
 impl Buffer {
     /// An empty buffer, which holds no memory.
     pub const fn new() -> Self {
-        Self(Vec::new())
+        Self(SmallVec::new_const())
     }
 
     /// An empty buffer with room for `bytes`.
     pub fn with_capacity(bytes: usize) -> Self {
-        if bytes == 0 {
+        if bytes <= INLINE_BYTES {
             return Self::new();
         }
         let capacity = bytes.next_power_of_two().max(1 << SMALLEST_LOG2);
         let recycled = class_of(capacity).and_then(take);
-        Self(recycled.unwrap_or_else(|| Vec::with_capacity(capacity)))
+        recycled.unwrap_or_else(|| Vec::with_capacity(capacity)).into()
     }
 
     /// Makes room for `additional` more bytes.
@@ -62,7 +68,14 @@ impl Buffer {
     /// Cuts the buffer to `len` bytes, or fills it up to that with `value`.
     pub fn resize(&mut self, len: usize, value: u8) {
         self.reserve(len.saturating_sub(self.0.len()));
-        self.0.resize(len, value);
+        if self.0.spilled() {
+            // A vector fills with one `memset`, and a small vector byte by byte.
+            let mut bytes = mem::take(&mut self.0).into_vec();
+            bytes.resize(len, value);
+            self.0 = bytes.into();
+        } else {
+            self.0.resize(len, value);
+        }
     }
 
     /// Keeps the first `len` bytes.
@@ -114,7 +127,7 @@ impl Drop for Buffer {
     fn drop(&mut self) {
         if let Some(class) = class_of(self.0.capacity()) {
             self.0.clear();
-            give_back(class, mem::take(&mut self.0));
+            give_back(class, mem::take(&mut self.0).into_vec());
         }
     }
 }
@@ -135,7 +148,7 @@ impl From<&[u8]> for Buffer {
 
 impl From<Vec<u8>> for Buffer {
     fn from(bytes: Vec<u8>) -> Self {
-        Self(bytes)
+        Self(bytes.into())
     }
 }
 
