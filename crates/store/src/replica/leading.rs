@@ -203,7 +203,10 @@ impl Replica {
             });
         let near =
             self.progress_of(rank).matched + IN_STEP_LAG_MAX >= self.node.raft.raft_log.committed;
-        able && near && self.counts(rank) && self.is_replicating_to(rank)
+        // The library probes a peer that was away until it acknowledges an entry, and on an idle
+        // shard one that has them all never does.
+        let has_all = self.progress_of(rank).matched == self.log_end().index;
+        able && near && self.counts(rank) && (has_all || self.is_replicating_to(rank))
     }
 
     /// Extends the time for which reads are answered, if the replica has just shown itself to be up
