@@ -11,8 +11,10 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use super::lanes::thread_number;
 use crate::node::{CoreSpec, NodeSpec};
 
-/// One in this many of a builder's cores, rounded up, is the application's and not the host's.
+/// One in this many of a builder's cores is the application's and not the host's.
 const CORES_A_WORKER: usize = 4;
+/// With one, every page would wait for its core when that stalls.
+const WORKERS_MIN: usize = 2;
 
 /// A tokio runtime with its default settings.
 pub(crate) struct Tasks {
@@ -36,8 +38,8 @@ impl Tasks {
         if !node.size.whole_pages || node.builder.as_ref().is_none_or(|it| it.page_share == 0.0) {
             return Ok(None);
         }
-        let env = |name| std::env::var(name).ok().map(|it| it.parse::<usize>().unwrap());
-        let workers = env("XP_WORKERS").unwrap_or(node.cores.count().div_ceil(CORES_A_WORKER));
+        let cores = node.cores.count();
+        let workers = (cores / CORES_A_WORKER).max(WORKERS_MIN).min(cores / 2).max(1);
         let (cpus, own_cores) = match &mut node.cores {
             CoreSpec::Pinned(cpus) if node.server.is_none() && cpus.len() > workers => {
                 (cpus.split_off(cpus.len() - workers), workers)
@@ -45,9 +47,6 @@ impl Tasks {
             CoreSpec::Pinned(cpus) => (cpus.clone(), 0),
             CoreSpec::Floating(_) => (node.spare_cores.clone(), 0),
         };
-        if let (Some(lanes), CoreSpec::Pinned(cpus)) = (env("XP_LANES"), &mut node.cores) {
-            cpus.truncate(lanes)
-        }
         let settle = move || {
             thread_number();
             oncue_rig::keep_thread_to(&cpus).expect("the run gave this process those cores");

@@ -53,6 +53,15 @@ impl Builder {
         Self { plan, clock: RunClock::default(), node, spec, _folder: folder }
     }
 
+    /// One that builds whole pages, for three replicas that are all `server`.
+    fn of_pages(server: SocketAddr) -> Self {
+        let (mut builder, size) =
+            (Self::new(server), Size { servers: 3, cores: 1, whole_pages: true });
+        (builder.node.size, builder.node.servers) = (size, vec![server; 3]);
+        builder.node.spare_cores = oncue_rig::usable_cores();
+        Self { plan: Arc::new(Plan::new(builder.node.workload.clone(), size)), ..builder }
+    }
+
     fn generator(&self) -> (oncue::Binding, Arc<Generator>) {
         let binding = Host::bind(Config::new(any_port())).unwrap();
         let mut node = NodeSpec { builder: Some(self.spec.clone()), ..self.node.clone() };
@@ -86,13 +95,14 @@ fn a_server_that_flips_one_bit_is_caught() {
         });
     let config = Config { core_wait_max: Duration::from_secs(1), ..Config::new(any_port()) };
     let server = Host::bind(config).unwrap().service(liar).start().unwrap();
-    let builder = Builder::new(server.address());
-    let (binding, generator) = builder.generator();
-    let _host = binding.poller(generator.clone()).start().unwrap();
-    builder.clock.start_at(oncue::now());
-    wait_until("an answer comes", || builder.figures(&generator.ledger.tally()).responses > 0);
-    let calls = builder.figures(&generator.ledger.tally());
-    assert_eq!((calls.wrong, calls.within_slo), (calls.responses, 0.0));
+    for builder in [Builder::new, Builder::of_pages].map(|make| make(server.address())) {
+        let (binding, generator) = builder.generator();
+        let _host = binding.poller(generator.clone()).start().unwrap();
+        builder.clock.start_at(oncue::now());
+        wait_until("an answer comes", || builder.figures(&generator.ledger.tally()).responses > 0);
+        let calls = builder.figures(&generator.ledger.tally());
+        assert_eq!((calls.wrong, calls.within_slo), (calls.responses, 0.0));
+    }
 }
 
 #[test]
@@ -132,6 +142,18 @@ fn a_call_that_the_generator_reaches_after_its_deadline_is_never_sent_by_any_sys
         calls.offered
     });
     assert_eq!(ours, theirs);
+}
+
+#[test]
+fn a_page_whose_task_runs_after_its_deadline_is_offered_and_never_sent() {
+    let mut builder = Builder::of_pages(([127, 0, 0, 1], 9).into());
+    builder.node.workload.set_seconds(0.1);
+    builder.plan = Arc::new(Plan::new(builder.node.workload.clone(), builder.node.size));
+    let (_binding, generator) = builder.generator();
+    builder.clock.start_at(oncue::now() - Duration::from_secs(2));
+    let calls = builder.figures(&generator.finish().unwrap());
+    assert!((500..700).contains(&calls.offered), "{calls:?}");
+    assert_eq!([calls.never_sent, calls.timeouts], [calls.offered; 2]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::workload::Workload;
 const CLUSTER_SERVER_CORES: usize = 2;
 const CLUSTER_SERVERS_DEFAULT: usize = 8;
 /// A page costs its builder a millisecond of CPU, which a full-size one spreads over 16 cores.
-const BUILDER_CORES: usize = 5;
+const BUILDER_CORES: usize = 6;
 /// These are shared with the servers.
 const VISITOR_CORES: usize = 3;
 /// A slice cannot play more builders than fit its one block of addresses, beside an incast.
@@ -118,7 +118,7 @@ impl Layout {
     pub(super) fn cluster(workload: &Workload, asked: Option<usize>, usable: &[usize]) -> Self {
         let mut notes = Vec::new();
         // Every server has a store whose threads need a spare core now and then.
-        let polling = usable.len() - (usable.len() / 5).max(1);
+        let polling = usable.len() - (usable.len() / 8).max(1);
         // The builders need two cores at the least, and are best off with one for each server.
         let fit = polling.saturating_sub(2) / CLUSTER_SERVER_CORES;
         let usual = (polling / (CLUSTER_SERVER_CORES + 1)).min(CLUSTER_SERVERS_DEFAULT);
