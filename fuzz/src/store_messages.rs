@@ -19,7 +19,7 @@ pub(crate) fn run(input: &[u8]) {
         replicas: 1,
         member: Member::default(),
         roster: Roster::default(),
-        preloaded: TableBuilder::new(0).build(),
+        initial: Table::new(0),
         limits: Limits { clients: 4, log_on_disk_bytes: 256, ..Limits::default() },
     };
     let mut now = Time::ZERO;
@@ -44,7 +44,7 @@ fn step(replica: &mut Replica, now: &mut Time) -> usize {
         match output {
             Output::Save(save) => replica.handle_saved(save.number, *now),
             Output::SaveSnapshot(snapshot) => {
-                let mut reader = SnapshotReader::new(TableBuilder::new(0).build());
+                let mut reader = SnapshotReader::new(0);
                 let last = snapshot.into_chunks().map(|chunk| reader.push(&chunk).unwrap()).last();
                 assert!(last.flatten().is_some(), "a snapshot cannot be read back");
                 replica.handle_snapshot_saved(true, *now);

@@ -43,14 +43,14 @@ pub use client::{Cache, Found, Item, Position, ReadSink, Reader, Session};
 pub use error::Error;
 pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 pub use oncue_store::{
-    Change, Disk, Epoch, ItemRef, KEY_BYTES_MAX, Latest, NewEpoch, REPLICAS_MAX, Reply, Roster,
-    VALUE_BYTES_MAX, Value, Write, shard_of,
+    Change, Disk, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest, NewEpoch, REPLICAS_MAX,
+    Reply, Roster, Table, VALUE_BYTES_MAX, Value, Write, shard_of,
 };
-pub use server::disk::read_set_aside;
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, snapshots};
-pub use server::{Preload, ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
+pub use server::disk::{import, read_set_aside};
+pub use server::{ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
 
 /// The host's clock, as the store's core takes it.
 fn now() -> oncue_store::Time {

@@ -34,7 +34,7 @@ pub use replica::{
 pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
 pub use state::{Snapshot, SnapshotReader, View};
-pub use table::{ItemRef, Table, TableBuilder};
+pub use table::{FIRST_CAS, ItemRef, Table};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };

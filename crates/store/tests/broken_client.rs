@@ -11,9 +11,9 @@ struct Shard {
 
 impl Shard {
     fn start(limits: Limits) -> Self {
-        let (roster, preloaded) = (Roster::default(), TableBuilder::new(0).build());
+        let (roster, initial) = (Roster::default(), Table::new(0));
         let member = roster.members[0];
-        let settings = Settings { rank: 0, replicas: 1, member, roster, preloaded, limits };
+        let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
         let mut replica = Replica::new(Recovery::new(settings, None, None), 1, Time::ZERO);
         replica.begin_epoch(oncue_store::NewEpoch::FIRST, Time::ZERO).unwrap();
         let mut shard = Self { replica, now: Time::ZERO };

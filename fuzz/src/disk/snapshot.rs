@@ -3,17 +3,14 @@
 
 use arbitrary::Unstructured;
 use oncue_cache::snapshots;
-use oncue_store::{Snapshot, SnapshotReader, TableBuilder};
+use oncue_store::{Snapshot, SnapshotReader};
 
 use super::{Harm, assert_is_corruption, harm_file, scratch};
 
 pub(crate) fn run(input: &[u8]) {
     let mut input = Unstructured::new(input);
     let Ok(harms) = input.arbitrary::<Vec<Harm>>() else { return };
-    let mut preloaded = TableBuilder::new(1);
-    preloaded.put(b"k", b"preloaded").unwrap();
-    let preloaded = preloaded.build();
-    let Ok(Some(snapshot)) = SnapshotReader::new(preloaded.clone()).push(input.take_rest()) else {
+    let Ok(Some(snapshot)) = SnapshotReader::new(1).push(input.take_rest()) else {
         return;
     };
 
@@ -21,7 +18,7 @@ pub(crate) fn run(input: &[u8]) {
     let path = folder.path().join("snapshot");
     snapshots::write(&path, 1, snapshot.clone(), || false).unwrap();
     let chunks = |snapshot: Snapshot| Vec::from_iter(snapshot.into_chunks());
-    let read = |shard_id| snapshots::read(&path, shard_id, preloaded.clone());
+    let read = |shard_id| snapshots::read(&path, shard_id, 1);
     let written = chunks(read(1).unwrap().unwrap());
     assert_eq!(written.concat().len(), chunks(snapshot).concat().len());
     assert!(read(2).is_err());

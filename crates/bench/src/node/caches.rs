@@ -1,17 +1,20 @@
 //! A workload's caches, on the replicated store.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use oncue::Client;
-use oncue_cache::{Server, ServerConfig, ServerEntry, ShardMap};
+use oncue_cache::{Server, ServerConfig, ServerEntry, ShardMap, Table};
 
 use super::compute::Worker;
 use super::{NodeSpec, ServerSpec};
 use crate::clock::RunClock;
-use crate::plan::{PRELOADED, Plan};
+use crate::plan::{Key, PRELOADED, Plan};
 
 /// Each cache has a shard for each measured server, placed as [`crate::plan::Placement`] says.
 pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
@@ -28,6 +31,22 @@ pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
 /// The word that a read carries to its handler.
 pub(crate) fn work_order(service: usize, work_ns: u32) -> u64 {
     (service as u64) << 32 | u64::from(work_ns)
+}
+
+/// Makes the servers' data folders, with every key's first value in its shard's snapshot.
+pub(crate) fn import_keys(plan: &Plan, node: &NodeSpec, folders: &[PathBuf]) -> Result<()> {
+    let services = &plan.workload.services;
+    let fill = |cache: &str, shard, table: &mut Table| {
+        let service = services.iter().position(|it| it.name == cache).expect("it names the map's");
+        let mut insert = |key: Key| table.insert(&key.name(), &plan.value(key, PRELOADED).to_vec());
+        plan.keys(service, shard).try_for_each(&mut insert)
+    };
+    if plan.workload.caches().next().is_some() {
+        oncue_cache::import(&shard_map(node), folders, fill).context(
+            "cannot write the workload's keys; point TMPDIR at a disk with room for them",
+        )?;
+    }
+    Ok(())
 }
 
 /// Loads this server's replicas. Returns `None` if the workload has no cache.
@@ -50,6 +69,11 @@ pub(super) fn start_store(
     config.background_cpus = node.spare_cores.clone();
     // The workload says how much there is to hold.
     config.memory_limit_bytes = u64::MAX;
+    // The first start is a recovery election, and no shard can have moved yet. The marker is
+    // outside the server's folder, which a fault may empty.
+    if File::create_new(node.folder.with_extension("started")).is_ok() {
+        config.steward_wait = Duration::ZERO;
+    }
     for (name, &index) in caches.iter().filter(|_| server.is_measured) {
         config
             .guaranteed_cores
@@ -64,21 +88,5 @@ pub(super) fn start_store(
         worker.spin(order as u32);
     }));
 
-    let plan = plan.clone();
-    config.preload = Some(Arc::new(move |cache, shard, store| {
-        let mut bytes = Vec::new();
-        for key in plan.keys(caches[cache], shard) {
-            let value = plan.value(key, PRELOADED);
-            bytes.resize(value.bytes, 0);
-            value.write(&mut bytes);
-            store(&key.name(), &bytes);
-        }
-    }));
-    let store = Server::start(config, client)?;
-    // The marker is outside the server's folder, which a fault may empty.
-    if std::fs::File::create_new(node.secret_file.with_extension(format!("{name}-founded"))).is_ok()
-    {
-        store.found();
-    }
-    Ok(Some(store))
+    Ok(Some(Server::start(config, client)?))
 }

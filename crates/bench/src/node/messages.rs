@@ -120,6 +120,10 @@ pub(crate) struct Status {
 }
 
 impl CoreSpec {
+    pub(crate) fn pinned(&self) -> Option<&[usize]> {
+        if let Self::Pinned(cores) = self { Some(cores) } else { None }
+    }
+
     pub(crate) fn count(&self) -> usize {
         match self {
             Self::Pinned(cores) => cores.len(),

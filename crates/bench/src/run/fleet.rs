@@ -12,7 +12,7 @@ use super::layout::{Layout, Seat};
 use super::member::Member;
 use super::running::RunningCluster;
 use crate::clock::RunClock;
-use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Policies, ServerSpec, Visit};
+use crate::node::{BuilderSpec, NodeSpec, Policies, ServerSpec, Visit, import_keys};
 use crate::plan::Plan;
 
 /// Every node has an address of its own, so all can use the same port.
@@ -48,19 +48,11 @@ impl Fleet {
         let seats = || layout.seats.iter().zip(network.nodes());
         let hosts = seats().filter(|(seat, _)| seat.holds_replicas);
         let servers: Vec<_> = hosts.clone().flat_map(server_addresses).collect();
-        let policies = Policies {
-            grants: options.grants.to_string(),
-            prefix: options.prefix.to_string(),
-            lending: options.lending.to_string(),
-            attached: options.attached,
-            datapath: options.datapath.to_string(),
-            hedging: options.hedging,
-            interface: network.is_shaped().then(|| "eth0".into()),
-        };
+        let policies = policies(options, &network);
         let secret_file = scratch.path().join("secret");
         let secret = running.as_ref().map_or_else(Secret::generate, |it| it.secret.clone());
         secret.save(&secret_file)?;
-        let mut members = Vec::new();
+        let mut specs = Vec::new();
         for (index, (seat, node)) in seats().enumerate() {
             let name = match index.checked_sub(hosts.clone().count()) {
                 None => format!("s{index}"),
@@ -89,11 +81,15 @@ impl Fleet {
                 }),
                 builder: seat.makes_calls().then(|| builder_spec(&plan, layout, index, node)),
             };
+            specs.push((name, spec));
+        }
+        if options.peer.is_none() {
+            store_keys(&plan, layout, &specs)?;
+        }
+        let mut members = Vec::new();
+        for ((name, spec), node) in specs.into_iter().zip(network.nodes()) {
             // It loads its keys on its own cores, so that a restart does not slow the other nodes.
-            let own_cores = match &seat.cores {
-                CoreSpec::Pinned(cores) => cores,
-                CoreSpec::Floating(_) => &layout.spare_cores,
-            };
+            let own_cores = spec.cores.pinned().unwrap_or(&layout.spare_cores);
             let launch = options.node_command.clone().on(node).pinned(own_cores).piped();
             members.push(Member::spawn(name, &launch, spec)?);
         }
@@ -110,6 +106,31 @@ impl Fleet {
     pub(super) fn builders(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.spec.builder.is_some())
     }
+}
+
+fn policies(options: &Options, network: &Network) -> Policies {
+    Policies {
+        grants: options.grants.to_string(),
+        prefix: options.prefix.to_string(),
+        lending: options.lending.to_string(),
+        attached: options.attached,
+        datapath: options.datapath.to_string(),
+        hedging: options.hedging,
+        interface: network.is_shaped().then(|| "eth0".into()),
+    }
+}
+
+/// Fills the real servers' folders, on all the run's cores, since no node has started yet.
+fn store_keys(plan: &Plan, layout: &Layout, specs: &[(String, NodeSpec)]) -> Result<()> {
+    let specs = specs.iter().map(|(_, spec)| spec);
+    let is_real = |spec: &&NodeSpec| spec.server.as_ref().is_some_and(|server| !server.plays_all);
+    let servers: Vec<_> = specs.clone().filter(is_real).collect();
+    let Some(first) = servers.first() else { return Ok(()) };
+    let folders: Vec<_> = servers.iter().map(|spec| spec.folder.clone()).collect();
+    let pinned = specs.filter_map(|spec| spec.cores.pinned()).flatten();
+    oncue_rig::keep_thread_to(&Vec::from_iter(pinned.chain(&layout.spare_cores).copied()))?;
+    import_keys(plan, first, &folders)?;
+    Ok(oncue_rig::keep_thread_to(&layout.spare_cores)?)
 }
 
 /// Played servers are dealt to their seat's cores in turn, and each core has a port.

@@ -7,12 +7,6 @@ use std::time::Duration;
 
 use crate::ShardMap;
 
-/// Called with a cache's name, a shard and a function to put in each key and value.
-///
-/// The keys go neither through the log nor to disk, so it must give exactly the same ones on every
-/// replica and at every start. It runs on a thread for each shard.
-pub type Preload = Arc<dyn Fn(&str, usize, &mut dyn FnMut(&[u8], &[u8])) + Send + Sync>;
-
 /// Runs in the handler of each read that is answered, with the request's `work`.
 pub type ReadHook = Arc<dyn Fn(&oncue::Context, u64) + Send + Sync>;
 
@@ -46,8 +40,6 @@ pub struct ServerConfig {
     /// the others whether its shards have moved and the stewards may call. It waits for silent
     /// servers two and a half times as long. Zero is safe only where shards never move.
     pub steward_wait: Duration,
-    /// The keys that each shard starts with.
-    pub preload: Option<Preload>,
     /// Extra work for each read.
     pub read_hook: Option<ReadHook>,
 }
@@ -68,7 +60,6 @@ impl ServerConfig {
             background_cpus: Vec::new(),
             memory_dir: "/dev/shm".into(),
             steward_wait: Duration::from_secs(2),
-            preload: None,
             read_hook: None,
         }
     }

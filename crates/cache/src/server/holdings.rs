@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 
-use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, Settings, TableBuilder};
+use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, Settings, Table};
 
 use super::ServerConfig;
 use super::disk::Disk;
@@ -77,22 +77,10 @@ pub(super) fn holdings(map: &ShardMap, server: &str, shared: &Shared) -> Vec<Hol
 }
 
 /// Reads a replica from the disk, which may have nothing of it.
-pub(super) fn load(
-    config: &ServerConfig,
-    disk: &Disk,
-    slot: &Slot,
-    holding: Holding,
-) -> Result<Order, Error> {
-    let (mut table, mut result) = (TableBuilder::new(rand::random()), Ok(()));
-    if let Some(preload) = &config.preload {
-        preload(slot.cache, slot.shard, &mut |key, value| {
-            result = result.and(table.put(key, value))
-        });
-    }
-    result.map_err(|error| Error::Invalid(format!("cannot preload {}: {error}", slot.cache)))?;
+pub(super) fn load(disk: &Disk, slot: &Slot, holding: Holding) -> Result<Order, Error> {
     let Holding { rank, replicas, member, roster, .. } = holding;
-    let (preloaded, limits) = (table.build(), Limits::default());
-    let settings = Settings { rank, replicas, member, roster, preloaded, limits };
+    let (initial, limits) = (Table::new(rand::random()), Limits::default());
+    let settings = Settings { rank, replicas, member, roster, initial, limits };
     let replica = Replica::new(disk.recover(slot.id, settings)?, rand::random(), crate::now());
     Ok(Order::Join(holding, Box::new(replica)))
 }
@@ -136,7 +124,7 @@ impl Keeper {
         self.disk.keep_map(map)?;
         self.disk.carry_out(change)?;
         for holding in coming {
-            self.order(load(config, &self.disk, &shared.slots[holding.slot], holding)?);
+            self.order(load(&self.disk, &shared.slots[holding.slot], holding)?);
             self.held.push(holding);
         }
         self.order(Order::EndDoubt);

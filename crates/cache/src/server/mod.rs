@@ -54,7 +54,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-pub use config::{Preload, ReadHook, ServerConfig};
+pub use config::{ReadHook, ServerConfig};
 pub use fatal::exit_on_panic;
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::unistd::Pid;
@@ -113,8 +113,7 @@ impl Server {
         disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();
         thread::scope(|scope| {
-            let load =
-                |holding: Holding| load(&config, &disk, &shared.slots[holding.slot], holding);
+            let load = |holding: Holding| load(&disk, &shared.slots[holding.slot], holding);
             let loading: Vec<_> = held.iter().map(|&it| scope.spawn(move || load(it))).collect();
             loading.into_iter().try_for_each(|thread| {
                 let loaded = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));

@@ -152,22 +152,21 @@ fn a_read_of_two_calls_has_one_deadline() {
 }
 
 #[test]
-fn a_reader_gets_preloaded_keys_and_runs_the_hook() {
+fn a_reader_runs_the_hook() {
     static WORK: AtomicU64 = AtomicU64::new(0);
-    let cluster = Cluster::configured(3, 2, |config| {
-        config.preload =
-            Some(Arc::new(|cache, shard, put| put(b"k", format!("{cache}{shard}").as_bytes())));
+    let cluster = Cluster::configured(3, 1, |config| {
         config.read_hook = Some(Arc::new(|_, work| WORK.store(work, Ordering::Relaxed)));
     });
-    let (sender, receiver) = mpsc::channel();
-    let (client, reader) = (cluster.client(), cluster.session().reader(Arc::new(Forward(sender))));
+    let (session, (sender, receiver)) = (cluster.session(), mpsc::channel());
+    write(&session, Write::set("k", "v"));
+    let (client, reader) = (cluster.client(), session.reader(Arc::new(Forward(sender))));
     let item = insist(|| {
-        reader.start(&client, 1, b"k", 77, 5);
+        reader.start(&client, 0, b"k", 77, 5);
         let (token, outcome) = receiver.recv().unwrap();
         assert_eq!(token, 5);
         std::future::ready(outcome)
     });
-    assert_eq!(item, Some(Item { value: b"test1".into(), flags: 0, cas: 1 }));
+    assert_eq!(item, Some(Item { value: b"v".into(), flags: 0, cas: 2 }));
     assert_eq!(WORK.load(Ordering::Relaxed), 77);
 }
 

@@ -230,3 +230,20 @@ fn full_disks_refuse_writes_and_lose_nothing() {
         check_round(&cluster, &session, 2);
     }
 }
+
+#[test]
+fn imported_keys_reach_an_empty_disk_like_any_others_and_can_be_deleted() {
+    let mut cluster = Cluster::stopped(3, 1, |_| {});
+    cluster.import().unwrap();
+    cluster.start_all();
+    assert!(cluster.import().unwrap_err().to_string().contains("is not empty"));
+    let session = cluster.session();
+    cluster.stop(2);
+    cluster.empty(2);
+    cluster.start_all();
+    assert_eq!(get(&cluster.session_at(2, &session), "k"), Some(b"test0".into()));
+    write(&session, Write::delete("k"));
+    cluster.stop_all();
+    cluster.start_all();
+    assert_eq!(get(&cluster.session_at(0, &session), "k"), None);
+}

@@ -100,6 +100,15 @@ impl Cluster {
         self.await_ready();
     }
 
+    /// Founds it with the key `k` in every shard, whose value is the cache's name and the shard.
+    pub(crate) fn import(&mut self) -> Result<(), Error> {
+        let folders: Vec<_> = (0..self.nodes.len()).map(|server| self.folder(server)).collect();
+        self.is_founded = true;
+        oncue_cache::import(&self.map, &folders, |cache, shard, table| {
+            table.insert(b"k", format!("{cache}{shard}").as_bytes())
+        })
+    }
+
     pub(crate) fn await_ready(&self) {
         wait_until("all are ready", || {
             self.nodes.iter().flatten().all(|(_, server)| server.is_ready())

@@ -37,7 +37,7 @@ impl Files {
     }
 
     pub(crate) fn recover(&self, settings: Settings) -> Recovery {
-        let mut reader = SnapshotReader::new(settings.preloaded.clone());
+        let mut reader = SnapshotReader::new(settings.initial.seed());
         let read = |chunk: &Vec<u8>| reader.push(chunk).expect("these disks do not corrupt");
         let snapshot = self.snapshot_chunks.iter().find_map(read);
         // A host dies only with its power here, which takes the proof that its disk is current.

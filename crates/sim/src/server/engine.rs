@@ -7,7 +7,7 @@ use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
 use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace};
 use oncue_store::wire::Addressed;
 use oncue_store::{
-    Conditions, Replica, Save, Settings, Snapshot, Surroundings, TableBuilder, View, decode, encode,
+    Conditions, Replica, Save, Settings, Snapshot, Surroundings, Table, View, decode, encode,
 };
 use rand::Rng;
 use zerocopy::FromBytes;
@@ -86,11 +86,11 @@ impl Engine {
                         });
                     }
                 }
-                let preloaded = TableBuilder::new(context.random.random()).build();
+                let initial = Table::new(context.random.random());
                 let limits = world.options.limits;
                 let roster = oncue_store::Roster::founding(servers.map(|server| server as u32));
                 let (replicas, member) = (REPLICAS, roster.members[rank]);
-                let settings = Settings { rank, replicas, member, roster, preloaded, limits };
+                let settings = Settings { rank, replicas, member, roster, initial, limits };
                 let files = disk.files.get(&members.len()).cloned().unwrap_or_default();
                 // Drawing fewer bits would shift every later draw, and so what each seed means.
                 let (start_id, now) = (context.random.random::<u128>() as u64, context.store_now());

@@ -9,7 +9,7 @@ use oncue_bench::plan::{Key, PRELOADED, Window};
 use oncue_bench::workload::{self, ServiceKind};
 use oncue_proto::{Answer, Buffer, Ending, Status, Time};
 use oncue_store::wire::{Addressed, Get, NO_RANK};
-use oncue_store::{ItemRef, View};
+use oncue_store::{FIRST_CAS, ItemRef, View};
 use rand::Rng;
 use zerocopy::FromBytes;
 
@@ -18,9 +18,6 @@ use crate::hardware::{Disk, Files};
 use crate::host::{Context, Ticket};
 use crate::routes::{join, written};
 use crate::world::World;
-
-/// The version that the store gives a preloaded value.
-const PRELOADED_VERSION: u64 = 1;
 
 pub(crate) struct Server {
     index: usize,
@@ -121,7 +118,7 @@ impl Server {
             let key = Key::from_name(get.key).expect("a builder named it");
             let value = context.world.value(key, PRELOADED);
             preloaded = written(value.bytes, |bytes| value.write(bytes));
-            ItemRef { value: &preloaded, flags: PRELOADED, cas: PRELOADED_VERSION }
+            ItemRef { value: &preloaded, flags: PRELOADED, cas: FIRST_CAS }
         });
         (get.request.work.get() as u32, get.respond((view.position(), Some(item)), || ranks, join))
     }

@@ -50,7 +50,7 @@ impl Replica {
             held_index,
             offset: self.node.store().offset_after(held_index).expect("it is not trimmed"),
             began_at: self.now,
-            allowance_bytes: self.state.table.changed_bytes().max(allowance_bytes_min),
+            allowance_bytes: self.state.table.memory_bytes().max(allowance_bytes_min),
             allowance_lasted: None,
         });
     }

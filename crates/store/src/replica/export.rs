@@ -15,17 +15,15 @@ impl Promises {
 }
 
 impl Recovery {
-    /// Every key that was written and is still there, with the time that it has left to live.
+    /// Every key that is still there, with the time that it has left to live.
     pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
         let time_ms = self.state.summary.time_ms;
-        let items = self.state.table.changes();
-        items.filter(move |item| !item.header().deleted && item.header().expires_ms > time_ms).map(
-            move |item| {
-                let (header, bytes) = (item.header(), item.as_ref().value.to_vec());
-                let ttl = (header.expires_ms != NEVER_MS)
-                    .then(|| Duration::from_millis(header.expires_ms - time_ms));
-                (item.key().to_vec(), Value { bytes, flags: header.flags, ttl })
-            },
-        )
+        let items = self.state.table.items();
+        items.filter(move |item| item.header().expires_ms > time_ms).map(move |item| {
+            let (header, bytes) = (item.header(), item.as_ref().value.to_vec());
+            let ttl = (header.expires_ms != NEVER_MS)
+                .then(|| Duration::from_millis(header.expires_ms - time_ms));
+            (item.key().to_vec(), Value { bytes, flags: header.flags, ttl })
+        })
     }
 }

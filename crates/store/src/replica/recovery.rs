@@ -98,6 +98,23 @@ pub struct Save {
     pub promises: Promises,
 }
 
+impl Save {
+    /// Makes a new disk, beside [`Snapshot::first`], one that has lost nothing of the shard.
+    pub fn beside_first(Snapshot { state, epoch }: &Snapshot) -> Self {
+        let (LogEnd { term, index }, epoch) = (applied_end(state), *epoch);
+        let promises = Promises {
+            term,
+            commit: index,
+            last_index: index,
+            epoch,
+            disk: Disk::Whole,
+            ..Promises::default()
+        };
+        let entries = Vec::new();
+        Self { number: 0, sets_aside: false, clear: false, entries, compact_before: None, promises }
+    }
+}
+
 /// A replica's data, as it is read back from disk.
 pub struct Recovery {
     pub(super) settings: Settings,
@@ -127,7 +144,7 @@ impl Recovery {
             promises = Promises { epoch, commit: 0, marks: Marks::default(), ..promises.damaged() };
         }
         let state = snapshot
-            .map_or_else(|| State::new(settings.preloaded.clone()), |snapshot| snapshot.state);
+            .map_or_else(|| State::new(settings.initial.clone()), |snapshot| snapshot.state);
         let log = Log::new(settings.replicas, applied_end(&state));
         Self {
             settings,

@@ -244,7 +244,7 @@ impl Replica {
         self.trim_log();
         let log_bytes = self.saving.bytes_since_snapshot;
         let limit_bytes =
-            self.settings.limits.log_on_disk_bytes.max(self.state.table.changed_bytes() / 2);
+            self.settings.limits.log_on_disk_bytes.max(self.state.table.memory_bytes() / 2);
         // The replicas of a shard take turns, so that a majority's disks are seldom busy at once.
         let due = log_bytes > limit_bytes + limit_bytes / 8 * self.settings.rank as u64;
         if (due || self.saving.is_snapshot_wanted)

@@ -45,8 +45,9 @@ pub struct Settings {
     pub member: Member,
     /// The roster in the shard map. The disk or a peer may know a later one.
     pub roster: Roster,
-    /// The keys that the shard started with.
-    pub preloaded: Table,
+    /// What an empty log amounts to, which must be the same on every replica. On a server it has no
+    /// keys. Later tables have its seed.
+    pub initial: Table,
     /// Its bounds.
     pub limits: Limits,
 }

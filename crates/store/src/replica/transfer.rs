@@ -70,7 +70,7 @@ impl Replica {
 
     /// If it starts none, the library is told of a failure at the next beat, and asks again.
     pub(super) fn start_transfer(&mut self, to: usize) {
-        let is_large = self.state.table.changed_bytes() > self.settings.limits.log_for_absent_bytes;
+        let is_large = self.state.table.memory_bytes() > self.settings.limits.log_for_absent_bytes;
         let peer = &mut self.peers[to];
         (peer.transfer, peer.catch_up) = (None, None);
         let is_busy =
@@ -165,7 +165,7 @@ impl Replica {
         }
         if number == 0 && self.transfers.incoming.as_ref().is_none_or(|incoming| incoming.id < id) {
             self.abandon_incoming();
-            let stage = Stage::Reading(SnapshotReader::new(self.settings.preloaded.clone()));
+            let stage = Stage::Reading(SnapshotReader::new(self.settings.initial.seed()));
             self.transfers.incoming =
                 Some(Incoming { id, from, next: 0, heard_at: self.now, stage });
         }

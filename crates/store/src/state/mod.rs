@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::replica::{Admissions, Admitted};
-use crate::table::{NEVER_MS, PRELOADED_CAS};
+use crate::table::{FIRST_CAS, NEVER_MS};
 use crate::{
     ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
 };
@@ -99,7 +99,7 @@ impl State {
             admitted: Admitted::default(),
             admission_terms: [0; REPLICAS_MAX],
             roster: Roster::default(),
-            last_cas: PRELOADED_CAS,
+            last_cas: FIRST_CAS,
             flush_ms: NEVER_MS,
         };
         Self { summary, results: Results::default(), table }

@@ -20,25 +20,32 @@ pub struct Snapshot {
 
 #[derive(Serialize, Deserialize)]
 enum Piece<'a> {
-    Start { summary: Summary, epoch: Epoch, flushed: bool },
+    Start { summary: Summary, epoch: Epoch },
     Record(Record),
     Item(Header, #[serde(with = "serde_bytes")] &'a [u8]),
     End { pieces: u64 },
 }
 
 impl Snapshot {
+    /// That of a shard which was founded in `epoch` with the keys of `table`. It stands for a first
+    /// entry that no log has, so a replica that lacks it is sent it, and not only the log.
+    pub fn first(table: Table, epoch: Epoch) -> Self {
+        let mut state = State::new(table);
+        (state.summary.index, state.summary.term) = (1, 1);
+        Self { state, epoch }
+    }
+
     /// About how much its chunks hold.
     pub fn size_bytes(&self) -> u64 {
-        self.state.table.changed_bytes()
+        self.state.table.memory_bytes()
     }
 
     /// Encodes the snapshot a chunk at a time, for a [`SnapshotReader`].
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
         let State { summary, results, table } = self.state;
-        let start =
-            encode(&Piece::Start { summary, epoch: self.epoch, flushed: table.is_flushed() });
+        let start = encode(&Piece::Start { summary, epoch: self.epoch });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
-        let items = table.changes().map(|item| encode(&Piece::Item(*item.header(), item.body())));
+        let items = table.items().map(|item| encode(&Piece::Item(*item.header(), item.body())));
         let mut rest = Some(std::iter::once(start).chain(records).chain(items));
         let mut pieces = 0;
         std::iter::from_fn(move || {
@@ -64,10 +71,10 @@ pub struct SnapshotReader {
 }
 
 impl SnapshotReader {
-    /// `preloaded` is the table that the shard started with.
-    pub fn new(preloaded: Table) -> Self {
+    /// `seed` is for [`Table::new`].
+    pub fn new(seed: u64) -> Self {
         Self {
-            snapshot: Snapshot { state: State::new(preloaded), epoch: Epoch::default() },
+            snapshot: Snapshot { state: State::new(Table::new(seed)), epoch: Epoch::default() },
             pieces: 0,
         }
     }
@@ -83,11 +90,8 @@ impl SnapshotReader {
             (piece, chunk) = postcard::take_from_bytes(chunk).map_err(|_| Malformed)?;
             let state = &mut self.snapshot.state;
             match (piece, self.pieces) {
-                (Piece::Start { summary, epoch, flushed }, 0) => {
+                (Piece::Start { summary, epoch }, 0) => {
                     (state.summary, self.snapshot.epoch) = (summary, epoch);
-                    if flushed {
-                        state.table.flush();
-                    }
                 }
                 (Piece::Record(record), 1..) => state.results.insert(record),
                 (Piece::Item(header, body), 1..) => {

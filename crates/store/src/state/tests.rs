@@ -1,13 +1,13 @@
 use std::time::Duration;
 
 use super::*;
-use crate::{Change, TableBuilder, VALUE_BYTES_MAX, Value, Write, encode};
+use crate::{Change, VALUE_BYTES_MAX, Value, Write, encode};
 
-fn preloaded() -> Table {
-    let mut builder = TableBuilder::new(1);
-    builder.put(b"old", b"41").unwrap();
-    builder.put(b"other", b"x").unwrap();
-    builder.build()
+fn two_keys() -> Table {
+    let mut table = Table::new(1);
+    table.insert(b"old", b"41").unwrap();
+    table.insert(b"other", b"x").unwrap();
+    table
 }
 
 fn apply(state: &mut State, time_ms: u64, action: Action) -> Option<Result<Vec<Reply>, Refusal>> {
@@ -33,7 +33,7 @@ fn value(text: &str, ttl_ms: Option<u64>) -> Value {
 
 #[test]
 fn operations_mean_what_they_do_in_memcached() {
-    let state = &mut State::new(preloaded());
+    let state = &mut State::new(two_keys());
     let steps = [
         (Change::Replace(value("a", None)), Reply::NotStored, None),
         (Change::Append("a".into()), Reply::NotStored, None),
@@ -64,7 +64,7 @@ fn operations_mean_what_they_do_in_memcached() {
 
 #[test]
 fn only_a_few_appends_to_a_large_value_run_together() {
-    let state = &mut State::new(preloaded());
+    let state = &mut State::new(two_keys());
     let appends = vec![Write::new("k", Change::Append(vec![1])); 128];
     assert_eq!(state.affordable(&appends), 128);
     run(state, "k", Change::Set(value(&"v".repeat(1_000_000), None)));
@@ -73,7 +73,7 @@ fn only_a_few_appends_to_a_large_value_run_together() {
 
 #[test]
 fn expiry_and_delayed_flushes_follow_log_time() {
-    let state = &mut State::new(preloaded());
+    let state = &mut State::new(two_keys());
     run(state, "k", Change::Set(value("1", Some(100))));
     run(state, "k", Change::Increment(1));
     run(state, "old", Change::Touch(Some(Duration::from_millis(100))));
@@ -92,7 +92,7 @@ fn expiry_and_delayed_flushes_follow_log_time() {
 
 #[test]
 fn a_request_runs_at_most_once_even_after_it_is_forgotten() {
-    let state = &mut State::new(preloaded());
+    let state = &mut State::new(two_keys());
     let request = |sequence| {
         let writes = vec![Write::new("old", Change::Increment(1))];
         Action::Write(WriteRequest { client: 7, sequence, expires_ms: 50, writes })
@@ -105,15 +105,15 @@ fn a_request_runs_at_most_once_even_after_it_is_forgotten() {
 }
 
 #[test]
-fn a_snapshot_keeps_changes_tombstones_and_results_and_notices_a_missing_chunk() {
-    let mut state = State::new(preloaded());
+fn a_snapshot_keeps_keys_and_results_and_notices_a_missing_chunk() {
+    let mut state = State::new(two_keys());
     run(&mut state, "old", Change::Delete);
     for number in 0..3_000 {
         run(&mut state, &format!("k{number}"), Change::Set(value(&"v".repeat(50), None)));
     }
     let chunks: Vec<_> = Snapshot { state, epoch: crate::Epoch::FIRST }.into_chunks().collect();
     let read = |skipped| {
-        let mut reader = SnapshotReader::new(preloaded());
+        let mut reader = SnapshotReader::new(2);
         let mut kept = chunks.iter().enumerate().filter(|(number, _)| Some(*number) != skipped);
         kept.try_fold(None, |_, (_, chunk)| reader.push(chunk))
     };

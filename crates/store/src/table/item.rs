@@ -17,8 +17,6 @@ pub(crate) struct Header {
     pub(crate) expires_ms: u64,
     pub(crate) flags: u32,
     pub(crate) key_bytes: u8,
-    /// A tombstone, which hides a preloaded key.
-    pub(crate) deleted: bool,
 }
 
 /// Immutable, and shared by every version of the table that holds it.
@@ -38,25 +36,9 @@ pub struct ItemRef<'a> {
 
 impl Item {
     pub(crate) fn new(key: &[u8], value: ItemRef<'_>, expires_ms: u64) -> Self {
-        let header = Header {
-            cas: value.cas,
-            expires_ms,
-            flags: value.flags,
-            key_bytes: length(key),
-            deleted: false,
-        };
+        let header =
+            Header { cas: value.cas, expires_ms, flags: value.flags, key_bytes: length(key) };
         Self(ThinArc::from_header_and_slice(header, &[key, value.value].concat()))
-    }
-
-    pub(crate) fn tombstone(key: &[u8]) -> Self {
-        let header = Header {
-            cas: 0,
-            expires_ms: NEVER_MS,
-            flags: 0,
-            key_bytes: length(key),
-            deleted: true,
-        };
-        Self(ThinArc::from_header_and_slice(header, key))
     }
 
     /// The reverse of [`Item::header`] and [`Item::body`].

@@ -78,8 +78,8 @@ impl Trie {
         Self { root: None, seed, memory_bytes: 0 }
     }
 
-    pub(crate) fn clear(&mut self) {
-        *self = Self::new(self.seed);
+    pub(crate) fn seed(&self) -> u64 {
+        self.seed
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
@@ -99,11 +99,12 @@ impl Trie {
         }
     }
 
-    /// Puts `item` under `key`, or removes the key if there is none.
-    pub(crate) fn set(&mut self, key: &[u8], item: Option<Item>) {
+    /// Puts `item` under `key`, or removes the key if there is none. Returns what was there.
+    pub(crate) fn set(&mut self, key: &[u8], item: Option<Item>) -> Option<Item> {
         self.memory_bytes += item.as_ref().map_or(0, Item::memory_bytes);
         let old = set(&mut self.root, key, Path::new(key, self.seed), item);
         self.memory_bytes -= old.as_ref().map_or(0, Item::memory_bytes);
+        old
     }
 
     pub(crate) fn earliest_expiry_ms(&self) -> u64 {
@@ -285,7 +286,7 @@ mod tests {
             }
         }
         assert!(clones.iter().all(|(trie, model)| contents(trie) == *model));
-        model.keys().for_each(|key| trie.set(key, None));
+        model.keys().for_each(|key| drop(trie.set(key, None)));
         assert!(trie.root.is_none() && trie.memory_bytes() == 0);
     }
 }

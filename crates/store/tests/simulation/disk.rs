@@ -53,7 +53,7 @@ impl Disk {
     }
 
     pub(crate) fn recover(&self, settings: Settings) -> Recovery {
-        let mut reader = SnapshotReader::new(settings.preloaded.clone());
+        let mut reader = SnapshotReader::new(settings.initial.seed());
         let snapshot =
             self.snapshot.iter().flatten().filter_map(|chunk| reader.push(chunk).unwrap()).last();
         let mut recovery = Recovery::new(settings, self.promises, snapshot);

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use oncue_store::{
-    Epoch, Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, TableBuilder,
-    Time, View, decode, encode,
+    Epoch, Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, Table, Time,
+    View, decode, encode,
 };
 use rand::prelude::*;
 
@@ -88,14 +88,14 @@ impl Server {
 
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
         self.clock_offset = Duration::from_micros(random.random_range(0..1 << 40));
-        let mut table = TableBuilder::new(random.random());
-        (0..crate::clients::KEYS).for_each(|key| table.put(&[key as u8], b"").unwrap());
+        let mut table = Table::new(random.random());
+        (0..crate::clients::KEYS).for_each(|key| table.insert(&[key as u8], b"").unwrap());
         let settings = Settings {
             rank: self.rank,
             replicas: self.replicas,
             member: self.member,
             roster: self.map.0,
-            preloaded: table.build(),
+            initial: table,
             limits: LIMITS,
         };
         if !std::mem::take(&mut self.has_proof) {

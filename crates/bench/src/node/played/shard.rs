@@ -4,14 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use oncue_store::wire::Addressed;
-use oncue_store::{Answer, Change, ItemRef, Progress, Refusal, Reply, WriteRequest, decode};
+use oncue_store::{
+    Answer, Change, FIRST_CAS, ItemRef, Progress, Refusal, Reply, WriteRequest, decode,
+};
 use parking_lot::Mutex;
 use zerocopy::FromBytes;
 
 use crate::plan::{Key, PRELOADED, Plan};
-
-/// The version of a value that no write of the run has replaced.
-const FIRST_VERSION: u64 = 1;
 
 #[derive(Default)]
 pub(super) struct PlayedShard {
@@ -35,7 +34,7 @@ pub(super) struct Staged(Mutex<HashMap<u64, Vec<u8>>>);
 impl PlayedShard {
     pub(super) fn first_item(plan: &Plan, key: Key) -> Arc<Item> {
         let value = plan.value(key, PRELOADED).to_vec();
-        Arc::new(Item { value, flags: PRELOADED, cas: FIRST_VERSION })
+        Arc::new(Item { value, flags: PRELOADED, cas: FIRST_CAS })
     }
 
     /// Its position, and the last item that was written under `key`.
@@ -66,7 +65,7 @@ impl PlayedShard {
     fn set(&mut self, key: Key, change: Change) -> Option<Reply> {
         let Change::Set(value) = change else { return None };
         self.position += 1;
-        let cas = FIRST_VERSION + self.position;
+        let cas = FIRST_CAS + self.position;
         self.written.insert(key, Arc::new(Item { value: value.bytes, flags: value.flags, cas }));
         Some(Reply::Stored { cas })
     }

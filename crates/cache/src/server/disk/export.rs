@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use oncue_store::{Limits, Recovery, Settings, TableBuilder, Value};
+use oncue_store::{Limits, Recovery, Settings, Table, Value};
 
 use super::{Log, rescue, snapshots};
 use crate::Error;
@@ -32,11 +32,11 @@ pub fn read_set_aside(folder: &Path) -> Result<impl Iterator<Item = (Vec<u8>, Va
 }
 
 fn replay(log: &Log, shard_id: u64, folder: &Path) -> io::Result<Recovery> {
-    let preloaded = TableBuilder::new(rand::random()).build();
+    let initial = Table::new(rand::random());
     let path = folder.join("snapshots").join(format!("{shard_id:016x}"));
-    let snapshot = snapshots::read(&path, shard_id, preloaded.clone())?;
+    let snapshot = snapshots::read(&path, shard_id, initial.seed())?;
     let (member, roster, limits) = (Default::default(), Default::default(), Limits::default());
-    let settings = Settings { rank: 0, replicas: 1, member, roster, preloaded, limits };
+    let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
     let promises = log.promises(shard_id).unwrap_or_default().with_all_committed();
     let mut recovery = Recovery::new(settings, Some(promises), snapshot);
     log.replay(shard_id, |entry| recovery.push(entry))?;

@@ -18,6 +18,7 @@ mod export;
 mod given_up;
 mod headers;
 mod identity;
+mod import;
 mod log;
 mod proof;
 mod rescue;
@@ -36,6 +37,7 @@ use oncue_store::{Promises, Recovery, Settings, Snapshot};
 pub use self::export::read_set_aside;
 pub(super) use self::given_up::Pruner;
 use self::identity::Identity;
+pub use self::import::import;
 pub use self::log::Log;
 use self::proof::Proof;
 use self::stamp::Stamp;
@@ -166,14 +168,13 @@ impl Disk {
     }
 
     fn snapshot_path(&self, shard_id: u64) -> PathBuf {
-        self.folder.join("snapshots").join(format!("{shard_id:016x}"))
+        snapshot_path(&self.folder, shard_id)
     }
 
     /// Reads back whatever there is of one shard.
     pub(super) fn recover(&self, shard_id: u64, settings: Settings) -> Result<Recovery, Error> {
         let path = self.snapshot_path(shard_id);
-        let (snapshot, damaged) = match snapshots::read(&path, shard_id, settings.preloaded.clone())
-        {
+        let (snapshot, damaged) = match snapshots::read(&path, shard_id, settings.initial.seed()) {
             Err(cause) if is_corruption(&cause) => {
                 set_aside(&self.folder, &path, &cause).map(|()| (None, true))?
             }
@@ -218,6 +219,10 @@ impl Disk {
             space.blocks_available().saturating_mul(space.fragment_size())
         })
     }
+}
+
+fn snapshot_path(folder: &Path, shard_id: u64) -> PathBuf {
+    folder.join("snapshots").join(format!("{shard_id:016x}"))
 }
 
 /// Decides what the log is, by what is recorded outside it: the stamp, and the proof in memory.

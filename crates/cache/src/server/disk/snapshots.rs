@@ -8,7 +8,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::iter::once;
 use std::path::Path;
 
-use oncue_store::{Snapshot, SnapshotReader, Table};
+use oncue_store::{Snapshot, SnapshotReader};
 
 use super::stamp::{FORMAT, other_format};
 
@@ -45,7 +45,7 @@ pub fn write(
 }
 
 /// Returns `None` if there is no file. One of another format is `Unsupported`, and not corrupt.
-pub fn read(path: &Path, shard_id: u64, preloaded: Table) -> io::Result<Option<Snapshot>> {
+pub fn read(path: &Path, shard_id: u64, table_seed: u64) -> io::Result<Option<Snapshot>> {
     let mut file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => BufReader::new(file?),
@@ -56,7 +56,7 @@ pub fn read(path: &Path, shard_id: u64, preloaded: Table) -> io::Result<Option<S
     if format != FORMAT {
         return Err(io::Error::new(io::ErrorKind::Unsupported, other_format(path, format)));
     }
-    let mut reader = SnapshotReader::new(preloaded);
+    let mut reader = SnapshotReader::new(table_seed);
     loop {
         let chunk = read_chunk(&mut file, &mut checksum)?;
         if let Some(snapshot) = reader.push(&chunk).map_err(|_| io::ErrorKind::InvalidData)? {

@@ -1,0 +1,84 @@
+//! Makes the data folders of a cluster that begins with keys, much faster than it could write them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use oncue_store::{Epoch, InvalidWrite, Save, Snapshot, Table};
+use parking_lot::Mutex;
+
+use super::{Log, snapshot_path, snapshots};
+use crate::{CacheEntry, Error, ShardMap};
+
+/// Founds every shard of `map` in new data folders, one for each of its servers, with the keys that
+/// `fill` puts in the table of that cache and shard. Servers then start on them as after a power
+/// cut. If it fails or the machine crashes, delete the folders.
+///
+/// The folders must be on one file system, since a shard's replicas share its first snapshot.
+pub fn import(
+    map: &ShardMap,
+    data_dirs: &[PathBuf],
+    fill: impl Fn(&str, usize, &mut Table) -> Result<(), InvalidWrite> + Sync,
+) -> Result<(), Error> {
+    map.check()?;
+    if data_dirs.len() != map.servers.len() {
+        return Err(Error::Invalid("give one data folder for each server of the map".into()));
+    }
+    let folders: Vec<_> =
+        data_dirs.iter().map(|it| Folder::create(it)).collect::<Result<_, _>>()?;
+    let shards =
+        map.caches.iter().flat_map(|it| (0..it.shards.len()).map(move |shard| (it, shard)));
+    let shards = Mutex::new(shards);
+    let work = || {
+        std::iter::from_fn(|| shards.lock().next()).try_for_each(|(cache, shard)| {
+            let mut table = Table::new(rand::random());
+            fill(&cache.name, shard, &mut table)
+                .map_err(|error| Error::Invalid(format!("in {}, {error}", cache.name)))?;
+            write_shard(map, (cache, shard), table, &folders)
+        })
+    };
+    std::thread::scope(|scope| {
+        let count = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads: Vec<_> = (0..count).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().try_for_each(|thread| {
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    })
+}
+
+struct Folder<'a> {
+    path: &'a Path,
+    log: Log,
+}
+
+impl<'a> Folder<'a> {
+    fn create(path: &'a Path) -> Result<Self, Error> {
+        if fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
+            let path = path.display();
+            return Err(Error::Invalid(format!("{path} is not empty; import into a new folder")));
+        }
+        fs::create_dir_all(path.join("snapshots")).map_err(Error::at(path))?;
+        Ok(Self { path, log: Log::open(&path.join("log")).map_err(Error::at(path))? })
+    }
+}
+
+fn write_shard(
+    map: &ShardMap,
+    (cache, shard): (&CacheEntry, usize),
+    table: Table,
+    folders: &[Folder],
+) -> Result<(), Error> {
+    let (shard_id, servers) = (map.shard_id(cache, shard), &cache.shards[shard]);
+    let snapshot = Snapshot::first(table, cache.epoch(shard).max(Epoch::FIRST));
+    let save = Save::beside_first(&snapshot);
+    let first = snapshot_path(folders[servers[0]].path, shard_id);
+    snapshots::write(&first, shard_id, snapshot, || false).map_err(Error::at(&first))?;
+    for Folder { path, log } in servers.iter().map(|&server| &folders[server]) {
+        // A server replaces a snapshot and never changes one, so they can be links to one file.
+        let own = snapshot_path(path, shard_id);
+        if own != first {
+            fs::hard_link(&first, &own).map_err(Error::at(&own))?;
+        }
+        log.write([(shard_id, &save)].into_iter()).map_err(Error::at(path))?;
+    }
+    Ok(())
+}
