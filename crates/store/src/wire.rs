@@ -16,8 +16,6 @@ pub struct GetRequest {
     pub shard_id: U64,
     /// The replica must have come this far.
     pub position: U64,
-    /// For the server's read hook.
-    pub work: U64,
     /// Comes back in the response, so that the caller need remember nothing.
     pub shard: U32,
     /// On the caller's clock. It comes back too, so that further calls get only the time that is

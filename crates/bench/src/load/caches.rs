@@ -9,7 +9,6 @@ use oncue_history::{Ending, Event, Record};
 use parking_lot::Mutex;
 
 use super::ledger::{Answered, Expected, Ledger, Opening};
-use crate::node::work_order;
 use crate::plan::Key;
 
 /// One caller's use of one cache: a client, in the sense of the store's promises.
@@ -41,21 +40,14 @@ impl CacheSession {
         }
     }
 
-    pub(super) fn read(&self, client: &Client, opening: Opening, key: Key, work_ns: u32) {
+    pub(super) fn read(&self, client: &Client, opening: Opening, key: Key) {
         if let Some(token) = self.witness.ledger.open(opening, Expected::Value(key)) {
-            self.reader.start(
-                client,
-                key.shard(),
-                &key.name(),
-                work_order(key.service(), work_ns),
-                token,
-            );
+            self.reader.start(client, key.shard(), &key.name(), token);
         }
     }
 
-    pub(super) fn read_in(&self, page: &mut Page, key: Key, work_ns: u32) -> Handle<Option<Found>> {
-        let work = work_order(key.service(), work_ns);
-        self.session.get_in_shard(page, key.shard(), &key.name(), work)
+    pub(super) fn read_in(&self, page: &mut Page, key: Key) -> Handle<Option<Found>> {
+        self.session.get_in_shard(page, key.shard(), &key.name())
     }
 
     pub(super) fn write(&self, opening: Opening, key: Key) {

@@ -144,8 +144,8 @@ impl Calls for Caller {
                     };
                     client.start(&shards[call.shard], *method, payload, self.ledger.clone(), token);
                 }
-                (Route::Cache(session), Operation::Read(key, work_ns)) => {
-                    session.read(&client, opening, key, work_ns)
+                (Route::Cache(session), Operation::Read(key, _)) => {
+                    session.read(&client, opening, key)
                 }
                 (Route::Cache(session), Operation::Write(key)) => session.write(opening, key),
                 _ => unreachable!("the plan draws only calls of the service's kind"),

@@ -83,8 +83,8 @@ impl Caller {
                 let answer = request.write(&mut payload);
                 Asked::Answer(page.call(&shards[call.shard], *method, payload), answer)
             }
-            (Route::Cache(session), Operation::Read(key, work_ns)) => {
-                Asked::Value(session.read_in(page, key, work_ns), key, &session.witness)
+            (Route::Cache(session), Operation::Read(key, _)) => {
+                Asked::Value(session.read_in(page, key), key, &session.witness)
             }
             (Route::Cache(session), Operation::Write(key)) => {
                 Asked::Saved(session.write_in(page, key, intended_ns))

@@ -28,11 +28,6 @@ pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
     ShardMap { cluster, ..ShardMap::spread(servers, &names, node.size.servers) }
 }
 
-/// The word that a read carries to its handler.
-pub(crate) fn work_order(service: usize, work_ns: u32) -> u64 {
-    (service as u64) << 32 | u64::from(work_ns)
-}
-
 /// Makes the servers' data folders, with every key's first value in its shard's snapshot.
 pub(crate) fn import_keys(plan: &Plan, node: &NodeSpec, folders: &[PathBuf]) -> Result<()> {
     let services = &plan.workload.services;
@@ -82,11 +77,11 @@ pub(super) fn start_store(
 
     let workers = (0..services.len()).map(|index| Worker::new(plan, clock, index, server.index));
     let workers: Vec<_> = workers.collect();
-    config.read_hook = Some(Arc::new(move |context, order| {
-        let worker = &workers[(order >> 32) as usize];
-        worker.begin(context);
-        worker.spin(order as u32);
+    let (plan, clock) = (plan.clone(), clock.clone());
+    config.read_hook = Some(Arc::new(move |context, key| {
+        let service = Key::from_name(key).expect("only the run's builders read").service();
+        workers[service].begin(context);
+        workers[service].spin(plan.read_work_ns(service, clock.ns_at(context.arrived_at())));
     }));
-
     Ok(Some(Server::start(config, client)?))
 }

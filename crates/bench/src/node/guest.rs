@@ -24,9 +24,7 @@ pub fn guest_service(stats: impl Fn() -> Option<Stats> + Send + Sync + 'static) 
     })
 }
 
-/// The store's read hook: does the work that a benchmark's read asks for.
-pub fn guest_read_hook(context: &Context, work_order: u64) {
-    let worker = Worker::guest();
-    worker.begin(context);
-    worker.spin(work_order as u32);
+/// The store's read hook: records how long the read has waited.
+pub fn guest_read_hook(context: &Context, _key: &[u8]) {
+    Worker::guest().begin(context);
 }

@@ -19,7 +19,7 @@ use oncue::{Attachable, Config, Cores, Host, Secret, Stats, Time};
 use oncue_cache::Server;
 use serde::de::DeserializeOwned;
 
-pub(crate) use caches::{import_keys, shard_map, work_order};
+pub(crate) use caches::{import_keys, shard_map};
 pub use compute::Worker;
 pub(crate) use compute::compute_method;
 pub(crate) use guest::{GUEST_SERVICE, STATS};

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use super::{Key, Plan};
+use super::{Key, Plan, Purpose};
 use crate::payload::{ComputeRequest, Pattern, REQUEST_HEADER_BYTES};
 use crate::workload::{Distribution, ServiceKind};
 
@@ -20,7 +20,8 @@ pub struct Call {
 /// What a call asks.
 #[derive(Clone, Copy, Debug)]
 pub enum Operation {
-    /// A cache's value, and this many nanoseconds of work.
+    /// A cache's value. Only a peer is told these nanoseconds of work: oncue's reads are a user's,
+    /// so its servers [draw their own](Plan::read_work_ns).
     Read(Key, u32),
     /// That a cache save a new value.
     Write(Key),
@@ -75,6 +76,11 @@ impl Plan {
             }
         };
         Call { service, shard, operation }
+    }
+
+    /// The work of a read of `service` that is served at `at_ns`.
+    pub fn read_work_ns(&self, service: usize, at_ns: u64) -> u32 {
+        self.draw_work_ns(service, &mut self.random(Purpose::ReadWork, service as u64, at_ns))
     }
 
     fn draw_work_ns(&self, service: usize, random: &mut impl Rng) -> u32 {

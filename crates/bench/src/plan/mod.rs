@@ -61,6 +61,7 @@ enum Purpose {
     EventServers,
     Incast,
     Value,
+    ReadWork,
 }
 
 impl Plan {

@@ -72,7 +72,7 @@ impl Barrier {
                 self.routes.advance(self.shard, progress.position);
                 let client = self.routes.client.with_deadline(self.deadline);
                 let reader = Reader::new(Arc::clone(&self.routes), self.sink);
-                return reader.start(&client, self.shard, &self.key, 0, 0);
+                return reader.start(&client, self.shard, &self.key, 0);
             }
             Answer::Refused(Refusal::NotLeader(Some(leader))) => leader,
             Answer::Refused(Refusal::Overloaded) => rank,

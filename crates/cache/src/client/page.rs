@@ -57,9 +57,8 @@ impl PageReader {
         self: &Arc<Self>,
         page: &mut Page,
         (shard, key): (usize, &[u8]),
-        work: u64,
     ) -> Handle<Option<Found>> {
-        let request = self.routes.first_request(shard, key, work, page.deadline());
+        let request = self.routes.first_request(shard, key, page.deadline());
         match request.and_then(|request| Ok((self.routes.to_read(shard, Target::Any)?, request))) {
             Ok((route, request)) => {
                 let call = (self.routes.cache.methods.get, request);

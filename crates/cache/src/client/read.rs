@@ -55,12 +55,12 @@ impl Reader {
     }
 
     /// Starts a read through `client`, which is a clone of the session's. It keeps that one's
-    /// deadline however many calls it takes. `work` goes to the server's read hook.
+    /// deadline however many calls it takes.
     ///
     /// # Panics
     /// If the cache has no such shard.
-    pub fn start(&self, client: &Client, shard: usize, key: &[u8], work: u64, token: u64) {
-        match self.0.routes.first_request(shard, key, work, client.deadline_from(oncue::now())) {
+    pub fn start(&self, client: &Client, shard: usize, key: &[u8], token: u64) {
+        match self.0.routes.first_request(shard, key, client.deadline_from(oncue::now())) {
             Ok(request) => self.0.send(client, (shard, Target::Any), request, token),
             Err(error) => self.0.end(token, Err(error)),
         }
@@ -98,14 +98,12 @@ impl Routes {
         &self,
         shard: usize,
         key: &[u8],
-        work: u64,
         deadline: Time,
     ) -> Result<Buffer, CallError> {
         check_key(key).map_err(|error| call_error(ErrorKind::Service, error))?;
         let request = GetRequest {
             shard_id: self.place(shard).id.into(),
             position: self.position(shard).max(self.place(shard).position_min()).into(),
-            work: work.into(),
             shard: (shard as u32).into(),
             deadline_ns: deadline.as_nanos().into(),
             wants_rest: 0,

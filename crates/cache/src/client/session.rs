@@ -55,7 +55,7 @@ impl Session {
     /// Reads a key from any replica that has everything that this session has seen.
     pub fn get(&self, key: &[u8]) -> impl Future<Output = Outcome<Option<Item>>> + Send + use<> {
         let (sink, outcome) = Single::new();
-        self.reader(sink).start(&self.read_client(Duration::MAX), self.shard_of(key), key, 0, 0);
+        self.reader(sink).start(&self.read_client(Duration::MAX), self.shard_of(key), key, 0);
         outcome
     }
 
@@ -72,21 +72,15 @@ impl Session {
     /// Adds a read to `page`, which must be from a clone of the session's client. It has that
     /// page's deadline and rank.
     pub fn get_in(&self, page: &mut Page, key: &[u8]) -> Handle<Option<Found>> {
-        self.get_in_shard(page, self.shard_of(key), key, 0)
+        self.get_in_shard(page, self.shard_of(key), key)
     }
 
-    /// The same, from a shard of the caller's choice. `work` goes to the server's read hook.
+    /// The same, from a shard of the caller's choice.
     ///
     /// # Panics
     /// If the cache has no such shard.
-    pub fn get_in_shard(
-        &self,
-        page: &mut Page,
-        shard: usize,
-        key: &[u8],
-        work: u64,
-    ) -> Handle<Option<Found>> {
-        self.page_reader.add(page, (shard, key), work)
+    pub fn get_in_shard(&self, page: &mut Page, shard: usize, key: &[u8]) -> Handle<Option<Found>> {
+        self.page_reader.add(page, (shard, key))
     }
 
     /// Reads many keys as one page, and gives each one's outcome, in the same order.
@@ -115,7 +109,7 @@ impl Session {
     ) -> Gathered {
         let (mut page, mut handles) = (self.read_client(timeout).page(), Vec::new());
         for key in keys {
-            handles.push(reader.add(&mut page, (self.shard_of(key.as_ref()), key.as_ref()), 0));
+            handles.push(reader.add(&mut page, (self.shard_of(key.as_ref()), key.as_ref())));
         }
         page.send();
         Box::pin(async move {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use crate::ShardMap;
 
-/// Runs in the handler of each read that is answered, with the request's `work`.
-pub type ReadHook = Arc<dyn Fn(&oncue::Context, u64) + Send + Sync>;
+/// Runs in the handler of each read that is answered, with its key.
+pub type ReadHook = Arc<dyn Fn(&oncue::Context, &[u8]) + Send + Sync>;
 
 /// What a [`Server`](crate::Server) is told. [`ServerConfig::new`] gives the shipped defaults.
 #[derive(Clone)]

@@ -86,7 +86,7 @@ fn get(
         return Ok(get.send_elsewhere(&whereabouts(shared, slot), ranks(), join));
     };
     if let Some(hook) = hook {
-        hook(context, request.work.get());
+        hook(context, key);
     }
     Ok(get.respond((view.position(), view.get(key)), ranks, join))
 }

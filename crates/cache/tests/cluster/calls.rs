@@ -140,34 +140,33 @@ fn a_page_reads_and_writes_with_one_outcome_for_each_however_many_calls_it_takes
 #[test]
 fn a_read_of_two_calls_has_one_deadline() {
     let cluster = Cluster::configured(1, 1, |config| {
-        config.read_hook =
-            Some(Arc::new(|_, work| std::thread::sleep(Duration::from_millis(work))));
+        config.read_hook = Some(Arc::new(|_, _| std::thread::sleep(Duration::from_millis(600))));
     });
     let (session, (sender, receiver)) = (cluster.session(), mpsc::channel());
     write(&session, Write::set("k", vec![0; VALUE_BYTES_MAX]));
     // There is time for either part of the value, but not for both.
     let client = cluster.client().with_timeout(Duration::from_millis(1000)).with_hedging(false);
-    session.reader(Arc::new(Forward(sender))).start(&client, 0, b"k", 600, 0);
+    session.reader(Arc::new(Forward(sender))).start(&client, 0, b"k", 0);
     assert!(!matches!(receiver.recv().unwrap().1, Outcome::Response(_)));
 }
 
 #[test]
 fn a_reader_runs_the_hook() {
-    static WORK: AtomicU64 = AtomicU64::new(0);
+    static KEY: AtomicU64 = AtomicU64::new(0);
     let cluster = Cluster::configured(3, 1, |config| {
-        config.read_hook = Some(Arc::new(|_, work| WORK.store(work, Ordering::Relaxed)));
+        config.read_hook = Some(Arc::new(|_, key| KEY.store(key[0].into(), Ordering::Relaxed)));
     });
     let (session, (sender, receiver)) = (cluster.session(), mpsc::channel());
     write(&session, Write::set("k", "v"));
     let (client, reader) = (cluster.client(), session.reader(Arc::new(Forward(sender))));
     let item = insist(|| {
-        reader.start(&client, 0, b"k", 77, 5);
+        reader.start(&client, 0, b"k", 5);
         let (token, outcome) = receiver.recv().unwrap();
         assert_eq!(token, 5);
         std::future::ready(outcome)
     });
     assert_eq!(item, Some(Item { value: b"v".into(), flags: 0, cas: 2 }));
-    assert_eq!(WORK.load(Ordering::Relaxed), 77);
+    assert_eq!(KEY.load(Ordering::Relaxed), u64::from(b'k'));
 }
 
 #[test]

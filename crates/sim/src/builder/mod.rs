@@ -173,8 +173,8 @@ impl Builder {
                 let key = self.pending.insert(pending(Expected::Answer(answer.expect("just set"))));
                 self.send_compute(key, call, payload, context);
             }
-            Operation::Read(key, work_ns) => {
-                let read = reads::Read::new(key, work_ns, context.now());
+            Operation::Read(key, _) => {
+                let read = reads::Read::new(key, context.now());
                 let key = self.pending.insert(pending(Expected::Value(read)));
                 self.send_read(key, context);
             }

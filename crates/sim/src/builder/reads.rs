@@ -26,14 +26,13 @@ const ALL_RANKS: usize = (1 << REPLICAS) - 1;
 #[derive(Clone, Copy)]
 pub(super) struct Read {
     key: Key,
-    work_ns: u32,
     /// Of all its calls together.
     deadline: Time,
 }
 
 impl Read {
-    pub(super) fn new(key: Key, work_ns: u32, now: Time) -> Self {
-        Self { key, work_ns, deadline: now + TIMEOUT }
+    pub(super) fn new(key: Key, now: Time) -> Self {
+        Self { key, deadline: now + TIMEOUT }
     }
 }
 
@@ -73,7 +72,6 @@ impl Builder {
             position: self.client(self.pending[pending].client, context).positions
                 [shard_id as usize]
                 .into(),
-            work: u64::from(read.work_ns).into(),
             shard: (key.shard() as u32).into(),
             deadline_ns: read.deadline.as_nanos().into(),
             wants_rest: 0,

@@ -91,7 +91,7 @@ impl Server {
                 return (look_up_ns, None);
             }
             Some(spec) => match spec.kind {
-                ServiceKind::Cache(_) => (look_up_ns, self.read(&request, context)),
+                ServiceKind::Cache(_) => (look_up_ns, self.read(service, &request, context)),
                 ServiceKind::Compute(_) => (0, compute(&request)),
             },
         };
@@ -106,7 +106,7 @@ impl Server {
     }
 
     /// A key that the store does not hold has its preloaded value, which follows from the key.
-    fn read(&mut self, request: &[u8], context: &Context) -> (u32, Buffer) {
+    fn read(&mut self, service: usize, request: &[u8], context: &Context) -> (u32, Buffer) {
         let get = Get::parse(request).expect("the transport delivers what was sent");
         let member = self.engine().member(get.request.shard_id.get() as u32);
         let ranks = [member.rank as u8, member.leader.map_or(NO_RANK, |rank| rank as u8)];
@@ -120,7 +120,8 @@ impl Server {
             preloaded = written(value.bytes, |bytes| value.write(bytes));
             ItemRef { value: &preloaded, flags: PRELOADED, cas: FIRST_CAS }
         });
-        (get.request.work.get() as u32, get.respond((view.position(), Some(item)), || ranks, join))
+        let work_ns = context.world.plan.read_work_ns(service, context.plan_ns());
+        (work_ns, get.respond((view.position(), Some(item)), || ranks, join))
     }
 
     fn engine(&mut self) -> &mut Engine {

@@ -78,7 +78,7 @@ impl Handlers {
             waits::record(now - arrived_at);
         }
         let handled = match self.methods[target.method] {
-            "get" => self.get(server, request),
+            "get" => self.get(server, request, now),
             "write" => self.write(server, request, now),
             "stage" => self.staged.put(request).map(|()| Handled::after(0, Buffer::new())),
             _ => compute(request),
@@ -89,14 +89,14 @@ impl Handlers {
         })
     }
 
-    fn get(&self, server: usize, request: &[u8]) -> Option<Handled> {
+    fn get(&self, server: usize, request: &[u8], now: Time) -> Option<Handled> {
         let get = Get::parse(request).ok()?;
         let key = Key::from_name(get.key)?;
         let (shard, rank) = self.replica(server, key)?;
         let (position, item) = shard.lock().read(key);
         let item = item.unwrap_or_else(|| PlayedShard::first_item(&self.plan, key));
         let response = get.respond((position, Some((*item).as_ref())), || [rank as u8, 0], join);
-        Some(Handled::after(get.request.work.get() as u32, response))
+        Some(Handled::after(self.plan.read_work_ns(key.service(), self.clock.ns_at(now)), response))
     }
 
     fn write(&self, server: usize, request: &[u8], now: Time) -> Option<Handled> {
