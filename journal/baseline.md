@@ -37,4 +37,4 @@ more runs, of `7ca08a8`, gave 1,384, 1,509 and 1,610 on `peak`, and 439, 430 and
 - **The machine.** The search is a bisection, so one pause of 10 ms early in it costs a tenth of the result.
   With 1 to 3% of the cores stolen, a quarter of `peak` missed the SLO in eight runs of nine. With 4%, 70% of `peak`
   answered only two thirds of its calls in time. Look at `steal_share` before believing a figure.
-- Preloaded keys are cheaper to read than keys that have been written, which flatters these figures a little.
+- Preloaded keys were then cheaper to read than keys that had been written, which flatters these figures a little.

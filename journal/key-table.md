@@ -27,10 +27,22 @@ the growth of the process. That includes the log, the buffers and the allocator'
 
 The second is higher because the log's tail and the buffers cost the same at any size.
 
-**Cache misses.** A look-up took 4 µs in a profile of a cluster, nearly all of it waiting for memory. So a leaf's tags moved into
-its node, and preloaded keys into a flat table. A key that was written is still further to reach than one that was preloaded,
-and the benchmarks mostly read the latter.
+**Cache misses.** A look-up took 4 µs in a profile of a cluster, nearly all of it waiting for memory. So a leaf's tags moved into its node.
 
-**Preloaded keys** sit in a table that never changes, and snapshots hold only what changed since. So a replica with an
-empty disk remakes them itself and fetches only the changes. This flatters catch-up in the benchmarks: a gigabyte that had been
-*written* would take 17 s at the pace that snapshots are allowed.
+## One table for every key
+
+The benchmarks' keys used to sit in a second, flat table that never changed, and that every replica made for itself. That flattered them twice: a read was cheaper than a user's,
+and a replica with an empty disk fetched only the changes. It also cost the product tombstones, a flag in each snapshot and a hook. All of that is gone.
+
+The rigs still have to start with a gigabyte of keys in a few seconds. Writing them through the log is too slow at the 40,000 a second above, and would leave snapshots due in the middle of a run.
+So `import` writes each shard's first snapshot with the store's own code, once, and links it into the three replicas' folders. Three things were needed for that to be an ordinary shard:
+
+- The snapshot stands for entry 1, not entry 0. Otherwise a leader would mend an empty disk from its log alone, and that replica would lack the keys.
+- Each log gets promises of the same epoch, with a whole disk. A snapshot without them looks like a damaged disk, and three of those elect nobody.
+- The first start is then a recovery election, which waits 2 s for the stewards. The rigs skip that wait at the first start only, since no shard can have moved.
+
+A slice of `peak` now begins its load after 8.4 s, in one run on a quiet machine: 4.6 s to write the snapshots, and 3.1 s to read them.
+In one run of `faults` on 8 servers, at 800 pages a second, a killed server was back 1.0 s after its restart, and one with an old disk after 1.1 s.
+The one with an empty disk had not caught up when the run ended 3 s later: it now has to be sent a third of a gigabyte.
+
+Reads also carried 8 bytes that told the benchmark's handler how long to work. Now the server draws that itself, from the same distribution.

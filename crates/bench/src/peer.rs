@@ -17,8 +17,8 @@ use oncue::{Poller, Stats, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::RunClock;
-use crate::load::Generator;
 pub use crate::load::{Answer, PeerClient, Recipient, Request, Ticket};
+use crate::load::{Generator, Tasks};
 pub use crate::node::Worker;
 use crate::node::{BuilderSpec, CoreSpec, NodeSpec, Reporter, Start, Status, receive, send};
 use crate::plan::{OUTCOME_LIMIT_NS, Plan, Size};
@@ -93,8 +93,9 @@ impl Site {
 
 /// Takes a node's orders from standard input, and carries them out until it is killed.
 pub fn main(peer: &dyn Peer) -> Result<()> {
-    let spec: NodeSpec =
+    let mut spec: NodeSpec =
         receive().context("`oncue bench` starts this command; run that instead")?;
+    let tasks = Tasks::start(&mut spec)?;
     let fleet = &spec.workload.fleet;
     let site = Site {
         workload: spec.workload.clone(),
@@ -116,7 +117,7 @@ pub fn main(peer: &dyn Peer) -> Result<()> {
             std::mem::forget(server);
             Status { rss_bytes, ..last }
         }
-        Some(builder) => play_builders(peer, &site, &spec, builder)?,
+        Some(builder) => play_builders(peer, &site, &spec, builder, tasks)?,
     };
     send(&mut stdout(), &last)?;
     loop {
@@ -159,6 +160,7 @@ fn play_builders(
     site: &Site,
     node: &NodeSpec,
     spec: &BuilderSpec,
+    tasks: Option<Tasks>,
 ) -> Result<Status> {
     // A builder that plays no others has connections of its own on each core.
     let own = vec![node.listen.ip(); site.cores];
@@ -166,7 +168,7 @@ fn play_builders(
     let client = peer.connect(site, &[&builders[..], &spec.incast_senders].concat())?;
     let (plan, clock) = (Arc::new(site.plan()), site.clock.clone());
     let builders = Arc::new(Builders {
-        generator: Generator::for_peer(plan, clock, node, spec, (&client, builders.len()))?,
+        generator: Generator::for_peer(plan, clock, node, spec, (&client, builders.len()), tasks)?,
         client,
         meters: (0..site.cores).map(|_| <_>::default()).collect(),
         shares_cores: site.own_cores.is_none(),
@@ -207,11 +209,13 @@ impl Builders {
 
     fn stats(&self) -> Stats {
         let meters = self.meters.iter();
-        Stats {
+        let mut stats = Stats {
             cores: meters.len(),
             transport_ns: meters.clone().map(|meter| meter.working_ns.load(Relaxed)).sum(),
             polling_ns: meters.map(|meter| meter.polling_ns.load(Relaxed)).sum(),
             ..Stats::default()
-        }
+        };
+        self.generator.add_usage(&mut stats);
+        stats
     }
 }

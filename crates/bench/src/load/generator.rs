@@ -95,7 +95,7 @@ impl Generator {
             Self::with_callers(ledger.clone(), node, spec, builders, |senders, shard| {
                 callers(&extra[..senders], Some(shard), None)
             })?;
-        Ok(Self { tasks, ..generator })
+        Ok(generator.with_tasks(tasks))
     }
 
     /// `incast_callers` makes that many of the incasts' hosts, which all call that server.
@@ -129,6 +129,10 @@ impl Generator {
             incasts.push(Incast { event, senders, next: <_>::default() });
         }
         Ok(Self { plan, clock, ledger, builders, streams, incasts, tasks: None })
+    }
+
+    pub(super) fn with_tasks(self, tasks: Option<Tasks>) -> Self {
+        Self { tasks, ..self }
     }
 
     /// Adds to the host's `stats` the work that it does on other threads.

@@ -10,6 +10,7 @@ use oncue_history::{Ending, Event, Record};
 use super::Generator;
 use super::caller::{Calls, Origin};
 use super::ledger::{Expected, Ledger, Opening};
+use super::tasks::{Spawner, Tasks};
 use crate::clock::RunClock;
 use crate::node::{BuilderSpec, NodeSpec};
 use crate::plan::{Call, Key, Operation, Placement, Plan};
@@ -76,10 +77,17 @@ pub struct Ticket {
     write: Option<Record>,
 }
 
+#[derive(Clone)]
 struct PeerCaller {
     client: Arc<dyn PeerClient>,
     ledger: &'static Ledger,
     sender: usize,
+}
+
+/// Starts each page from a task, as oncue's builders do.
+struct PeerPageBuilder {
+    caller: PeerCaller,
+    spawner: Spawner,
 }
 
 impl Generator {
@@ -90,16 +98,34 @@ impl Generator {
         node: &NodeSpec,
         spec: &BuilderSpec,
         (client, builders): (&Arc<dyn PeerClient>, usize),
+        tasks: Option<Tasks>,
     ) -> Result<Self> {
-        let ledger: &Arc<_> =
-            Box::leak(Box::new(Arc::new(Ledger::new(plan, clock, node, spec, None))));
-        let callers = |senders: Range<usize>| {
+        let ledger = Ledger::new(plan, clock, node, spec, tasks.as_ref().map(Tasks::workers));
+        let ledger: &Arc<_> = Box::leak(Box::new(Arc::new(ledger)));
+        let callers = |senders: Range<usize>, tasks: Option<&Tasks>| {
             let caller = |sender| PeerCaller { client: client.clone(), ledger, sender };
-            senders.map(|sender| Box::new(caller(sender)) as Box<dyn Calls>).collect()
+            let boxed = |caller| match tasks.map(Tasks::spawner) {
+                Some(spawner) => Box::new(PeerPageBuilder { caller, spawner }),
+                None => Box::new(caller) as Box<dyn Calls>,
+            };
+            senders.map(caller).map(boxed).collect()
         };
-        Self::with_callers(ledger.clone(), node, spec, callers(0..builders), |senders, _| {
-            Ok(callers(builders..builders + senders))
-        })
+        let page_callers = callers(0..builders, tasks.as_ref());
+        let generator =
+            Self::with_callers(ledger.clone(), node, spec, page_callers, |senders, _| {
+                Ok(callers(builders..builders + senders, None))
+            })?;
+        Ok(generator.with_tasks(tasks))
+    }
+}
+
+impl Calls for PeerPageBuilder {
+    fn start(&self, calls: &[Call], intended_ns: u64, page_id: u64, origin: Origin) {
+        let (caller, calls) = (self.caller.clone(), calls.to_vec());
+        self.spawner.spawn(|unoffered| async move {
+            caller.start(&calls, intended_ns, page_id, origin);
+            drop(unoffered);
+        });
     }
 }
 

@@ -131,7 +131,8 @@ fn a_call_that_the_generator_reaches_after_its_deadline_is_never_sent_by_any_sys
     let (_binding, ours) = builder.generator();
     let Builder { plan, clock, node, spec, .. } = &builder;
     let peer: Arc<dyn PeerClient> = Arc::new(Peer { plan: plan.clone(), flip: 0 });
-    let theirs = Generator::for_peer(plan.clone(), clock.clone(), node, spec, (&peer, 1)).unwrap();
+    let theirs =
+        Generator::for_peer(plan.clone(), clock.clone(), node, spec, (&peer, 1), None).unwrap();
     let epoch = oncue::now() - Duration::from_secs(2);
     clock.start_at(epoch);
     let [ours, theirs] = [&*ours, &theirs].map(|generator| {
@@ -218,7 +219,8 @@ fn a_peer_that_flips_one_bit_is_caught() {
         let Builder { clock, node, spec, plan, .. } = Builder::new(any_port());
         let plan = Arc::new(Plan::new(WORKLOAD.replace("[{", cache).parse().unwrap(), plan.size));
         let peer: Arc<dyn PeerClient> = Arc::new(Peer { plan: plan.clone(), flip });
-        let generator = Generator::for_peer(plan.clone(), clock.clone(), &node, &spec, (&peer, 1));
+        let generator =
+            Generator::for_peer(plan.clone(), clock.clone(), &node, &spec, (&peer, 1), None);
         let generator = generator.unwrap();
         let figures = || {
             let tally = generator.ledger.tally();
