@@ -7,7 +7,7 @@ page's 300 requests takes up to 300 µs, and none of them left until all were ma
 
 ## Sending in waves
 
-A batch now wakes the cores every so many calls. Smaller waves leave sooner, but share fewer datagrams.
+[Pages](pages.md) have since replaced this. A batch woke the cores every so many calls. Smaller waves leave sooner, but share fewer datagrams.
 Three runs of 5 s in turn, at `31d1834`:
 
 | calls a wave | p50, µs | within 2 ms |

@@ -79,7 +79,6 @@ fn mean(pages: &[Vec<usize>], figure: impl Fn(&[usize]) -> usize) -> f64 {
 fn a_page_touches_few_servers_of_a_fleet_and_gives_none_many_calls() {
     let pages = Fleet::new(1000).pages(270, 30);
     let touched = mean(&pages, |counts| counts.iter().filter(|&&calls| calls > 0).count());
-    println!("{touched}");
     assert!(touched < 180.0, "{touched}, where a draw for each call touches 259");
     assert!(pages.iter().flatten().all(|&calls| calls <= 5));
 }

@@ -1,0 +1,85 @@
+# The page as the unit
+
+## The problem
+
+A page was 300 calls that happened to start together. Each had a slot with a lock, an entry in a table for cancelling, two shared counts and a push onto its lane's mail.
+`fan_out` took only one method, could not stop at a deadline, and drew each call's replica alone, so a page touched 259 servers of 1,000. And the benchmark used none of it:
+it started calls from the host's own polling cores and heard their ends there, so no task was ever woken and no response ever crossed to another core.
+
+## What was built
+
+`Page` gathers calls, and sends them as a *round*: it chooses all their replicas, puts the largest requests first, and hands each lane one *piece*.
+A piece has one count on the page's record and one entry for cancelling. The calls that end in one step of a lane reach the record under one lock, which no other core takes.
+The task is woken when the number of ended calls reaches the number that it waits for. `Batch` and the protocol's table of cancel IDs are gone.
+
+A read of the store can take several calls. If the task made the second, it would have to be woken for the first, or the second would wait for the rest of the page.
+So a `Reviewer` sees the response on the core, and the page hears only how the read ended.
+
+Still there for each call: the count on its shard's replicas, and its timer for probes and hedges in the protocol.
+
+## Choosing replicas
+
+The choice is a greedy set cover. On `peak`'s placement a page touches 173 servers of 1,000, as the mean of 200 pages in the test.
+
+At first a server could be given `log2(servers) / 2` calls for the cover's sake on a cluster of any size, and the largest requests chose first. Two of the simulator's tests then failed.
+On 24 servers a page touches them all anyway, so the cover saved nothing and only put ranking calls on one server in pairs.
+These are the late calls in 10,000 of the worst service beside a hot key, for seeds 1 to 12, with scattered rankers. The SLO allows 10.
+
+| | |
+|---|---|
+| a draw for each call, as before | 1, 0, 1, 0, 0, 5, 2, 0, 0, 2, 0, 4 |
+| a cover on any cluster | 1, 0, 2, 0, 2, 0, 14, 7, 0, 1, 0, 12 |
+| dealt out in proportion to the weights | 0, 0, 1, 1, 0, 0, 2, 0, 0, 0, 0, 1 |
+
+So a page with a call for each server in its reach is only dealt out, which is more even than the draws were.
+
+## What users get
+
+The rigs now spawn a tokio task for each page. All figures are from an AMD EPYC guest that others were using, in runs of 2 or 3 s in turn, so they are rough.
+"Before" is the old generator, which had all of a builder's cores for its host. It sent in waves of 48 while it made the rest, and woke nobody. No run held the SLO.
+
+| | | within the limit, % | p50, µs | sends a page |
+|---|---|---|---|---|
+| `peak`, cluster of 8, scale 0.6 | before | 99.64, 99.55 | 435, 445 | 62, 59 |
+| | after | 97.78, 99.22 | 799, 751 | 43, 43 |
+| `steady`, cluster of 4, 10 ms, scale 1 | before | 94.04 | 791 | 105 |
+| | after | 99.18 | 947 | 61 |
+| the same, scale 2.25 | before | 30.0, 28.4 | | 50, 45 |
+| | after | 31.4, 32.2 | | 38, 40 |
+| `peak`, one builder, 500 pages a second | before | 98.16, 97.26 | 759, 799 | 339, 345 |
+| | after | 75.45, 80.31 | 1,631, 1,591 | 224, 226 |
+| the same, 1,000 | before | 41.5 | over half were lost or late | 571 |
+| | after | 71.1 | 1,615 | 227 |
+| `colocated`, cluster of 8, scale 0.4 | before | 97.42 | 787 | 108 |
+| | after | 92.69 | 1,031 | 101 |
+
+At scale 2.25 the slowest outcome took 23.6 and 22.5 ms, counted until its task ran.
+
+**A page costs fewer sends, so it does better under load, and it starts later, so it does worse without.** The medians of its stages, in µs, from clock readings put into the task:
+
+| | cluster of 8 | one builder, 1,000 servers |
+|---|---|---|
+| from its time until its task runs | 90, 107 | 177, 134 |
+| making 300 requests | 110, 126 | 354, 310 |
+| `send`: the cover, the pieces and starting the writes | 82, 91 | 326, 286 |
+| from then until its last outcome, which may be a write's | 1,427, 1,433 | 1,732, 1,666 |
+| until its task runs again | 96, 114 | 190, 144 |
+| checking the answers, which is in no latency | 229, 269 | 363, 318 |
+
+Nothing leaves during the first three. The profile of the second and third is of cache misses: a shard's place, position and count, each route's silence and load, and
+buffers that another core last read. With 1,000 servers none of those is still in the task's cache from the page before.
+
+## What was tried
+
+| | result | |
+|---|---|---|
+| `send` after the ranking calls, and then after every 100 | One builder at 500 had 90.2 and 92.0% in time against 70.7 and 82.3%, for 280 sends against 224. The cluster's p50 was 647 µs against 799. | A user can do this. The rigs do not, since an overload should refuse a page before any of it leaves. |
+| a message of up to 56 bytes kept inside its `Buffer` | The stall on each request's cold buffer, 50 µs a page, left the profile. We could not time it apart from the noise. | kept |
+| reading shards and routes in short loops, to overlap their misses | A page left after 899 and 771 µs, against 895 and 883. | dropped |
+| one builder of 8 lanes and 2 workers | 98.44 and 98.41% on the cluster, but its one link would carry 1,600 pages a second where the workload's carries 1,000 | dropped |
+| builders of 4 lanes and 1 worker | 98.73 and 98.69%, with a longer wait for the task: 550 and 688 µs at p99, against 318 and 339 | dropped |
+| builders of 3 lanes and 2 workers | At scale 0.8, 81 and 74% against the old generator's 96 and 97%: eight servers do not share three lanes evenly. | builders now have 6 cores, two of them from the spare ones |
+
+We first blamed the allocator for giving memory back after each page. It made 12 such calls in 2 s.
+
+What is left to gain is in the 600 µs for which one core works on a page alone. The cover could be made from state that is packed by server, and not spread over each shard's and route's own memory.
