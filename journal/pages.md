@@ -78,7 +78,7 @@ buffers that another core last read. With 1,000 servers none of those is still i
 | reading shards and routes in short loops, to overlap their misses | A page left after 899 and 771 µs, against 895 and 883. | dropped |
 | one builder of 8 lanes and 2 workers | 98.44 and 98.41% on the cluster, but its one link would carry 1,600 pages a second where the workload's carries 1,000 | dropped |
 | builders of 4 lanes and 1 worker | 98.73 and 98.69%, with a longer wait for the task: 550 and 688 µs at p99, against 318 and 339 | dropped |
-| builders of 3 lanes and 2 workers | At scale 0.8, 81 and 74% against the old generator's 96 and 97%: eight servers do not share three lanes evenly. | builders now have 6 cores, two of them from the spare ones |
+| builders of 3 lanes and 2 workers | At scale 0.8, 81 and 74% against the old generator's 96 and 97%. We guess that three lanes were too few. | builders now have 6 cores, two of them from the spare ones |
 
 We first blamed the allocator for giving memory back after each page. It made 12 such calls in 2 s.
 
