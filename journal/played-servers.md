@@ -24,3 +24,8 @@ The store is played too, since 4,000 Raft groups would take the cores that the r
 
 So the rig errs against the builder, by about a fifth of the median. A call costs it 22 µs. The profile is flat: a third is `sendmsg`, which runs the switch and the
 builder's shaper, and the largest functions of our own are the first touches of a server's state, which has left the cache since its last call.
+
+**With pages built in tasks.** Those runs started their calls from the polling cores, in waves. Through `Page`, from four tokio workers, the calls' median was 1,503 and 1,575 µs at 500 pages a second, with 83% and 81%
+within 2 ms. At 1,000 it was 1,567 µs, with 76%. The wait for the playing cores grew by only 60 µs, so the rest is the builder's.
+
+We guessed that the kernel was waking several workers on one core, and pinned each to its own. The median stayed, at 1,551 and 1,567 µs, and the generator's lateness at p99 grew from under 2.0 ms to over 2.3. They are not pinned.
