@@ -163,7 +163,7 @@ async fn call(
     request: &[u8],
 ) -> Outcome<Buffer> {
     match client.shard(&[server]) {
-        Ok(shard) => client.call(&shard, method, request.into()).await,
+        Ok(shard) => client.with_top_rank().call(&shard, method, request.into()).await,
         Err(error) => Outcome::Response(Err(call_error(ErrorKind::Service, error))),
     }
 }

@@ -36,6 +36,8 @@ pub struct Dialer {
     settings: Settings,
     address: SocketAddr,
     is_stopped: AtomicBool,
+    /// The calls of the pages that were refused whole, which no lane has seen.
+    pub(crate) shed: AtomicU64,
 }
 
 impl Dialer {
@@ -47,6 +49,7 @@ impl Dialer {
             settings,
             address,
             is_stopped: AtomicBool::new(false),
+            shed: AtomicU64::new(0),
         }
     }
 
@@ -85,6 +88,13 @@ impl Dialer {
             self.post(lane, piece);
         }
         lane
+    }
+
+    /// Says why a page should be refused whole, if it should, and counts its calls as shed.
+    pub fn refuse_page(&self, now: Time, calls: &[(Call, u64)]) -> Option<Refusal> {
+        let why = oncue_proto::refuse_page(now, calls)?;
+        self.shed.fetch_add(calls.len() as u64, Relaxed);
+        Some(why)
     }
 
     /// Starts a page's calls, each with its token, and hands each lane its calls in one piece. Adds

@@ -41,6 +41,8 @@ macro_rules! with_counters {
             deflected,
             /// Requests refused: their deadline could not be met, or the overload was lasting.
             refused,
+            /// Requests dropped because their deadline had passed when they were read.
+            expired,
             /// Hedges that were not run, because their service had no capacity to spare.
             hedges_ignored,
             /// Requests, calls and sessions turned away because a table, or their peer's share of
@@ -58,9 +60,10 @@ macro_rules! with_counters {
             mail_dropped,
             /// Resets and refusals left unsent because too many were waiting.
             unanswered,
-            /// Calls refused by their own caller, because their servers have been overloaded for a
-            /// while.
+            /// Calls refused by their own caller, without being sent.
             shed,
+            /// Attempts that waited at their caller until its server had answered earlier ones.
+            throttled,
             /// Calls that waited at their caller until its port had room for their responses.
             held,
             /// Probes sent for attempts that made no progress.

@@ -21,6 +21,7 @@ use std::net::{IpAddr, SocketAddr};
 
 pub use caller::{
     Call, CallKey, Caller, Ending, Origin, REPLICAS_MAX, Refusal, Replicas, Route, plan_page,
+    refuse_page,
 };
 pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};

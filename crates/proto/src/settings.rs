@@ -96,6 +96,11 @@ impl Settings {
         share.saturating_sub(ANNOUNCEMENT_WIRE_BYTES).min(u16::MAX.into()) as u32
     }
 
+    /// A message of up to this size is mostly headers, so holding it back would gain nothing.
+    pub(crate) fn tiny_bytes(&self) -> usize {
+        2 * ANNOUNCEMENT_WIRE_BYTES
+    }
+
     /// How much of a request fits in one packet beside its announcement.
     pub(crate) fn packet_prefix_bytes(&self) -> u32 {
         (self.mtu - ANNOUNCEMENT_WIRE_BYTES - 16) as u32

@@ -31,33 +31,35 @@ pub(crate) const LEASE_MARGIN: Duration = Duration::from_micros(400);
 /// The burst of simultaneous senders whose prefixes must fit in the switch port's buffer.
 pub(crate) const INCAST_SENDERS: usize = 500;
 
-// Load, which is the share of recent time in which a service had a queue.
-
-/// A wait counts as a queue from this share on. A shorter one is the time between two polls.
-pub(crate) const QUEUE_PRESENT_SHARE: f32 = 0.15;
+// Load, which is the share of recent time in which a service's queue was over that target.
 
 /// The time constant of that average. It is the default deadline, since a queue that is gone within
 /// a deadline has cost no call its answer.
 pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 
-/// Above this load the overload is lasting, and a server refuses what it cannot start promptly. A
-/// queue that never empties reaches it in 46 ms.
-pub(crate) const LOAD_REFUSING: f32 = 0.9;
+/// One sample counts for this much of that at most, or a stall would pass for an overload.
+pub(crate) const LOAD_SAMPLE_MAX: Duration = Duration::from_millis(5);
 
-/// Up to this load a service has capacity to spare, and runs hedges. In a deep overload callers
-/// shed pages until it is back here, since above it too many calls are deferred for pages to be
-/// whole.
-pub(crate) const LOAD_TARGET: f32 = 0.5;
+/// Above this load a queue is lasting, and a deadline that it costs begins an overload. A queue
+/// that never empties reaches it in 46 ms.
+pub(crate) const LOAD_LASTING: f32 = 0.9;
 
-/// An overload is deep once this share of pages is shed. Until then the load may be higher, up to
-/// [`LOAD_REFUSING`] when none is, so that a service whose work comes in bursts is not shed for it.
-pub(crate) const SHEDDING_DEEP: f32 = 0.3;
+/// The load that a cutoff aims for. Above it too many calls are deferred for pages to be whole.
+pub(crate) const LOAD_TARGET: f32 = 0.4;
 
-/// The share of pages that callers begin or cease to shed in a second, at the most.
-pub(crate) const SHEDDING_A_SECOND: f32 = 9.0;
+/// The time in which a cutoff follows a change in the offered load. It must be well over the time
+/// that callers take to hear of it.
+pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(15);
 
-/// Some pages always go, to bring back news.
-pub(crate) const SHEDDING_MAX: f32 = 0.9;
+/// How fast the limit on a service's calls moves in a second, for each unit of load off its target.
+pub(crate) const LIMIT_RATE: f32 = 1.25;
+
+/// The longest that a cutoff outlasts the last missed deadline. Finding out whether it is still
+/// needed costs about a tenth of a second of late calls.
+pub(crate) const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
+
+/// Until then it outlasts the last missed deadline by this many times the overload's length so far.
+pub(crate) const OVERLOAD_BACKOFF: u32 = 8;
 
 // Choosing a replica.
 
@@ -65,12 +67,22 @@ pub(crate) const SHEDDING_MAX: f32 = 0.9;
 /// costs both ends a send.
 pub(crate) const MOVE_MARGIN: Duration = Duration::from_micros(200);
 
+/// A caller invites no move while more than this share of a method's attempts have lately moved. So
+/// many means that every replica has a queue, and each move would only add a send.
+pub(crate) const MOVED_SHARE_MAX: f32 = 0.125;
+
 /// A replica's chance of being chosen is (1 - load) to this power.
 pub(crate) const STEERING_POWER: i32 = 8;
 
-/// How long a caller believes a server's load. It is a few times the gap between two calls from one
-/// caller to one server of a large fleet.
-pub(crate) const STEERING_MEMORY: Duration = Duration::from_millis(250);
+/// How long a caller believes a server's load or cutoff. It is a few times the gap between two
+/// calls from one caller to one server of a large fleet.
+pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
+
+// What a caller sends unasked.
+
+/// The calls and probes that a caller may send to one server before it hears of any: most of a
+/// page.
+pub(crate) const CREDIT_MAX: u32 = 256;
 
 // Recovery.
 
@@ -85,7 +97,11 @@ pub(crate) const RETRANSMISSION_DECAY_PARTS: f32 = 4096.0;
 /// A caller's running means are of about this many responses.
 pub(crate) const MEAN_RESPONSES: f32 = 32.0;
 
-/// How often a silent server is pinged. It is also the longest round trip that is provided for.
+/// A round trip is the mean of about this many, as in TCP.
+pub(crate) const ROUND_TRIP_SAMPLES: u32 = 8;
+
+/// How often a silent server is pinged at first. It is also the longest round trip that is provided
+/// for.
 pub(crate) const PING_EVERY: Duration = Duration::from_millis(5);
 
 // The links.

@@ -13,6 +13,7 @@ use crate::directory::{Describe, Directory};
 use crate::ledger::{COMMITMENTS, Ledger};
 use crate::long_turns::LongTurns;
 use crate::shares::{fixed_pools, shares};
+use crate::tuning::MERGE_WINDOW;
 
 /// A prediction divides by the cores, so they never reach zero.
 const CORES_MIN: f64 = 0.01;
@@ -214,8 +215,18 @@ impl Workers for Scheduler {
         self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind)
     }
 
+    fn soonest_start_in(&self, target: Target) -> Duration {
+        let backlog_ns = COMMITMENTS.iter().map(|&it| self.ledger.backlog_ns(target.service, it));
+        let cost_ns = self.costs[target.method].mean_ns() as f32;
+        Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64)
+    }
+
     fn cost(&self, target: Target) -> Duration {
         Scheduler::cost(self, target)
+    }
+
+    fn is_brief(&self, target: Target) -> bool {
+        self.cost(target) <= MERGE_WINDOW
     }
 
     fn interval(&self, target: Target) -> Duration {

@@ -81,7 +81,7 @@ fn play(input: &[u8]) -> Option<World> {
         grants: [Grants::Cpu, Grants::Size, Grants::SizeEarly, Grants::None][choice % 4],
         mtu: [1500, 576, 9216, 1280][choice / 4 % 4],
         port_buffer_bytes: [512 << 10, 64 << 10][choice / 16 % 2],
-        prefix: [Prefix::Adaptive, Prefix::Fixed, Prefix::Allowance, Prefix::None][choice / 32 % 4],
+        prefix: [Prefix::Adaptive, Prefix::Fixed][choice / 32 % 2],
         ..Settings::default()
     });
     let mut steps = Unstructured::new(steps);

@@ -29,8 +29,16 @@ impl Workers for Service {
         Duration::from_micros(self.start_us.load(Relaxed).into())
     }
 
+    fn soonest_start_in(&self, target: Target) -> Duration {
+        self.start_in(target, Commitment::Deferred)
+    }
+
     fn cost(&self, _: Target) -> Duration {
         Duration::from_micros(100)
+    }
+
+    fn is_brief(&self, target: Target) -> bool {
+        (1..=30).contains(&self.cost(target).as_micros())
     }
 
     fn interval(&self, target: Target) -> Duration {

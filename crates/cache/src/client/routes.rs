@@ -116,7 +116,9 @@ impl Routes {
     ) {
         match self.to(shard, Target::Only(rank), None) {
             Ok(route) => {
-                let client = self.client.with_deadline(deadline).with_hedging(false);
+                // One call carries the writes of many pages.
+                let client =
+                    self.client.with_top_rank().with_deadline(deadline).with_hedging(false);
                 let sink = Arc::new(Once(Mutex::new(Some(then))));
                 client.with_retries(false).start(&route, method, payload, sink, 0);
             }

@@ -93,6 +93,7 @@ impl Server {
     /// Loads the data folder and starts the server's threads. `client` is that of the host that
     /// will run [`Server::services`].
     pub fn start(config: ServerConfig, client: Client) -> Result<Self, Error> {
+        let client = client.with_top_rank();
         config.map.check()?;
         let own_server = config.map.servers[config.map.server_index(&config.name)?].id();
         let shared = Shared::new(&config.map, &config.name);

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use oncue::{Buffer, Client, MESSAGE_BYTES_MAX, Outcome, Shard, Sink};
+use oncue::{Buffer, Client, MESSAGE_BYTES_MAX, Outcome, Refusal, Shard, Sink};
 use oncue_faults::{Stop, errand, now_ns, pattern};
 use oncue_history::{Ending, Event, Findings, Promise, Record};
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ pub(crate) struct Tally {
     /// By the server that the call was made for; the last is for calls that any could take.
     pub(crate) answered: [u64; 4],
     pub(crate) timed_out: [u64; 4],
+    /// Refused without being sent, because that server had gone silent.
+    pub(crate) unreachable: [u64; 4],
     pub(crate) refused: u64,
     pub(crate) dropped: u64,
     pub(crate) largest_requests: u64,
@@ -139,6 +141,10 @@ impl Caller {
                 tally.largest_requests += u64::from(call.request_bytes == MESSAGE_BYTES_MAX);
                 tally.largest_responses += u64::from(call.response_bytes == MESSAGE_BYTES_MAX);
                 Ending::Saved { version: 0 }
+            }
+            Outcome::Busy(Refusal::Unreachable) => {
+                tally.unreachable[call.target] += 1;
+                Ending::Busy
             }
             Outcome::Busy(_) => {
                 tally.refused += 1;

@@ -77,7 +77,8 @@ impl Trial {
 
     /// Waits until calls to `server` fail, while those that may go elsewhere are still answered.
     fn await_outage(&mut self, server: usize) {
-        self.await_more("calls to the lost server time out", 12, |tally| tally.timed_out[server]);
+        let failed = |tally: Tally| tally.timed_out[server] + tally.unreachable[server];
+        self.await_more("calls to the lost server fail", 12, failed);
         self.await_more("the others answer", 20, |tally| tally.answered[SERVERS]);
     }
 
@@ -115,7 +116,10 @@ impl Trial {
         println!("{} writes, {} runs, {tally:?}", writes.len(), runs.len());
         println!("longest outcome: {longest_ms:.1} ms");
         assert!(findings.is_clean(), "{findings}");
-        assert!(tally.refused > 0 && tally.dropped > 0, "the load missed a case: {tally:?}");
+        let [timed_out, unreachable] =
+            [tally.timed_out, tally.unreachable].map(|it| it.iter().sum());
+        let cases = [tally.refused, tally.dropped, timed_out, unreachable];
+        assert!(!cases.contains(&0), "the load missed a case: {tally:?}");
         self.host.stats()
     }
 }

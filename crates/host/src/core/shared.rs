@@ -3,11 +3,12 @@
 use std::iter::zip;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_task::Runnable;
 use crossbeam_utils::CachePadded;
-use oncue_proto::{Drain, Time};
+use oncue_proto::{Counters, Drain, Time};
 use oncue_sched::{Lanes, Scheduler};
 
 use super::review::{Presence, Review};
@@ -143,7 +144,8 @@ impl Shared {
 
     pub(crate) fn stats(&self) -> Stats {
         let servers = self.lanes.iter().map(|lane| lane.server.counters());
-        let callers = self.dialer.callers.iter().map(|caller| caller.counters());
+        let pages = Counters { shed: self.dialer.shed.load(Relaxed), ..Counters::default() };
+        let callers = self.dialer.callers.iter().map(|caller| caller.counters()).chain([pages]);
         let turned_away = (self.lanes.iter().map(|lane| lane.server.mail_turned_away()))
             .chain(self.dialer.callers.iter().map(|caller| caller.mail_turned_away()));
         Stats {

@@ -97,8 +97,16 @@ impl Client {
     #[must_use]
     pub fn with_page(&self, page: u64) -> Self {
         // The top bits of this product are evenly spread, even for pages numbered in order.
-        let priority = (page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
+        let priority = ((page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).min(u8::MAX - 1);
         Self { priority: Some(priority), ..self.clone() }
+    }
+
+    /// Gives calls the one rank that no overload sheds. It is for the little traffic that others
+    /// depend on, such as replication and health checks. They are still refused if they cannot be
+    /// served in time.
+    #[must_use]
+    pub fn with_top_rank(&self) -> Self {
+        Self { priority: Some(u8::MAX), ..self.clone() }
     }
 
     /// Sends `trace` with each call. Handlers pass it on to the calls that they make.
@@ -107,13 +115,16 @@ impl Client {
         Self { trace: Some(trace.into()), ..self.clone() }
     }
 
-    /// Whether a slow read is started again on another replica. It is, within a budget of 5%.
+    /// Whether a slow read is started again on another replica. It is, once it has been silent for
+    /// longer than about 999 in 1,000 of its method's calls. A hedge spends the same credit as a
+    /// call, which only that replica's answers refill, and a replica that has a queue ignores it.
     #[must_use]
     pub fn with_hedging(&self, may_hedge: bool) -> Self {
         Self { may_hedge, ..self.clone() }
     }
 
-    /// Whether a refused call is tried again. It is, within the same budget.
+    /// Whether a refused call is tried again. It is, on that same credit, up to six attempts in
+    /// all.
     #[must_use]
     pub fn with_retries(&self, may_retry: bool) -> Self {
         Self { may_retry, ..self.clone() }
@@ -228,7 +239,7 @@ impl Client {
             is_traced: self.trace.as_ref().is_some_and(|it| it.append_to(&mut payload)),
             payload,
             deadline,
-            priority: self.priority.unwrap_or(u8::MAX),
+            priority: self.priority.unwrap_or_else(|| rand::random_range(..u8::MAX)),
             may_hedge: self.may_hedge,
             may_retry: self.may_retry,
         }

@@ -111,12 +111,9 @@ async fn its_calls_leave_by_the_host_with_their_deadline_and_trace() {
             // More than a turn holds, by count and by bytes.
             let sizes = || (0..700).chain([MESSAGE_BYTES_MAX; 4]);
             let echoes = client.fan_out(FAR_ECHO, sizes().map(|len| (&shard, pattern(len)))).await;
-            assert!(
-                echoes
-                    .into_iter()
-                    .zip(sizes())
-                    .all(|(it, len)| it.into_result() == Ok(pattern(len)))
-            );
+            for (echo, len) in echoes.into_iter().zip(sizes()) {
+                assert!(echo.into_result().unwrap() == pattern(len));
+            }
             drop(client.call(&shard, FAR_ASK, ()));
             context.yield_now().await;
             Ok(client.call(&shard, FAR_ASK, ()).await.into_result()?)

@@ -173,7 +173,7 @@ async fn six_services_share_one_core_and_a_flood_does_not_starve_the_rest() {
     let calls = calls.map(|name| page.call(&pair.shard, Method::raw_read(name, "run"), pattern(0)));
     let calls: Vec<_> = calls.collect();
     page.send();
-    wait_until("all have been sent and probed for", || pair.caller.stats().probes > 1000);
+    wait_until("all have been sent and probed for", || pair.caller.stats().probes > 100);
     gate.open();
     page.all().await;
     assert!(calls.into_iter().all(|call| page.take(call).outcome.into_result().is_ok()));

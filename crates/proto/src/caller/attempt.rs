@@ -6,7 +6,7 @@ use super::session::Session;
 use super::{Call, Caller};
 use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Inbound, Outbound};
-use crate::tuning::PING_EVERY;
+use crate::tuning::{PING_EVERY, REFUSAL_MARGIN_PARTS};
 use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
 
 /// `call` and `session` are slab keys, and `number` is its name on the wire.
@@ -31,9 +31,16 @@ pub(super) struct Attempt {
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
     pub(super) is_in_line: bool,
+    /// Whether it has yet to be sent, for want of credit.
+    pub(super) is_throttled: bool,
+    /// Until when its server has said that it may wait in line, if it has.
+    pub(super) delayed_until: Option<Time>,
 
     /// How long it may make no progress before it is overdue.
     pub(super) timeout: Duration,
+    /// The part of that which is the round trip.
+    pub(super) path: Duration,
+    /// Until it is sent: since when it has waited for this host.
     pub(super) progress_at: Time,
     pub(super) probe_at: Time,
     /// Whether a probe may have repaired a loss, so that the wait says nothing of the server.
@@ -41,6 +48,22 @@ pub(super) struct Attempt {
     /// How often it has been overdue since the last progress.
     pub(super) rounds: u32,
     first_gap: Option<u32>,
+}
+
+impl Attempt {
+    /// Until now it has waited for its own host, and from now on it waits for its server.
+    pub(super) fn note_first_send(&mut self, now: Time, call: &Call, settings: &Settings) {
+        let waited = now - std::mem::replace(&mut self.progress_at, now);
+        let overload = &call.replicas.origin.estimate(call.method).overload;
+        overload.note_served();
+        if overload.sample(now, settings, || waited).is_some_and(|it| it > call.deadline - now) {
+            overload.note_danger(now);
+        }
+        // A server may keep an announcement waiting for about as long again without a word.
+        let may_be_held =
+            (self.prefix_bytes as usize) < call.payload.len() && self.moves_after.is_none();
+        self.probe_at = self.probe_at.max(now + self.timeout * (1 + u32::from(may_be_held)));
+    }
 }
 
 impl<T> Caller<T> {
@@ -52,8 +75,8 @@ impl<T> Caller<T> {
         let session_key = self.sessions.find_or_open(now, route, from, &mut self.random);
         let (round_trip, time_left) = (self.sessions.round_trip(session_key), call.deadline - now);
         // Until a first answer has come, the path may be any length.
-        let path =
-            if self.sessions.has_measured() { round_trip } else { PING_EVERY.min(time_left / 8) };
+        let unknown = PING_EVERY.min(time_left / REFUSAL_MARGIN_PARTS);
+        let path = if self.sessions.has_measured() { round_trip } else { unknown };
         let session = &mut self.sessions[session_key];
 
         let prefix_bytes = prefix_bytes(&self.settings, now, call, session);
@@ -63,20 +86,23 @@ impl<T> Caller<T> {
             origin.expect_response(now, expected_bytes);
         }
         let estimate = origin.estimate(call.method);
-        let timeout = estimate.retransmission_timeout(now, path, time_left);
+        let timeout = path + estimate.quiet_max(time_left);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
         // In a large fleet a caller knows nothing recent of any one server, so it is the server
         // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.
-        let may_move = !call.is_write && call.may_retry && call.replicas.has_untried(open.tried);
-        // A server may keep an announcement waiting for about as long again without a word.
-        let may_be_held = (prefix_bytes as usize) < call.payload.len() && !may_move;
+        let may_move = !call.is_write
+            && call.may_retry
+            && call.replicas.has_untried(now, call.rank(), open.tried);
         let key = self.attempts.insert(Attempt {
             call: call_key,
             replica,
             session: session_key,
             number: session.next_attempt,
             is_hedge: !open.attempts.is_empty(),
-            moves_after: may_move.then(|| estimate.moves_after(round_trip) * open.attempts_made),
+            moves_after: estimate
+                .moves_after(round_trip)
+                .filter(|_| may_move)
+                .map(|it| it * open.attempts_made),
             prefix_bytes,
             request: Outbound::new(call.payload.len() as u32, prefix_bytes),
             clearance: Clearance::Unasked,
@@ -86,9 +112,12 @@ impl<T> Caller<T> {
             was_announced: false,
             is_sending: false,
             is_in_line: false,
+            is_throttled: false,
+            delayed_until: None,
             timeout,
-            progress_at: now,
-            probe_at: now + timeout * (1 + u32::from(may_be_held)),
+            path,
+            progress_at: if open.attempts_made == 1 { open.started_at } else { now },
+            probe_at: now + timeout,
             may_be_repaired: false,
             rounds: 0,
             first_gap: None,
@@ -96,7 +125,7 @@ impl<T> Caller<T> {
         session.attempts.insert(session.next_attempt, key);
         session.next_attempt += 1;
         open.attempts.push(key);
-        self.send(key);
+        self.send_or_throttle(now, key);
         self.set_timer(call_key);
     }
 
@@ -108,6 +137,9 @@ impl<T> Caller<T> {
         self.sessions[attempt.session].attempts.remove(attempt.number);
         if let Some((_, inbound)) = &mut attempt.response {
             inbound.release(&open.call.replicas.origin.link);
+        }
+        if attempt.is_throttled {
+            self.sessions[attempt.session].throttled.remove(attempt.number);
         }
         if attempt.is_in_line {
             self.line.keys.retain(|&other| other != key);
@@ -125,6 +157,8 @@ impl<T> Caller<T> {
         if attempt.was_announced {
             self.sessions[attempt.session].cancel(attempt.number);
             if !is_past_deadline {
+                let session = &mut self.sessions[attempt.session];
+                session.credit.earn(u32::from(!session.route.is_silent()));
                 self.sessions.ready.join(attempt.session);
             }
         }
@@ -133,6 +167,8 @@ impl<T> Caller<T> {
     /// The attempt is not overdue until a timeout after `at`.
     pub(super) fn note_progress(&mut self, at: Time, key: usize) {
         let attempt = &mut self.attempts[key];
+        // A probe that has repaired a loss was worth its credit.
+        self.sessions[attempt.session].credit.earn(attempt.rounds.min(1));
         let is_sooner = at + attempt.timeout < attempt.probe_at;
         (attempt.progress_at, attempt.probe_at, attempt.rounds) = (at, at + attempt.timeout, 0);
         if is_sooner {
@@ -155,12 +191,16 @@ impl<T> Caller<T> {
         let open = &self.calls[attempt.call];
         attempt.rounds += 1;
         // The gaps double, but leave a call a few more tries before its deadline.
-        let longest = attempt.timeout.max((open.call.deadline - open.started_at) / 8);
+        let longest = attempt.timeout.max(open.margin());
         attempt.probe_at = now + longest.min(attempt.timeout * (1 << attempt.rounds.min(16)));
-        let session = &self.sessions[attempt.session];
+        let session = &mut self.sessions[attempt.session];
         // A server with no capacity to spare ignores a hedge.
-        if session.heard_at + attempt.timeout <= now && !attempt.is_hedge {
+        if session.heard_at + attempt.timeout <= now && !attempt.is_hedge && !attempt.is_throttled {
             session.route.note_silence(now);
+            // A server may leave a request unanswered while it waits, but not a probe for it too.
+            if attempt.rounds > 1 {
+                session.credit.note_silence(now, attempt.timeout);
+            }
         }
         attempt.rounds
     }
@@ -169,6 +209,17 @@ impl<T> Caller<T> {
     /// by its number, so a probe never makes it run anything twice.
     pub(super) fn probe(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];
+        if attempt.is_throttled {
+            return self.ping_silent_replicas(now, self.attempts[key].call, 0);
+        }
+        // An attempt's credit covers its first probe, or a burst of slow calls that had spent it
+        // all could not learn that they are running. Without credit a probe may still go as the
+        // ping.
+        let is_paid_for = attempt.response.is_none() && !attempt.may_be_repaired;
+        let session = &mut self.sessions[attempt.session];
+        if !(is_paid_for || session.spend_credit(now) || session.route.take_ping(now)) {
+            return;
+        }
         self.counters.probes += 1;
         match &mut attempt.response {
             Some((_, inbound)) => {
@@ -210,10 +261,6 @@ fn prefix_bytes(settings: &Settings, now: Time, call: &Call, session: &Session) 
     let size = call.payload.len() as u32;
     if !settings.grants.is_scheduled() {
         return size;
-    }
-    let allowance = call.replicas.origin.estimate(call.method).allowance.get() as usize;
-    if (1..u8::MAX.into()).contains(&allowance) && session.attempts.len() >= allowance {
-        return 0;
     }
     let own_budget = prefix_budget(settings, Duration::ZERO);
     size.min(own_budget).min(session.route.prefix_bytes(now, call.method.service).unwrap_or(size))

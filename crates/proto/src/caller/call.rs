@@ -3,14 +3,16 @@
 //! A write has one attempt open at a time, and gets another only after a definite refusal. That,
 //! and a server running each attempt at most once, is all there is to at-most-once.
 
+use std::time::Duration;
+
 use arrayvec::ArrayVec;
 use rand::Rng;
 
 use super::attempt::Attempt;
 use super::{Call, Caller, Ending, Refusal};
 use crate::credit::Clearance;
-use crate::tuning::RECONSIDER_AFTER;
-use crate::wire::Reason;
+use crate::tuning::{LOAD_TARGET, PING_EVERY, REFUSAL_MARGIN_PARTS};
+use crate::wire::{Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, Time};
 
 const CALLS_MAX: usize = 1 << 16;
@@ -25,13 +27,25 @@ pub(super) struct OpenCall<T> {
     pub(super) attempts_made: u32,
     /// One bit for each replica.
     pub(super) tried: u8,
+    /// Those of them that refused it, and did not just send it on.
+    refused: u8,
+    /// The latest of their reasons.
+    refusal: Option<Refusal>,
+    /// Whether any attempt has left this host.
+    pub(super) was_sent: bool,
     pub(super) started_at: Time,
     retry_at: Time,
 }
 
 impl<T> OpenCall<T> {
-    pub(super) fn is_half_over(&self, now: Time) -> bool {
-        now - self.started_at > self.call.deadline - now
+    /// The last part of its time, in which an answer is no longer likely to be in time.
+    pub(super) fn margin(&self) -> Duration {
+        (self.call.deadline - self.started_at) / REFUSAL_MARGIN_PARTS
+    }
+
+    /// When it ends, unless it is answered. One that has not been sent is refused a little early.
+    fn ends_at(&self) -> Time {
+        if self.was_sent { self.call.deadline } else { self.call.deadline - self.margin() }
     }
 }
 
@@ -46,21 +60,46 @@ impl<T> Caller<T> {
             self.counters.turned_away += 1;
             return self.endings.push_back((token, Ending::Busy(Refusal::CallerOverloaded)));
         }
-        if call.replicas.origin.sheds(now, call.method, call.priority) {
+        if let Some(why) = call.is_cut_off(now) {
             self.counters.shed += 1;
-            return self.endings.push_back((token, Ending::Busy(Refusal::Overloaded)));
+            return self.endings.push_back((token, Ending::Busy(why)));
         }
-        self.ping_silent_replicas(now, &call);
-        let (attempts, started_at, retry_at) = (ArrayVec::new(), now, Time::NEVER);
-        let open =
-            OpenCall { call, token, attempts, attempts_made: 0, tried: 0, started_at, retry_at };
-        let key = self.calls.insert(open);
+        call.replicas.origin.estimate(call.method).overload.note_arrival();
+        let key = self.calls.insert(OpenCall {
+            call,
+            token,
+            attempts: ArrayVec::new(),
+            attempts_made: 0,
+            tried: 0,
+            refused: 0,
+            refusal: None,
+            was_sent: false,
+            started_at: now,
+            retry_at: Time::NEVER,
+        });
         self.open_or_hold(now, key);
     }
 
-    fn ping_silent_replicas(&mut self, now: Time, call: &Call) {
+    /// The replica that was chosen for it will do, unless that has a cutoff above the call.
+    pub(super) fn open_first_attempt(&mut self, now: Time, key: usize) {
+        let call = &self.calls[key].call;
+        let cutoff = call.replicas.routes[call.first_replica].cutoff(now, call.method.service);
+        let replica = if Some(call.priority) < cutoff {
+            self.next_replica(now, key)
+        } else {
+            call.first_replica
+        };
+        self.ping_silent_replicas(now, key, 1 << replica);
+        self.open_attempt(now, key, replica);
+    }
+
+    /// Leaves out the replicas that are being `asked` anyway, which has a bit for each.
+    pub(super) fn ping_silent_replicas(&mut self, now: Time, key: usize, asked: u8) {
+        let call = &self.calls[key].call;
         let from = (call.replicas.origin.source, self.lane);
-        for route in call.replicas.routes.iter().filter(|route| route.take_ping(now)) {
+        let routes = call.replicas.routes.iter().enumerate();
+        for (_, route) in routes.filter(|(it, route)| asked & 1 << it == 0 && route.take_ping(now))
+        {
             let session = self.sessions.find_or_open(now, route, from, &mut self.random);
             self.sessions[session].owes_ping = true;
             self.sessions.ready.join(session);
@@ -79,35 +118,21 @@ impl<T> Caller<T> {
         self.endings.push_back((open.token, ending));
     }
 
-    /// Refuses a call that has used half its time and has not left this host. A host that sent all
-    /// it was given, however late, would have every answer come just after its deadline.
-    pub(super) fn shed(&mut self, key: usize) {
-        self.counters.shed += 1;
-        self.end(key, Ending::Busy(Refusal::CallerOverloaded));
-    }
-
     pub(super) fn set_timer(&mut self, key: usize) {
         let open = &self.calls[key];
         let probes = open.attempts.iter().map(|&attempt| self.attempts[attempt].probe_at);
-        self.timers.set(key, probes.fold(open.call.deadline.min(open.retry_at), Time::min));
+        self.timers.set(key, probes.fold(open.ends_at().min(open.retry_at), Time::min));
     }
 
     pub(super) fn on_call_timer(&mut self, now: Time, key: usize) {
         let open = &mut self.calls[key];
-        if open.call.deadline <= now {
+        if open.ends_at() <= now {
             return self.time_out(now, key);
         }
         if open.retry_at <= now {
             open.retry_at = Time::NEVER;
             let replica = self.next_replica(now, key);
             return self.open_attempt(now, key, replica);
-        }
-        let is_unsent = |&attempt: &usize| {
-            self.attempts[attempt].is_sending && !self.attempts[attempt].was_announced
-        };
-        if open.attempts_made == 1 && open.attempts.iter().all(is_unsent) && open.is_half_over(now)
-        {
-            return self.shed(key);
         }
         for attempt in open.attempts.clone() {
             if self.attempts[attempt].probe_at <= now {
@@ -119,24 +144,48 @@ impl<T> Caller<T> {
 
     fn time_out(&mut self, now: Time, key: usize) {
         let open = &self.calls[key];
-        let Some(&last) = open.attempts.last() else { return self.shed(key) };
-        // Behind a congested path the server's own reports say nothing of the overload.
-        if 2 * self.sessions.round_trip(self.attempts[last].session) > now - open.started_at {
-            open.call.replicas.origin.note_load(now, open.call.method, 1.0);
-        }
+        let is_ours = open.attempts.first().is_none_or(|&it| self.attempts[it].is_sending);
+        let is_with_a_server = open.attempts.iter().any(|&it| self.attempts[it].was_announced);
+        let ending = if let Some(why) = open.refusal.filter(|_| !open.call.is_write) {
+            // One server's reason says more than the others' silence.
+            Ending::Busy(why)
+        } else if is_with_a_server {
+            Ending::Timeout
+        } else if open.was_sent {
+            Ending::Busy(Refusal::Declined)
+        } else if is_ours {
+            open.call.replicas.origin.estimate(open.call.method).overload.note_danger(now);
+            Ending::Busy(Refusal::CallerOverloaded)
+        } else {
+            Ending::Busy(Refusal::Unreachable)
+        };
+        self.counters.shed += u64::from(!open.was_sent);
         while let Some(&attempt) = self.calls[key].attempts.last() {
             self.abandon_attempt(attempt, true);
         }
-        self.end(key, Ending::Timeout);
+        self.end(key, ending);
     }
 
     /// An attempt has made no progress for too long. It may be lost, which a probe repairs, or in
     /// the hands of a stalled core or a dead server, which only another replica gets past.
     fn on_overdue(&mut self, now: Time, key: usize, attempt: usize) {
+        self.release_throttled(now, self.attempts[attempt].session);
         let this = &mut self.attempts[attempt];
+        let session = &self.sessions[this.session];
         if this.clearance == Clearance::Waiting || this.is_sending || self.backlog.is_present(now) {
             // The delay is ours, and the answer may be waiting unread.
-            return this.probe_at = now + this.timeout / 4 + RECONSIDER_AFTER;
+            return this.probe_at = now + this.timeout / 2;
+        }
+        if this.is_throttled && !session.route.is_silent() {
+            // Its turn comes as earlier attempts are answered. Thousands may wait, so it looks
+            // seldom.
+            return this.probe_at =
+                now + (now - this.progress_at).min(PING_EVERY).max(this.timeout);
+        }
+        let is_in_turn = session.newest_heard < this.number || Some(now) < this.delayed_until;
+        if is_in_turn && now < session.heard_at + this.timeout {
+            // The server is at work on other attempts, and has not come to this one.
+            return this.probe_at = session.heard_at + this.timeout;
         }
         let rounds = self.note_overdue(now, attempt);
         let open = &self.calls[key];
@@ -145,67 +194,95 @@ impl<T> Caller<T> {
         };
         // Leaving a dead server moves load and adds none, so that needs no spare capacity.
         self.attempts[attempt].is_hedge &= open.attempts.iter().any(is_heard);
-        let is_wanted = !self.hedge(now, key, attempt, rounds) || rounds > 1;
-        if is_wanted && self.sessions[self.attempts[attempt].session].may_probe(now) {
+        let is_in_line = |&other: &usize| self.attempts[other].delayed_until.is_some();
+        if self.attempts[attempt].is_hedge && open.attempts.iter().any(is_in_line) {
+            // The call is not stuck after all, so its hedge is not pressed.
+            return;
+        }
+        if !self.hedge(now, key, attempt, rounds) || rounds > 1 {
             self.probe(now, attempt);
         }
     }
 
     /// Starts a read again on another replica, beside its `slow` attempt. Says whether it did.
     fn hedge(&mut self, now: Time, key: usize, slow: usize, rounds: u32) -> bool {
-        let OpenCall { call, attempts, tried, .. } = &self.calls[key];
+        let OpenCall { call, attempts, .. } = &self.calls[key];
         // A second copy of a long request costs the link more than a first probe costs the call.
         let is_cheap = call.payload.len() <= call.replicas.origin.link.window_bytes() as usize;
-        let has_spare_room =
-            call.replicas.origin.estimate(call.method).shedding.has_spare_room(now);
+        // One that waits in line has already been found better off there, unless its server has
+        // died.
+        let is_urgent = is_cheap && self.attempts[slow].delayed_until.is_none();
         let is_useful = !call.is_write
             && call.may_hedge
             && attempts.last() == Some(&slow)
             && !attempts.is_full()
-            && call.replicas.has_untried(*tried)
-            && (is_cheap && has_spare_room || rounds > 1);
-        if is_useful {
-            self.counters.hedges += 1;
-            let replica = self.next_replica(now, key);
-            self.open_attempt(now, key, replica);
-        }
-        is_useful
+            && (is_urgent || rounds > 1);
+        let has_hedged = is_useful && self.try_elsewhere(now, key);
+        self.counters.hedges += u64::from(has_hedged);
+        has_hedged
     }
 
-    pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason) {
-        let Attempt { call: key, timeout, .. } = self.close_attempt(attempt);
-        let OpenCall { call, attempts, attempts_made, tried, .. } = &self.calls[key];
-        if call.is_write && why == Reason::Forgotten {
+    /// Opens an attempt at a replica that has not been tried, or else at one that only sent the
+    /// call on, and may be the best after all. Says whether there was one.
+    fn try_elsewhere(&mut self, now: Time, key: usize) -> bool {
+        let OpenCall { call, attempts, attempts_made, tried, refused, .. } = &self.calls[key];
+        let spent = attempts.iter().fold(*refused, |all, &it| all | 1 << self.attempts[it].replica);
+        let leaves_one = |&left_out: &u8| call.replicas.has_untried(now, call.rank(), left_out);
+        let left_out = [*tried, spent].into_iter().find(leaves_one);
+        let Some(left_out) = left_out.filter(|_| *attempts_made < ATTEMPTS_MAX) else {
+            return false;
+        };
+        let replica =
+            call.replicas.choose_untried(now, call.rank(), self.random.random(), left_out);
+        self.open_attempt(now, key, replica);
+        true
+    }
+
+    pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, report: Report) {
+        let Attempt { call: key, replica, timeout, .. } = self.close_attempt(attempt);
+        let open = &mut self.calls[key];
+        if open.call.is_write && why == Reason::Forgotten {
             return self.end(key, Ending::Timeout);
         }
+        let refusal = match why {
+            Reason::Busy => Refusal::Deadline,
+            Reason::Overloaded => Refusal::Overloaded,
+            Reason::Declined | Reason::Deflected | Reason::Forgotten => Refusal::Declined,
+        };
+        match why {
+            Reason::Deflected => open.call.replicas.origin.estimate(open.call.method).learn_move(),
+            _ => (open.refused, open.refusal) = (open.refused | 1 << replica, Some(refusal)),
+        }
+        if let Some(&eldest) = open.attempts.first() {
+            // Servers may ignore hedges, so a call that had only those left would never be run.
+            if std::mem::take(&mut self.attempts[eldest].is_hedge) {
+                self.probe(now, eldest);
+            }
+        }
+        let OpenCall { call, attempts, attempts_made, started_at, .. } = &self.calls[key];
         let may_retry = call.may_retry && *attempts_made < ATTEMPTS_MAX;
-        let has_spare_room =
-            call.replicas.origin.estimate(call.method).shedding.has_spare_room(now);
         let may_move = match why {
             // A hedge that is deflected goes on, since the attempt beside it is still stuck.
             Reason::Deflected => true,
+            // After a burst another replica may have room. In an overload it would only be fed.
             Reason::Busy => {
-                attempts.is_empty() && has_spare_room && !self.calls[key].is_half_over(now)
+                attempts.is_empty()
+                    && report.load() <= LOAD_TARGET
+                    && now - *started_at < call.deadline - now
             }
-            Reason::Declined | Reason::Forgotten => attempts.is_empty(),
+            Reason::Declined | Reason::Forgotten | Reason::Overloaded => attempts.is_empty(),
         };
-        if may_retry && may_move && call.replicas.has_untried(*tried) {
-            self.counters.retries += 1;
-            let replica = self.next_replica(now, key);
-            return self.open_attempt(now, key, replica);
+        if may_retry && may_move && self.try_elsewhere(now, key) {
+            return self.counters.retries += 1;
         }
-        if let Some(&other) = attempts.first() {
-            // A hedge that was ignored is the call's only hope now.
-            if std::mem::take(&mut self.attempts[other].is_hedge) {
-                self.probe(now, other);
-            }
+        let OpenCall { call, attempts, attempts_made, .. } = &self.calls[key];
+        if !attempts.is_empty() {
             return;
         }
-        // A server says `Busy` only if waiting would not help. Any other refusal may soon pass.
+        // The reasons that count as declining may soon pass. For the others waiting would not help.
         let retry_at = now + (timeout * *attempts_made).mul_f32(self.random.random_range(0.0..1.0));
-        if !may_retry || why == Reason::Busy || retry_at >= call.deadline {
-            let why = if why == Reason::Busy { Refusal::Deadline } else { Refusal::Declined };
-            return self.end(key, Ending::Busy(why));
+        if !may_retry || refusal != Refusal::Declined || retry_at >= call.deadline {
+            return self.end(key, Ending::Busy(refusal));
         }
         self.counters.retries += 1;
         self.calls[key].retry_at = retry_at;
@@ -233,6 +310,6 @@ impl<T> Caller<T> {
 
     fn next_replica(&mut self, now: Time, key: usize) -> usize {
         let OpenCall { call, tried, .. } = &self.calls[key];
-        call.replicas.choose_untried(now, call.method.service, self.random.random(), *tried)
+        call.replicas.choose_untried(now, call.rank(), self.random.random(), *tried)
     }
 }

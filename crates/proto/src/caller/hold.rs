@@ -11,8 +11,7 @@ impl<T> Caller<T> {
     pub(super) fn open_or_hold(&mut self, now: Time, key: usize) {
         let call = &self.calls[key].call;
         if call.replicas.origin.has_room_for(now, call.method) {
-            let replica = call.first_replica;
-            return self.open_attempt(now, key, replica);
+            return self.open_first_attempt(now, key);
         }
         self.counters.held += 1;
         self.line.held.push_back(key);
@@ -22,16 +21,12 @@ impl<T> Caller<T> {
 
     pub(super) fn open_held(&mut self, now: Time) {
         while let Some(&key) = self.line.held.front() {
-            if self.calls[key].is_half_over(now) {
-                self.shed(key);
-                continue;
-            }
             let call = &self.calls[key].call;
             if !call.replicas.origin.has_room_for(now, call.method) {
                 return;
             }
             self.line.held.pop_front();
-            self.open_attempt(now, key, call.first_replica);
+            self.open_first_attempt(now, key);
         }
     }
 

@@ -11,12 +11,14 @@
 //! | `replicas`, `route` | choosing a server, by what is known of each |
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin` | what all lanes have learned of each method |
-//! | `shedding` | giving up whole pages while an overload lasts |
+//! | `cutoffs` | refusing the calls and pages that an overload has no room for |
+//! | `unasked` | limiting what is sent unasked by what comes back |
 
 mod attempt;
 mod call;
 mod cancel;
 mod cover;
+mod cutoffs;
 mod grant;
 mod hold;
 mod origin;
@@ -24,8 +26,8 @@ mod receive;
 mod replicas;
 mod route;
 mod session;
-mod shedding;
 mod transmit;
+mod unasked;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -38,6 +40,7 @@ use self::attempt::Attempt;
 use self::call::OpenCall;
 pub use self::cancel::CallKey;
 pub use self::cover::plan_page;
+pub use self::cutoffs::refuse_page;
 use self::grant::Line;
 pub use self::origin::Origin;
 pub use self::replicas::{REPLICAS_MAX, Replicas};

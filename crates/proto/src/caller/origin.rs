@@ -6,11 +6,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::shedding::Shedding;
-use crate::credit::book;
+use crate::credit::{Overload, book};
 use crate::support::{Dated, Gauge, Table};
 use crate::tuning::{
-    FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, RETRANSMISSION_DECAY_PARTS,
+    FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX, RETRANSMISSION_DECAY_PARTS,
     RETRANSMISSION_MARGIN,
 };
 use crate::{Downlink, MethodId, Settings, Time};
@@ -24,9 +23,12 @@ pub(super) struct Estimate {
     wait: Gauge,
     /// How long a healthy server can stay quiet about a call, beyond the round trip, in seconds.
     quiet: Gauge,
-    /// How many calls at once a server last said that it can start. Zero until one has.
-    pub(super) allowance: Gauge,
-    pub(super) shedding: Shedding,
+    /// When that last shrank.
+    shrunk: Dated,
+    /// The share of recent attempts that were deflected.
+    moved: Gauge,
+    /// Of the queue in which its calls wait for this host's own cores and link.
+    pub(super) overload: Overload,
 }
 
 /// The identity that calls are made under. Lanes share it without a lock.
@@ -36,8 +38,6 @@ pub struct Origin {
     settings: Settings,
     /// When the link would have carried the responses to all calls so far.
     expected_until_ns: AtomicU64,
-    /// The largest share of pages that any method has lately had to shed.
-    shed_share: Dated,
     estimates: Table<Estimate, 32>,
 }
 
@@ -50,7 +50,6 @@ impl Origin {
             link,
             settings: *settings,
             expected_until_ns: 0.into(),
-            shed_share: Dated::default(),
             estimates: Table::default(),
         }
     }
@@ -64,20 +63,11 @@ impl Origin {
         self.estimates.get(method.service ^ method.method.rotate_left(16))
     }
 
-    pub(super) fn note_load(&self, now: Time, method: MethodId, load: f32) {
-        self.estimate(method).shedding.note_load(now, load, &self.shed_share);
-    }
-
-    pub(super) fn sheds(&self, now: Time, method: MethodId, priority: u8) -> bool {
-        self.estimate(method).shedding.sheds(now, priority, &self.shed_share)
-    }
-
     /// Whether the port has room for the response to one more call. Calls may run ahead of the link
     /// as far as grants may; the rest of the buffer is for responses that are larger than the mean.
     pub(super) fn has_room_for(&self, now: Time, method: MethodId) -> bool {
         let ahead = Time::from_nanos(self.expected_until_ns.load(Relaxed)) - now;
-        // A tiny response is mostly headers, and is not worth holding a call for.
-        self.first_grant(method).1 as usize <= self.settings.mtu / 3
+        self.first_grant(method).1 as usize <= self.settings.tiny_bytes()
             || ahead <= self.settings.transfer_time(self.settings.granted_burst_bytes())
             || !self.settings.grants.is_scheduled()
     }
@@ -98,43 +88,44 @@ impl Origin {
 }
 
 impl Estimate {
-    /// How long an attempt may make no progress before its caller probes or hedges. The less room
-    /// the method's servers say that they have, the likelier a silence is a queue and not a loss.
-    /// However slow the method is, a call with `time_left` has time to ask again.
-    pub(super) fn retransmission_timeout(
-        &self,
-        now: Time,
-        round_trip: Duration,
-        time_left: Duration,
-    ) -> Duration {
-        let spare = (1.0 - self.shedding.load(now).powi(2)).max(0.1);
-        let quiet =
-            Duration::from_secs_f32(self.quiet.get()).max(RETRANSMISSION_MARGIN.div_f32(spare));
-        round_trip + quiet.min(time_left / 3).max(RETRANSMISSION_MARGIN)
+    /// How long an attempt may make no progress, beyond the round trip, before its caller probes or
+    /// hedges. However slow the method is, a call with `time_left` has time to ask again.
+    pub(super) fn quiet_max(&self, time_left: Duration) -> Duration {
+        Duration::from_secs_f32(self.quiet.get()).min(time_left / 2).max(RETRANSMISSION_MARGIN)
     }
 
     /// The wait at which another replica is the better bet. That one's wait is unknown, and is
-    /// taken to be the mean. So when every server has a queue, nothing moves.
-    pub(super) fn moves_after(&self, round_trip: Duration) -> Duration {
-        round_trip + MOVE_MARGIN + Duration::from_secs_f32(self.wait.get())
+    /// taken to be the mean. `None` while too many moves have come back for each response.
+    pub(super) fn moves_after(&self, round_trip: Duration) -> Option<Duration> {
+        (self.moved.get() <= MOVED_SHARE_MAX)
+            .then(|| round_trip + MOVE_MARGIN + Duration::from_secs_f32(self.wait.get()))
+    }
+
+    pub(super) fn learn_move(&self) {
+        self.moved.blend(1.0, 1.0 / MEAN_RESPONSES);
     }
 
     pub(super) fn learn_response(&self, size: u32, wait: Duration) {
         let weight = if self.response_bytes.get() == 0.0 { 1.0 } else { 1.0 / MEAN_RESPONSES };
         self.response_bytes.blend(size.max(1) as f32, weight);
+        self.moved.blend(0.0, 1.0 / MEAN_RESPONSES);
         self.wait.blend(wait.as_secs_f32(), 1.0 / MEAN_RESPONSES);
     }
 
     /// Learns from a response that came after a silence of `quiet`, where `allowed` was expected.
     /// Neither includes the round trip.
-    pub(super) fn learn_quiet(&self, quiet: Duration, allowed: Duration) {
+    pub(super) fn learn_quiet(&self, now: Time, quiet: Duration, allowed: Duration) {
         let current = self.quiet.get();
         if quiet > allowed {
             // A whole page is often late together, and its 300 steps must not pass what was seen.
             let step = allowed.as_secs_f32() / 4.0;
             let raised = current.max(allowed.as_secs_f32()) + step;
             self.quiet.set(raised.min(quiet.as_secs_f32() + step).max(current));
-        } else if current > RETRANSMISSION_MARGIN.as_secs_f32() {
+        } else if current > RETRANSMISSION_MARGIN.as_secs_f32() && self.shrunk.get(now).1 >= allowed
+        {
+            // Responses that are late together raise it once, so those that are on time together
+            // lower it once.
+            self.shrunk.set(now, 1.0);
             self.quiet.set(current - current / RETRANSMISSION_DECAY_PARTS);
         }
     }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::{Caller, Ending};
 use crate::message::{Inbound, Piece};
-use crate::tuning::REFUSAL_MARGIN_PARTS;
 use crate::wire::{self, Direction, Frame, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
 
@@ -36,31 +35,50 @@ impl<T> Caller<T> {
         for (frame, bytes) in frames {
             if frame == (Frame::Reset {}) {
                 self.on_reset(now, key);
-                break;
+                return Some(());
             }
-            if frame == (Frame::Leaving {}) {
-                // It is avoided like a dead server, until it answers a ping without saying this.
-                self.sessions[key].route.note_silence(now);
-            }
-            // Even an answer that comes too late says how long the path is.
-            if let Frame::Reply { report, .. } | Frame::Refuse { report, .. } = frame
-                && report != Report::NONE
-            {
-                self.sessions.measure(key, now.since_stamp(report.echo));
-            }
+            self.on_session_frame(now, key, frame);
             let attempts = &self.sessions[key].attempts;
             if let Some(attempt) = frame.attempt().and_then(|number| attempts.get(number)) {
                 self.on_frame(now, attempt, frame, bytes);
             }
         }
+        self.release_throttled(now, key);
         Some(())
+    }
+
+    /// Takes what a frame says of the server and the path, even if its attempt has been given up.
+    fn on_session_frame(&mut self, now: Time, key: usize, frame: Frame) {
+        let session = &mut self.sessions[key];
+        session.newest_heard = session.newest_heard.max(frame.attempt().unwrap_or(0));
+        match frame {
+            // It is avoided like a dead server, until it answers a ping without saying this.
+            Frame::Leaving {} => session.route.note_silence(now),
+            Frame::Cutoff { service, priority } => {
+                session.route.note_cutoff(now, service, priority)
+            }
+            Frame::Pong {} => session.credit.earn(1),
+            // An answer that comes too late is no reason to send more.
+            _ if frame.attempt().is_none_or(|it| session.attempts.get(it).is_none()) => {}
+            Frame::Reply { .. } | Frame::Running { .. } => session.credit.earn(2),
+            Frame::Refuse { .. } | Frame::Delayed { .. } => session.credit.earn(1),
+            _ => {}
+        }
+        if let Frame::Reply { report, .. } | Frame::Refuse { report, .. } = frame
+            && report != Report::NONE
+        {
+            self.sessions.measure(key, now.since_stamp(report.echo));
+        }
     }
 
     /// Ties a session to the incarnation that first answered it, which lets its writes go.
     fn bind(&mut self, session: usize, server: u128) {
         self.sessions[session].header.server = server;
         let keys = self.sessions[session].attempts.keys();
-        for key in keys.filter(|&key| !self.attempts[key].was_announced).collect::<Vec<_>>() {
+        for key in keys
+            .filter(|&key| !self.attempts[key].was_announced && !self.attempts[key].is_throttled)
+            .collect::<Vec<_>>()
+        {
             self.send(key);
         }
     }
@@ -83,10 +101,11 @@ impl<T> Caller<T> {
             Frame::Running { .. } => attempt.may_be_repaired = false,
             // It has its place in a line there, and neither a probe nor a hedge would help.
             Frame::Delayed { by, .. } => {
-                let time_left = self.calls[attempt.call].call.deadline - now;
-                // It is granted or refused by then, and a probe can still repair a loss.
-                let longest = time_left - time_left / REFUSAL_MARGIN_PARTS;
-                self.note_progress(now + by.min(longest), key);
+                let open = &self.calls[attempt.call];
+                let time_left = open.call.deadline - now;
+                attempt.delayed_until = Some((now + by).min(open.call.deadline - open.margin()));
+                // The server may die, so it is looked at again while there is time to go elsewhere.
+                self.note_progress(now + by.min(time_left / 2), key);
             }
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
@@ -110,7 +129,7 @@ impl<T> Caller<T> {
             }
             Frame::Refuse { reason, report, .. } => {
                 self.note_report(now, key, report);
-                self.on_refusal(now, key, reason);
+                self.on_refusal(now, key, reason, report);
             }
             _ => {}
         }
@@ -119,10 +138,7 @@ impl<T> Caller<T> {
     fn note_report(&self, now: Time, key: usize, report: Report) {
         let attempt = &self.attempts[key];
         let call = &self.calls[attempt.call].call;
-        let estimate = call.replicas.origin.estimate(call.method);
         if report != Report::NONE {
-            call.replicas.origin.note_load(now, call.method, report.load());
-            estimate.allowance.set(report.allowance.into());
             self.sessions[attempt.session].route.note_report(now, call.method.service, report);
         }
     }
@@ -135,9 +151,10 @@ impl<T> Caller<T> {
         let round_trip = self.sessions.round_trip(attempt.session);
         estimate.learn_response(size, Duration::from_micros(report.wait_us.into()));
         if !attempt.may_be_repaired {
-            // The path's jitter is part of the silence, since the timeout has only its mean.
-            let quiet = (now - attempt.progress_at).saturating_sub(round_trip);
-            estimate.learn_quiet(quiet, attempt.timeout.saturating_sub(round_trip));
+            // The path's jitter is part of the silence, since the timeout has only its mean. That
+            // is the mean from before this response, which would otherwise hide its own lateness.
+            let quiet = (now - attempt.progress_at).saturating_sub(attempt.path);
+            estimate.learn_quiet(now, quiet, attempt.timeout - attempt.path);
         }
         if size as usize > self.settings.mtu {
             link.book(now, size.min(attempt.first_grant_bytes).min(link.window_bytes()));

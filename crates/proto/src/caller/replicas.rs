@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 
+use super::route::Class;
 use super::{Origin, Route};
 use crate::Time;
 
@@ -40,7 +41,14 @@ impl Replicas {
 
     /// Picks the replica for a call's first attempt.
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
-        self.choose_untried(now, service, entropy, 0)
+        self.choose_untried(now, (service, u8::MAX), entropy, 0)
+    }
+
+    /// The lowest priority that any replica takes, of those that are not away. `None` if one of
+    /// them is not overloaded.
+    pub(super) fn cutoff(&self, now: Time, service: u32) -> Option<u8> {
+        let present = self.routes.iter().filter(|route| !route.is_away(now));
+        present.map(|route| route.cutoff(now, service)).min()?
     }
 
     /// The lane that should make a call to `replica`, modulo however many the host has.
@@ -48,28 +56,33 @@ impl Replicas {
         self.routes[replica].lane
     }
 
-    /// Whether a replica that answers is not among the `tried`, which has a bit for each.
-    pub(super) fn has_untried(&self, tried: u8) -> bool {
-        self.routes
-            .iter()
-            .enumerate()
-            .any(|(replica, it)| tried & 1 << replica == 0 && !it.is_silent())
+    /// Whether a replica that answers, and takes this priority, is not among the `tried`, which has
+    /// a bit for each.
+    pub(super) fn has_untried(&self, now: Time, rank: (u32, u8), tried: u8) -> bool {
+        let is_untried = |(replica, route): (usize, &Arc<Route>)| {
+            tried & 1 << replica == 0 && route.class(now, rank) == Class::Willing
+        };
+        self.routes.iter().enumerate().any(is_untried)
     }
 
     /// Draws one from the best class: those that answer and have not been tried, or else those that
     /// are only late. A load is old news, so it only tilts the odds, and no crowd moves at once.
-    pub(super) fn choose_untried(&self, now: Time, service: u32, entropy: u32, tried: u8) -> usize {
+    pub(super) fn choose_untried(
+        &self,
+        now: Time,
+        rank: (u32, u8),
+        entropy: u32,
+        tried: u8,
+    ) -> usize {
         if self.routes.len() == 1 {
             return 0;
         }
         let classes: ArrayVec<_, REPLICAS_MAX> = (self.routes.iter().enumerate())
-            .map(|(replica, route)| {
-                (route.is_away(now), route.is_silent(), tried & (1 << replica) != 0)
-            })
+            .map(|(replica, route)| (route.class(now, rank), tried & (1 << replica) != 0))
             .collect();
         let best_class = classes.iter().min();
         let weight = |(route, class): (&Arc<Route>, _)| {
-            if Some(class) == best_class { route.weight(now, service) } else { 0.0 }
+            if Some(class) == best_class { route.weight(now, rank.0) } else { 0.0 }
         };
         let weights: ArrayVec<_, REPLICAS_MAX> =
             self.routes.iter().zip(&classes).map(weight).collect();

@@ -1,12 +1,15 @@
 //! What an origin believes about one server. Lanes share it without a lock.
 
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use crate::Time;
+use crate::credit::Cutoff;
 use crate::support::{Dated, Table};
-use crate::tuning::{LOAD_MEMORY, PING_EVERY, STEERING_MEMORY, STEERING_POWER};
+use crate::tuning::{LOAD_MEMORY, NEWS_MEMORY, PING_EVERY, STEERING_POWER};
 use crate::wire::Report;
 
 /// One server, as one origin sees it.
@@ -19,6 +22,18 @@ pub struct Route {
     ping_at_ns: AtomicU64,
     silent_since_ns: AtomicU64,
     services: Table<LastReport, 8>,
+    /// Only for the services that have been overloaded.
+    cutoffs: OnceLock<Box<Table<Cutoff, 64>>>,
+}
+
+/// How a server stands with one call. A replica is chosen from the first class that has any.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Class {
+    Willing,
+    Silent,
+    /// Its cutoff is above the call.
+    CutOff,
+    Away,
 }
 
 #[derive(Default)]
@@ -31,25 +46,40 @@ impl Route {
     /// A server of which nothing is known yet. Calls to it leave from `lane` and arrive on
     /// `server_lane`, each modulo the number of lanes there. Vary both to spread the load.
     pub fn new(address: SocketAddr, lane: usize, server_lane: u8) -> Self {
-        let (ping_at_ns, silent_since_ns, services) = Default::default();
-        Self { address, lane, server_lane, ping_at_ns, silent_since_ns, services }
+        let (ping_at_ns, silent_since_ns, services, cutoffs) = Default::default();
+        Self { address, lane, server_lane, ping_at_ns, silent_since_ns, services, cutoffs }
     }
 
     pub(super) fn is_silent(&self) -> bool {
         self.ping_at_ns.load(Relaxed) != 0
     }
 
-    /// A silence of ten pings is more than a late answer or a stall.
+    /// A silence of two deadlines is more than a late answer or a stall.
     pub(super) fn is_away(&self, now: Time) -> bool {
-        self.is_silent()
-            && Time::from_nanos(self.silent_since_ns.load(Relaxed)) + 10 * PING_EVERY <= now
+        self.is_silent() && self.silent_for(now) >= 2 * LOAD_MEMORY
+    }
+
+    pub(super) fn class(&self, now: Time, (service, priority): (u32, u8)) -> Class {
+        if self.is_away(now) {
+            Class::Away
+        } else if Some(priority) < self.cutoff(now, service) {
+            Class::CutOff
+        } else if self.is_silent() {
+            Class::Silent
+        } else {
+            Class::Willing
+        }
+    }
+
+    fn silent_for(&self, now: Time) -> Duration {
+        now - Time::from_nanos(self.silent_since_ns.load(Relaxed))
     }
 
     pub(super) fn note_silence(&self, now: Time) {
         if !self.is_silent() {
             self.silent_since_ns.store(now.as_nanos(), Relaxed);
+            self.ping_at_ns.store((now + PING_EVERY).as_nanos(), Relaxed);
         }
-        self.ping_at_ns.store((now + PING_EVERY).as_nanos(), Relaxed);
     }
 
     pub(super) fn note_heard(&self) {
@@ -59,8 +89,10 @@ impl Route {
     }
 
     /// Calls avoid a silent server, so only pings can find it back. True for one asker at a time.
+    /// The gaps double, up to a deadline.
     pub(super) fn take_ping(&self, now: Time) -> bool {
-        let next = |at| (at != 0 && at <= now.as_nanos()).then(|| (now + PING_EVERY).as_nanos());
+        let gap = || self.silent_for(now).clamp(PING_EVERY, LOAD_MEMORY);
+        let next = |at| (at != 0 && at <= now.as_nanos()).then(|| (now + gap()).as_nanos());
         self.ping_at_ns.fetch_update(Relaxed, Relaxed, next).is_ok()
     }
 
@@ -68,14 +100,26 @@ impl Route {
         let last = self.services.get(service);
         // A caller that calls often would otherwise chase the bursts of its own last page.
         let (load, gap) = last.load.get(now);
-        let weight = (4.0 * gap.div_duration_f32(STEERING_MEMORY)).min(1.0);
+        let weight = (4.0 * gap.div_duration_f32(NEWS_MEMORY)).min(1.0);
         last.load.set(now, load + weight * (report.load() - load));
         last.prefix_bytes.set(now, report.prefix_bytes.into());
     }
 
+    pub(super) fn note_cutoff(&self, now: Time, service: u32, priority: u8) {
+        if let Some(cutoff) = self.cutoffs.get_or_init(Box::default).get_own(service) {
+            cutoff.set(now, priority.into());
+        }
+    }
+
+    /// The lowest priority that the service takes here, if it is overloaded.
+    pub(super) fn cutoff(&self, now: Time, service: u32) -> Option<u8> {
+        let cutoff = self.cutoffs.get().and_then(|cutoffs| cutoffs.find(service));
+        cutoff?.get(now)
+    }
+
     /// Its chance of being chosen, over that of a server with no load. It is never zero.
     pub(super) fn weight(&self, now: Time, service: u32) -> f32 {
-        let load = self.services.get(service).load.faded(now, STEERING_MEMORY);
+        let load = self.services.get(service).load.faded(now, NEWS_MEMORY);
         (1.0 - load).powi(STEERING_POWER).max(1.0 / 1024.0)
     }
 

@@ -11,10 +11,11 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::Route;
+use super::unasked::Credit;
 use crate::Time;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
-use crate::tuning::{RECONSIDER_AFTER, RETRANSMISSION_MARGIN};
+use crate::tuning::{PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES};
 use crate::wire::{Header, Incarnation, new_incarnation};
 
 /// Shorter than a server keeps an idle session.
@@ -36,8 +37,11 @@ pub(super) struct Session {
     pub(super) cancels: Vec<u64>,
     pub(super) owes_ping: bool,
     pub(super) heard_at: Time,
-    /// When it began to probe a silence that still lasts, and when it last did.
-    silence: Option<(Time, Time)>,
+    /// The highest attempt that the server has said anything about.
+    pub(super) newest_heard: u64,
+    pub(super) credit: Credit,
+    /// Those of its attempts that wait for credit.
+    pub(super) throttled: Window,
     pub(super) seen: Seen,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
@@ -51,17 +55,8 @@ impl Session {
         self.header.server != 0
     }
 
-    /// Whether the server may be probed now. While it says nothing at all, the gaps between probes
-    /// double for the whole session, however many calls are waiting. Otherwise a lane that is
-    /// behind would be kept there by the probes for all that it has not answered.
-    pub(super) fn may_probe(&mut self, now: Time) -> bool {
-        let ongoing = self.silence.filter(|&(_, probed_at)| self.heard_at < probed_at);
-        let (since, probed_at) = ongoing.unwrap_or((now, now));
-        // Probes that fall due together share a datagram, and count as one.
-        let is_shared = now - probed_at <= RECONSIDER_AFTER;
-        let is_due = now - probed_at >= probed_at - since;
-        self.silence = Some((since, if is_due && !is_shared { now } else { probed_at }));
-        is_shared || is_due
+    pub(super) fn spend_credit(&mut self, now: Time) -> bool {
+        self.credit.spend(now, self.route.is_silent())
     }
 
     pub(super) fn has_something_to_say(&self) -> bool {
@@ -108,9 +103,9 @@ impl Sessions {
         // falls faster than it rises, and a sample counts for no more than a doubling.
         let blend = |mean: Duration| match sample < mean {
             true => (mean + sample) / 2,
-            false => (mean * 7 + sample.min(2 * mean + RETRANSMISSION_MARGIN)) / 8,
+            false => mean + (sample - mean).min(mean + RETRANSMISSION_MARGIN) / ROUND_TRIP_SAMPLES,
         };
-        let all = *self.round_trip.insert(self.round_trip.map_or(sample, blend));
+        let all = *self.round_trip.insert(self.round_trip.map_or(sample.min(PING_EVERY), blend));
         self[key].round_trip = Some(blend(self[key].round_trip.unwrap_or(all)));
     }
 
@@ -133,7 +128,9 @@ impl Sessions {
                 cancels: Vec::new(),
                 owes_ping: false,
                 heard_at: Time::ZERO,
-                silence: None,
+                newest_heard: 0,
+                credit: Credit::default(),
+                throttled: Window::default(),
                 seen: Seen::default(),
                 round_trip: None,
                 probation: Probation::default(),

@@ -76,18 +76,19 @@ impl<T> Caller<T> {
         {
             let Some(attempt) = session.attempts.get(number) else { continue };
             let attempt = &mut self.attempts[attempt];
-            let call = &self.calls[attempt.call].call;
+            let open = &mut self.calls[attempt.call];
             attempt.is_sending = false;
-            if call.is_write && !is_bound {
+            if open.call.is_write && !is_bound {
                 // It goes once the answer to this ping names the incarnation that it is for.
                 owes_ping = true;
-            } else if !pack_attempt(
-                (now, round_trip),
-                attempt,
-                call,
-                &mut packer,
-                &mut self.counters.resends,
-            ) {
+                continue;
+            }
+            if !attempt.was_announced {
+                open.was_sent = true;
+                attempt.note_first_send(now, &open.call, &self.settings);
+            }
+            let resends = &mut self.counters.resends;
+            if !pack_attempt((now, round_trip), attempt, &open.call, &mut packer, resends) {
                 attempt.is_sending = true;
                 session.sending.push_back(number);
             }

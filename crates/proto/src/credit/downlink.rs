@@ -7,9 +7,9 @@ use crossbeam_utils::CachePadded;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 
 use super::Rank;
-use super::load::ServiceState;
+use super::service::ServiceState;
 use super::uplink::Uplink;
-use crate::support::{Gauge, Table};
+use crate::support::Gauge;
 use crate::tuning::{LEASE_MARGIN, MEAN_RESPONSES};
 use crate::{Settings, Target, Time};
 
@@ -49,7 +49,9 @@ pub struct Downlink {
     bidders: AtomicU64,
     bids: Box<[CachePadded<Bid>]>,
     dropping_until_ns: AtomicU64,
-    services: Table<CachePadded<ServiceState>, 16>,
+    services: Box<[CachePadded<ServiceState>]>,
+    /// One bit for each of those that has been overloaded since all were last well.
+    overloaded: AtomicU64,
     /// The other direction of the same link.
     pub(crate) uplink: Uplink,
 }
@@ -61,13 +63,15 @@ impl Downlink {
     /// An idle link, shared by `lanes` servers.
     pub fn new(settings: &Settings, lanes: usize) -> Self {
         assert!(lanes <= Self::LANES_MAX);
+        let services = if lanes == 0 { 0 } else { u64::BITS };
         Self {
             settings: *settings,
             granted: CachePadded::default(),
             bidders: AtomicU64::new(0),
             bids: (0..lanes).map(|_| CachePadded::default()).collect(),
             dropping_until_ns: AtomicU64::new(0),
-            services: Table::default(),
+            services: (0..services).map(|_| CachePadded::default()).collect(),
+            overloaded: AtomicU64::new(0),
             uplink: Uplink::default(),
         }
     }
@@ -98,7 +102,30 @@ impl Downlink {
     }
 
     pub(crate) fn service(&self, target: Target) -> &ServiceState {
-        self.services.get(target.service as u32 + 1)
+        &self.services[target.service % self.services.len()]
+    }
+
+    /// Says that a call to the service that callers know as `id` has missed its deadline, or
+    /// nearly.
+    pub(crate) fn note_danger(&self, now: Time, target: Target, id: u32) {
+        let (service, bit) = (self.service(target), 1 << (target.service % self.services.len()));
+        if service.overload.note_danger(now) && self.overloaded.load(Relaxed) & bit == 0 {
+            service.id.store(id, Relaxed);
+            self.overloaded.fetch_or(bit, Relaxed);
+        }
+    }
+
+    /// The services that are overloaded, each with the lowest priority that it takes. One that has
+    /// been relieved stays in the list while any other is in it, since the pages that are refused
+    /// for that one's sake are what relieved it.
+    pub(crate) fn cutoffs(&self, now: Time) -> impl Iterator<Item = (u32, u8)> {
+        let mask = self.overloaded.load(Relaxed);
+        let indexes = (0..u64::BITS - mask.leading_zeros()).filter(move |it| mask >> it & 1 == 1);
+        let services = indexes.map(|index| &self.services[index as usize]);
+        if mask != 0 && !services.clone().any(|it| it.overload.is_present()) {
+            self.overloaded.fetch_and(!mask, Relaxed);
+        }
+        services.map(move |it| (it.id.load(Relaxed), it.overload.cutoff.get(now).unwrap_or(0)))
     }
 
     /// The most that a message may have on its way: enough to fill the link for a round trip.

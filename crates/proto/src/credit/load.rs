@@ -1,70 +1,74 @@
-//! The one signal that tells a burst from an overload.
+//! The signal that tells a burst from an overload.
 //!
-//! A service's *load* is the share of recent time in which it had a queue. A page brings all its
-//! work at once, so the length of a queue says little: an idle server can have ten milliseconds of
-//! it. But an idle server's queue goes away, and an overloaded one's does not.
+//! A page brings all its work at once, so the length of a queue says little: an idle server can
+//! have ten milliseconds of it. But an idle server's queue goes away, and an overloaded one's does
+//! not. The *load* is the share of recent time in which there was a queue.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::support::{Dated, Gauge};
-use crate::tuning::{LOAD_MEMORY, MEAN_RESPONSES, QUEUE_PRESENT_SHARE, STEERING_MEMORY};
+use crate::support::Gauge;
+use crate::tuning::{LOAD_MEMORY, LOAD_SAMPLE_MAX};
 use crate::{Settings, Time};
 
-/// What a host's lanes share about one service.
-#[derive(Default)]
-pub(crate) struct ServiceState {
-    load: Dated,
-    /// The wait that the last sample saw, in seconds.
-    last_wait: Gauge,
-    /// How much longer than predicted its deferred requests have lately waited, less one.
-    slowdown: Dated,
-    /// When the service's cores would have started all that was granted, had it come at once.
-    granted_until_ns: AtomicU64,
+/// One look at a queue.
+#[derive(Clone, Copy)]
+pub(crate) struct Sample {
+    /// The wait that it found.
+    pub(crate) wait: Duration,
+    /// The time since the last look.
+    pub(super) gap: Duration,
+    /// The time since a queue was last found.
+    pub(super) clear_for: Duration,
 }
 
-impl ServiceState {
+/// Lanes share it without a lock.
+#[derive(Default)]
+pub(super) struct Load {
+    share: Gauge,
+    /// The wait that the last sample found, in seconds.
+    last_wait: Gauge,
+    sampled_at_ns: AtomicU64,
+    queued_at_ns: AtomicU64,
+}
+
+/// How much of a running mean is left after `time`.
+pub(super) fn decay(time: Duration) -> f32 {
+    (-time.div_duration_f32(LOAD_MEMORY)).exp()
+}
+
+impl Load {
     /// From 0 to 1, as of the last sample.
-    pub(crate) fn load(&self, now: Time) -> f32 {
-        self.load.get(now).0
+    pub(super) fn get(&self) -> f32 {
+        self.share.get()
     }
 
-    /// Takes the wait of a request that has just come, unless the last sample is too recent.
-    pub(crate) fn sample(&self, now: Time, settings: &Settings, wait: impl FnOnce() -> Duration) {
-        let (load, gap) = self.load.get(now);
-        let least = settings.core_wait_max.mul_f32(QUEUE_PRESENT_SHARE);
-        if gap < least.min(LOAD_MEMORY / 8) {
-            return;
-        }
+    /// Takes the wait of a call that has just come, unless the last sample is too recent.
+    pub(super) fn sample(
+        &self,
+        now: Time,
+        settings: &Settings,
+        wait: impl FnOnce() -> Duration,
+    ) -> Option<Sample> {
+        let least = settings.queue_target();
+        let is_due = |at| now - Time::from_nanos(at) >= least.min(LOAD_SAMPLE_MAX);
+        let claim = |at| is_due(at).then_some(now.as_nanos());
+        let gap =
+            now - Time::from_nanos(self.sampled_at_ns.fetch_update(Relaxed, Relaxed, claim).ok()?);
         let wait = Some(wait()).filter(|&wait| wait > least).unwrap_or_default();
-        // A queue is known to have stood only for as long as the samples at each end waited. One
-        // sample counts for a part of the memory at most, or a stall would pass for an overload.
+        if !wait.is_zero() {
+            self.queued_at_ns.store(now.as_nanos(), Relaxed);
+        }
+        // A queue is known to have stood only for as long as the samples at each end waited.
         let known = Duration::from_secs_f32(self.last_wait.get()) + wait;
-        let queued = gap.min(known).min(LOAD_MEMORY / 4);
-        let decay = |time: Duration| (-time.div_duration_f32(LOAD_MEMORY)).exp();
-        self.load.set(now, 1.0 - (1.0 - load * decay(gap - queued)) * decay(queued));
+        let queued = gap.min(known).min(LOAD_SAMPLE_MAX);
+        self.share.set(1.0 - (1.0 - self.get() * decay(gap - queued)) * decay(queued));
         self.last_wait.set(wait.as_secs_f32());
-    }
-
-    /// A prediction counts only the work that is already there. This is the factor for the prompt
-    /// requests that will pass a deferred one, as lately measured.
-    pub(crate) fn slowdown(&self, now: Time) -> f32 {
-        1.0 + self.slowdown.faded(now, STEERING_MEMORY)
-    }
-
-    pub(crate) fn note_slowdown(&self, now: Time, ratio: f32) {
-        // Deferred requests come by the hundred, and one burst should not decide this.
-        let mean = self.slowdown(now) + (ratio - self.slowdown(now)) / (8.0 * MEAN_RESPONSES);
-        self.slowdown.set(now, (mean - 1.0).max(0.0));
-    }
-
-    /// How far grants have run ahead of the rate at which the service starts requests.
-    pub(crate) fn granted_ahead(&self, now: Time) -> Duration {
-        Time::from_nanos(self.granted_until_ns.load(Relaxed)) - now
-    }
-
-    pub(crate) fn note_grant(&self, now: Time, interval: Duration) {
-        super::book(&self.granted_until_ns, now, interval);
+        Some(Sample {
+            wait,
+            gap,
+            clear_for: now - Time::from_nanos(self.queued_at_ns.load(Relaxed)),
+        })
     }
 }

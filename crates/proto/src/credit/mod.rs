@@ -4,10 +4,12 @@ mod downlink;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod load;
+mod overload;
 mod policy;
 mod prefix;
 mod probation;
 mod send_queue;
+mod service;
 mod uplink;
 
 use std::sync::atomic::AtomicU64;
@@ -15,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use downlink::Downlink;
+pub(crate) use overload::{Cutoff, Overload};
 pub use policy::Grants;
 pub(crate) use policy::{Class, Rank};
 pub use prefix::{Prefix, prefix_budget};

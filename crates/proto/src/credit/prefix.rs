@@ -11,22 +11,17 @@ pub enum Prefix {
     /// Small enough for 500 senders at once, and smaller as the destination's queue grows.
     #[default]
     Adaptive,
-    /// The same, and only for as many calls at once as the destination can start within its limit.
-    Allowance,
-    /// None at all: every request waits for a grant. There to compare with.
-    None,
     /// Always one full packet. There to compare with.
     Fixed,
 }
 
-crate::spelled!(Prefix { Adaptive => "adaptive", Allowance => "allowance", None => "none", Fixed => "fixed" });
+crate::spelled!(Prefix { Adaptive => "adaptive", Fixed => "fixed" });
 
 /// The prefix for a service whose next request would start in `start_in`.
 pub fn prefix_budget(settings: &Settings, start_in: Duration) -> u32 {
     match settings.prefix {
         Prefix::Fixed => settings.packet_prefix_bytes(),
-        Prefix::None => 0,
-        Prefix::Adaptive | Prefix::Allowance => {
+        Prefix::Adaptive => {
             let share = 1.0 - start_in.div_duration_f32(settings.core_wait_max);
             // Holding back less than the announcement itself takes would save nothing.
             ((settings.standing_prefix_bytes() as f32 * share) as u32)

@@ -103,8 +103,7 @@ impl SendQueue {
         settings: &Settings,
     ) -> bool {
         let link_wait = uplink.wait(now) + settings.transfer_time(ahead_bytes);
-        // The headers of a tiny message are most of it, so holding it back would gain nothing.
-        let is_tiny = bytes as usize <= settings.mtu / 4;
+        let is_tiny = bytes as usize <= settings.tiny_bytes();
         let is_idle = link_wait <= UPLINK_LEAD && self.waiters.is_empty();
         if is_idle || is_tiny || !settings.grants.is_scheduled() {
             return false;

@@ -9,7 +9,7 @@ use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::credit::Class;
 use crate::message::Inbound;
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
-use crate::tuning::{ADMISSION_SHARE, LOAD_TARGET, PING_EVERY};
+use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN};
 use crate::wire::{Announce, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -31,11 +31,11 @@ impl Server {
         announce: &Announce,
         is_traced: bool,
     ) {
-        let announce = &self.believe(now, session, announce);
+        let longest_us = short_micros(self.sessions.peer(session).round_trip_max(now));
+        let announce =
+            &Announce { round_trip_us: announce.round_trip_us.min(longest_us), ..*announce };
         let target = self.workers.find(announce.method, announce.kind == Kind::Write);
-        if announce.kind == Kind::Hedge && target.is_some_and(|it| !self.has_spare_room(now, it)) {
-            // Even a refusal would cost about as much as a cache's answer.
-            self.counters.hedges_ignored += 1;
+        if target.is_some_and(|target| self.ignores((now, at), target, announce)) {
             return;
         }
         let Some(key) = self.record(at, session, announce, (target, is_traced)) else { return };
@@ -59,9 +59,6 @@ impl Server {
         let window_bytes = self.link.window_bytes_at(announce.round_trip());
         let inbound = Inbound::new(announce.size, (prefix, announce.prefix), window_bytes);
         self.requests[key].stage = Stage::Arriving(Arriving::new(inbound));
-        self.link.service(target).sample(now, &self.settings, || {
-            self.predict_wait(now, key, Commitment::Deferred) + self.uplink_wait(now, target)
-        });
         if needs_grant {
             self.await_grant(now, key, target);
         } else if size == 0 {
@@ -69,17 +66,31 @@ impl Server {
         }
     }
 
-    /// Leases and windows grow with the round trip, so a broken peer's word for it has limits.
-    fn believe(&mut self, now: Time, session: usize, announce: &Announce) -> Announce {
-        let is_on_probation = self.sessions.peer(session).probation.is_on(now);
-        let longest_us = if is_on_probation { 0 } else { short_micros(PING_EVERY) };
-        Announce { round_trip_us: announce.round_trip_us.min(longest_us), ..*announce }
-    }
-
-    /// A hedge runs only on capacity that nobody else is waiting for. So no number of callers can
-    /// turn a stall into an overload.
-    fn has_spare_room(&self, now: Time, target: Target) -> bool {
-        !self.backlog.is_present(now) && self.link.service(target).load(now) <= LOAD_TARGET
+    /// Notes the load that a new request finds, and says whether to treat it as lost. Even a
+    /// refusal costs about as much as a cache's answer, so what nobody waits for gets none.
+    fn ignores(&mut self, (now, at): (Time, Time), target: Target, announce: &Announce) -> bool {
+        let wait = || {
+            let start_in = |behind| self.workers.start_in(target, behind);
+            // Work that is a round trip away is no queue yet.
+            let behind_all = start_in(Commitment::Deferred).saturating_sub(announce.round_trip());
+            let for_a_core = behind_all.max(start_in(Commitment::Committed));
+            (now - at) + for_a_core + self.uplink_wait(now, target)
+        };
+        let overload = &self.link.service(target).overload;
+        overload.note_arrival();
+        if overload.sample(now, &self.settings, wait).is_some_and(|it| 2 * it > announce.timeout) {
+            self.link.note_danger(now, target, announce.method.service);
+        }
+        if at + announce.timeout <= now {
+            self.counters.expired += 1;
+            return true;
+        }
+        // A hedge runs only on capacity that nobody else is waiting for. So no number of callers
+        // can turn a stall into an overload.
+        let is_unwanted = announce.kind == Kind::Hedge
+            && (self.backlog.is_present(now) || wait() > self.settings.queue_target());
+        self.counters.hedges_ignored += u64::from(is_unwanted);
+        is_unwanted
     }
 
     /// How long a request will have waited when it starts, if it takes its turn `behind` that work.
@@ -107,6 +118,7 @@ impl Server {
         if start_at > now + self.settings.core_wait_max {
             // A long round trip hides this wait, but its caller would take the silence for a loss.
             self.give_notice(now, key, start_at);
+            self.send_later(now, key);
         }
         self.join_line(now, key, Class::Prompt, start_at);
     }
@@ -116,6 +128,9 @@ impl Server {
         let (target, limit) = (self.requests[key].target(), self.settings.core_wait_max);
         let start_in = self.workers.start_in(target, Commitment::Committed);
         let wait = (now - arrived_at) + start_in;
+        if start_in > self.settings.queue_target() && self.is_brief(key) {
+            self.answering_until = self.answering_until.max(now + start_in.min(limit));
+        }
         let was_granted = self.requests[key].was_granted;
         let margin = start_in.div_f32(self.trusted_share()).saturating_sub(start_in);
         let limit =
@@ -123,10 +138,11 @@ impl Server {
         let should_move = !was_granted && self.should_move(now, key, wait);
         let request = &mut self.requests[key];
         let is_late = wait > limit || arrived_at + wait > request.deadline();
-        if is_late || should_move && self.backlog.is_present(now) {
+        if is_late {
             return self.defer(now, key);
         }
-        if should_move {
+        // A lane that is behind spends its sends on answers.
+        if should_move && !self.backlog.is_present(now) {
             request.wait = wait;
             return self.turn_down(key, Reason::Deflected);
         }
@@ -222,7 +238,7 @@ impl Server {
             is_sending: false,
             told_at: Time::ZERO,
             notice_of_delay: None,
-            is_owed_news: false,
+            probe_due_at: at + RETRANSMISSION_MARGIN,
             stage: Stage::Refused(Reason::Busy),
         });
         self.sessions[session_key].requests.insert(attempt, key);

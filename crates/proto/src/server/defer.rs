@@ -1,18 +1,19 @@
 //! What becomes of a request that cannot go on promptly.
 //!
 //! Its bytes are dropped, and only its announcement is kept. It then waits at its sender until a
-//! core is free, unless another replica would do better, its deadline cannot be met, or the
-//! overload is lasting. A response that waits long for the outgoing link gets the same verdicts.
+//! core is free, unless another replica would do better, its deadline cannot be met, or it is
+//! under its service's cutoff. A response that waits long for the outgoing link gets the same
+//! verdicts.
 
 use std::time::Duration;
 
 use super::request::{Arriving, Request, Stage};
-use super::{Commitment, RequestHandle, Server};
+use super::{Commitment, Server};
 use crate::Time;
 use crate::credit::{Class, Clearance};
 use crate::message::Inbound;
-use crate::tuning::{LOAD_REFUSING, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS};
-use crate::wire::{Kind, Reason};
+use crate::tuning::{RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN};
+use crate::wire::Reason;
 
 impl Server {
     /// Drops a request's bytes, and has it wait for its turn if it should.
@@ -27,72 +28,83 @@ impl Server {
         self.hold_bytes(key, 0);
         self.enter(key, Stage::Arriving(Arriving::new(inbound)));
         let wait = self.predict_wait(now, key, Commitment::Deferred);
-        let slowdown = self.link.service(self.requests[key].target()).slowdown(now);
-        let start_at = now + (self.requests[key].announced_at + wait - now).mul_f32(slowdown);
         self.requests[key].wait = wait;
-        // Grants are paced, so the round trip that the prediction leaves out may be spent in line.
-        let granted_by = start_at + self.requests[key].announce.round_trip();
-        match self.verdict(now, key, start_at) {
-            // Another replica can still be prompt, unless this lane has been away.
-            Some(Reason::Deflected) if self.backlog.is_present(now) => {
-                self.discard(key, Reason::Deflected);
-                return self.send_later(now, key);
-            }
-            // An overloaded lane has no time to spare, and silence would draw probes.
-            Some(reason) => return self.turn_down(key, reason),
-            None if granted_by > now + self.settings.queue_target() => {
-                self.give_notice(now, key, granted_by)
-            }
-            None => {}
+        let soonest_start = now + self.workers.soonest_start_in(self.requests[key].target());
+        if self.refuses(now, key, (wait, soonest_start)) {
+            return;
+        }
+        self.give_notice(now, key, self.requests[key].granted_by());
+        if !self.is_brief(key) && wait > self.settings.queue_target() {
+            self.send(key);
         }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
     }
 
     /// A probe brings a small request's bytes with it. If there is room for them now, taking them
-    /// saves the grant, which costs as much as a cache's answer. Returns whether they are expected.
-    pub(super) fn take_again(&mut self, now: Time, arrived_at: Time, key: usize) -> bool {
+    /// saves the grant, which costs as much as a cache's answer. That passes others in the line, so
+    /// it is not done for a probe that comes sooner than it should.
+    pub(super) fn take_again(&mut self, now: Time, arrived_at: Time, key: usize, bytes: u32) {
         let Request { session, announce, ref stage, .. } = self.requests[key];
         let Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. }) = stage else {
-            return false;
+            return;
         };
+        if arrived_at < self.requests[key].probe_due_at {
+            return;
+        }
+        self.requests[key].probe_due_at = arrived_at + RETRANSMISSION_MARGIN;
         let start_in = self.workers.start_in(self.requests[key].target(), Commitment::Granted);
-        let probe_bytes = announce.prefix.min(self.settings.packet_prefix_bytes());
-        let is_taken = (1..=probe_bytes).contains(&announce.size)
-            && (now - arrived_at) + start_in <= 2 * self.settings.queue_target()
-            && self.has_room_for(session, announce.size as usize);
-        if is_taken {
-            let window_bytes = self.link.window_bytes_at(announce.round_trip());
-            let inbound = Inbound::new(announce.size, (announce.size, announce.size), window_bytes);
-            self.hold_bytes(key, announce.size as usize);
+        if bytes == announce.size
+            && (now - arrived_at) + start_in <= self.admissible_queue()
+            && self.has_room_for(session, bytes as usize)
+        {
+            let inbound = Inbound::new(bytes, (bytes, bytes), bytes);
+            self.hold_bytes(key, bytes as usize);
             self.enter(key, Stage::Arriving(Arriving::new(inbound)));
         }
-        is_taken
     }
 
-    /// Why a request that would start at `start_at` should not wait here, if it should not.
-    fn verdict(&self, now: Time, key: usize, start_at: Time) -> Option<Reason> {
-        let request = &self.requests[key];
-        if self.should_move(now, key, start_at - request.announced_at) {
-            return Some(Reason::Deflected);
-        }
-        // After a stall the first cores back predict as if the others would never return. So a
-        // request that has already been kept waiting is refused only once its time has run out.
-        let was_kept_waiting = now - request.announced_at > self.settings.core_wait_max / 2;
-        let earliest_start = if was_kept_waiting { now } else { start_at };
-        let is_refused = earliest_start >= self.latest_start(key)
-            || self.link.service(request.target()).load(now) > LOAD_REFUSING
-            || !self.settings.grants.waits_for_cores();
-        // A hedge does not wait. It may be its call's last attempt by now, so the call must go on.
-        let is_hedge = request.announce.kind == Kind::Hedge;
-        is_refused.then_some(Reason::Busy).or(is_hedge.then_some(Reason::Declined))
+    /// Turns down a request that should not wait here, given the `wait` that is predicted for it
+    /// and the soonest that it could start. Returns whether it did.
+    fn refuses(&mut self, now: Time, key: usize, (wait, soonest_start): (Duration, Time)) -> bool {
+        let (announce, target) = (self.requests[key].announce, self.requests[key].target());
+        let reason = if Some(announce.priority) < self.link.service(target).overload.cutoff.get(now)
+        {
+            Reason::Overloaded
+        } else if self.should_move(now, key, wait) {
+            Reason::Deflected
+        } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
+        {
+            self.link.note_danger(now, target, announce.method.service);
+            Reason::Busy
+        } else {
+            return false;
+        };
+        self.discard(key, reason);
+        self.tell(now, key);
+        true
     }
 
     /// Whether another replica is the better bet for a read that has this `wait` for a core.
+    /// Sending a read on takes a send, so it frees a core only if the read would take well over
+    /// that.
     pub(super) fn should_move(&self, now: Time, key: usize, wait: Duration) -> bool {
         let request = &self.requests[key];
-        let is_longer = |after| wait + self.uplink_wait(now, request.target()) > after;
-        request.moves_after(&self.settings).is_some_and(is_longer)
+        let Some(moves_after) = request.moves_after(&self.settings) else { return false };
+        let is_answered = matches!(request.stage, Stage::Answered(_));
+        let wait = if self.is_brief(key) && !is_answered { Duration::ZERO } else { wait };
+        wait + self.uplink_wait(now, request.target()) > moves_after
+    }
+
+    /// Sends word of a request that is not being answered. For a brief request that costs as much
+    /// as an answer, so it waits for spare time.
+    pub(super) fn tell(&mut self, now: Time, key: usize) {
+        if self.is_brief(key) { self.send_later(now, key) } else { self.send(key) }
+    }
+
+    /// Whether a request costs little more to answer than to write to its caller about.
+    pub(super) fn is_brief(&self, key: usize) -> bool {
+        self.requests[key].target.is_none_or(|target| self.workers.is_brief(target))
     }
 
     /// A later start would leave no time for the answer, or for a refusal, to reach the caller.
@@ -105,26 +117,13 @@ impl Server {
             - self.workers.cost(request.target())
     }
 
-    /// Tells the caller not to probe for a while. Prompt requests may pass this one, so that is for
-    /// several times as long as it is predicted to wait, or has waited.
+    /// Tells the caller not to probe for a while, if anything else is sent to it. A notice of its
+    /// own would cost a send, and a probe costs a fifth of that to read. Prompt requests may pass
+    /// this one, so the notice is for twice as long as it is predicted to wait, or has waited.
     pub(super) fn give_notice(&mut self, now: Time, key: usize, start_at: Time) {
         let request = &mut self.requests[key];
-        request.notice_of_delay = Some(4 * (start_at - now).max(now - request.announced_at));
-        self.send_later(now, key);
-    }
-
-    fn send_later(&mut self, now: Time, key: usize) {
-        let request = &mut self.requests[key];
-        if !std::mem::replace(&mut request.is_owed_news, true) {
-            self.owed_news.push_back(RequestHandle { key, serial: request.serial });
-        }
-        if self.owed_news.len() > 2 * self.requests.len() {
-            // A lane may never have time to spare, and its requests are forgotten all the same.
-            self.owed_news.retain(|news| {
-                self.requests.get(news.key).is_some_and(|it| it.serial == news.serial)
-            });
-        }
-        self.spare_time_at = now;
+        request.notice_of_delay = Some(now + 2 * (start_at - now).max(now - request.announced_at));
+        self.send_with_next(key);
     }
 
     /// Does one thing for the requests that wait, if the lane has no answer to send and is keeping
@@ -135,32 +134,13 @@ impl Server {
             return;
         }
         let has_acted = !self.backlog.is_over(now, self.settings.queue_target())
-            && (self.recall(now) || self.send_owed_news());
-        self.spare_time_at = match self.owed_news.is_empty() && self.line.has_no_deferred() {
+            && (self.recall(now) || now >= self.answering_until && self.sessions.hurry_next());
+        let is_done = self.sessions.unhurried.is_empty() && self.line.has_no_deferred();
+        self.spare_time_at = match is_done {
             true => Time::NEVER,
             false if has_acted => now,
             false => now + RECONSIDER_AFTER,
         };
-    }
-
-    /// Sends the oldest news, with any more for the same caller that follows it.
-    fn send_owed_news(&mut self) -> bool {
-        let mut session = None;
-        while let Some(&RequestHandle { key, serial }) = self.owed_news.front() {
-            if let Some(request) = self.requests.get_mut(key).filter(|it| it.serial == serial) {
-                let is_news = request.notice_of_delay.is_some()
-                    || matches!(request.stage, Stage::Refused(reason) if reason != Reason::Forgotten);
-                if is_news && *session.get_or_insert(request.session) != request.session {
-                    break;
-                }
-                request.is_owed_news = false;
-                if is_news {
-                    self.send(key);
-                }
-            }
-            self.owed_news.pop_front();
-        }
-        session.is_some()
     }
 
     /// Sets the time at which a request that is waiting is next judged.
@@ -175,30 +155,11 @@ impl Server {
             // Its caller has stopped waiting, and needs no word.
             return self.discard(key, Reason::Forgotten);
         }
-        // The gaps between reviews double, so that a long line costs little to keep.
-        let waited = (now - self.requests[key].announced_at).max(self.settings.queue_target());
-        if self.backlog.is_present(now) {
-            return self.review_in(now, key, waited);
+        let waited = now - self.requests[key].announced_at;
+        if !self.refuses(now, key, (waited, now)) {
+            // The gaps between reviews double, so that a long line costs little to keep.
+            self.review_in(now, key, waited.max(self.settings.queue_target()));
         }
-        if let Some(reason) = self.verdict(now, key, now) {
-            if now >= self.latest_start(key) {
-                // It would have waited longer still.
-                self.note_deferred_wait(now, key, 2 * waited);
-            }
-            self.discard(key, reason);
-            return self.send_later(now, key);
-        }
-        if self.requests[key].told_at == Time::ZERO {
-            self.give_notice(now, key, self.requests[key].announced_at + self.requests[key].wait);
-        }
-        self.review_in(now, key, waited);
-    }
-
-    /// Learns how much longer than predicted a deferred request has waited.
-    pub(super) fn note_deferred_wait(&self, now: Time, key: usize, waited: Duration) {
-        let request = &self.requests[key];
-        let ratio = waited.div_duration_f32(request.wait.max(self.settings.core_wait_max));
-        self.link.service(request.target()).note_slowdown(now, ratio);
     }
 
     /// A read changed nothing, so until its first byte has left it can still be turned down.

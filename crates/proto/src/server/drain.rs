@@ -29,8 +29,6 @@ impl Server {
             Stage::Answered(answered) => !answered.outbound.is_all_sent(),
             Stage::Refused(_) => false,
         };
-        self.requests.iter().any(|(_, request)| {
-            request.is_sending || request.is_owed_news || is_unfinished(request)
-        })
+        self.requests.iter().any(|(_, request)| request.is_sending || is_unfinished(request))
     }
 }

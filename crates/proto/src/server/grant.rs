@@ -131,6 +131,9 @@ impl Server {
         let (behind, queue) = match arriving.place {
             _ if !self.settings.grants.waits_for_cores() => return true,
             Some((Class::Prompt, _)) => (Commitment::Granted, target_queue),
+            Some((Class::Deferred, _)) if self.is_starving(now, key) => {
+                (Commitment::Granted, self.admissible_queue())
+            }
             // Once one is due the queue is filled further, so that grants share a datagram. It must
             // stay short enough for a prompt request to be admitted behind them.
             Some((Class::Deferred, _)) if has_granted => {
@@ -149,6 +152,17 @@ impl Server {
         is_paced && self.workers.start_in(target, behind) <= flight + queue
     }
 
+    /// Whether prompt requests have passed this one for half of its time, although the whole line
+    /// could be served in a quarter. Callers that wait for their answers would pass it for ever. In
+    /// an overload each that is let in would only make a prompt one late.
+    fn is_starving(&self, now: Time, key: usize) -> bool {
+        let request = &self.requests[key];
+        let half = request.announce.timeout / 2;
+        now - request.announced_at > half
+            && self.workers.start_in(request.target(), Commitment::Deferred) < half / 2
+            && !self.link.service(request.target()).overload.is_present()
+    }
+
     /// A grant is in both currencies: the link's bytes and the workers' time.
     fn give_grant(&mut self, now: Time, key: usize) {
         let Request { session, announce, announced_at, .. } = self.requests[key];
@@ -159,10 +173,10 @@ impl Server {
                 return self.turn_down(key, Reason::Busy);
             }
             self.hold_bytes(key, announce.size as usize);
-            self.note_deferred_wait(now, key, now - announced_at);
         }
         let request = &mut self.requests[key];
         if class != Some(Class::Continuing) {
+            request.arriving().unanswered_grant_at = Some(now);
             (request.was_granted, request.wait) = (true, now - announced_at);
             let granted = self.workers.claim(self.lane, target, Commitment::Granted);
             let waiting = request.arriving().claim.replace(granted);
@@ -194,6 +208,9 @@ impl Server {
         }
         let (missing, window) =
             (request.arriving().inbound.missing_bytes(), self.link.window_bytes());
+        if let Some(granted_at) = request.arriving().unanswered_grant_at.take() {
+            self.sessions.peer(request.session).note_round_trip(now - granted_at);
+        }
         // A sender that is only slow misses every lease, and may take long to finish a message.
         if missing.div_ceil(window) < (missing + bytes).div_ceil(window) {
             self.sessions.peer(request.session).probation.note_delivery();

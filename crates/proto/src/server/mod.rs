@@ -60,8 +60,8 @@ pub struct Server {
     line: Line,
     send_queue: SendQueue,
     backlog: Backlog,
-    /// Requests whose callers are owed a notice or a refusal, when the lane has time to spare.
-    owed_news: VecDeque<RequestHandle>,
+    /// Until when the cores have a queue of brief requests, as last predicted.
+    answering_until: Time,
     spare_time_at: Time,
     jobs: VecDeque<Job>,
     abandoned: Vec<RequestHandle>,
@@ -96,7 +96,7 @@ impl Server {
             line: Line::default(),
             send_queue: SendQueue::default(),
             backlog: Backlog::default(),
-            owed_news: VecDeque::new(),
+            answering_until: Time::ZERO,
             spare_time_at: Time::NEVER,
             jobs: VecDeque::new(),
             abandoned: Vec::new(),

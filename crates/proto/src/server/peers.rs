@@ -5,12 +5,14 @@
 
 use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::Time;
 use crate::credit::Probation;
+use crate::tuning::{PING_EVERY, ROUND_TRIP_SAMPLES};
 
 /// Whether a peer that holds `held` of a table may take `more`, while all hold `used` of `limit`.
 pub(super) fn is_within_share(held: usize, more: usize, (used, limit): (usize, usize)) -> bool {
@@ -26,9 +28,23 @@ pub(super) struct Peer {
     /// Its requests that are in line for a grant, or have one.
     pub(super) claims: usize,
     pub(super) probation: Probation,
+    /// How long its bytes have lately taken to follow a grant, once any have.
+    pub(super) round_trip: Option<Duration>,
 }
 
 impl Peer {
+    /// A long round trip earns earlier grants and longer leases, so a peer's word for it is
+    /// believed only as far as its bytes have borne it out.
+    pub(super) fn round_trip_max(&self, now: Time) -> Duration {
+        let longest = if self.probation.is_on(now) { Duration::ZERO } else { PING_EVERY };
+        self.round_trip.map_or(longest, |measured| measured.min(longest))
+    }
+
+    pub(super) fn note_round_trip(&mut self, sample: Duration) {
+        let blend = |mean| (mean * (ROUND_TRIP_SAMPLES - 1) + sample) / ROUND_TRIP_SAMPLES;
+        self.round_trip = Some(self.round_trip.map_or(sample, blend));
+    }
+
     /// On probation it gets one grant at a time, which is all that it needs to clear its name.
     pub(super) fn may_claim(&self, now: Time) -> bool {
         self.claims == 0 || !self.probation.is_on(now)
@@ -55,6 +71,7 @@ impl Peers {
             held_bytes: 0,
             claims: 0,
             probation: Probation::default(),
+            round_trip: None,
         };
         let key = *self.key_of_address.entry(address).or_insert_with(|| self.slab.insert(fresh));
         self[key].sessions += 1;

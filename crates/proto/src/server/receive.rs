@@ -36,7 +36,13 @@ impl Server {
                     self.on_announce(now, arrival, session, &announce, is_traced);
                 }
                 Frame::Floor { attempt } => self.on_floor(session, attempt),
-                Frame::Ping {} => self.pong(session),
+                Frame::Ping {} => {
+                    self.pong(now, session);
+                    if header.server == 0 {
+                        // A write waits for this answer.
+                        self.sessions.ready.join(session);
+                    }
+                }
                 _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
             }
         }
@@ -53,6 +59,9 @@ impl Server {
         bytes: &[u8],
     ) -> Option<()> {
         let key = self.sessions[session].requests.get(frame.attempt()?)?;
+        if let Frame::Data { offset: 0, length, .. } = frame {
+            self.take_again(now, arrival.at, key, length.into());
+        }
         match (frame, &mut self.requests[key].stage) {
             (Frame::Data { offset, .. }, Stage::Arriving(arriving)) => {
                 let piece = arriving.inbound.insert(offset, bytes, &self.link);
@@ -99,7 +108,7 @@ impl Server {
 
     /// A repeated announcement asks for whatever its caller has missed.
     fn on_probe(&mut self, now: Time, arrived_at: Time, key: usize) {
-        let Request { session, told_at, .. } = self.requests[key];
+        let Request { session, told_at, announce, .. } = self.requests[key];
         if let Stage::Arriving(arriving) = &self.requests[key].stage
             && arriving.has_grant()
             && arriving.inbound.is_whole()
@@ -107,27 +116,24 @@ impl Server {
             // An empty request has no bytes to send again, so it answers its grant in this way.
             return self.admit(now, arrived_at, key);
         }
-        if self.take_again(now, arrived_at, key) {
-            return;
-        }
         // A lane that is behind has many probes that are out of date, and to answer each would keep
-        // it behind. So does one whose answer left while the probe was waiting here.
-        if self.backlog.is_present(now) || arrived_at < told_at {
+        // it behind. So is a probe that crossed its answer.
+        if self.backlog.is_present(now) || arrived_at < told_at + announce.round_trip() {
             return;
         }
         match &mut self.requests[key].stage {
             Stage::Answered(Answered { clearance: Clearance::Waiting, .. }) => {
-                self.give_notice(now, key, now)
+                self.answer_with_notice(now, key)
             }
             Stage::Arriving(arriving) if arriving.place.is_some() && !arriving.has_grant() => {
-                self.give_notice(now, key, now);
+                self.answer_with_notice(now, key)
             }
             Stage::Arriving(arriving) => {
                 arriving.inbound.ask_again();
                 if arriving.inbound.holds_credit() {
                     self.send(key);
                 } else {
-                    self.pong(session);
+                    self.pong(now, session);
                     self.rejoin_line(now, key);
                 }
             }
@@ -136,7 +142,7 @@ impl Server {
                 answered.outbound.resend(0..u32::MAX);
                 self.send(key);
             }
-            Stage::Running | Stage::Refused(_) => self.send(key),
+            Stage::Running | Stage::Refused(_) => self.tell(now, key),
         }
     }
 
@@ -149,8 +155,15 @@ impl Server {
         }
     }
 
-    fn pong(&mut self, session: usize) {
+    fn answer_with_notice(&mut self, now: Time, key: usize) {
+        self.give_notice(now, key, self.requests[key].granted_by());
+        self.tell(now, key);
+    }
+
+    /// A pong lets its caller send more, so a lane that is behind sends none.
+    fn pong(&mut self, now: Time, session: usize) {
         self.sessions[session].owes_pong = true;
-        self.sessions.ready.join(session);
+        self.sessions.unhurried.join(session);
+        self.spare_time_at = now;
     }
 }

@@ -41,9 +41,10 @@ pub(super) struct Request {
     pub(super) is_sending: bool,
     /// When its caller was last sent anything about it.
     pub(super) told_at: Time,
-    /// How much longer it may wait, if its caller is yet to be told.
-    pub(super) notice_of_delay: Option<Duration>,
-    pub(super) is_owed_news: bool,
+    /// Until when it may wait, if its caller is yet to be told.
+    pub(super) notice_of_delay: Option<Time>,
+    /// Its caller has no reason to probe before this.
+    pub(super) probe_due_at: Time,
     pub(super) stage: Stage,
 }
 
@@ -64,11 +65,19 @@ pub(super) struct Arriving {
     pub(super) place: Option<(Class, Rank)>,
     /// When it was last granted. Zero if it has not been since its bytes were last dropped.
     pub(super) granted_at: Time,
+    /// When it had its first grant, until bytes have followed that.
+    pub(super) unanswered_grant_at: Option<Time>,
 }
 
 impl Arriving {
     pub(super) fn new(inbound: Inbound) -> Self {
-        Self { inbound, claim: None, place: None, granted_at: Time::ZERO }
+        Self {
+            inbound,
+            claim: None,
+            place: None,
+            granted_at: Time::ZERO,
+            unanswered_grant_at: None,
+        }
     }
 
     pub(super) fn has_grant(&self) -> bool {
@@ -92,6 +101,12 @@ impl Request {
 
     pub(super) fn deadline(&self) -> Time {
         self.announced_at + self.announce.timeout
+    }
+
+    /// When it is predicted to leave the line. Grants are paced, so the round trip that its wait
+    /// leaves out may be spent there too.
+    pub(super) fn granted_by(&self) -> Time {
+        self.announced_at + self.wait + self.announce.round_trip()
     }
 
     /// How long it would rather wait here than go to another replica, if it has one.
@@ -138,11 +153,11 @@ impl Server {
 
     /// Frees all but the record that the attempt has been here.
     pub(super) fn discard(&mut self, key: usize, reason: Reason) {
-        self.counters.refused += u64::from(reason == Reason::Busy);
+        self.counters.refused += u64::from(matches!(reason, Reason::Busy | Reason::Overloaded));
         self.counters.deflected += u64::from(reason == Reason::Deflected);
         let was_running = matches!(self.requests[key].stage, Stage::Running);
         self.tallies.count(self.requests[key].target, |tally| match reason {
-            Reason::Busy => tally.refused += 1,
+            Reason::Busy | Reason::Overloaded => tally.refused += 1,
             Reason::Declined | Reason::Deflected => tally.redirected += 1,
             Reason::Forgotten => tally.abandoned += u64::from(was_running),
         });
@@ -161,6 +176,8 @@ impl Server {
         self.sessions.peer(request.session).requests -= 1;
         let session = &mut self.sessions[request.session];
         session.requests.remove(request.announce.attempt);
+        // What waits for a send that never comes must not pile up.
+        while session.sending.pop_front_if(|it| session.requests.get(*it).is_none()).is_some() {}
         session.forgotten_before =
             session.forgotten_before.max(request.announce.attempt.saturating_add(1));
     }
@@ -173,7 +190,8 @@ impl Server {
         if matches!(stage, Stage::Running) {
             self.sessions[request.session].running += 1;
         }
-        request.notice_of_delay = None;
+        // Whatever the last stage had still to say is void.
+        (request.notice_of_delay, request.is_sending) = (None, false);
         match std::mem::replace(&mut request.stage, stage) {
             Stage::Arriving(mut arriving) => {
                 arriving.inbound.release(&self.link);
@@ -203,12 +221,24 @@ impl Server {
         self.held_bytes = self.held_bytes - before + bytes;
     }
 
-    /// Queues the request to say whatever its stage has to say.
+    /// Has the request say whatever its stage has to say.
     pub(super) fn send(&mut self, key: usize) {
+        self.send_with_next(key);
+        self.sessions.ready.join(self.requests[key].session);
+    }
+
+    /// The same, once the lane has time to spare.
+    pub(super) fn send_later(&mut self, now: Time, key: usize) {
+        self.send_with_next(key);
+        self.sessions.unhurried.join(self.requests[key].session);
+        self.spare_time_at = now;
+    }
+
+    /// The same, if anything else is sent to its caller.
+    pub(super) fn send_with_next(&mut self, key: usize) {
         let request = &mut self.requests[key];
         if !std::mem::replace(&mut request.is_sending, true) {
             self.sessions[request.session].sending.push_back(request.announce.attempt);
-            self.sessions.ready.join(request.session);
         }
     }
 }

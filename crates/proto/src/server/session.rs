@@ -65,6 +65,8 @@ pub(super) struct Sessions {
     expiries: Timers,
     /// Sessions with something to send, served in turn.
     pub(super) ready: Rota,
+    /// Sessions with something to send when the lane has time to spare.
+    pub(super) unhurried: Rota,
     /// Answers to datagrams that were meant for another incarnation.
     pub(super) resets: VecDeque<(Header, Path)>,
 }
@@ -160,6 +162,11 @@ impl Sessions {
         key
     }
 
+    /// Makes the session that has waited longest for spare time ready. Says whether there was one.
+    pub(super) fn hurry_next(&mut self) -> bool {
+        self.unhurried.next().inspect(|&key| self.ready.join(key)).is_some()
+    }
+
     pub(super) fn make_all_ready(&mut self) {
         self.slab.iter().for_each(|(key, _)| self.ready.join(key));
     }
@@ -183,6 +190,7 @@ impl Sessions {
                 self.expiries.set(key, now + IDLE_MAX);
             } else {
                 self.ready.leave(key);
+                self.unhurried.leave(key);
                 let session = self.slab.remove(key);
                 self.key_of_caller.remove(&session.header.caller);
                 self.peers.remove_session(session.peer);

@@ -1,11 +1,10 @@
 //! Puts all that is owed to one caller into one send.
 
 use super::request::{Request, Stage};
-use super::{Drain, Server, Workers};
+use super::{Drain, Server};
 use crate::credit::{Clearance, Message, prefix_budget};
-use crate::tuning::ADMISSION_SHARE;
 use crate::wire::{Frame, Packer, Report, short_micros};
-use crate::{Downlink, Prefix, Settings, Time, Transmit};
+use crate::{Downlink, Settings, Time, Transmit};
 
 /// More responses than this do not wait on one lane. The rest join the link's own queue.
 const WAITING_RESPONSES_MAX: usize = 1024;
@@ -13,30 +12,21 @@ const WAITING_RESPONSES_MAX: usize = 1024;
 /// Writes the report of a service's queue that rides on each answer.
 struct Reporter<'a> {
     settings: &'a Settings,
-    workers: &'a dyn Workers,
     link: &'a Downlink,
     now: Time,
 }
 
 impl Reporter<'_> {
     fn report(&self, request: &Request) -> Report {
-        let Self { settings, workers, link, now } = *self;
+        let Self { settings, link, now } = *self;
         let wait = request.wait.max(link.uplink.wait_to_report(now));
         let pressure = if link.is_dropping(now) { settings.core_wait_max } else { request.wait };
-        let load = request.target.map_or(0.0, |target| link.service(target).load(now));
-        let allowance = match request.target.filter(|_| settings.prefix == Prefix::Allowance) {
-            Some(it) => {
-                ADMISSION_SHARE.powi(2)
-                    * settings.core_wait_max.div_duration_f32(workers.interval(it))
-            }
-            None => f32::MAX,
-        };
+        let load = request.target.map_or(0.0, |target| link.service(target).overload.load());
         let held = Time::ZERO + (now - request.announced_at);
         Report {
             wait_us: short_micros(wait),
             prefix_bytes: prefix_budget(settings, pressure) as u16,
             load: (load * 255.0) as u8,
-            allowance: (allowance as u8).max(1),
             echo: request.announce.sent_at.wrapping_add(held.stamp()),
         }
     }
@@ -60,8 +50,8 @@ impl Server {
     }
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) -> bool {
-        let (settings, workers, link) = (&self.settings, &*self.workers, &*self.link);
-        let reporter = Reporter { settings, workers, link, now };
+        let (settings, link) = (&self.settings, &*self.link);
+        let reporter = Reporter { settings, link, now };
         let session = &mut self.sessions[key];
         let datagram_bytes = self.settings.datagram_bytes(session.path.0);
         let mut packer = Packer::new(transmit, &mut session.header, session.path, datagram_bytes);
@@ -79,10 +69,12 @@ impl Server {
         {
             let Some(key) = session.requests.get(attempt) else { continue };
             let request = &mut self.requests[key];
-            request.is_sending = false;
-            if let Some(by) = request.notice_of_delay.take() {
-                request.told_at = now;
-                packer.frame(Frame::Delayed { attempt, by });
+            if !std::mem::take(&mut request.is_sending) {
+                continue;
+            }
+            if let Some(until) = request.notice_of_delay.take() {
+                (request.told_at, request.probe_due_at) = (now, until);
+                packer.frame(Frame::Delayed { attempt, by: until - now });
             }
             if let Stage::Answered(answered) = &mut request.stage {
                 let service = request.target.map(|target| target.service as u32);
@@ -111,6 +103,7 @@ impl Server {
                 }
                 if !std::mem::replace(&mut request.is_timed, true) {
                     let latency = now - request.announced_at;
+                    request.target.inspect(|&it| link.service(it).overload.note_served());
                     self.tallies.count(request.target, |tally| tally.latency.record(latency));
                 }
             }
@@ -121,11 +114,22 @@ impl Server {
                 session.sending.push_back(attempt);
             }
         }
+        pack_cutoffs(&mut packer, link.cutoffs(now));
         let wrote = packer.finish();
         if !session.sending.is_empty() {
             self.sessions.ready.join(key);
         }
         wrote
+    }
+}
+
+/// A caller may hear from one service of a server only now and then, so every send has the news of
+/// all.
+fn pack_cutoffs(packer: &mut Packer<'_>, cutoffs: impl Iterator<Item = (u32, u8)>) {
+    for (service, priority) in cutoffs {
+        if !packer.is_empty() && packer.has_room() {
+            packer.frame(Frame::Cutoff { service, priority });
+        }
     }
 }
 

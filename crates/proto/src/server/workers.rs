@@ -54,8 +54,15 @@ pub trait Workers: Send + Sync {
     /// When one more request would start, behind all work that is at least as sure as `behind`.
     fn start_in(&self, target: Target, behind: Commitment) -> Duration;
 
+    /// The soonest that one more request could start behind all its service's work, if nothing else
+    /// wanted the cores. It is for refusals, which must not rest on a moment's shortage.
+    fn soonest_start_in(&self, target: Target) -> Duration;
+
     /// How long a request is expected to hold a core.
     fn cost(&self, target: Target) -> Duration;
+
+    /// Whether a request takes no more than a few sends do.
+    fn is_brief(&self, target: Target) -> bool;
 
     /// The time from one start to the next, when the service has all the cores that it can get.
     fn interval(&self, target: Target) -> Duration;

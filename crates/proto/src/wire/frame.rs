@@ -26,7 +26,7 @@ code! {
 code! {
     /// Why an attempt gets no response.
     pub(crate) enum Reason {
-        /// The server is overloaded. It has not run, and never will.
+        /// It cannot be served by its deadline. It has not run, and never will.
         Busy = 0,
         /// It will not run from now on, but the server no longer knows whether it did.
         Forgotten = 1,
@@ -34,6 +34,8 @@ code! {
         Declined = 2,
         /// It would wait long here, and its caller has another replica to ask.
         Deflected = 3,
+        /// Its priority is under its service's cutoff. It has not run, and never will.
+        Overloaded = 4,
     }
 }
 
@@ -91,8 +93,6 @@ record! {
         prefix_bytes: u16,
         /// The share of recent time in which the service had a queue, in 255ths.
         load: u8,
-        /// How many calls at once the service can start within its limit.
-        allowance: u8,
         /// The announcement's `sent_at`, plus the time since it arrived. So the caller learns the
         /// round trip without the queue.
         echo: u16,
@@ -105,8 +105,7 @@ impl Report {
     }
 
     /// For a refusal of an attempt that the server has no record of.
-    pub(crate) const NONE: Self =
-        Self { wait_us: 0, prefix_bytes: 0, load: 0, allowance: 0, echo: 0 };
+    pub(crate) const NONE: Self = Self { wait_us: 0, prefix_bytes: 0, load: 0, echo: 0 };
 }
 
 macro_rules! frames {
@@ -164,6 +163,7 @@ frames! {
     13 => Leaving {},
     14 => AnnounceTraced { announce: Announce },
     15 => Delayed { attempt: u64, by: Duration },
+    16 => Cutoff { service: u32, priority: u8 },
 }
 
 impl Frame {

@@ -89,6 +89,10 @@ impl<'a> Packer<'a> {
         self.datagrams_left > 0
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.transmit.len == 0
+    }
+
     pub(crate) fn datagram_bytes(&self) -> usize {
         self.transmit.datagram_bytes
     }

@@ -110,28 +110,6 @@ fn a_wait_that_was_wrongly_predicted_ends_as_busy_before_the_deadline() {
 }
 
 #[test]
-fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
-    let mut world = world();
-    // Twice what the core can do, for 200 ms.
-    let offer = |world: &mut World, _| {
-        world.run_for(micros(COST_US / 2));
-        world.call(0, WRITE, (50, 8))
-    };
-    let calls: Vec<_> = (0..4000).map(|call| offer(&mut world, call)).collect();
-    world.run_for(micros(100_000));
-    assert!(calls.iter().all(|&call| world.is_answered(call) || world.is_refused(call)));
-    let (answered, refused): (Vec<_>, Vec<_>) =
-        calls[2000..].iter().partition(|&&call| world.is_answered(call));
-    assert!(answered.len() >= 990, "the core idled: {}", answered.len());
-    assert!(answered.iter().all(|&call| world.latency(call) < micros(1000)));
-    assert!(refused.iter().all(|&call| world.latency(call) < micros(100)));
-
-    let calls = burst(&mut world, 100, WRITE, 50);
-    world.assert_drains();
-    assert!(calls.iter().all(|&call| world.is_answered(call)));
-}
-
-#[test]
 fn a_host_of_two_cores_admits_only_what_one_of_them_could_start() {
     let deferred = [350, 400].map(|start_us| {
         let mut world = World::new(1, Settings::default(), 1);

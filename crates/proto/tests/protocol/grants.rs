@@ -121,43 +121,6 @@ fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
 }
 
 #[test]
-fn lasting_overload_makes_callers_shed_their_lowest_pages_and_a_burst_does_not() {
-    let mut world = world(Grants::Cpu, 1);
-    let mut shed_in = |millis: u64, start_us, priority| {
-        let before = world.counters().shed;
-        world.host.workers.set_start_us(READ, start_us);
-        for _ in 0..10 * millis {
-            world.call_with(0, READ, (8, 8), once);
-            world.call_with(0, READ, (8, 8), |call| Call { priority, ..once(call) });
-            world.run_for(micros(100));
-        }
-        world.counters().shed - before
-    };
-    assert_eq!([shed_in(4, 2000, 0), shed_in(100, 0, 0)], [0, 0]);
-    assert_eq!([shed_in(200, 2000, 255), shed_in(10, 2000, 100)], [0, 100]);
-    shed_in(200, 0, 0);
-    assert_eq!(shed_in(10, 0, 0), 0);
-}
-
-#[test]
-fn overloaded_methods_shed_the_same_pages_and_a_healthy_one_sheds_none() {
-    let is_shed = |overloaded_ms| {
-        let mut world = world(Grants::Cpu, 1);
-        world.host.workers.set_start_us(READ, 2000);
-        for tick in 0..2000 {
-            let start_us = if tick < 10 * overloaded_ms { 2000 } else { 0 };
-            world.host.workers.set_start_us(OTHER_READ, start_us);
-            _ = [READ, OTHER_READ].map(|method| world.call_with(0, method, (8, 8), once));
-            world.run_for(micros(100));
-        }
-        let before = world.counters().shed;
-        world.call_with(0, OTHER_READ, (8, 8), |call| Call { priority: 128, ..once(call) });
-        world.counters().shed > before
-    };
-    assert_eq!([0, 40, 80].map(is_shed), [false, false, true]);
-}
-
-#[test]
 fn a_server_that_says_busy_is_not_asked_again() {
     let mut world = world(Grants::Cpu, 1);
     world.host.workers.set_start_us(READ, 25_000);

@@ -1,24 +1,19 @@
 //! Second copies of a read that is late.
 
 use oncue_proto::{Call, Settings};
+use rand::Rng;
 
 use crate::workers::READ;
 use crate::world::{World, micros};
 
-/// Loses a read on its way to the first of two replicas, whose service has had a queue for
-/// `queued_ms`. Returns the world once the read has been answered.
-fn lose_a_read(queued_ms: u64) -> World {
-    let mut world = World::new(1, Settings::default(), 2);
+/// Loses a read on its way to the first of two replicas, whose service has a queue of `start_us`.
+/// Returns the world once the read has been answered.
+fn lose_a_read(start_us: u64) -> World {
+    let mut world = World::new(1, Settings::default(), 1);
     world.warm_up();
-    // The load is another caller's, so the one that hedges has not heard of it.
-    world.host.workers.set_start_us(READ, 350);
-    for _ in 0..5 * queued_ms {
-        world.call(1, READ, (8, 8));
-        world.run_for(micros(200));
-    }
-    world.host.workers.set_start_us(READ, 0);
+    world.host.workers.set_start_us(READ, start_us);
     let replicas = world.replicas(0, 2);
-    let call = world.call_with(0, READ, (8, 8), |call| Call { replicas, ..call });
+    let call = world.call_with(0, READ, (8, 8), |call| Call { replicas, may_retry: false, ..call });
     world.is_down = true;
     world.run_for(micros(100));
     world.is_down = false;
@@ -29,7 +24,7 @@ fn lose_a_read(queued_ms: u64) -> World {
 
 #[test]
 fn a_hedge_runs_on_spare_capacity_and_is_ignored_without_it() {
-    let counters = [0, 30].map(|queued_ms| lose_a_read(queued_ms).counters());
+    let counters = [0, 260].map(|start_us| lose_a_read(start_us).counters());
     let [idle, loaded] = counters.map(|it| (it.hedges, it.hedges_ignored > 0, it.probes > 0));
     assert_eq!((idle, loaded), ((1, false, false), (1, true, true)));
     assert_eq!(counters[1].refused, 0);
@@ -61,4 +56,23 @@ fn a_read_with_one_replica_is_probed_and_not_hedged() {
     world.assert_drains();
     assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
     assert!(world.counters().hedges == 0 && world.counters().probes > 0);
+}
+
+#[test]
+fn on_a_jittery_path_at_most_one_read_in_a_hundred_is_hedged() {
+    for calls_a_page in [1, 50] {
+        let mut world = World::new(1, Settings::default(), 1);
+        let replicas = world.replicas(0, 2);
+        for _ in 0..2000 {
+            // Half a millisecond each way, and an exponential tail of that mean on top.
+            let jitter_us = -500.0 * world.random.random::<f64>().ln();
+            world.one_way = micros(500 + jitter_us as u64);
+            for _ in 0..calls_a_page {
+                world.call_with(0, READ, (8, 8), |it| Call { replicas: replicas.clone(), ..it });
+            }
+            world.run_for(micros(10_000));
+        }
+        let hedges = world.counters().hedges;
+        assert!(hedges <= 20 * calls_a_page, "{hedges} in 2,000 pages of {calls_a_page}");
+    }
 }

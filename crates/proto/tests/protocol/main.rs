@@ -8,6 +8,7 @@ mod grants;
 mod hedges;
 mod links;
 mod moves;
+mod overload;
 mod replays;
 mod rogue;
 mod settings;

@@ -7,14 +7,12 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::workers::{READ, WRITE};
-use crate::world::{Weather, World, micros};
+use crate::world::{NOBODY, Weather, World, micros};
 
 /// Makes `calls`, one after another, to a shard whose replicas all have a queue of `start_us`.
 /// All must be answered and run once. Returns how many were deflected.
 fn deflected(calls: usize, method: MethodId, replicas: u8, start_us: u64, may_retry: bool) -> u64 {
-    // With this limit none of the queues here is long enough to defer a call.
-    let mut world =
-        World::new(1, Settings { core_wait_max: micros(2000), ..Default::default() }, 1);
+    let mut world = World::new(1, Settings::default(), 1).on_a_large_host();
     world.host.workers.set_start_us(method, start_us);
     let replicas = world.replicas(0, replicas);
     for _ in 0..calls {
@@ -43,6 +41,17 @@ fn a_call_that_cannot_move_waits_instead() {
 }
 
 #[test]
+fn a_brief_read_is_not_sent_on_since_that_costs_as_much_as_its_answer() {
+    let mut world = World::new(1, Settings::default(), 1).on_a_large_host();
+    world.host.workers.set_cost_us(10);
+    world.host.workers.set_start_us(READ, 540);
+    let replicas = world.replicas(0, 3);
+    let call = world.call_with(0, READ, (100, 100), |call| Call { replicas, ..call });
+    world.assert_drains();
+    assert!(world.is_answered(call) && world.counters().deflected == 0);
+}
+
+#[test]
 fn reads_stop_moving_when_every_replica_has_the_same_queue() {
     let [at_first, in_all] = [100, 400].map(|calls| deflected(calls, READ, 3, 320, true));
     assert!((1..=40).contains(&at_first) && in_all == at_first, "{at_first} {in_all}");
@@ -50,7 +59,7 @@ fn reads_stop_moving_when_every_replica_has_the_same_queue() {
 
 #[test]
 fn callers_avoid_a_server_that_reports_a_load_and_then_come_back() {
-    let mut world = World::new(1, Settings::default(), 1);
+    let mut world = World::new(1, Settings::default(), 1).on_a_large_host();
     // Every call goes to the first replica, so only that one reports.
     let replicas = world.replicas(0, 2);
     let share_of_first = |now| {
@@ -58,7 +67,7 @@ fn callers_avoid_a_server_that_reports_a_load_and_then_come_back() {
         let is_first = |_: &u32| replicas.choose(now, READ.service, random.random()) == 0;
         (0..1000).filter(is_first).count() as f64 / 1000.0
     };
-    world.host.workers.set_start_us(READ, 350);
+    world.host.workers.set_start_us(READ, 400);
     for _ in 0..150 {
         let change = |call| Call { replicas: replicas.clone(), may_retry: false, ..call };
         world.call_with(0, READ, (100, 100), change);
@@ -94,4 +103,19 @@ fn a_shard_may_name_one_server_twice() {
         world.restart_server();
     }
     world.assert_drains();
+}
+
+#[test]
+fn a_read_that_was_sent_on_to_a_dead_replica_comes_back() {
+    let mut world = World::new(1, Settings::default(), 1).on_a_large_host();
+    world.host.workers.set_start_us(READ, 400);
+    let route = |port| Arc::new(Route::new(([10, 0, 0, 1], port).into(), 0, 0));
+    let replicas =
+        Arc::new(Replicas::new(world.clients[0].origin.clone(), [9999, NOBODY].map(route)));
+    let call = world.call_with(0, READ, (100, 100), |call| Call { replicas, ..call });
+    world.run_for(micros(100));
+    assert_eq!(world.counters().deflected, 1);
+    world.host.workers.set_start_us(READ, 0);
+    world.assert_drains();
+    assert!(world.is_answered(call));
 }

@@ -9,7 +9,7 @@ use crate::workers::{READ, WRITE};
 use crate::world::{TIMEOUT, Weather, World, micros};
 
 /// A header, a `Reply`, the head of a `Data` and a trailer.
-const REPLY_OVERHEAD_BYTES: usize = 44 + 22 + 15 + 16;
+const REPLY_OVERHEAD_BYTES: usize = 44 + 21 + 15 + 16;
 const PREFIX_BYTES: usize = 616;
 
 /// A first-contact read, and then large and small calls of both kinds.

@@ -51,8 +51,16 @@ impl Workers for FakeWorkers {
             + Duration::from_nanos(ahead_ns)
     }
 
+    fn soonest_start_in(&self, target: Target) -> Duration {
+        self.start_in(target, Commitment::Deferred)
+    }
+
     fn cost(&self, _: Target) -> Duration {
         Duration::from_nanos(self.cost_ns.load(Relaxed))
+    }
+
+    fn is_brief(&self, target: Target) -> bool {
+        (1..=30).contains(&self.cost(target).as_micros())
     }
 
     fn interval(&self, target: Target) -> Duration {

@@ -17,6 +17,9 @@ const ONE_WAY: Duration = Duration::from_micros(25);
 const HANDLER: Duration = Duration::from_micros(20);
 const LANES: usize = 2;
 
+/// A port at which no server listens.
+pub(crate) const NOBODY: u16 = 9998;
+
 pub(crate) const fn micros(count: u64) -> Duration {
     Duration::from_micros(count)
 }
@@ -49,6 +52,8 @@ pub(crate) struct Client {
     pub(crate) link: Arc<Downlink>,
     pub(crate) replicas: Arc<Replicas>,
     pub(crate) is_cut_off: bool,
+    /// Changes each datagram that it sends.
+    pub(crate) tamper: fn(&mut Vec<u8>),
     /// The deadlines and numbers of the calls whose endings have not been taken.
     awaited: BTreeSet<(Time, usize)>,
 }
@@ -104,7 +109,15 @@ impl Client {
         let route = Arc::new(Route::new(address(9999), 0, index as u8));
         let replicas = Arc::new(Replicas::new(origin.clone(), [route]));
         let caller = Caller::new(settings, 0, random.random());
-        Self { caller, origin, link, replicas, is_cut_off: false, awaited: BTreeSet::new() }
+        Self {
+            caller,
+            origin,
+            link,
+            replicas,
+            is_cut_off: false,
+            tamper: |_| {},
+            awaited: BTreeSet::new(),
+        }
     }
 
     /// A host may go to sleep after any input, so this must hold after each.
@@ -116,9 +129,9 @@ impl Client {
 }
 
 impl Host {
-    fn new(settings: Settings, random: &mut StdRng) -> Self {
+    fn new(settings: Settings, cores: usize, random: &mut StdRng) -> Self {
         let (workers, link) =
-            (Arc::<FakeWorkers>::default(), Arc::new(Downlink::new(&settings, LANES)));
+            (Arc::<FakeWorkers>::default(), Arc::new(Downlink::new(&settings, cores)));
         let lane =
             |lane| Server::new(settings, lane, workers.clone(), link.clone(), random.random());
         Self {
@@ -139,7 +152,7 @@ impl World {
         };
         Self {
             clients: (0..clients).map(client).collect(),
-            host: Host::new(settings, &mut random),
+            host: Host::new(settings, LANES, &mut random),
             now: Time::from_nanos(1_000_000_000),
             weather: Weather::default(),
             is_down: false,
@@ -154,6 +167,12 @@ impl World {
             random,
             settings,
         }
+    }
+
+    /// Its server admits as a host of 16 cores does, which trusts its predictions further.
+    pub(crate) fn on_a_large_host(mut self) -> Self {
+        self.host = Host::new(self.settings, 16, &mut self.random);
+        self
     }
 
     pub(crate) fn add_client_on(&mut self, link: Arc<Downlink>) {
@@ -190,6 +209,22 @@ impl World {
         self.call_with(client, method, (0, 8), |it| Call { payload: Buffer::new(), priority, ..it })
     }
 
+    /// A call with no bytes, which has not been started.
+    pub(crate) fn plain_call(&self, client: usize, method: MethodId) -> Call {
+        Call {
+            replicas: self.clients[client].replicas.clone(),
+            first_replica: 0,
+            method,
+            is_write: method == WRITE,
+            payload: Buffer::new(),
+            deadline: self.now + TIMEOUT,
+            priority: u8::MAX,
+            may_hedge: true,
+            may_retry: true,
+            is_traced: false,
+        }
+    }
+
     pub(crate) fn call_with(
         &mut self,
         client: usize,
@@ -198,19 +233,8 @@ impl World {
         change: impl FnOnce(Call) -> Call,
     ) -> usize {
         let (id, is_write, started_at) = (self.records.len(), method == WRITE, self.now);
-        let call = Call {
-            replicas: self.clients[client].replicas.clone(),
-            first_replica: 0,
-            method,
-            is_write,
-            payload: message(id, 0, request_bytes),
-            deadline: self.now + TIMEOUT,
-            priority: u8::MAX,
-            may_hedge: true,
-            may_retry: true,
-            is_traced: false,
-        };
-        let call = change(call);
+        let payload = message(id, 0, request_bytes);
+        let call = change(Call { payload, ..self.plain_call(client, method) });
         self.records.push(Record {
             key: <_>::default(),
             is_write,
@@ -238,7 +262,7 @@ impl World {
     }
 
     pub(crate) fn restart_server(&mut self) {
-        self.host = Host::new(self.settings, &mut self.random);
+        self.host = Host::new(self.settings, LANES, &mut self.random);
     }
 
     pub(crate) fn is_answered(&self, call: usize) -> bool {
@@ -332,7 +356,9 @@ impl World {
             self.end(call, ending);
         }
         while self.clients[client].caller.poll_transmit(self.now, &mut self.transmit) {
-            self.put_on_wire(0, client);
+            if self.transmit.remote.port() != NOBODY {
+                self.put_on_wire(0, client);
+            }
         }
         self.clients[client].assert_wakes_in_time();
     }
@@ -406,6 +432,10 @@ impl World {
     fn put_on_wire(&mut self, direction: usize, client: usize) {
         for datagram in self.transmit.datagrams() {
             assert!(datagram.len() + 28 <= self.settings.mtu);
+            let mut datagram = datagram.to_vec();
+            if direction == 0 {
+                (self.clients[client].tamper)(&mut datagram);
+            }
             self.recording.iter_mut().for_each(|all| all.push(datagram.to_vec()));
             let (count, bytes) = self.sent[direction];
             self.sent[direction] = (count + 1, bytes + datagram.len());

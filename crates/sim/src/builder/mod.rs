@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use oncue_bench::measure::{Class, Ending as Verdict, Offer};
 use oncue_bench::plan::{Arrivals, Call, IncastStart, Operation};
-use oncue_proto::{Downlink, Ending, plan_page};
+use oncue_proto::{Downlink, Ending, plan_page, refuse_page};
 use rand::Rng;
 use slab::Slab;
 
@@ -17,9 +17,12 @@ use self::ledger::{Expected, Page, Pending};
 use self::writes::{Probe, WriteLane};
 use crate::Balance;
 use crate::NEVER;
-use crate::host::Context;
+use crate::host::{Context, Token};
 use crate::routes::{Routes, written};
 use crate::world::World;
+
+/// As on the real rigs, a busy core still keeps up with its load, by making calls for this long.
+const TURN_NS_MAX: u64 = 100_000;
 
 /// What a call on the transport, or a pause, is for.
 #[derive(Clone, Copy)]
@@ -114,7 +117,9 @@ impl Builder {
         if self.probes_due_ns <= context.now_ns {
             self.probe(context);
         }
-        if let Some(due_ns) = self.source_due_ns.filter(|&due_ns| due_ns <= context.plan_ns()) {
+        while let Some(due_ns) = self.source_due_ns.filter(|&due_ns| due_ns <= context.plan_ns())
+            && context.calls.len() as u64 * context.world.options.hardware.generate_ns < TURN_NS_MAX
+        {
             self.start_arrival(due_ns, context);
         }
     }
@@ -129,7 +134,7 @@ impl Builder {
                 context.books.tally.note_incast(*start, context.plan_ns());
                 start.occurrence += 1;
                 self.source_due_ns = start.due_ns(plan);
-                let priority = context.random.random();
+                let priority = context.random.random_range(..u8::MAX);
                 return self.start_call(0, call, (offer(Class::Incast), None, priority), context);
             }
         };
@@ -142,7 +147,8 @@ impl Builder {
             plan.draw_page(due_ns, &mut random, &mut calls);
             page = self.open_page(due_ns, calls.len(), context);
         }
-        let (client, priority) = (random.random_range(0..self.clients.len()), random.random());
+        let (client, priority) =
+            (random.random_range(0..self.clients.len()), random.random_range(..u8::MAX));
         let first_call = context.calls.len();
         for call in calls {
             let is_write = matches!(call.operation, Operation::Write(_));
@@ -150,7 +156,23 @@ impl Builder {
             self.start_call(client, call, (offer(class), page, priority), context);
         }
         if page.is_some() && context.world.options.balance == Balance::Credit {
-            plan_page(context.now(), &mut context.calls[first_call..], context.random);
+            self.submit_page(first_call, context);
+        }
+    }
+
+    /// Treats the calls from `first_call` on as the public `Page` does. Writes go their own way.
+    fn submit_page(&mut self, first_call: usize, context: &mut Context) {
+        let now = context.now();
+        let Some(why) = refuse_page(now, &context.calls[first_call..]) else {
+            return plan_page(now, &mut context.calls[first_call..], context.random);
+        };
+        for (call, token) in context.calls.split_off(first_call) {
+            match token {
+                Token::Builder(Errand::Read(key)) => {
+                    self.hear_read(key, Ending::Busy(why), context)
+                }
+                _ => context.calls.push((call, token)),
+            }
         }
     }
 

@@ -73,7 +73,7 @@ pub(crate) struct Arguments {
     /// How receivers rank their grants: cpu, size, size-early or none.
     #[arg(long, default_value_t)]
     grants: Grants,
-    /// How much is sent without a grant: adaptive, allowance, none, or fixed at one full packet.
+    /// How much is sent without a grant: adaptive, or fixed at one full packet.
     #[arg(long, default_value_t)]
     prefix: Prefix,
     /// Whether a service's idle cores are lent, or fixed.

@@ -87,7 +87,7 @@ struct Unsent {
 
 impl Page {
     pub(super) fn new(client: &Client) -> Self {
-        // The highest is left to single calls, such as those by which the store replicates.
+        // The highest is left to the calls that ask for it.
         let priority = client.priority.or_else(|| Some(rand::random_range(..u8::MAX)));
         Self {
             client: Client { priority, ..client.clone() },
@@ -133,9 +133,13 @@ impl Page {
         if deadline <= now {
             // A caller that has fallen behind must not load its host's cores further.
             round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Timeout)).collect());
+        } else if let Some(why) = self.client.identity.link.refuse_page(now, &calls) {
+            round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Busy(why))).collect());
+            let refuse =
+                |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
+            return steps.into_iter().for_each(refuse);
         } else {
             oncue_proto::plan_page(now, &mut calls, &mut rand::rng());
-            // The whole round is known here, with its first replicas, and none of it has left.
             self.client.identity.link.start_page(calls, &round, &mut self.tickets);
         }
         steps.into_iter().for_each(|(step, number)| step(Resolver::new(&self.record, number)));

@@ -19,6 +19,7 @@ use std::ptr;
 use rand::Rng;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::route::Class;
 use super::{Call, Route};
 use crate::Time;
 
@@ -29,7 +30,7 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     let mut cover = Cover::with_capacity(calls.len());
     let mut candidates = Vec::with_capacity(3 * calls.len());
     for (call, _) in &*calls {
-        let add = |route: &_| cover.add(now, route, call.method.service, random);
+        let add = |route: &_| cover.add(now, route, call.rank(), random);
         candidates.extend(call.replicas.routes.iter().map(|route| &**route).map(add));
     }
     let servers = cover.servers.len();
@@ -54,8 +55,7 @@ struct Server {
 /// One service of such a server.
 struct Candidate {
     server: usize,
-    /// Whether it is away, and whether it is silent. Only the best class is chosen from.
-    class: (bool, bool),
+    class: Class,
     weight: f32,
     calls: u32,
 }
@@ -79,15 +79,14 @@ impl Cover {
     }
 
     /// Notes that one more call could go to `route`, and returns the index of that candidate.
-    fn add(&mut self, now: Time, route: &Route, service: u32, random: &mut impl Rng) -> usize {
+    fn add(&mut self, now: Time, route: &Route, rank: (u32, u8), random: &mut impl Rng) -> usize {
         let Self { servers, candidates, server_of_route, candidate_of_service } = self;
-        let index = *candidate_of_service.entry((route, service)).or_insert_with(|| {
+        let index = *candidate_of_service.entry((route, rank.0)).or_insert_with(|| {
             let server = *server_of_route.entry(ptr::from_ref(route)).or_insert_with(|| {
                 servers.push(Server { calls_in_reach: 0, calls: 0, draw: random.random() });
                 servers.len() - 1
             });
-            let (class, weight) =
-                ((route.is_away(now), route.is_silent()), route.weight(now, service));
+            let (class, weight) = (route.class(now, rank), route.weight(now, rank.0));
             candidates.push(Candidate { server, class, weight, calls: 0 });
             candidates.len() - 1
         });

@@ -1,0 +1,145 @@
+//! Sets the cutoff that ends an overload. `docs/control.md` has the formulas.
+//!
+//! An overload begins when a queue that does not go away puts a deadline in danger. From then on
+//! only a *share* of the pages is taken, those of the highest priorities. A fast loop moves the
+//! share so that calls arrive at a *limit*, and a slow one finds the limit at which the queue is
+//! short. The load alone could not steer the share: it is near zero until the last few percent of
+//! capacity, so it does not say how far away that is.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use super::load::{Load, Sample, decay};
+use crate::support::{Dated, Gauge};
+use crate::tuning::{
+    CUTOFF_LAG, LIMIT_RATE, LOAD_LASTING, LOAD_MEMORY, LOAD_TARGET, MEAN_RESPONSES, NEWS_MEMORY,
+    OVERLOAD_BACKOFF, OVERLOAD_MEMORY,
+};
+use crate::{Settings, Time};
+
+/// The highest priority is never under a cutoff.
+const PRIORITIES: f32 = u8::MAX as f32;
+
+/// The lowest priority that is taken. It expires, since whoever set it may never be heard again.
+#[derive(Default)]
+pub(crate) struct Cutoff(Dated);
+
+impl Cutoff {
+    pub(crate) fn set(&self, now: Time, priority: f32) {
+        self.0.set(now, priority);
+    }
+
+    /// `None` if it has expired, or was never set. It hardly moves at first, so that it holds from
+    /// one word of a server's to the next.
+    pub(crate) fn get(&self, now: Time) -> Option<u8> {
+        let (priority, age) = self.0.get(now);
+        (age < NEWS_MEMORY).then(|| (priority * (1.0 - onset(age, NEWS_MEMORY))) as u8)
+    }
+}
+
+/// Stays near zero for most of `period`, reaches one at its end, and climbs steeply after that.
+fn onset(time: Duration, period: Duration) -> f32 {
+    time.div_duration_f32(period).powi(4)
+}
+
+/// The controller of one queue. Lanes share it without a lock.
+#[derive(Default)]
+pub(crate) struct Overload {
+    load: Load,
+    /// Zero outside an overload.
+    began_at_ns: AtomicU64,
+    /// When a deadline was last in danger.
+    endangered_at_ns: AtomicU64,
+    /// Calls since the last sample. Every core writes these, so they count only under load.
+    arrived: AtomicU32,
+    served: AtomicU32,
+    /// These two are in calls a second.
+    throughput: Gauge,
+    limit: Gauge,
+    pub(crate) cutoff: Cutoff,
+}
+
+impl Overload {
+    pub(crate) fn load(&self) -> f32 {
+        self.load.get()
+    }
+
+    pub(crate) fn is_present(&self) -> bool {
+        self.began_at_ns.load(Relaxed) != 0
+    }
+
+    /// Says that a call has missed its deadline, or nearly. Returns whether that is an overload.
+    pub(crate) fn note_danger(&self, now: Time) -> bool {
+        if !self.is_present() && self.load() > LOAD_LASTING {
+            self.began_at_ns.store(now.as_nanos(), Relaxed);
+        }
+        self.endangered_at_ns.store(now.as_nanos(), Relaxed);
+        self.is_present()
+    }
+
+    pub(crate) fn note_arrival(&self) {
+        if self.is_present() {
+            self.arrived.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub(crate) fn note_served(&self) {
+        if self.is_present() || self.load() > 1.0 - LOAD_LASTING {
+            self.served.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Takes the wait of a call that has just come, and returns it, unless the last sample is too
+    /// recent.
+    pub(crate) fn sample(
+        &self,
+        now: Time,
+        settings: &Settings,
+        wait: impl FnOnce() -> Duration,
+    ) -> Option<Duration> {
+        let sample = self.load.sample(now, settings, wait)?;
+        let served = self.served.swap(0, Relaxed) as f32 / sample.gap.as_secs_f32();
+        let throughput = self.throughput.blend(served, 1.0 - decay(sample.gap));
+        if self.load() > LOAD_LASTING {
+            // What is served while the queue never empties is all that can be.
+            self.limit.set(throughput.max(1.0));
+        }
+        if self.is_present() {
+            self.move_limit(sample);
+            self.move_cutoff(now, sample);
+        }
+        Some(sample.wait)
+    }
+
+    /// The slow loop. It speeds up while there is no queue at all, since capacity may have
+    /// returned.
+    fn move_limit(&self, Sample { gap, clear_for, .. }: Sample) {
+        let steady = LIMIT_RATE * (LOAD_TARGET - self.load()) * gap.as_secs_f32();
+        let hurry =
+            onset(clear_for, NEWS_MEMORY) - onset(clear_for.saturating_sub(gap), NEWS_MEMORY);
+        self.limit.set((self.limit.get() * (steady + hurry).exp()).min(u32::MAX as f32));
+    }
+
+    /// The fast loop.
+    fn move_cutoff(&self, now: Time, Sample { wait, gap, .. }: Sample) {
+        // Callers that wait for their answers can keep a queue for ever and miss no deadline, and a
+        // stall's backlog passes. So the limit is lifted unless a deadline is in danger again: soon
+        // after a short overload, and seldom in a long one.
+        let endangered_at = Time::from_nanos(self.endangered_at_ns.load(Relaxed));
+        let lasted = endangered_at - Time::from_nanos(self.began_at_ns.load(Relaxed));
+        let memory = (OVERLOAD_BACKOFF * lasted).clamp(LOAD_MEMORY, OVERLOAD_MEMORY);
+        let lift = 1.0 + onset(now - endangered_at, memory);
+        // A queue that stands is worked off by taking less than the limit.
+        let limit = self.limit.get() * lift / (1.0 + wait.div_duration_f32(CUTOFF_LAG));
+        let excess = self.arrived.swap(0, Relaxed) as f32 - limit * gap.as_secs_f32();
+        // A service with few calls would otherwise have its share thrown about by each.
+        let calls_in_lag = (limit * CUTOFF_LAG.as_secs_f32()).max(MEAN_RESPONSES);
+        let share = 1.0 - self.cutoff.0.get(now).0 / PRIORITIES;
+        let share = (share * (-excess / calls_in_lag).exp()).clamp(1.0 / PRIORITIES, 1.0);
+        self.cutoff.set(now, PRIORITIES * (1.0 - share));
+        if share == 1.0 && now > endangered_at + memory {
+            self.began_at_ns.store(0, Relaxed);
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! More load than a server can take, and servers that say nothing.
+
+use oncue_proto::{Call, Ending, MethodId, Refusal, Settings, refuse_page};
+use rand::Rng;
+
+use crate::workers::{OTHER_READ, READ, WRITE};
+use crate::world::{World, micros};
+
+const COST_US: u64 = 100;
+const CALLERS: usize = 4;
+
+/// A server of one core.
+fn world() -> World {
+    let mut world = World::new(1, Settings::default(), CALLERS);
+    world.warm_up();
+    world.host.workers.set_cost_us(COST_US);
+    world
+}
+
+fn call_of_any_page(world: &mut World, client: usize, method: MethodId) -> (usize, u8) {
+    let priority = world.random.random_range(..u8::MAX);
+    (world.call_with(client, method, (50, 8), |call| Call { priority, ..call }), priority)
+}
+
+/// Offers `percent` of what the core can do. Returns each call and its priority.
+fn offer(world: &mut World, percent: u64, millis: u64) -> Vec<(usize, u8)> {
+    let call = |number| {
+        world.run_for(micros(COST_US * 100 / percent));
+        call_of_any_page(world, number as usize % CALLERS, WRITE)
+    };
+    (0..millis * 10 * percent / COST_US).map(call).collect()
+}
+
+fn refusal(world: &World, call: usize) -> Option<Refusal> {
+    let Some((_, Ending::Busy(why))) = world.records[call].ending else { return None };
+    Some(why)
+}
+
+#[test]
+fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
+    for percent in [200, 500] {
+        let mut world = world();
+        offer(&mut world, percent, 1000);
+        let calls = offer(&mut world, percent, 500);
+        world.run_for(micros(100_000));
+        let is_prompt = |&&(call, _): &&(usize, u8)| world.latency(call) < micros(1000);
+        let (answered, refused): (Vec<_>, Vec<_>) =
+            calls.iter().partition(|&&(call, _)| world.is_answered(call));
+        let prompt = answered.iter().filter(is_prompt).count();
+        assert!(prompt >= 4000, "{prompt} of 5,000 at {percent}%");
+        let is_shed =
+            |&&(call, _): &&(usize, u8)| refusal(&world, call) == Some(Refusal::Overloaded);
+        assert!(refused.iter().filter(is_shed).count() > refused.len() * 99 / 100);
+        for (call, _) in refused {
+            assert!(world.is_refused(call) && world.records[call].runs.is_empty());
+        }
+        let calls = [(); 100].map(|()| call_of_any_page(&mut world, 0, WRITE).0);
+        offer(&mut world, 10, 200);
+        let after = [(); 100].map(|()| call_of_any_page(&mut world, 0, WRITE).0);
+        world.assert_drains();
+        assert!(calls.iter().all(|&call| world.is_answered(call) || world.is_refused(call)));
+        assert!(after.iter().all(|&call| world.is_answered(call)));
+    }
+}
+
+#[test]
+fn all_callers_shed_the_lowest_pages_and_none_of_a_healthy_service() {
+    let mut world = world();
+    offer(&mut world, 300, 1000);
+    let (sent_before, calls) = (world.sent[0].0, offer(&mut world, 300, 200));
+    assert!(world.sent[0].0 - sent_before < calls.len() / 2, "refused calls were sent");
+    let lowest = |method| move |call| Call { priority: 0, method, ..call };
+    world.call_with(0, OTHER_READ, (8, 8), lowest(OTHER_READ));
+    let shed = world.counters().shed;
+    world.call_with(1, OTHER_READ, (8, 8), lowest(OTHER_READ));
+    assert_eq!(world.counters().shed, shed);
+    world.call_with(1, READ, (8, 8), lowest(READ));
+    assert_eq!(world.counters().shed, shed + 1);
+    world.assert_drains();
+    for (call, priority) in calls {
+        assert!(priority > 128 || world.is_refused(call), "{priority}");
+        assert!(priority < 220 || world.is_answered(call), "{priority}");
+    }
+}
+
+#[test]
+fn the_highest_priority_is_never_shed() {
+    let mut world = world();
+    offer(&mut world, 1000, 500);
+    let call = world.call(0, WRITE, (50, 8));
+    world.assert_drains();
+    assert!(world.is_answered(call));
+}
+
+/// Keeps 40 calls open for a time. Returns how many were not answered.
+fn loop_closed(world: &mut World, millis: u64) -> usize {
+    let (first, mut open) = (world.records.len(), Vec::new());
+    for _ in 0..millis * 10 {
+        open.retain(|&call: &usize| world.records[call].ending.is_none());
+        while open.len() < 40 {
+            open.push(call_of_any_page(world, 0, READ).0);
+        }
+        world.run_for(micros(100));
+    }
+    let has_failed =
+        |&call: &usize| world.records[call].ending.is_some() && !world.is_answered(call);
+    (first..world.records.len()).filter(has_failed).count()
+}
+
+#[test]
+fn callers_that_wait_for_their_answers_are_not_shed_for_the_queue_that_they_keep() {
+    let mut world = world();
+    assert_eq!(loop_closed(&mut world, 500), 0);
+}
+
+#[test]
+fn a_silent_server_is_sent_next_to_nothing_and_is_found_again() {
+    let mut world = world();
+    world.is_down = true;
+    offer(&mut world, 90, 100);
+    let (sent_before, calls) = (world.sent[0].0, offer(&mut world, 90, 1000));
+    assert!(world.sent[0].0 - sent_before <= 60 * CALLERS, "only pings should go");
+    world.is_down = false;
+    offer(&mut world, 50, 50);
+    let after = offer(&mut world, 50, 100);
+    world.assert_drains();
+    let early = &calls[..calls.len() * 9 / 10];
+    assert!(early.iter().all(|&(call, _)| refusal(&world, call) == Some(Refusal::Unreachable)));
+    assert!(after.iter().all(|&(call, _)| world.is_answered(call)));
+}
+
+#[test]
+fn a_cold_caller_starts_thousands_of_calls_and_sends_them_as_answers_come() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    world.one_way = micros(300);
+    let calls = [(); 4000].map(|()| world.call(0, READ, (8, 8)));
+    world.run_for(micros(500));
+    let started = calls.iter().filter(|&&call| !world.records[call].runs.is_empty()).count();
+    assert!((100..=300).contains(&started), "{started}");
+    world.assert_drains();
+    assert!(
+        calls.iter().all(|&call| world.latency(call) < micros(4000) && world.is_answered(call))
+    );
+    assert_eq!(world.counters().probes + world.counters().hedges, 0);
+}
+
+/// Where a datagram's first announcement begins, after the header and the floor.
+const ANNOUNCE_AT: usize = 53;
+const ANNOUNCE_BYTES: usize = 41;
+
+/// The mean latencies of an honest caller and of one that tampers, in a queue that they share.
+fn latencies_beside(tamper: fn(&mut Vec<u8>), request_bytes: usize) -> [f64; 2] {
+    let (mut world, mut calls) = (world(), [Vec::new(), Vec::new()]);
+    world.clients[1].tamper = tamper;
+    for _ in 0..200 {
+        for _ in 0..40 {
+            let client = world.random.random_range(0..2);
+            calls[client].push(world.call(client, READ, (request_bytes, 8)));
+            world.run_for(micros(10));
+        }
+        world.run_for(micros(10_000));
+    }
+    let seconds = |&call: &usize| world.latency(call).as_secs_f64();
+    calls.map(|calls| calls.iter().map(seconds).sum::<f64>() / calls.len() as f64)
+}
+
+#[test]
+fn a_caller_gains_nothing_by_overstating_its_round_trip() {
+    let claim_5_ms = |datagram: &mut Vec<u8>| {
+        if datagram[ANNOUNCE_AT] == 1 {
+            datagram[ANNOUNCE_AT + 37..][..2].copy_from_slice(&5000_u16.to_le_bytes());
+        }
+    };
+    let [honest, liar] = latencies_beside(claim_5_ms, 5000);
+    assert!(liar > 0.95 * honest, "{liar} against {honest}");
+}
+
+#[test]
+fn a_caller_gains_nothing_by_probing() {
+    let probe_twice = |datagram: &mut Vec<u8>| {
+        if datagram[ANNOUNCE_AT] == 1 && datagram.len() < 1000 {
+            let (end, announce) = (datagram.len() - 16, ANNOUNCE_AT..ANNOUNCE_AT + ANNOUNCE_BYTES);
+            datagram.splice(end..end, datagram[announce].repeat(2));
+        }
+    };
+    let [honest, prober] = latencies_beside(probe_twice, 50);
+    assert!(prober > 0.95 * honest, "{prober} against {honest}");
+}
+
+#[test]
+fn a_page_is_refused_whole_once_two_of_its_services_are_overloaded() {
+    let mut world = World::new(1, Settings::default(), 1);
+    let mut refusal_with = |overloaded: &[MethodId]| {
+        overloaded.iter().for_each(|&it| world.host.workers.set_start_us(it, 25_000));
+        for _ in 0..2000 {
+            _ = [READ, OTHER_READ].map(|method| world.call(0, method, (8, 8)));
+            world.run_for(micros(100));
+        }
+        let page = |priority| {
+            [READ, OTHER_READ].map(|it| (Call { priority, ..world.plain_call(0, it) }, ()))
+        };
+        [0, u8::MAX].map(|priority| refuse_page(world.now, &page(priority)))
+    };
+    assert_eq!(refusal_with(&[]), [None, None]);
+    assert_eq!(refusal_with(&[READ]), [None, None]);
+    assert_eq!(refusal_with(&[READ, OTHER_READ]), [Some(Refusal::Overloaded), None]);
+}
+
+#[test]
+fn a_long_message_on_a_lossy_path_never_runs_out_of_probes() {
+    for seed in 0..8 {
+        let mut world = World::new(seed, Settings::default(), 1);
+        world.weather.loss = 0.3;
+        let deadline = world.now + micros(30_000_000);
+        let call = world.call_with(0, READ, (1 << 20, 1 << 20), |it| Call { deadline, ..it });
+        world.run_for(micros(30_000_000));
+        assert!(world.is_answered(call), "seed {seed}: {:?}", world.counters());
+    }
+}

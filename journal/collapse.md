@@ -1,0 +1,1 @@
+# Running past capacity
