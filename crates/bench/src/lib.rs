@@ -3,7 +3,9 @@
 //! [`workload`], [`plan`], [`payload`] and [`measure`] have no I/O, clock or threads, so that any
 //! rig can use them. [`run`] lays a plan out on this machine, and starts a process for each node.
 //! [`node`] is such a process: a server, a builder that offers the load, or both.
+//! [`bursts`] holds lone bursts on idle hosts against an ideal scheduler.
 
+pub mod bursts;
 mod clock;
 mod load;
 pub mod measure;

@@ -11,12 +11,14 @@
 //! | `builder` | the load, and the check of every answer |
 //! | `fleet` | moves all the hosts through time, on any number of threads |
 //! | `run` | one measurement: its faults, its audit and its report |
+//! | [`bursts`] | lone bursts on idle hosts, held against an ideal scheduler |
 //! | [`swarm`] | small clusters under random faults |
 //!
 //! `docs/simulator.md` says what it leaves out, and how it compares with real processes.
 
 mod books;
 mod builder;
+pub mod bursts;
 mod fleet;
 mod hardware;
 mod host;

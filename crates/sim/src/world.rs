@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
+use oncue_bench::bursts::Burst;
 use oncue_bench::payload::Pattern;
 use oncue_bench::plan::{Key, Placement, Plan, REPLICAS, Size, Window};
 use oncue_bench::workload::{Effect, Loss, ServiceKind, Workload};
@@ -37,6 +38,8 @@ pub(crate) struct World {
     pub(crate) placement: Placement,
     /// The hosts that build pages. Servers come first, and incast senders last.
     pub(crate) builders: Range<usize>,
+    /// What the one builder sends, if that is not pages.
+    pub(crate) burst: Option<Burst>,
     /// For each incast sender, its event and its number in that.
     pub(crate) incast_senders: Vec<(usize, usize)>,
     pub(crate) services: Vec<ServiceSpec>,
@@ -97,6 +100,7 @@ impl World {
             plan,
             options,
             builders,
+            burst: None,
             incast_senders,
             services,
             losses,

@@ -34,7 +34,7 @@ impl Worker {
     }
 
     /// For a server that the run does not own.
-    pub(super) fn guest() -> Self {
+    pub(crate) fn guest() -> Self {
         waits::prepare();
         Self {
             work_ns_max: GUEST_WORK_NS_MAX,
@@ -77,7 +77,7 @@ pub(crate) fn compute_method(service: &str) -> RawMethod {
     Method::raw_read(lasting(service), "compute")
 }
 
-pub(super) fn compute_service(name: &str, worker: Worker) -> Service {
+pub(crate) fn compute_service(name: &str, worker: Worker) -> Service {
     Service::new(lasting(name)).handle(compute_method(name), move |context, request: Buffer| {
         worker.begin(context);
         let (work_ns, answer) = ComputeRequest::answer(&request)

@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use caches::{import_keys, shard_map};
 pub use compute::Worker;
-pub(crate) use compute::compute_method;
+pub(crate) use compute::{compute_method, compute_service};
 pub(crate) use guest::{GUEST_SERVICE, STATS};
 pub use guest::{guest_read_hook, guest_service};
 pub(crate) use messages::{
@@ -36,7 +36,6 @@ use crate::plan::{OUTCOME_LIMIT_NS, Plan};
 use crate::workload::ServiceKind;
 use attached::Attached;
 use caches::start_store;
-use compute::compute_service;
 
 /// On shared cores the kernel alone makes a request wait for milliseconds. To refuse it for that
 /// would lose pages and help nobody. The report still holds the wait against 1 ms.

@@ -1,5 +1,6 @@
 //! A host's share of the load: what is due, and whose calls those are.
 
+mod burst;
 mod ledger;
 mod reads;
 mod writes;
@@ -13,6 +14,7 @@ use oncue_proto::{Downlink, Ending, plan_page, refuse_page};
 use rand::Rng;
 use slab::Slab;
 
+use self::burst::BurstCalls;
 use self::ledger::{Expected, Page, Pending};
 use self::writes::{Probe, WriteLane};
 use crate::Balance;
@@ -31,6 +33,8 @@ pub(crate) enum Errand {
     Read(usize),
     /// A client's writes to the shard with this number.
     Write { client: usize, shard_id: u32 },
+    /// The open call of a lone burst with this key.
+    Burst(usize),
 }
 
 /// A client in the sense of the store's promises, with an identity of its own on the network.
@@ -52,6 +56,7 @@ pub(crate) struct Builder {
     source: Source,
     /// When the source is next due, in the plan's time.
     source_due_ns: Option<u64>,
+    pub(crate) burst: BurstCalls,
     probes: Vec<Probe>,
     probes_due_ns: u64,
     /// All pauses are as long, so these are in order.
@@ -89,6 +94,7 @@ impl Builder {
             epoch_ns: world.epoch_ns,
             source,
             source_due_ns,
+            burst: world.burst.as_ref().map(BurstCalls::new).unwrap_or_default(),
             probes,
             probes_due_ns,
             pauses: VecDeque::new(),
@@ -104,7 +110,7 @@ impl Builder {
     pub(crate) fn due_ns(&self) -> u64 {
         let source_ns = self.source_due_ns.map_or(NEVER, |due_ns| self.epoch_ns + due_ns);
         let pause_ns = self.pauses.front().map_or(NEVER, |&(until_ns, _)| until_ns);
-        source_ns.min(pause_ns).min(self.probes_due_ns)
+        source_ns.min(pause_ns).min(self.probes_due_ns).min(self.burst.due_ns())
     }
 
     pub(crate) fn start_due_calls(&mut self, context: &mut Context) {
@@ -112,7 +118,11 @@ impl Builder {
             match errand {
                 Errand::Read(key) => self.send_read(key, context),
                 Errand::Write { client, shard_id } => self.resume_writes(client, shard_id, context),
+                Errand::Burst(_) => unreachable!("a burst's calls never pause"),
             }
+        }
+        if let Some(burst) = &context.world.burst {
+            self.start_burst_calls(burst, context);
         }
         if self.probes_due_ns <= context.now_ns {
             self.probe(context);
@@ -211,6 +221,7 @@ impl Builder {
     pub(crate) fn hear(&mut self, errand: Errand, ending: Ending, context: &mut Context) {
         match errand {
             Errand::Read(key) => self.hear_read(key, ending, context),
+            Errand::Burst(key) => self.hear_burst_call(key, ending, context),
             Errand::Write { client, shard_id } => {
                 self.hear_write(client, shard_id, ending, context)
             }

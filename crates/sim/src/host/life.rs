@@ -72,7 +72,10 @@ impl Host {
         let (cores, links) = match index {
             // It stands for thousands of hosts, each with a link of its own.
             _ if world.is_crowd(index) => (crowd_cores(world), 1000),
-            _ if index < world.builders.end => (fleet.cores, 1),
+            _ if index < world.builders.start => (fleet.cores, 1),
+            _ if index < world.builders.end => {
+                (world.burst.as_ref().map_or(fleet.cores, |burst| burst.caller_cores), 1)
+            }
             _ => (INCAST_SENDER_CORES, 1),
         };
         let buffer_bytes = (fleet.port_buffer_kb as u64 * links) << 10;
