@@ -6,6 +6,7 @@
 //! | module | its job |
 //! |---|---|
 //! | `hardware` | clocks, cores that stall, ports with finite buffers, and disks |
+//! | `calibration` | their costs, from the report of a real run |
 //! | `host` | the loop that every core runs |
 //! | `server` | a server's handlers and replicas |
 //! | `builder` | the load, and the check of every answer |
@@ -19,6 +20,7 @@
 mod books;
 mod builder;
 pub mod bursts;
+mod calibration;
 mod fleet;
 mod hardware;
 mod host;
@@ -30,6 +32,7 @@ mod server;
 pub mod swarm;
 mod world;
 
+pub use calibration::RealRun;
 pub use hardware::Hardware;
 pub use options::{Balance, ComputeReplicas, Options};
 pub use run::{Simulation, measure};

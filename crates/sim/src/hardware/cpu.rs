@@ -15,6 +15,9 @@ const STALL_MIN_NS: f64 = 1e6;
 /// One stall in three is over 2 ms, and one in 140 reaches 27 ms.
 const STALL_SHAPE: f64 = 1.5;
 
+/// The mean of those, once they are cut off at 27 ms.
+pub(crate) const STALL_MEAN_NS: f64 = 2.6e6;
+
 pub(crate) struct Cpu {
     /// The gap that is on, or else the next.
     gap_ns: Range<u64>,

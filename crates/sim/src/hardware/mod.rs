@@ -6,7 +6,7 @@ mod disk;
 mod network;
 
 pub(crate) use clock::Clock;
-pub(crate) use cpu::Cpu;
+pub(crate) use cpu::{Cpu, STALL_MEAN_NS};
 pub(crate) use disk::{Disk, Files};
 pub(crate) use network::{Packet, Port, Wires, address_of_host, flight_ns, host_of_address};
 
@@ -27,6 +27,8 @@ pub struct Hardware {
     pub generate_ns: u64,
     /// Core time to look up a key and copy its value, or to hand a request to the store's thread.
     pub look_up_ns: u64,
+    /// Core time that any handler takes beyond its own work.
+    pub dispatch_ns: u64,
     /// From waking the store's thread until it runs.
     pub wake_ns: u64,
     /// The median time to flush the log.
@@ -51,6 +53,7 @@ impl Default for Hardware {
             step_ns: 400,
             generate_ns: 400,
             look_up_ns: 500,
+            dispatch_ns: 0,
             wake_ns: 41_000,
             flush_ns: 370_000,
             slow_flush_ns: 1_200_000,

@@ -81,10 +81,11 @@ impl Host {
                 } else {
                     let longest_ns = &mut self.figures.core_wait_max_ns;
                     *longest_ns = (waited.as_nanos() as u64).max(*longest_ns);
-                    let handled = self.with_server(surroundings, |server, context| {
+                    let dispatch_ns = surroundings.world.options.hardware.dispatch_ns;
+                    let (work_ns, answer) = self.with_server(surroundings, |server, context| {
                         server.handle(ticket, job.payload, job.arrived_at, context)
                     });
-                    (ticket, job.claim, true, handled)
+                    (ticket, job.claim, true, (work_ns + dispatch_ns, answer))
                 }
             }
         };

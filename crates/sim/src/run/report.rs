@@ -101,7 +101,10 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
         faults: faults.made.into_iter().map(|(record, _)| record).collect(),
         notes: vec![
             "every figure is simulated, and memory is not measured".into(),
-            format!("a step of the protocol costs {} ns", options.hardware.step_ns),
+            format!(
+                "a send costs {} ns, and a step of the protocol {} ns",
+                options.hardware.send_ns, options.hardware.step_ns
+            ),
             format!(
                 "the round trip is {} µs, and jitter adds up to a tenth",
                 options.hardware.one_way_ns / 500

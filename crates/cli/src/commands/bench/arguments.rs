@@ -10,7 +10,7 @@ use oncue::{Datapath, Grants, Lending, Prefix};
 use oncue_bench::measure::Slo;
 use oncue_bench::run::{Options, Rig};
 use oncue_bench::workload::{Portion, Workload};
-use oncue_sim::{Balance, ComputeReplicas};
+use oncue_sim::{Balance, ComputeReplicas, Hardware, RealRun};
 
 use super::peers::System;
 
@@ -63,6 +63,10 @@ pub(crate) struct Arguments {
     /// [default: 50, or 4 with --servers 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10_000))]
     rtt_us: Option<u64>,
+    /// Gives the simulator a real machine's costs, from the --json report of a slice of the same
+    /// workload that ran there far below capacity.
+    #[arg(long, value_name = "FILE")]
+    costs_from: Option<PathBuf>,
     /// Searches over the page rate to within 3%, with two or three runs at each, and reports the
     /// last run at the highest that held.
     #[arg(long)]
@@ -142,6 +146,10 @@ impl Arguments {
             self.rtt_us.is_none(),
             "only the simulator's round trip can be set; use --on sim, or drop --rtt-us"
         );
+        ensure!(
+            self.costs_from.is_none(),
+            "only the simulator's costs can be set; use --on sim, or drop --costs-from"
+        );
         let rig = match (self.on, self.servers) {
             (On::Sim, _) => unreachable!("the simulator has options of its own"),
             (On::Slice | On::Builder, _) if self.cluster.is_some() => {
@@ -174,7 +182,7 @@ impl Arguments {
         })
     }
 
-    pub(super) fn simulator_options(&self) -> Result<oncue_sim::Options> {
+    pub(super) fn simulator_options(&self, workload: &Workload) -> Result<oncue_sim::Options> {
         ensure!(self.cluster.is_none(), "a running cluster cannot be simulated; use --on cluster");
         ensure!(
             !self.attached,
@@ -194,7 +202,16 @@ impl Arguments {
             balance: self.balance,
             compute_replicas: self.compute_replicas,
             round_trip: self.rtt_us.map(Duration::from_micros),
+            hardware: self.simulated_hardware(workload)?,
             ..oncue_sim::Options::default()
         })
+    }
+
+    fn simulated_hardware(&self, workload: &Workload) -> Result<Hardware> {
+        let Some(path) = &self.costs_from else { return Ok(Hardware::default()) };
+        let read = || -> Result<RealRun> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
+        let advice =
+            || format!("cannot read {}; make it with --on slice --json FILE", path.display());
+        read().with_context(advice)?.hardware(workload)
     }
 }

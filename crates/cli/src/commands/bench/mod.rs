@@ -36,7 +36,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             measure(&workload, &arguments.options()?, arguments.find_capacity)?
         }
         On::Sim => {
-            let options = arguments.simulator_options()?;
+            let options = arguments.simulator_options(&workload)?;
             let simulate =
                 |workload: &_, observer: Observer| oncue_sim::measure(workload, &options, observer);
             show(&workload, options.slo, arguments.find_capacity, simulate)?
