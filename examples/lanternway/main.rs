@@ -67,9 +67,7 @@ fn value<T>(outcome: Outcome<T>) -> Option<T> {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    // These hosts share the machine's cores. With `Cores::Pinned`, leave the wait at its 1 ms.
-    let core_wait_max = Duration::from_millis(15);
-    let any_port = Config { core_wait_max, ..Config::new("127.0.0.1:0".parse()?) };
+    let any_port = Config::new("127.0.0.1:0".parse()?);
     // Shard `n` is on server `n` and the next two.
     let holders = |shard: u64| (shard..shard + REPLICAS).map(|server| server % SERVERS);
     let start = |server| {
