@@ -16,8 +16,8 @@ pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 /// prediction's error. A host of under four cores trusts its prediction less.
 pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 
-/// A deferred request is refused when only one part in this many of its timeout is left, so that
-/// the refusal reaches its caller before the deadline.
+/// In an overload a deferred request is refused when only one part in this many of its timeout is
+/// left, so that the refusal reaches its caller before the deadline.
 pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;
 
 /// How soon a lane looks again at what waits for a core or for room on a link, since other lanes

@@ -180,7 +180,7 @@ impl<T> Machine for Caller<T> {
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         self.grant(now);
         self.pack(now, transmit) || {
-            self.release_request(now);
+            self.release_requests(now);
             self.pack(now, transmit)
         }
     }

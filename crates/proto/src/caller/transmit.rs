@@ -47,10 +47,11 @@ impl<T> Caller<T> {
         });
     }
 
-    pub(super) fn release_request(&mut self, now: Time) {
-        let uplink =
-            |key: usize| &self.calls[self.attempts[key].call].call.replicas.origin.link.uplink;
-        if let Some(key) = self.send_queue.release(now, uplink) {
+    pub(super) fn release_requests(&mut self, now: Time) {
+        let mut ahead = Duration::ZERO;
+        while let Some(key) = self.send_queue.release(now, &mut ahead, |key| {
+            &self.calls[self.attempts[key].call].call.replicas.origin.link.uplink
+        }) {
             self.attempts[key].clearance = Clearance::Given;
             self.note_progress(now, key);
             self.send(key);

@@ -46,6 +46,7 @@ struct Waiter {
     service: Option<u32>,
     since: Time,
     late_at: Time,
+    transfer_time: Duration,
     allowance: Duration,
 }
 
@@ -116,6 +117,7 @@ impl SendQueue {
             key,
             service,
             since: now,
+            transfer_time: settings.transfer_time(bytes),
             late_at: now + LATE_AFTER_LIMITS * settings.core_wait_max,
             allowance: UPLINK_LEAD.mul_f32(leads),
         };
@@ -141,10 +143,13 @@ impl SendQueue {
         eldest.map_or(Duration::ZERO, |it| now - it.since)
     }
 
-    /// Takes out one message that may go now. The next must first see that one booked.
+    /// Takes out one message that may go now. `ahead` is the link's time for those that have been
+    /// released and not sent yet, and this one's is added to it. Releasing all that the link has
+    /// room for lets them share sends.
     pub(crate) fn release<'a>(
         &mut self,
         now: Time,
+        ahead: &mut Duration,
         uplink: impl Fn(usize) -> &'a Uplink,
     ) -> Option<usize> {
         if now < self.reconsider_at {
@@ -152,7 +157,8 @@ impl SendQueue {
         }
         let allowance = |waiter: &&Waiter| waiter.allowance(now, uplink(waiter.key));
         let best = self.waiters.iter().rev().max_by_key(allowance);
-        let key = best.filter(|it| uplink(it.key).wait(now) <= allowance(it)).map(|it| {
+        let key = best.filter(|it| uplink(it.key).wait(now) + *ahead <= allowance(it)).map(|it| {
+            *ahead += it.transfer_time;
             uplink(it.key).note_aging(now, it.service, it.aging(now).unwrap_or_default());
             it.key
         });

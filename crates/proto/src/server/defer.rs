@@ -107,13 +107,15 @@ impl Server {
         self.requests[key].target.is_none_or(|target| self.workers.is_brief(target))
     }
 
-    /// A later start would leave no time for the answer, or for a refusal, to reach the caller.
+    /// A later start would leave no time for the answer, or for a refusal, to reach the caller. The
+    /// margin is for the queues that a refusal may meet, so an idle host keeps next to none.
     fn latest_start(&self, key: usize) -> Time {
         let request = &self.requests[key];
-        let margin = request.announce.timeout / REFUSAL_MARGIN_PARTS;
+        let overload = &self.link.service(request.target()).overload;
+        let load = if overload.is_present() { 1.0 } else { overload.load() };
         request.deadline()
             - request.announce.round_trip()
-            - margin
+            - (request.announce.timeout / REFUSAL_MARGIN_PARTS).mul_f32(load)
             - self.workers.cost(request.target())
     }
 
@@ -176,7 +178,14 @@ impl Server {
         self.review(now, key);
     }
 
-    pub(super) fn clear_response(&mut self, key: usize) {
+    pub(super) fn release_responses(&mut self, now: Time) {
+        let mut ahead = Duration::ZERO;
+        while let Some(key) = self.send_queue.release(now, &mut ahead, |_| &self.link.uplink) {
+            self.clear_response(key);
+        }
+    }
+
+    fn clear_response(&mut self, key: usize) {
         if let Stage::Answered(answered) = &mut self.requests[key].stage {
             answered.clearance = Clearance::Given;
         }

@@ -146,9 +146,10 @@ impl Server {
         };
         let (target, missing_bytes) = (request.target(), arriving.inbound.missing_bytes());
         let flight = request.announce.round_trip() + self.settings.transfer_time(missing_bytes);
-        // On a long path a round trip's worth of grants would otherwise all land at once.
-        let is_paced =
-            self.link.service(target).granted_ahead(now) <= queue + self.workers.cost(target);
+        // On a long path a round trip's worth of grants would otherwise all land at once. On a
+        // short one they fit the queue, and pacing by too high a cost would only idle the cores.
+        let is_paced = request.announce.round_trip() <= queue
+            || self.link.service(target).granted_ahead(now) <= queue + self.workers.cost(target);
         is_paced && self.workers.start_in(target, behind) <= flight + queue
     }
 

@@ -196,8 +196,7 @@ impl Machine for Server {
         self.grant(now);
         self.pack(now, transmit)
             || {
-                let released = self.send_queue.release(now, |_| &self.link.uplink);
-                released.into_iter().for_each(|key| self.clear_response(key));
+                self.release_responses(now);
                 self.pack(now, transmit)
             }
             || {
