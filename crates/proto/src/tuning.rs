@@ -20,6 +20,9 @@ pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 /// left, so that the refusal reaches its caller before the deadline.
 pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;
 
+/// A late request's answer may wait for others for one part in this many of the request's own wait.
+pub(crate) const ANSWER_DELAY_PARTS: u32 = 20;
+
 /// How soon a lane looks again at what waits for a core or for room on a link, since other lanes
 /// free those without a word. It is about two sends.
 pub(crate) const RECONSIDER_AFTER: Duration = Duration::from_micros(20);

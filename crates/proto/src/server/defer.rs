@@ -12,7 +12,9 @@ use super::{Commitment, Server};
 use crate::Time;
 use crate::credit::{Class, Clearance};
 use crate::message::Inbound;
-use crate::tuning::{RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN};
+use crate::tuning::{
+    ANSWER_DELAY_PARTS, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN,
+};
 use crate::wire::Reason;
 
 impl Server {
@@ -164,11 +166,29 @@ impl Server {
         }
     }
 
+    /// The answer to a request that is late already waits a little for its caller's others. In a
+    /// burst a send for each would take a good part of the cores, and it is the last that counts.
+    /// In an overload the cutoff is steered by the rate of calls, which this would make uneven.
+    pub(super) fn send_response(&mut self, now: Time, key: usize) {
+        let request = &self.requests[key];
+        let has_company = self.sessions[request.session].running > 0;
+        let is_overloaded = || self.link.service(request.target()).overload.is_present();
+        if request.wait <= self.settings.core_wait_max || !has_company || is_overloaded() {
+            return self.send(key);
+        }
+        self.timers.set(key, now + request.wait.min(request.deadline() - now) / ANSWER_DELAY_PARTS);
+        self.send_with_next(key);
+    }
+
     /// A read changed nothing, so until its first byte has left it can still be turned down.
     pub(super) fn review_response(&mut self, now: Time, key: usize) {
         let request = &mut self.requests[key];
         let Stage::Answered(answered) = &mut request.stage else { return };
         if answered.clearance != Clearance::Waiting {
+            if request.is_sending {
+                // No other send has taken it along.
+                self.send(key);
+            }
             return;
         }
         if answered.outbound.has_begun() || request.target.is_none_or(|target| target.is_write) {

@@ -130,7 +130,10 @@ impl Server {
         let Some(request) = self.requests.get(handle.key).filter(is_awaited) else { return false };
         let session = request.session;
         match answer {
-            Answer::Response(status, body) => self.respond(handle.key, status, body),
+            Answer::Response(status, body) => {
+                self.store_response(handle.key, status, body);
+                self.send_response(now, handle.key);
+            }
             Answer::Busy => self.defer(now, handle.key),
             Answer::Declined => self.turn_down(handle.key, Reason::Declined),
         }

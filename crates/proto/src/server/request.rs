@@ -126,13 +126,18 @@ impl Request {
 
 impl Server {
     pub(super) fn respond(&mut self, key: usize, status: Status, body: Buffer) {
+        self.store_response(key, status, body);
+        self.send(key);
+    }
+
+    pub(super) fn store_response(&mut self, key: usize, status: Status, body: Buffer) {
         if body.len() > MESSAGE_BYTES_MAX {
             let message = format!(
                 "the response is {} bytes and the limit is {MESSAGE_BYTES_MAX}; \
                  have the handler return it in parts",
                 body.len()
             );
-            return self.respond(key, Status::TooLarge, message.into_bytes().into());
+            return self.store_response(key, Status::TooLarge, message.into_bytes().into());
         }
         self.tallies.count(self.requests[key].target, |tally| match status {
             Status::Ok => tally.answered += 1,
@@ -143,7 +148,6 @@ impl Server {
         let clearance = Clearance::Unasked;
         let answered = Answered { status, body, outbound, owes_reply: true, clearance };
         self.enter(key, Stage::Answered(answered));
-        self.send(key);
     }
 
     pub(super) fn turn_down(&mut self, key: usize, reason: Reason) {
