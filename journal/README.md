@@ -8,6 +8,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [ranking](ranking.md): who is granted first. This is the project's idea, so start here.
 - [control-loop](control-loop.md): calls that wait at their sender. It replaces much of what the next pages describe.
 - [collapse](collapse.md): cutoffs and credit, so that more load never buys less.
+- [bursts](bursts.md): random bursts on idle hosts, held against an ideal scheduler.
 - [prefix](prefix.md): how much may be sent unasked.
 - [overload](overload.md): why the first version collapsed, and stayed so.
 - [outgoing-link](outgoing-link.md): a hot key fills the link, and what bounds `peak`.

@@ -110,6 +110,21 @@ of the warm-up. The search also found three things that had been hidden:
 - The slow builders had been shielding the server. Given all of 2.5 times `peak`, it answers 33% of the calls in a run of 0.3 s, and 54% in
   one of 1 s. **At 5 times it answers none**: its cores spend all their time on the transport. Every call still ends in time. That is not cured.
 
+## Predicting a real machine
+
+With its default costs the simulator held `steady` at 2,600 pages a second, on a day when a real slice ran out of cores at 1,400.
+`--costs-from` takes three shares of the cores from a real run far below capacity: the transport's, the handlers' and the stalls'.
+We chose that over timing sends in a small program, since a real run also pays for encryption, locks and cache misses, and needs no new tool.
+
+From a run at 600, it held 1,300 and narrowly missed 1,400, with `--slo-us 15000`. The real slice held 1,400 and missed 1,500, so the prediction is 7% low.
+At 1,200 it predicted 57.8% of the cores for the transport, and two real runs used 58.3 and 59.4%. [The table](../docs/simulator.md#with-a-real-machines-costs) has the rest.
+
+That compares the two only where they saturate. By the SLO as written the real slice held no rate that we tried, and even the wide one failed at 1,100, 1,200 and 1,300.
+Those three runs had stalls for 0.4 to 0.7% of the time, and the one that held for 0.3%. Our guess is that a virtual machine's cores stall together, where simulated ones stall alone.
+The real runs were of a build without link-time optimisation, a few changes older than the simulated ones.
+
+Our first version simulated only 0.1 s to match the real run. Opening the sessions weighed too much in that, and its costs came out 6% low.
+
 ## Where it stands
 
 | workload, 1,000 servers, 50 ms | within 2 ms | the worst service | packets dropped |

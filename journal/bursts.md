@@ -1,0 +1,85 @@
+# Bursts that can be served
+
+**The aim is not met.** Of the bursts that an ideal scheduler finishes in 70% of their timeout, none should have a hole in simulation,
+and at most 1 in 100 on real cores. We went from 41% to 14% simulated, and from 63% to 41% on real cores.
+
+## The problem
+
+Four bursts had holes on idle hosts: calls that follow a neighbour's slow call, a fetch of 15 MB, a burst with a second replica, and 4,000 small reads.
+Each had its own cause, so we wanted a search, and something to say which bursts are fair to ask for.
+
+## The test
+
+    cargo run --release -p oncue-sim --example bursts -- --seeds 1000
+    cargo run --release -p oncue-sim --example bursts -- --seed 486
+    cargo run --release -p oncue-bench --example real_bursts -- 100
+
+A seed draws one caller, 1 to 8 leaves, their cores, 1 to 3 replicas, and one to three fan-outs of reads. Those have handlers of 2 µs to 5 ms, and messages of 16 bytes to 200 KB.
+Two fan-outs may share a method, which then has two costs. Six bursts in ten are made as large as the oracle can finish in 70%, up to 5,000 calls in a fan-out.
+The first four seeds are the four above. Each burst is sent three times, 100 ms apart, and the first time no host knows anything. Every setting is the default.
+
+The **oracle** (`crates/bench/src/bursts/oracle.rs`) builds a real schedule, on the caller's cores, its link and the leaves' cores, and never splits a handler.
+A lower bound would have been shorter, but would demand bursts that nobody can serve. It knows every cost, fills every send and needs no grants.
+Charging it a send for each message would have been kinder to us, but then 4,000 small reads would not count as possible.
+In simulation it pays the simulated costs, and no core stalls. On real cores it pays what small bursts of empty calls have just cost there.
+
+## The scores
+
+Rounds with a hole, by the share of the timeout that the oracle needs. The simulated ones are of 1,000 seeds, and the real ones of 100, on a virtual machine of 32 CPUs.
+
+| | up to 35% | to 50% | to 65% | to 70% | all |
+|---|---|---|---|---|---|
+| simulated, `2b30903`'s loop | 11 of 678 | 65 of 366 | 143 of 375 | 1,015 of 1,581 | **41%** |
+| simulated, with cutoffs, credit and pages | 10 | 28 | 87 | 738 | 29% |
+| and the first three changes below | 7 | 13 | 54 | 500 | 19% |
+| and the fourth | 8 | 12 | 39 | 374 | **14%** |
+| real, `2b30903`'s loop | 3 of 51 | 13 of 39 | 17 of 30 | 156 of 180 | **63%** |
+| real, as shipped | 3 of 54 | 4 of 30 | 11 of 36 | 104 of 177 | **41%** |
+
+The four first bursts are whole in simulation. On real cores the fetch and the 4,000 reads still have holes.
+The real score is noisy: the costs differ from run to run, and two earlier versions of these changes scored 39% and 52%.
+
+## What we changed
+
+1. **The send queue released one message for each send.** Thousands of granted requests of 2 KB then cost a send each, the caller fell behind, and their leases ran out.
+   It now releases all that the link has room for.
+2. **An eighth of the timeout was always kept for a refusal.** That left 25% between the oracle and a hole, and not 43%. The margin is for queues, so it now grows with the load.
+3. **Grants were paced by the mean cost on every path.** After a few long runs of a method, its short ones were granted one at a time. Pacing is for long round trips, and now applies only there.
+4. **Each answer of a burst had a send of its own,** which is a sixth of a core for handlers of 50 µs. The answer to a request that is late anyway now waits a twentieth as long for others.
+
+They cost nothing that we could measure elsewhere. These are single simulated runs, and `steady` at this load differs more than this from seed to seed.
+
+| | before | after |
+|---|---|---|
+| `swamped`, one server: pages' worth in time | 1,364 | 1,417 |
+| the same at `--scale 1.5` | 1,443 | 1,478 |
+| `steady`, one server, `--scale 1.35`: calls in time | 99.86% | 99.90% |
+| `herd`, 100 servers | 99.978% | 99.973% |
+
+`examples/lanternway` no longer raises `core_wait_max`. In ten runs, none of its 100 pages had a hole.
+
+## What failed
+
+These are of 400 seeds, on a slightly earlier loop. A point is 1% of the rounds.
+
+| | gain | why it is not shipped |
+|---|---|---|
+| Large responses reserve their first grant in the caller's port, or else get one packet | 1.4 points | A response that has begun cannot wait long for its server's link, so large reads delayed small ones |
+| No refusal on a prediction, outside an overload | 1 point | What a burst has beyond its deadline would no longer be refused at once |
+| A read moves only for a wait beyond all its caller's own requests at that server | 0.2 to 1.2 points | `overload` had 2,204 timeouts, and not 93 |
+| Replicas are chosen without regard to load | 2 points | Not tried further, since a large fleet needs that steering |
+| No probes while the server says anything | lost 3 points | |
+| No calls are held for the caller's port | lost 2 points | |
+| Leases four times as long; no message ever counts as late for the link | none | |
+
+We had guessed that a few mechanisms would account for nearly all. After the first two, no single change gained more than about three points.
+
+## What is left
+
+- **A method with two very different costs is refused on a wrong prediction.** Sixteen calls of 1 ms teach the cost, and 5,000 of 2 µs then seem to need seconds (seed 486).
+  All five of the easiest bursts with holes that we read were of this kind.
+- **A burst's own queue counts as load.** The next page is dealt unevenly among replicas that are equally idle, so a second replica can still make a burst worse (seed 24).
+- **Large responses that wait for cores at several servers come together,** and overflow the caller's port (seed 321).
+- **Near the line the protocol's own costs are the margin.** A deferred request crosses the link twice, and draws probes and grants, for none of which the oracle pays.
+- **On real cores, thousands of small calls to few leaves fail, even at 40%.** All calls between two hosts pass through one lane at each end, where the oracle uses every core.
+  A fifth of one such profile was cores spinning for a lock. The simulator has no locks and no cost for each call's state, and does not show this.
