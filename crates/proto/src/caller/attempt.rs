@@ -25,6 +25,8 @@ pub(super) struct Attempt {
     pub(super) clearance: Clearance,
     pub(super) first_grant_bytes: u32,
     pub(super) response: Option<(Status, Inbound)>,
+    /// When that began to come.
+    pub(super) replied_at: Time,
 
     pub(super) owes_announce: bool,
     pub(super) was_announced: bool,
@@ -40,7 +42,6 @@ pub(super) struct Attempt {
     pub(super) timeout: Duration,
     /// The part of that which is the round trip.
     pub(super) path: Duration,
-    /// Until it is sent: since when it has waited for this host.
     pub(super) progress_at: Time,
     pub(super) probe_at: Time,
     /// Whether a probe may have repaired a loss, so that the wait says nothing of the server.
@@ -51,14 +52,9 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    /// Until now it has waited for its own host, and from now on it waits for its server.
-    pub(super) fn note_first_send(&mut self, now: Time, call: &Call, settings: &Settings) {
-        let waited = now - std::mem::replace(&mut self.progress_at, now);
-        let overload = &call.replicas.origin.estimate(call.method).overload;
-        overload.note_served();
-        if overload.sample(now, settings, || waited).is_some_and(|it| it > call.deadline - now) {
-            overload.note_danger(now);
-        }
+    /// Until now it has waited for its own host, which is no reason to probe.
+    pub(super) fn note_first_send(&mut self, now: Time, call: &Call) {
+        self.progress_at = now;
         // A server may keep an announcement waiting for about as long again without a word.
         let may_be_held =
             (self.prefix_bytes as usize) < call.payload.len() && self.moves_after.is_none();
@@ -108,6 +104,7 @@ impl<T> Caller<T> {
             clearance: Clearance::Unasked,
             first_grant_bytes,
             response: None,
+            replied_at: Time::NEVER,
             owes_announce: true,
             was_announced: false,
             is_sending: false,
@@ -116,7 +113,7 @@ impl<T> Caller<T> {
             delayed_until: None,
             timeout,
             path,
-            progress_at: if open.attempts_made == 1 { open.started_at } else { now },
+            progress_at: now,
             probe_at: now + timeout,
             may_be_repaired: false,
             rounds: 0,
@@ -210,15 +207,14 @@ impl<T> Caller<T> {
     pub(super) fn probe(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];
         if attempt.is_throttled {
-            return self.ping_silent_replicas(now, self.attempts[key].call, 0);
+            return;
         }
-        // An attempt's credit covers its first probe, or a burst of slow calls that had spent it
-        // all could not learn that they are running. Without credit a probe may still go as the
+        // An attempt's credit covers its first probe. Without credit a probe may still go as a
         // ping.
         let is_paid_for = attempt.response.is_none() && !attempt.may_be_repaired;
         let session = &mut self.sessions[attempt.session];
-        if !(is_paid_for || session.spend_credit(now) || session.route.take_ping(now)) {
-            return;
+        if !(is_paid_for || session.credit.spend() || session.route.take_ping(now)) {
+            return self.ask_for_credit(now, self.attempts[key].session);
         }
         self.counters.probes += 1;
         match &mut attempt.response {

@@ -10,10 +10,10 @@ use rand::Rng;
 
 use super::attempt::Attempt;
 use super::{Call, Caller, Ending, Refusal};
-use crate::credit::Clearance;
+use crate::credit::{Clearance, Overload};
 use crate::tuning::{LOAD_TARGET, PING_EVERY, REFUSAL_MARGIN_PARTS};
 use crate::wire::{Reason, Report};
-use crate::{MESSAGE_BYTES_MAX, Time};
+use crate::{MESSAGE_BYTES_MAX, Settings, Time};
 
 const CALLS_MAX: usize = 1 << 16;
 const OPEN_ATTEMPTS_MAX: usize = 3;
@@ -41,6 +41,21 @@ impl<T> OpenCall<T> {
     /// The last part of its time, in which an answer is no longer likely to be in time.
     pub(super) fn margin(&self) -> Duration {
         (self.call.deadline - self.started_at) / REFUSAL_MARGIN_PARTS
+    }
+
+    /// Gives its method's controller the time that it has waited at this host, and `more`.
+    pub(super) fn note_own_wait(
+        &self,
+        now: Time,
+        more: Duration,
+        settings: &Settings,
+    ) -> &Overload {
+        let overload = &self.call.replicas.origin.estimate(self.call.method).overload;
+        let wait = overload.sample(now, settings, || (now - self.started_at) + more);
+        if wait.is_some_and(|wait| 2 * wait > self.call.deadline - self.started_at) {
+            overload.note_danger(now);
+        }
+        overload
     }
 
     /// When it ends, unless it is answered. One that has not been sent is refused a little early.
@@ -89,17 +104,16 @@ impl<T> Caller<T> {
         } else {
             call.first_replica
         };
-        self.ping_silent_replicas(now, key, 1 << replica);
+        self.ping_silent_replicas(now, key, replica);
         self.open_attempt(now, key, replica);
     }
 
-    /// Leaves out the replicas that are being `asked` anyway, which has a bit for each.
-    pub(super) fn ping_silent_replicas(&mut self, now: Time, key: usize, asked: u8) {
+    /// Leaves out the replica that is being `asked` anyway.
+    fn ping_silent_replicas(&mut self, now: Time, key: usize, asked: usize) {
         let call = &self.calls[key].call;
         let from = (call.replicas.origin.source, self.lane);
         let routes = call.replicas.routes.iter().enumerate();
-        for (_, route) in routes.filter(|(it, route)| asked & 1 << it == 0 && route.take_ping(now))
-        {
+        for (_, route) in routes.filter(|(it, route)| *it != asked && route.take_ping(now)) {
             let session = self.sessions.find_or_open(now, route, from, &mut self.random);
             self.sessions[session].owes_ping = true;
             self.sessions.ready.join(session);
@@ -144,7 +158,7 @@ impl<T> Caller<T> {
 
     fn time_out(&mut self, now: Time, key: usize) {
         let open = &self.calls[key];
-        let is_ours = open.attempts.first().is_none_or(|&it| self.attempts[it].is_sending);
+        let is_silent = |&it: &usize| self.sessions[self.attempts[it].session].route.is_silent();
         let is_with_a_server = open.attempts.iter().any(|&it| self.attempts[it].was_announced);
         let ending = if let Some(why) = open.refusal.filter(|_| !open.call.is_write) {
             // One server's reason says more than the others' silence.
@@ -153,12 +167,15 @@ impl<T> Caller<T> {
             Ending::Timeout
         } else if open.was_sent {
             Ending::Busy(Refusal::Declined)
-        } else if is_ours {
-            open.call.replicas.origin.estimate(open.call.method).overload.note_danger(now);
-            Ending::Busy(Refusal::CallerOverloaded)
-        } else {
+        } else if open.attempts.first().is_some_and(is_silent) {
             Ending::Busy(Refusal::Unreachable)
+        } else {
+            Ending::Busy(Refusal::CallerOverloaded)
         };
+        // A host that is behind hears too late, so a silence may be its own doing until it is long.
+        if !open.was_sent && !open.call.replicas.are_away(now) {
+            open.note_own_wait(now, Duration::ZERO, &self.settings);
+        }
         self.counters.shed += u64::from(!open.was_sent);
         while let Some(&attempt) = self.calls[key].attempts.last() {
             self.abandon_attempt(attempt, true);

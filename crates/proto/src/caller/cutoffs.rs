@@ -32,11 +32,13 @@ impl Call {
 /// Says why a page should be refused whole, if it should.
 ///
 /// While only one of its services is overloaded, a page loses its calls to that one and no others,
-/// so a flood costs its neighbours nothing. Once a second is overloaded too, they are competing for
-/// the same hosts, and a page that would have a hole only takes time from those that could be
-/// whole.
+/// so a flood costs its neighbours nothing, unless it has no others. Once a second is overloaded
+/// too, they are competing for the same hosts, and a page that would have a hole only takes time
+/// from those that could be whole.
 pub fn refuse_page<T>(now: Time, calls: &[(Call, T)]) -> Option<Refusal> {
     let calls = || calls.iter().map(|(call, _)| call);
     let (service, why) = calls().find_map(|it| Some((it.method.service, it.is_cut_off(now)?)))?;
-    calls().any(|it| it.method.service != service && it.meets_an_overload(now)).then_some(why)
+    let is_lost = calls().any(|it| it.method.service != service && it.meets_an_overload(now))
+        || calls().all(|it| it.meets_an_overload(now));
+    is_lost.then_some(why)
 }

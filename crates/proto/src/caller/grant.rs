@@ -1,6 +1,7 @@
 //! Grants for responses. A page's responses are an incast too, so they share the link's budget.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::Caller;
 use crate::Time;
@@ -28,6 +29,12 @@ impl<T> Caller<T> {
             self.line.keys.push(key);
             self.line.reconsider_at = now;
         }
+    }
+
+    /// How long answers are waiting at this host: unread in its socket, or for a grant.
+    pub(super) fn answers_wait(&self, now: Time) -> Duration {
+        let eldest = self.line.keys.first().map(|&key| self.attempts[key].replied_at);
+        self.backlog.wait(now).max(eldest.map_or(Duration::ZERO, |at| now - at))
     }
 
     pub(super) fn grant(&mut self, now: Time) {

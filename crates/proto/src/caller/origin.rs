@@ -76,13 +76,13 @@ impl Origin {
         book(&self.expected_until_ns, now, self.settings.wire_time(bytes));
     }
 
-    /// The first grant for a response, and how much of it is expected to be used. Most responses
+    /// The first grant for a response, and the size that is expected. Most responses
     /// are far smaller than their grant, which lets 300 calls each be granted several packets.
     pub(super) fn first_grant(&self, method: MethodId) -> (u32, u32) {
         let (packet, window) = (self.settings.packet_prefix_bytes(), self.link.window_bytes());
         match self.estimate(method).response_bytes.get() as u32 {
             0 => (packet, packet),
-            mean => ((FIRST_GRANT_MEANS * mean).max(packet).min(window), mean.min(window)),
+            mean => (FIRST_GRANT_MEANS.saturating_mul(mean).max(packet).min(window), mean),
         }
     }
 }
@@ -105,11 +105,16 @@ impl Estimate {
         self.moved.blend(1.0, 1.0 / MEAN_RESPONSES);
     }
 
-    pub(super) fn learn_response(&self, size: u32, wait: Duration) {
-        let weight = if self.response_bytes.get() == 0.0 { 1.0 } else { 1.0 / MEAN_RESPONSES };
-        self.response_bytes.blend(size.max(1) as f32, weight);
+    pub(super) fn learn_wait(&self, wait: Duration) {
         self.moved.blend(0.0, 1.0 / MEAN_RESPONSES);
         self.wait.blend(wait.as_secs_f32(), 1.0 / MEAN_RESPONSES);
+    }
+
+    /// Only from a whole response, or a broken server could have calls held for bytes that never
+    /// come.
+    pub(super) fn learn_size(&self, bytes: usize) {
+        let weight = if self.response_bytes.get() == 0.0 { 1.0 } else { 1.0 / MEAN_RESPONSES };
+        self.response_bytes.blend(bytes.max(1) as f32, weight);
     }
 
     /// Learns from a response that came after a silence of `quiet`, where `allowed` was expected.

@@ -57,7 +57,7 @@ impl<T> Caller<T> {
             Frame::Cutoff { service, priority } => {
                 session.route.note_cutoff(now, service, priority)
             }
-            Frame::Pong {} => session.credit.earn(1),
+            Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),
             // An answer that comes too late is no reason to send more.
             _ if frame.attempt().is_none_or(|it| session.attempts.get(it).is_none()) => {}
             Frame::Reply { .. } | Frame::Running { .. } => session.credit.earn(2),
@@ -149,7 +149,7 @@ impl<T> Caller<T> {
         let (link, estimate) =
             (&call.replicas.origin.link, call.replicas.origin.estimate(call.method));
         let round_trip = self.sessions.round_trip(attempt.session);
-        estimate.learn_response(size, Duration::from_micros(report.wait_us.into()));
+        estimate.learn_wait(Duration::from_micros(report.wait_us.into()));
         if !attempt.may_be_repaired {
             // The path's jitter is part of the silence, since the timeout has only its mean. That
             // is the mean from before this response, which would otherwise hide its own lateness.
@@ -160,6 +160,7 @@ impl<T> Caller<T> {
             link.book(now, size.min(attempt.first_grant_bytes).min(link.window_bytes()));
         }
         let (first, window) = (attempt.first_grant_bytes, link.window_bytes_at(round_trip));
+        attempt.replied_at = now;
         attempt.response = Some((status, Inbound::new(size, (first, first), window)));
         self.on_response_progress(now, key);
     }
@@ -171,6 +172,8 @@ impl<T> Caller<T> {
         if inbound.is_whole() {
             let (status, body) = (*status, inbound.take_bytes());
             let attempt = self.close_attempt(key);
+            let call = &self.calls[attempt.call].call;
+            call.replicas.origin.estimate(call.method).learn_size(body.len());
             if body.len() > attempt.first_grant_bytes as usize {
                 self.sessions[attempt.session].probation.note_delivery();
             }

@@ -55,10 +55,6 @@ impl Session {
         self.header.server != 0
     }
 
-    pub(super) fn spend_credit(&mut self, now: Time) -> bool {
-        self.credit.spend(now, self.route.is_silent())
-    }
-
     pub(super) fn has_something_to_say(&self) -> bool {
         self.owes_ping || !self.sending.is_empty() || !self.cancels.is_empty()
     }

@@ -59,7 +59,7 @@ impl<T> Caller<T> {
     }
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
-        let round_trip = self.sessions.round_trip(key);
+        let (round_trip, answers_wait) = (self.sessions.round_trip(key), self.answers_wait(now));
         let session = &mut self.sessions[key];
         let (is_bound, remote) = (session.is_bound(), session.route.address);
         let datagram_bytes = self.settings.datagram_bytes(remote);
@@ -85,8 +85,10 @@ impl<T> Caller<T> {
                 continue;
             }
             if !attempt.was_announced {
-                open.was_sent = true;
-                attempt.note_first_send(now, &open.call, &self.settings);
+                attempt.note_first_send(now, &open.call);
+            }
+            if !std::mem::replace(&mut open.was_sent, true) {
+                open.note_own_wait(now, answers_wait, &self.settings).note_served();
             }
             let resends = &mut self.counters.resends;
             if !pack_attempt((now, round_trip), attempt, &open.call, &mut packer, resends) {
@@ -95,7 +97,7 @@ impl<T> Caller<T> {
             }
         }
         if owes_ping && packer.has_room() {
-            packer.frame(Frame::Ping {});
+            packer.frame(Frame::Ping { sent_at: now.stamp() });
         }
         packer.finish();
         if let Some(bytes) = self.unbooked_sent.add(transmit.wire_bytes())

@@ -1,9 +1,9 @@
 //! What a caller sends unasked is limited by what comes back.
 //!
-//! Each session has *credit*. An attempt or a probe spends one. A refusal or a notice returns
-//! one, and a response or word that it is running two, so a burst doubles with each round trip. A
-//! silence halves what is left. Attempts without credit wait here, and only pings go to a silent
-//! server, so no load can multiply, whatever is lost.
+//! Each session has *credit*. An attempt or a probe spends one. A refusal or a notice returns one,
+//! and a response or word that it is running two, so a burst doubles with each round trip. A
+//! silence halves what is left. Attempts without credit wait here while a ping asks for more, which
+//! only a server that is keeping up answers in time. So no load can multiply, whatever is lost.
 
 use std::time::Duration;
 
@@ -13,25 +13,29 @@ use crate::tuning::{CREDIT_MAX, PING_EVERY};
 
 pub(super) struct Credit {
     balance: u32,
-    spent_at: Time,
+    /// When a ping last asked for more, unless that has been answered.
+    asked_at: Time,
     halved_at: Time,
 }
 
 impl Default for Credit {
     fn default() -> Self {
-        Self { balance: CREDIT_MAX, spent_at: Time::ZERO, halved_at: Time::ZERO }
+        Self { balance: CREDIT_MAX, asked_at: Time::ZERO, halved_at: Time::ZERO }
     }
 }
 
 impl Credit {
-    /// Time refills a trickle, or a session whose calls had all timed out would never send again. A
-    /// server that `is_silent` is pinged instead.
-    pub(super) fn spend(&mut self, now: Time, is_silent: bool) -> bool {
-        let may_send = self.balance > 0 || !is_silent && now - self.spent_at >= PING_EVERY;
-        if may_send {
-            (self.balance, self.spent_at) = (self.balance.saturating_sub(1), now);
+    pub(super) fn spend(&mut self) -> bool {
+        self.balance.checked_sub(1).inspect(|&left| self.balance = left).is_some()
+    }
+
+    /// Handlers may take far longer to answer than their server takes to receive, so a prompt pong
+    /// returns all the credit. A late one returns one, to start again with.
+    pub(super) fn note_pong(&mut self, after: Duration) {
+        if after <= PING_EVERY {
+            (self.balance, self.asked_at) = (CREDIT_MAX, Time::ZERO);
         }
-        may_send
+        self.earn(1);
     }
 
     pub(super) fn earn(&mut self, credit: u32) {
@@ -51,23 +55,39 @@ impl<T> Caller<T> {
     pub(super) fn send_or_throttle(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];
         let session = &mut self.sessions[attempt.session];
-        if session.throttled.len() == 0 && session.spend_credit(now) {
+        if session.throttled.len() == 0 && session.credit.spend() {
             return self.send(key);
         }
         attempt.is_throttled = true;
         session.throttled.insert(attempt.number, key);
         self.counters.throttled += 1;
+        self.ask_for_credit(now, self.attempts[key].session);
     }
 
     pub(super) fn release_throttled(&mut self, now: Time, session: usize) {
-        while let Some((number, key)) = self.sessions[session].throttled.oldest()
-            && self.sessions[session].spend_credit(now)
-        {
+        while let Some((number, key)) = self.sessions[session].throttled.oldest() {
+            if !self.sessions[session].credit.spend() {
+                return self.ask_for_credit(now, session);
+            }
             self.sessions[session].throttled.remove(number);
             // Its wait here says nothing of its server, so it starts afresh.
             (self.attempts[key].is_throttled, self.attempts[key].rounds) = (false, 0);
             self.note_progress(now, key);
             self.send(key);
+        }
+    }
+
+    /// A silent server has pings of its own, at gaps that grow.
+    pub(super) fn ask_for_credit(&mut self, now: Time, key: usize) {
+        let session = &mut self.sessions[key];
+        let is_due = match session.route.is_silent() {
+            true => session.route.take_ping(now),
+            false => now - session.credit.asked_at > PING_EVERY,
+        };
+        if is_due {
+            session.credit.asked_at = now;
+            session.owes_ping = true;
+            self.sessions.ready.join(key);
         }
     }
 }

@@ -130,8 +130,8 @@ impl Overload {
         let lasted = endangered_at - Time::from_nanos(self.began_at_ns.load(Relaxed));
         let memory = (OVERLOAD_BACKOFF * lasted).clamp(LOAD_MEMORY, OVERLOAD_MEMORY);
         let lift = 1.0 + onset(now - endangered_at, memory);
-        // A queue that stands is worked off by taking less than the limit.
-        let limit = self.limit.get() * lift / (1.0 + wait.div_duration_f32(CUTOFF_LAG));
+        // A queue that stands is worked off by taking less than the limit, down to half.
+        let limit = self.limit.get() * lift / (1.0 + wait.div_duration_f32(CUTOFF_LAG).min(1.0));
         let excess = self.arrived.swap(0, Relaxed) as f32 - limit * gap.as_secs_f32();
         // A service with few calls would otherwise have its share thrown about by each.
         let calls_in_lag = (limit * CUTOFF_LAG.as_secs_f32()).max(MEAN_RESPONSES);

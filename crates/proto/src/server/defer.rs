@@ -70,7 +70,11 @@ impl Server {
     /// and the soonest that it could start. Returns whether it did.
     fn refuses(&mut self, now: Time, key: usize, (wait, soonest_start): (Duration, Time)) -> bool {
         let (announce, target) = (self.requests[key].announce, self.requests[key].target());
-        let reason = if Some(announce.priority) < self.link.service(target).overload.cutoff.get(now)
+        // One that is already in line was let in, and the rest of its page may have been served.
+        let is_new =
+            matches!(self.requests[key].stage, Stage::Arriving(Arriving { place: None, .. }));
+        let reason = if is_new
+            && Some(announce.priority) < self.link.service(target).overload.cutoff.get(now)
         {
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {

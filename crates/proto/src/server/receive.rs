@@ -36,8 +36,8 @@ impl Server {
                     self.on_announce(now, arrival, session, &announce, is_traced);
                 }
                 Frame::Floor { attempt } => self.on_floor(session, attempt),
-                Frame::Ping {} => {
-                    self.pong(now, session);
+                Frame::Ping { sent_at } => {
+                    self.pong(now, session, sent_at);
                     if header.server == 0 {
                         // A write waits for this answer.
                         self.sessions.ready.join(session);
@@ -133,7 +133,7 @@ impl Server {
                 if arriving.inbound.holds_credit() {
                     self.send(key);
                 } else {
-                    self.pong(now, session);
+                    self.pong(now, session, announce.sent_at);
                     self.rejoin_line(now, key);
                 }
             }
@@ -161,8 +161,8 @@ impl Server {
     }
 
     /// A pong lets its caller send more, so a lane that is behind sends none.
-    fn pong(&mut self, now: Time, session: usize) {
-        self.sessions[session].owes_pong = true;
+    fn pong(&mut self, now: Time, session: usize, echo: u16) {
+        self.sessions[session].owes_pong = Some(echo);
         self.sessions.unhurried.join(session);
         self.spare_time_at = now;
     }

@@ -43,7 +43,8 @@ pub(super) struct Session {
     pub(super) sending: VecDeque<u64>,
     /// Refusals of attempts that have no record.
     pub(super) turned_away: Vec<(u64, Reason)>,
-    pub(super) owes_pong: bool,
+    /// The stamp of a ping that is yet to be answered.
+    pub(super) owes_pong: Option<u16>,
     heard_at: Time,
     seen: Seen,
     peer: usize,
@@ -151,7 +152,7 @@ impl Sessions {
             running: 0,
             sending: VecDeque::new(),
             turned_away: Vec::new(),
-            owes_pong: false,
+            owes_pong: None,
             heard_at: now,
             seen: Seen::default(),
             peer: self.peers.add_session(path.0.ip()),

@@ -58,8 +58,8 @@ impl Server {
         if self.drain != Drain::Staying {
             packer.frame(Frame::Leaving {});
         }
-        if std::mem::take(&mut session.owes_pong) {
-            packer.frame(Frame::Pong {});
+        if let Some(echo) = session.owes_pong.take() {
+            packer.frame(Frame::Pong { echo });
         }
         for (attempt, reason) in session.turned_away.drain(..) {
             packer.frame(Frame::Refuse { attempt, reason, report: Report::NONE });

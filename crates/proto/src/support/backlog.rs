@@ -22,6 +22,11 @@ impl Backlog {
         self.until = now + LEASE_MARGIN.min(self.waited);
     }
 
+    /// How long datagrams are waiting to be read, as far as is known.
+    pub(crate) fn wait(&self, now: Time) -> Duration {
+        if now < self.until { self.waited } else { Duration::ZERO }
+    }
+
     pub(crate) fn is_present(&self, now: Time) -> bool {
         self.has_more && now < self.until
     }

@@ -50,15 +50,14 @@ fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
         assert!(prompt >= 4000, "{prompt} of 5,000 at {percent}%");
         let is_shed =
             |&&(call, _): &&(usize, u8)| refusal(&world, call) == Some(Refusal::Overloaded);
-        assert!(refused.iter().filter(is_shed).count() > refused.len() * 99 / 100);
+        let is_at_once = |it: &&(usize, u8)| is_shed(it) && world.latency(it.0) < micros(100);
+        assert!(refused.iter().filter(is_at_once).count() > refused.len() * 99 / 100);
         for (call, _) in refused {
             assert!(world.is_refused(call) && world.records[call].runs.is_empty());
         }
-        let calls = [(); 100].map(|()| call_of_any_page(&mut world, 0, WRITE).0);
-        offer(&mut world, 10, 200);
+        offer(&mut world, 10, 100);
         let after = [(); 100].map(|()| call_of_any_page(&mut world, 0, WRITE).0);
         world.assert_drains();
-        assert!(calls.iter().all(|&call| world.is_answered(call) || world.is_refused(call)));
         assert!(after.iter().all(|&call| world.is_answered(call)));
     }
 }
@@ -217,4 +216,22 @@ fn a_long_message_on_a_lossy_path_never_runs_out_of_probes() {
         world.run_for(micros(30_000_000));
         assert!(world.is_answered(call), "seed {seed}: {:?}", world.counters());
     }
+}
+
+#[test]
+fn calls_to_slow_handlers_take_no_credit_from_the_calls_beside_them() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.handler_time = micros(200_000);
+    let slow = |world: &mut World| {
+        let deadline = world.now + micros(2_000_000);
+        world.call_with(0, READ, (8, 8), |call| Call { deadline, ..call })
+    };
+    // Its caller learns that a long silence is usual, and so does not probe.
+    for _ in 0..100 {
+        slow(&mut world);
+        world.run_for(micros(10_000));
+    }
+    let calls = [(); 4000].map(|()| slow(&mut world));
+    world.run_for(micros(210_000));
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
 }

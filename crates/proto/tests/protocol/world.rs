@@ -74,6 +74,8 @@ pub(crate) struct World {
     pub(crate) host: Host,
     pub(crate) is_down: bool,
     pub(crate) one_way: Duration,
+    /// How long a handler takes when there are any number of cores.
+    pub(crate) handler_time: Duration,
     pub(crate) clients: Vec<Client>,
     pub(crate) records: Vec<Record>,
     /// Datagrams and bytes sent toward the server, and toward callers.
@@ -157,6 +159,7 @@ impl World {
             weather: Weather::default(),
             is_down: false,
             one_way: ONE_WAY,
+            handler_time: HANDLER,
             records: Vec::new(),
             sent: Default::default(),
             recording: None,
@@ -396,7 +399,7 @@ impl World {
         let free_at =
             self.host.running.last().map_or(self.now, |(at, ..)| *at).max(self.host.held_until);
         let (end_at, is_late) = match cost {
-            Duration::ZERO => (self.now + HANDLER, false),
+            Duration::ZERO => (self.now + self.handler_time, false),
             _ if free_at - job.arrived_at > self.settings.core_wait_max => (free_at, true),
             _ => (free_at + cost, false),
         };
