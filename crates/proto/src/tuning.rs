@@ -20,6 +20,9 @@ pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 /// left, so that the refusal reaches its caller before the deadline.
 pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;
 
+/// A lane with no time to spare sends one refusal for this many answers.
+pub(crate) const ANSWERS_A_REFUSAL: u8 = 8;
+
 /// A late request's answer may wait for others for one part in this many of the request's own wait.
 pub(crate) const ANSWER_DELAY_PARTS: u32 = 20;
 

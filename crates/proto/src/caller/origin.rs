@@ -110,8 +110,6 @@ impl Estimate {
         self.wait.blend(wait.as_secs_f32(), 1.0 / MEAN_RESPONSES);
     }
 
-    /// Only from a whole response, or a broken server could have calls held for bytes that never
-    /// come.
     pub(super) fn learn_size(&self, bytes: usize) {
         let weight = if self.response_bytes.get() == 0.0 { 1.0 } else { 1.0 / MEAN_RESPONSES };
         self.response_bytes.blend(bytes.max(1) as f32, weight);

@@ -150,6 +150,10 @@ impl<T> Caller<T> {
             (&call.replicas.origin.link, call.replicas.origin.estimate(call.method));
         let round_trip = self.sessions.round_trip(attempt.session);
         estimate.learn_wait(Duration::from_micros(report.wait_us.into()));
+        // A larger size counts once it has all come, or a broken server could have calls held.
+        if size <= link.window_bytes() {
+            estimate.learn_size(size as usize);
+        }
         if !attempt.may_be_repaired {
             // The path's jitter is part of the silence, since the timeout has only its mean. That
             // is the mean from before this response, which would otherwise hide its own lateness.
@@ -173,7 +177,9 @@ impl<T> Caller<T> {
             let (status, body) = (*status, inbound.take_bytes());
             let attempt = self.close_attempt(key);
             let call = &self.calls[attempt.call].call;
-            call.replicas.origin.estimate(call.method).learn_size(body.len());
+            if body.len() > call.replicas.origin.link.window_bytes() as usize {
+                call.replicas.origin.estimate(call.method).learn_size(body.len());
+            }
             if body.len() > attempt.first_grant_bytes as usize {
                 self.sessions[attempt.session].probation.note_delivery();
             }

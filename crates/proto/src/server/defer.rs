@@ -13,7 +13,8 @@ use crate::Time;
 use crate::credit::{Class, Clearance};
 use crate::message::Inbound;
 use crate::tuning::{
-    ANSWER_DELAY_PARTS, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN,
+    ANSWER_DELAY_PARTS, ANSWERS_A_REFUSAL, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS,
+    RETRANSMISSION_MARGIN,
 };
 use crate::wire::Reason;
 
@@ -87,6 +88,11 @@ impl Server {
             return false;
         };
         self.discard(key, reason);
+        // Its caller would otherwise time out, so a few refusals are worth an answer each.
+        if let Some(left) = self.answers_saved.checked_sub(ANSWERS_A_REFUSAL) {
+            self.answers_saved = left;
+            self.send(key);
+        }
         self.tell(now, key);
         true
     }

@@ -63,6 +63,8 @@ pub struct Server {
     /// Until when the cores have a queue of brief requests, as last predicted.
     answering_until: Time,
     spare_time_at: Time,
+    /// Recent answers that have not yet paid for a refusal.
+    answers_saved: u8,
     jobs: VecDeque<Job>,
     abandoned: Vec<RequestHandle>,
     held_bytes: usize,
@@ -98,6 +100,7 @@ impl Server {
             backlog: Backlog::default(),
             answering_until: Time::ZERO,
             spare_time_at: Time::NEVER,
+            answers_saved: 0,
             jobs: VecDeque::new(),
             abandoned: Vec::new(),
             held_bytes: 0,
@@ -131,6 +134,7 @@ impl Server {
         let session = request.session;
         match answer {
             Answer::Response(status, body) => {
+                self.answers_saved = self.answers_saved.saturating_add(1);
                 self.store_response(handle.key, status, body);
                 self.send_response(now, handle.key);
             }
