@@ -1,1 +1,87 @@
 # Running past capacity
+
+[The control loop](../docs/control.md) says how it works now. *Goodput* is pages' worth of calls answered within 2 ms, for each server and second.
+Figures are single runs unless it says otherwise. The real ones are from an AMD EPYC guest that became a quarter slower in the course of one day, so compare them only within a table.
+
+## The problem
+
+`swamped` is one server of 8 cores under 2,000 callers. Offered twice what it can do, it answered between 8 and 1,091 pages' worth in time, and up to half of the calls timed out.
+Callers shed only while reports of load arrived, and an overloaded server is the one that cannot report. Silence drew 1.7 probes for every call.
+
+We took that for the whole cause. It was half. The other half was in the server: it had a second stable state, in which it spent its sends on everything but answers.
+
+## Only answers may cost answers
+
+With shedding turned off, a simulated server that can answer 1,450 was offered 1,500. It made 178,000 sends for 24,000 answers.
+"Spare time" had meant that the socket was empty, but a lane whose queue of requests is full empties its socket too. Each refusal took the place of an answer, which deferred one more request.
+
+| simulated `swamped`, credit but no cutoff | goodput at 1,500 | at 2,000 |
+|---|---|---|
+| refusals and notices whenever the socket is empty | 143 | 158 |
+| not while the service has a queue | 556 | 309 |
+| and pongs neither, which were 29% of the sends | 1,265 | 1,187 |
+
+Refusals that only ride on other sends often come too late. Giving one in eight answers' sends to a refusal took timeouts, on cores that stall 14% of the time, from 0.07–0.12% to 0.005%.
+
+## Three designs
+
+| simulated `swamped` | goodput at 1,500 | at 2,000 | at 3,000 | timeouts at 2,000 |
+|---|---|---|---|---|
+| **credit alone**: callers send only as answers come | 1,265 | 1,187 | | 0.8% |
+| **a cutoff steered by the load**, with credit, before the fix above | 1,117 | 767 | 762 | 0.18% |
+| **a cutoff steered by a rate**, with credit, before that fix | 1,069 | 1,060 | 1,097 | 0.04% |
+| the same after it, as shipped | 1,445 | 1,559 | 1,525 | under 0.03% |
+
+*Credit alone* needs no report and does not collapse. But calls wait at their sender first come first served, so every page gets a hole and every refusal is late.
+It stays as the guard for a server that cannot be heard. It was only simulated.
+
+*A cutoff steered by the load* is the controller that callers had, moved to the server. It swung between too many pages and far too few.
+The load is near zero up to about 95% of the cores, and then jumps to one, so it gives no hint of how far away capacity is. A step that recovers from a surge in 200 ms overshoots every time.
+
+*A cutoff steered by a rate* splits the two jobs. The rate of arrivals is proportional to the share that is taken, so that loop can be fast. The rate to aim for starts as what was served while the queue
+never emptied, and then moves slowly. A lag of 15 ms had 0.14% timeouts where 30 ms had 0.31%. A target load of 0.25 suits single calls best, and 0.5 suits pages on small servers (1,226 whole pages against 921), so it is 0.4.
+
+## When an overload begins and ends
+
+A queue that never empties is not enough: callers that wait for their answers keep one for ever, and the old loop shed them. So a deadline has to be in danger too.
+
+A cold start at 2,700 pages a second leaves a backlog that does put one in danger. The cutoff then shed 1 to 2% of the calls for half a second, on a server that could take them all.
+Faster recovery cost timeouts in a real overload. What worked is to lift the cutoff soon after a short overload and seldom after a long one, as one backs off a retry.
+
+Prompt requests pass deferred ones, so such callers can starve most of their own calls. Letting a request in after half its time cost a quarter of the goodput in an overload (1,154 against 1,567), since
+each one made a prompt request late. It is done only outside an overload, and only when the whole line is short.
+
+## Whole pages
+
+Each service has its own cutoff, and the scheduler shares cores fairly, so the costliest service is cut hardest: to 31% when 72% of pages could be whole.
+One cutoff for the host would let a flood shed its neighbours. The caller knows what the server cannot, which is whether the rest of a page is still worth having. It refuses a page whole once two of its services are overloaded.
+A service that this relieves stays on the host's list, or it would leave and come back every few milliseconds.
+
+## Storms
+
+| simulated `hot-cpu` at three times its rate, 3 servers, the first 40 ms | probes | hedges | moves and retries |
+|---|---|---|---|
+| the first version, as shares of the calls | 90% | 22% | 31% |
+| no moves once an eighth of attempts move; a hedge is not pressed while its call is in line | 66% | 9% | 5% |
+| no probe for a call that is in line at a server that is being heard | 9% | 1% | 3% |
+
+Brief reads are no longer sent on for a queue of cores, since that costs as much as answering them. A stall of 30 hot servers at once then had no timeouts, and 97.5% of pages were whole.
+
+## What an attack found
+
+An app that was written without sight of this design broke the first version in three ways.
+
+- **A caller whose own cores were full collapsed**: no page was whole at twice its capacity. Its calls waited for credit, and that wait did not count toward its own cutoff. Now 630 to 920 pages a second are whole at up to five times its capacity of about 900.
+- **So did one whose link was full** of responses of 1 MB: 16 of 3,923 were answered. Calls were held for a window's worth of their response and not for all of it. Now 650 to 690 are.
+- **Slow handlers held all of a session's credit**, so calls to an idle neighbour were refused. A response is too late a sign of receipt. A prompt pong now returns the credit.
+
+Running the host tests on a crowded machine found two hangs. A read that had been sent on to a dead replica could not come back. And a long message could lose each probe's credit to a halving before it was spent.
+
+## What is still wrong
+
+- On a real slice in overload 0.04% of calls timed out while the machine was at its best, and 0.16 to 0.18% while its cores stalled 0.5 to 1% of the time. The aim is 0.1%.
+- On a cluster of four servers of two cores, about 1,000 pages a second are whole past capacity, against an aim of 1,400. At 1,400 up to 8% of calls are admitted and then reach no core in time.
+  We logged them: a predicted wait of 0.2 ms became 0.8, because the rest of the burst is read and other services take their turns meanwhile. A cache's call costs 4.5 µs there, of which 1 is its own work.
+  Longer turns for handlers, counting all the neighbours' work, a lower limit for granted requests and holding answers for 200 µs each changed less than the runs differ. We suspect the luck of which callers share a lane.
+- Each test of whether a cutoff is still needed costs a tenth of a second of late calls, and some timeouts when the caller is the bottleneck.
+- `proto` grew, and some factors still stand beside their formulas and not in `tuning.rs`.

@@ -116,9 +116,7 @@ impl Trial {
         println!("{} writes, {} runs, {tally:?}", writes.len(), runs.len());
         println!("longest outcome: {longest_ms:.1} ms");
         assert!(findings.is_clean(), "{findings}");
-        let [timed_out, unreachable] =
-            [tally.timed_out, tally.unreachable].map(|it| it.iter().sum());
-        let cases = [tally.refused, tally.dropped, timed_out, unreachable];
+        let cases = [tally.refused, tally.dropped, tally.timed_out.iter().sum()];
         assert!(!cases.contains(&0), "the load missed a case: {tally:?}");
         self.host.stats()
     }

@@ -49,8 +49,8 @@ impl Server {
         let prefix = if announce.prefix <= self.prefix_bytes_max() { announce.prefix } else { 0 };
         let size = announce.size as usize;
         let needs_grant = prefix < announce.size;
-        if !self.has_room_for(session, size) || needs_grant && !self.may_claim(now, session) {
-            return self.turn_down(key, Reason::Busy);
+        if let Some(reason) = self.obstacle(now, session, size, needs_grant) {
+            return self.turn_down(key, reason);
         }
         if let Some(bytes) = self.unbooked_in.add(prefix as usize + ANNOUNCEMENT_WIRE_BYTES) {
             self.link.book(now, bytes.min(self.link.window_bytes()));
@@ -181,6 +181,21 @@ impl Server {
             return u32::MAX;
         }
         self.settings.standing_prefix_bytes().max(self.settings.packet_prefix_bytes())
+    }
+
+    /// Why a request of `bytes` may not be taken in, if it may not. A sender that has only stalled
+    /// soon clears its probation, so that is a reason for which it tries again.
+    pub(super) fn obstacle(
+        &mut self,
+        now: Time,
+        session: usize,
+        bytes: usize,
+        needs_grant: bool,
+    ) -> Option<Reason> {
+        if !self.has_room_for(session, bytes) {
+            return Some(Reason::Busy);
+        }
+        (needs_grant && !self.may_claim(now, session)).then_some(Reason::Declined)
     }
 
     pub(super) fn has_room_for(&mut self, session: usize, bytes: usize) -> bool {

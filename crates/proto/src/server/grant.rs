@@ -169,9 +169,8 @@ impl Server {
         let Request { session, announce, announced_at, .. } = self.requests[key];
         let (target, class) = (self.requests[key].target(), self.leave_line(key));
         if class == Some(Class::Deferred) {
-            if !self.has_room_for(session, announce.size as usize) || !self.may_claim(now, session)
-            {
-                return self.turn_down(key, Reason::Busy);
+            if let Some(reason) = self.obstacle(now, session, announce.size as usize, true) {
+                return self.turn_down(key, reason);
             }
             self.hold_bytes(key, announce.size as usize);
         }
@@ -237,7 +236,7 @@ impl Server {
     pub(super) fn rejoin_line(&mut self, now: Time, key: usize) {
         let Request { session, announced_at, .. } = self.requests[key];
         if self.requests[key].arriving().claim.is_none() && !self.may_claim(now, session) {
-            return self.turn_down(key, Reason::Busy);
+            return self.turn_down(key, Reason::Declined);
         }
         self.join_line(now, key, Class::Continuing, announced_at);
     }
