@@ -75,6 +75,9 @@ An app that was written without sight of this design broke the first version in 
 - **So did one whose link was full** of responses of 1 MB: 16 of 3,923 were answered. Calls were held for a window's worth of their response and not for all of it. Now 650 to 690 are.
 - **Slow handlers held all of a session's credit**, so calls to an idle neighbour were refused. A response is too late a sign of receipt. A prompt pong now returns the credit.
 
+With deadlines of seconds it found two more. Every waiting attempt looked at its session each millisecond, so tens of thousands of them made other calls a second late; the gaps now grow.
+And one slow call kept the records of all later ones at the server, until their table was full; old finished records are now swept.
+
 Running the host tests on a crowded machine found two hangs. A read that had been sent on to a dead replica could not come back. And a long message could lose each probe's credit to a halving before it was spent.
 
 ## What is still wrong

@@ -125,9 +125,12 @@ fn other_ports_are_left_alone_and_so_is_its_own_once_the_host_has_stopped() {
         |node: &Node, port| node.enter(|| rebind(|| UdpSocket::bind((node.ip(), port)))).unwrap();
     let assert_reaches = |port| {
         let socket = bind(there, port);
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        bind(here, 0).send_to(&[7; 100], (there.ip(), port)).unwrap();
-        assert_eq!(socket.recv(&mut [0; 200]).unwrap(), 100);
+        socket.set_nonblocking(true).unwrap();
+        // Another test's child may hold the stopped host's program until it has begun its own.
+        wait_until("a datagram gets through", || {
+            bind(here, 0).send_to(&[7; 100], (there.ip(), port)).unwrap();
+            socket.recv(&mut [0; 200]).is_ok_and(|bytes| bytes == 100)
+        });
     };
     let host = start(there, on(there, Datapath::Direct), echo());
     assert_reaches(PORT + 1);

@@ -11,7 +11,7 @@ use rand::Rng;
 use super::attempt::Attempt;
 use super::{Call, Caller, Ending, Refusal};
 use crate::credit::{Clearance, Overload};
-use crate::tuning::{LOAD_TARGET, PING_EVERY, REFUSAL_MARGIN_PARTS};
+use crate::tuning::{LOAD_TARGET, REFUSAL_MARGIN_PARTS};
 use crate::wire::{Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, Settings, Time};
 
@@ -187,22 +187,10 @@ impl<T> Caller<T> {
     /// the hands of a stalled core or a dead server, which only another replica gets past.
     fn on_overdue(&mut self, now: Time, key: usize, attempt: usize) {
         self.release_throttled(now, self.attempts[attempt].session);
-        let this = &mut self.attempts[attempt];
-        let session = &self.sessions[this.session];
-        if this.clearance == Clearance::Waiting || this.is_sending || self.backlog.is_present(now) {
-            // The delay is ours, and the answer may be waiting unread.
-            return this.probe_at = now + this.timeout / 2;
-        }
-        if this.is_throttled && !session.route.is_silent() {
-            // Its turn comes as earlier attempts are answered. Thousands may wait, so it looks
-            // seldom.
-            return this.probe_at =
-                now + (now - this.progress_at).min(PING_EVERY).max(this.timeout);
-        }
-        let is_in_turn = session.newest_heard < this.number || Some(now) < this.delayed_until;
-        if is_in_turn && now < session.heard_at + this.timeout {
-            // The server is at work on other attempts, and has not come to this one.
-            return this.probe_at = session.heard_at + this.timeout;
+        if self.has_reason_to_wait(now, attempt) {
+            // Tens of thousands may be waiting, so the gaps between looks grow.
+            let this = &mut self.attempts[attempt];
+            return this.probe_at = now + this.timeout.max(now - this.progress_at) / 2;
         }
         let rounds = self.note_overdue(now, attempt);
         let open = &self.calls[key];
@@ -219,6 +207,19 @@ impl<T> Caller<T> {
         if !self.hedge(now, key, attempt, rounds) || rounds > 1 {
             self.probe(now, attempt);
         }
+    }
+
+    /// Whether an attempt's silence is explained by something other than a loss or a stall.
+    fn has_reason_to_wait(&self, now: Time, attempt: usize) -> bool {
+        let this = &self.attempts[attempt];
+        let session = &self.sessions[this.session];
+        // Its answer may be waiting unread.
+        let is_ours =
+            this.clearance == Clearance::Waiting || this.is_sending || self.backlog.is_present(now);
+        // The server is at work on other attempts, and has not come to this one.
+        let is_in_turn = (session.newest_heard < this.number || Some(now) < this.delayed_until)
+            && now < session.heard_at + this.timeout;
+        is_ours || is_in_turn || this.is_throttled && !session.route.is_silent()
     }
 
     /// Starts a read again on another replica, beside its `slow` attempt. Says whether it did.

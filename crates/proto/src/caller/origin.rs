@@ -91,7 +91,7 @@ impl Estimate {
     /// How long an attempt may make no progress, beyond the round trip, before its caller probes or
     /// hedges. However slow the method is, a call with `time_left` has time to ask again.
     pub(super) fn quiet_max(&self, time_left: Duration) -> Duration {
-        Duration::from_secs_f32(self.quiet.get()).min(time_left / 2).max(RETRANSMISSION_MARGIN)
+        Duration::from_secs_f32(self.quiet.get()).min(time_left / 3).max(RETRANSMISSION_MARGIN)
     }
 
     /// The wait at which another replica is the better bet. That one's wait is unknown, and is

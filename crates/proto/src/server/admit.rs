@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::peers::is_within_share;
 use super::request::{Arriving, Request, Stage};
+use super::session::Session;
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::credit::Class;
 use crate::message::Inbound;
@@ -17,6 +18,7 @@ const REQUESTS_MAX: usize = 1 << 16;
 const REQUESTS_A_SESSION_MAX: usize = 1 << 14;
 const HELD_BYTES_MAX: usize = 128 << 20;
 const TURNED_AWAY_MAX: usize = 8;
+const SWEPT_A_REQUEST: usize = 8;
 
 /// Forgetting an attempt also shuts out older ones that have not arrived yet. They get this long.
 const MEMORY_MIN: Duration = Duration::from_millis(50);
@@ -38,6 +40,7 @@ impl Server {
         if target.is_some_and(|target| self.ignores((now, at), target, announce)) {
             return;
         }
+        self.sweep(now, session);
         let Some(key) = self.record(at, session, announce, (target, is_traced)) else { return };
         let Some(target) = target.filter(|it| it.is_write == (announce.kind == Kind::Write)) else {
             return self.reject_method(key, announce.method);
@@ -207,6 +210,28 @@ impl Server {
         let has_room = is_within_share(held_bytes, bytes, (self.held_bytes, HELD_BYTES_MAX));
         self.counters.turned_away += u64::from(!has_room);
         has_room
+    }
+
+    /// Whether a session's table is filling up.
+    pub(super) fn is_crowded(&self, session: usize) -> bool {
+        self.sessions[session].requests.len() >= REQUESTS_A_SESSION_MAX / 2
+    }
+
+    /// One slow call holds its session's floor down, and with it the records of all that have
+    /// finished since. So a session that is filling up forgets old ones, faster than it gains new.
+    fn sweep(&mut self, now: Time, session: usize) {
+        for _ in 0..SWEPT_A_REQUEST {
+            if !self.is_crowded(session) {
+                return;
+            }
+            let Session { requests, swept_to, .. } = &mut self.sessions[session];
+            let next = requests.older_from(*swept_to);
+            *swept_to = next.map_or(0, |(attempt, _)| attempt + 1);
+            let is_done = |&(_, key): &(u64, usize)| {
+                self.requests[key].is_finished() && self.requests[key].told_at + MEMORY_MIN <= now
+            };
+            next.filter(is_done).into_iter().for_each(|(_, key)| self.forget(key));
+        }
     }
 
     /// Makes the attempt's record, or turns it away if it may not have one.

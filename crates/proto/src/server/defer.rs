@@ -40,6 +40,11 @@ impl Server {
         if !self.is_brief(key) && wait > self.settings.queue_target() {
             self.send(key);
         }
+        let Request { session, announce, .. } = self.requests[key];
+        if self.is_crowded(session) {
+            // With long deadlines the line would fill the table first, and shut other services out.
+            self.link.note_danger(now, self.requests[key].target(), announce.method.service);
+        }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
     }

@@ -1,7 +1,6 @@
 //! How a server stops without failing a call.
 
 use super::Server;
-use super::request::{Request, Stage};
 
 /// How far a server is on its way to stopping.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,11 +23,6 @@ impl Server {
 
     /// Whether any request has still to arrive, to run, or to have its response sent.
     pub fn has_unfinished_requests(&self) -> bool {
-        let is_unfinished = |request: &Request| match &request.stage {
-            Stage::Arriving(_) | Stage::Running => true,
-            Stage::Answered(answered) => !answered.outbound.is_all_sent(),
-            Stage::Refused(_) => false,
-        };
-        self.requests.iter().any(|(_, request)| request.is_sending || is_unfinished(request))
+        self.requests.iter().any(|(_, request)| !request.is_finished())
     }
 }

@@ -99,6 +99,16 @@ impl Request {
         self.target.expect("a request for an unknown method is answered at once")
     }
 
+    /// Whether its caller has been sent all that there is to say.
+    pub(super) fn is_finished(&self) -> bool {
+        !self.is_sending
+            && match &self.stage {
+                Stage::Arriving(_) | Stage::Running => false,
+                Stage::Answered(answered) => answered.outbound.is_all_sent(),
+                Stage::Refused(_) => true,
+            }
+    }
+
     pub(super) fn deadline(&self) -> Time {
         self.announced_at + self.announce.timeout
     }

@@ -38,6 +38,8 @@ pub(super) struct Session {
     pub(super) floor: u64,
     /// An attempt before this one that is not in `requests` may have been here, so it never runs.
     pub(super) forgotten_before: u64,
+    /// Where the search for finished attempts goes on from, while there are too many.
+    pub(super) swept_to: u64,
     pub(super) running: u32,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
@@ -149,6 +151,7 @@ impl Sessions {
             requests: Window::default(),
             floor: 0,
             forgotten_before: 0,
+            swept_to: 0,
             running: 0,
             sending: VecDeque::new(),
             turned_away: Vec::new(),

@@ -23,6 +23,12 @@ impl Window {
         self.0.front().copied()
     }
 
+    /// The first from `number` on, if that is in the older half.
+    pub(crate) fn older_from(&self, number: u64) -> Option<(u64, usize)> {
+        let position = self.0.partition_point(|&(other, _)| other < number);
+        self.0.get(position).copied().filter(|_| position < self.0.len() / 2)
+    }
+
     pub(crate) fn keys(&self) -> impl Iterator<Item = usize> {
         self.0.iter().map(|&(_, key)| key)
     }

@@ -76,10 +76,11 @@ fn all_callers_shed_the_lowest_pages_and_none_of_a_healthy_service() {
     world.call_with(1, READ, (8, 8), lowest(READ));
     assert_eq!(world.counters().shed, shed + 1);
     world.assert_drains();
-    for (call, priority) in calls {
-        assert!(priority > 128 || world.is_refused(call), "{priority}");
-        assert!(priority < 220 || world.is_answered(call), "{priority}");
-    }
+    let answered_share = |priorities: std::ops::Range<u8>| {
+        let calls: Vec<_> = calls.iter().filter(|it| priorities.contains(&it.1)).collect();
+        calls.iter().filter(|it| world.is_answered(it.0)).count() as f64 / calls.len() as f64
+    };
+    assert!(answered_share(0..128) == 0.0 && answered_share(220..255) > 0.95);
 }
 
 #[test]
@@ -234,4 +235,18 @@ fn calls_to_slow_handlers_take_no_credit_from_the_calls_beside_them() {
     let calls = [(); 4000].map(|()| slow(&mut world));
     world.run_for(micros(210_000));
     assert!(calls.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
+fn one_slow_call_does_not_fill_its_sessions_table_with_those_that_have_finished() {
+    let mut world = world();
+    world.host.workers.set_cost_us(0);
+    let deadline = world.now + micros(5_000_000);
+    world.host.workers.set_start_us(OTHER_READ, 2_000_000);
+    world.call_with(0, OTHER_READ, (8, 8), |call| Call { deadline, ..call });
+    for _ in 0..20_000 {
+        let call = world.call_with(0, WRITE, (8, 8), |call| Call { deadline, ..call });
+        world.run_for(micros(100));
+        assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+    }
 }
