@@ -30,7 +30,7 @@ Refusals that only ride on other sends often come too late. Giving one in eight 
 | **credit alone**: callers send only as answers come | 1,265 | 1,187 | | 0.8% |
 | **a cutoff steered by the load**, with credit, before the fix above | 1,117 | 767 | 762 | 0.18% |
 | **a cutoff steered by a rate**, with credit, before that fix | 1,069 | 1,060 | 1,097 | 0.04% |
-| the same after it, as shipped | 1,445 | 1,559 | 1,525 | under 0.03% |
+| the same after it | 1,445 | 1,559 | 1,525 | under 0.03% |
 
 *Credit alone* needs no report and does not collapse. But calls wait at their sender first come first served, so every page gets a hole and every refusal is late.
 It stays as the guard for a server that cannot be heard. It was only simulated.
@@ -49,7 +49,15 @@ A cold start at 2,700 pages a second leaves a backlog that does put one in dange
 Faster recovery cost timeouts in a real overload. What worked is to lift the cutoff soon after a short overload and seldom after a long one, as one backs off a retry.
 
 Prompt requests pass deferred ones, so such callers can starve most of their own calls. Letting a request in after half its time cost a quarter of the goodput in an overload (1,154 against 1,567), since
-each one made a prompt request late. It is done only outside an overload, and only when the whole line is short.
+each one made a prompt request late. So it is done only outside an overload, and only when the whole line is short. That still left `steady` at 2,700 with up to 4% of its ranking calls late.
+
+What brought that load back was to grant prompt requests into a queue of half the limit, and not a quarter. It costs 5% of the goodput at 3,000 on `swamped` (1,449 against 1,518).
+
+| `steady` at 2,700, simulated | seeds of six that hold the SLO | a closed loop of 40 calls |
+|---|---|---|
+| a quarter of the limit, and starving requests let in | 0 | all answered |
+| half, and no rule for starving requests | 5 | 559 calls fail |
+| **half, and starving requests let in** | 4 | all answered |
 
 ## Whole pages
 

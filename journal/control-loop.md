@@ -11,7 +11,7 @@ which each server sees one call of a page. But a page of 300 calls on four serve
 
 ## Credit for small calls
 
-All three designs are in the product, under `--prefix`.
+All three designs were built, under `--prefix`. Only the last is still in the product; commit 2b30903 has them all.
 
 - **`none`: every call asks first.** It is the idea in its pure form.
 - **`allowance`: a server says how many calls at once it can start**, and a caller sends only announcements beyond that.

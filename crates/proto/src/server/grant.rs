@@ -128,9 +128,11 @@ impl Server {
         let request = &self.requests[key];
         let Stage::Arriving(arriving) = &request.stage else { unreachable!("it is in line") };
         let target_queue = self.settings.queue_target();
+        let prompt_queue = self.admissible_queue().min(2 * target_queue);
         let (behind, queue) = match arriving.place {
             _ if !self.settings.grants.waits_for_cores() => return true,
-            Some((Class::Prompt, _)) => (Commitment::Granted, target_queue),
+            // It competes with requests that came whole, so it may join nearly as long a queue.
+            Some((Class::Prompt, _)) => (Commitment::Granted, prompt_queue),
             Some((Class::Deferred, _)) if self.is_starving(now, key) => {
                 (Commitment::Granted, self.admissible_queue())
             }
@@ -138,7 +140,7 @@ impl Server {
             // stay short enough for a prompt request to be admitted behind them.
             Some((Class::Deferred, _)) if has_granted => {
                 let cost = self.workers.cost(request.target());
-                let room = self.admissible_queue().min(2 * target_queue).saturating_sub(2 * cost);
+                let room = prompt_queue.saturating_sub(2 * cost);
                 (Commitment::Announced, room.max(target_queue))
             }
             Some((Class::Deferred, _)) => (Commitment::Announced, target_queue),
