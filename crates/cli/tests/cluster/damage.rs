@@ -230,14 +230,14 @@ fn a_folder_of_another_format_is_an_error_and_is_left_alone() {
     let cluster = Cluster::start(folder.path(), &[]);
     let server = &cluster.nodes.servers[0];
     kill(server);
-    let stamp = "oncue format 0000000009 flushes 00000000000000000000 crc32 732b378c\n";
+    let stamp = "oncue format 0000000008 flushes 00000000000000000000 crc32 4f4bd484\n";
     fs::write(server.data_dir.join("stamp"), stamp).unwrap();
     let (log, contents) = (files(server, "log").pop().unwrap(), [7; 1000]);
     fs::write(&log, contents).unwrap();
 
     let output = Command::new(&server.command[0]).args(&server.command[1..]).output().unwrap();
     let error = String::from_utf8(output.stderr).unwrap();
-    assert!(!output.status.success() && error.contains("is in disk format 9, and this"), "{error}");
+    assert!(!output.status.success() && error.contains("is in disk format 8, and this"), "{error}");
     assert_eq!(fs::read(log).unwrap(), contents);
     assert!(!server.data_dir.join("damaged").exists());
 }
