@@ -31,6 +31,7 @@ pub(crate) struct Stripes<T> {
     occupied: CachePadded<AtomicU64>,
     stripe_len_max: usize,
     turned_away: AtomicU64,
+    turns: AtomicU64,
 }
 
 impl<T> Stripes<T> {
@@ -41,6 +42,7 @@ impl<T> Stripes<T> {
             occupied: CachePadded::default(),
             stripe_len_max: len_max.div_ceil(count),
             turned_away: AtomicU64::new(0),
+            turns: AtomicU64::new(0),
         }
     }
 
@@ -85,6 +87,12 @@ impl<T> Stripes<T> {
         })
     }
 
+    /// Takes from each stripe in turn, so that one busy producer cannot keep the others waiting.
+    pub(crate) fn pop_in_turn(&self) -> Option<T> {
+        let turn = (!self.is_empty()).then(|| self.turns.fetch_add(1, Relaxed))?;
+        self.pop(turn as usize)
+    }
+
     fn from(&self, first: usize) -> impl Iterator<Item = usize> {
         let first = first % self.stripes.len();
         (first..self.stripes.len()).chain(0..first)
@@ -109,6 +117,14 @@ mod tests {
         drop(stalled_holder);
         assert_eq!(stripes.pop(2), Some('a'));
         assert!(stripes.is_empty());
+    }
+
+    #[test]
+    fn a_busy_producer_keeps_no_other_waiting() {
+        let stripes = Stripes::new(4, 400);
+        stripes.push(3, 'b').unwrap();
+        let take = |_| stripes.push(0, 'a').ok().and_then(|()| stripes.pop_in_turn());
+        assert!((0..4).filter_map(take).any(|item| item == 'b'));
     }
 
     #[test]

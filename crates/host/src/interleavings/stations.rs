@@ -85,6 +85,19 @@ fn a_station_stays_due_until_it_has_taken_everything() {
     });
 }
 
+#[test]
+fn the_datagrams_that_one_core_delivers_keep_their_order() {
+    schedules(|| {
+        let station = Station::new(Echo::default());
+        let arrival = Arrival { remote: loopback(), local: None, at: NOW, has_more: false };
+        let busy = station.lock_briefly();
+        station.deliver(NOW, arrival, &[1]);
+        drop(busy);
+        station.deliver(NOW, arrival, &[2]);
+        assert_eq!(station.visit(|echo| echo.0.clone()), [1, 2]);
+    });
+}
+
 /// A host whose cores have not started, so that the test's threads can stand in for them.
 fn unstarted_host() -> Runtime {
     Runtime::bind(Config { cores: Cores::Floating(1), ..Config::new(loopback()) }).unwrap()

@@ -33,17 +33,12 @@ pub(crate) trait Half: Machine {
     fn poll_output(&mut self) -> Option<Self::Output>;
 }
 
-enum Mail<Input> {
-    Datagram(Arrival, Buffer),
-    Input(Input),
-}
-
 /// The machine, behind a lock, and mail for what comes while that is taken.
 pub(crate) struct Station<M: Half> {
     machine: Mutex<M>,
-    /// For whoever next holds the lock.
-    mail: Stripes<Mail<M::Input>>,
-    mail_dropped: AtomicU64,
+    /// These two are for whoever next holds the lock.
+    mail: Stripes<M::Input>,
+    datagrams: Stripes<(Arrival, Buffer)>,
     due: CachePadded<Due>,
 }
 
@@ -61,7 +56,7 @@ impl<M: Half> Station<M> {
         Self {
             machine: Mutex::new(machine),
             mail: Stripes::new(4, MAIL_MAX),
-            mail_dropped: AtomicU64::new(0),
+            datagrams: Stripes::new(4, MAIL_MAX),
             due: due.into(),
         }
     }
@@ -87,21 +82,18 @@ impl<M: Half> Station<M> {
 
     /// Leaves an input, to be taken after the next [`kick`](Self::kick) at the latest.
     pub(crate) fn post(&self, stripe: usize, input: M::Input) -> Result<(), M::Input> {
-        self.mail.push(stripe, Mail::Input(input)).map_err(|mail| match mail {
-            Mail::Input(input) => input,
-            Mail::Datagram(..) => unreachable!("a queue gives back what it was given"),
-        })
+        self.mail.push(stripe, input)
     }
 
-    /// Hands over a datagram, or leaves a copy. If there is no room it is lost like any other.
+    /// Hands over a datagram, in order, or leaves a copy. If there is no room it is lost like any other.
     pub(crate) fn deliver(&self, now: Time, arrival: Arrival, datagram: &[u8]) {
         if let Some(mut machine) = self.lock_briefly() {
+            // A machine drops the rest of a message if that overtakes its start.
+            self.take_datagrams(now, &mut machine);
             machine.handle_datagram(now, arrival, datagram);
             self.due.at_ns.store(0, Relaxed);
         } else {
-            if self.mail.push(0, Mail::Datagram(arrival, datagram.into())).is_err() {
-                self.mail_dropped.fetch_add(1, Relaxed);
-            }
+            let _ = self.datagrams.push(0, (arrival, datagram.into()));
             self.kick();
         }
     }
@@ -117,11 +109,13 @@ impl<M: Half> Station<M> {
         if self.due.is_kicked.load(Relaxed) {
             self.due.is_kicked.swap(false, SeqCst);
         }
+        self.take_datagrams(now, &mut machine);
         self.take_mail(now, &mut machine);
         machine.handle_timers(now);
         outputs.extend(std::iter::from_fn(|| machine.poll_output()));
         let has_transmit = machine.poll_transmit(now, transmit);
-        let due_at = if self.mail.is_empty() { machine.due_at() } else { Time::ZERO };
+        let has_mail = !(self.mail.is_empty() && self.datagrams.is_empty());
+        let due_at = if has_mail { Time::ZERO } else { machine.due_at() };
         self.due.at_ns.store(due_at.as_nanos(), Relaxed);
         Some(has_transmit)
     }
@@ -129,19 +123,16 @@ impl<M: Half> Station<M> {
     fn take_mail(&self, now: Time, machine: &mut M) {
         let mut weight = 0;
         while weight < MAIL_A_STEP
-            && let Some(mail) = self.mail.pop(0)
+            && let Some(input) = self.mail.pop_in_turn()
         {
-            match mail {
-                Mail::Datagram(arrival, datagram) => {
-                    weight += 1;
-                    machine.handle_datagram(now, arrival, &datagram);
-                }
-                Mail::Input(input) => {
-                    weight += M::weight(&input);
-                    machine.apply(now, input);
-                }
-            }
+            weight += M::weight(&input);
+            machine.apply(now, input);
         }
+    }
+
+    fn take_datagrams(&self, now: Time, machine: &mut M) {
+        let waiting = std::iter::from_fn(|| self.datagrams.pop(0)).take(MAIL_A_STEP);
+        waiting.for_each(|(arrival, datagram)| machine.handle_datagram(now, arrival, &datagram));
     }
 
     pub(crate) fn mail_turned_away(&self) -> u64 {
@@ -155,7 +146,7 @@ impl<M: Half> Station<M> {
 
     /// As [`visit`](Self::visit).
     pub(crate) fn counters(&self) -> Counters {
-        Counters { mail_dropped: self.mail_dropped.load(Relaxed), ..self.machine.lock().counters() }
+        Counters { mail_dropped: self.datagrams.turned_away(), ..self.machine.lock().counters() }
     }
 
     /// Drops all mail, and the machine in favour of `empty`. For when the cores have stopped.
