@@ -12,13 +12,13 @@ use rand::rngs::SmallRng;
 
 use super::caller::{Caller, Calls, Origin, Reach};
 use super::ledger::{Ledger, Pulse};
-use super::next_page::NextPage;
+use super::next_pages::{Drawn, NextPages};
 use super::page_builder::PageBuilder;
 use super::tasks::Tasks;
 use crate::clock::RunClock;
 use crate::measure::Tally;
 use crate::node::{BuilderSpec, NodeSpec};
-use crate::plan::{Arrivals, Call, IncastStart, Plan};
+use crate::plan::{Arrivals, IncastStart, Plan};
 use crate::workload::Effect;
 
 /// Any core carries on a stream that is overdue by this much.
@@ -54,7 +54,8 @@ struct Stream {
     /// The next arrival. The core that moves this on makes that arrival's calls.
     due_ns: CachePadded<AtomicU64>,
     next_scan_ns: CachePadded<AtomicU64>,
-    next_page: NextPage,
+    /// Unless its arrivals are single calls.
+    next_pages: Option<Arc<NextPages>>,
 }
 
 struct Incast {
@@ -111,15 +112,18 @@ impl Generator {
             let stream = u64::from(spec.number) << 32 | core;
             let arrivals = Arrivals::new(&plan, stream, spec.page_share / cores as f64);
             let first_ns = if spec.page_share > 0.0 { arrivals.first_ns(&plan) } else { u64::MAX };
-            Stream {
+            let has_pages = plan.size.whole_pages && spec.page_share > 0.0;
+            Ok(Stream {
                 arrivals,
                 builders: (core as usize % builders.len()..builders.len()).step_by(cores).collect(),
                 due_ns: AtomicU64::new(first_ns).into(),
                 next_scan_ns: <_>::default(),
-                next_page: NextPage::default(),
-            }
+                next_pages: has_pages
+                    .then(|| NextPages::start(&plan, arrivals, &node.spare_cores))
+                    .transpose()?,
+            })
         });
-        let streams = streams.collect();
+        let streams = streams.collect::<Result<_>>()?;
 
         let mut incasts = Vec::new();
         for (event, each, _) in plan.events().filter(|_| !spec.incast_senders.is_empty()) {
@@ -182,46 +186,18 @@ impl Generator {
 
     /// Returns how many calls it started.
     fn arrive(&self, stream: &Stream, due_ns: u64, mut random: SmallRng) -> usize {
-        let (builder, page_id) = self.draw_origin(stream, &mut random);
-        if !self.plan.size.whole_pages {
+        let builder =
+            &self.builders[stream.builders[random.random_range(0..stream.builders.len())]];
+        let Some(next_pages) = &stream.next_pages else {
+            let page_id = random.random();
             let call = stream.arrivals.single_call(&self.plan, due_ns, &mut random);
             builder.start(call.as_slice(), due_ns, page_id, Origin::Single);
             return 1;
-        }
-        let draw = |calls: &mut _| self.draw_page(stream, due_ns, &mut random, calls);
-        stream.next_page.with_calls(due_ns, draw, |calls| {
-            let page = self.ledger.open_page(due_ns, calls.len());
-            builder.start(calls, due_ns, page_id, page.map_or(Origin::Single, Origin::Page));
-            calls.len()
-        })
-    }
-
-    /// An arrival's first draws: who makes its calls, and the page's ID.
-    fn draw_origin(&self, stream: &Stream, random: &mut SmallRng) -> (&dyn Calls, u64) {
-        let builder = stream.builders[random.random_range(0..stream.builders.len())];
-        (&*self.builders[builder], random.random())
-    }
-
-    /// A candidate that is not kept has no calls.
-    fn draw_page(
-        &self,
-        stream: &Stream,
-        due_ns: u64,
-        random: &mut SmallRng,
-        calls: &mut Vec<Call>,
-    ) {
-        calls.clear();
-        if stream.arrivals.keeps_page(&self.plan, due_ns, random) {
-            self.plan.draw_page(due_ns, random, calls);
-        }
-    }
-
-    fn draw_ahead(&self, stream: &Stream, now_ns: u64, due_ns: u64) {
-        stream.next_page.draw_ahead(now_ns, due_ns, |calls| {
-            let (_, mut random) = stream.arrivals.advance(&self.plan, due_ns);
-            self.draw_origin(stream, &mut random);
-            self.draw_page(stream, due_ns, &mut random, calls);
-        });
+        };
+        let Drawn { id, calls, .. } = next_pages.take(due_ns);
+        let page = self.ledger.open_page(due_ns, calls.len());
+        builder.start(&calls, due_ns, id, page.map_or(Origin::Single, Origin::Page));
+        calls.len()
     }
 
     /// Like [`Self::run_stream`].
@@ -273,9 +249,6 @@ impl Poller for Generator {
         let mut next_ns = self.run_stream(own, now_ns, CALLS_PER_TURN_MAX);
         // Another's stream costs more than its own, so a core that is behind leaves those alone.
         if next_ns > now_ns {
-            if self.plan.size.whole_pages && next_ns < self.plan.end_ns() {
-                self.draw_ahead(own, now_ns, next_ns);
-            }
             next_ns = next_ns.min(self.take_over(own, now_ns));
         }
         let incasts_ns = self.incasts.iter().map(|incast| self.run_incast(incast, now_ns));

@@ -8,7 +8,7 @@ mod caller;
 mod generator;
 mod lanes;
 mod ledger;
-mod next_page;
+mod next_pages;
 mod page_builder;
 mod pages;
 mod peer;

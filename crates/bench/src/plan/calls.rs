@@ -6,6 +6,8 @@ use super::{Key, Plan, Purpose};
 use crate::payload::{ComputeRequest, Pattern, REQUEST_HEADER_BYTES};
 use crate::workload::{Distribution, ServiceKind};
 
+const PACKET_BYTES: usize = 1500;
+
 /// One call, as drawn.
 #[derive(Clone, Copy, Debug)]
 pub struct Call {
@@ -15,6 +17,13 @@ pub struct Call {
     pub shard: usize,
     /// What it asks.
     pub operation: Operation,
+}
+
+impl Call {
+    /// Whether its request takes more than a packet.
+    pub fn is_large(&self) -> bool {
+        matches!(self.operation, Operation::Compute(request) if request.body.bytes > PACKET_BYTES)
+    }
 }
 
 /// What a call asks.
