@@ -15,6 +15,11 @@ use commands::{
     top, up, verify,
 };
 
+/// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are made
+/// on one core and ended on others: see `journal/pages.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Calls that arrive just as a core frees up.
 #[derive(Parser)]
 #[command(name = "oncue", version)]
