@@ -90,11 +90,9 @@ impl Dialer {
         lane
     }
 
-    /// Says why a page should be refused whole, if it should, and counts its calls as shed.
-    pub fn refuse_page(&self, now: Time, calls: &[(Call, u64)]) -> Option<Refusal> {
-        let why = oncue_proto::refuse_page(now, calls)?;
-        self.shed.fetch_add(calls.len() as u64, Relaxed);
-        Some(why)
+    /// Counts the calls of a round that was refused whole.
+    pub fn note_shed(&self, calls: usize) {
+        self.shed.fetch_add(calls as u64, Relaxed);
     }
 
     /// Starts a page's calls, each with its token, and hands each lane its calls in one piece. Adds
@@ -130,7 +128,7 @@ impl Dialer {
     }
 
     fn lane_of(&self, call: &Call) -> usize {
-        call.replicas.lane(call.first_replica) % self.lanes()
+        call.lane() % self.lanes()
     }
 
     fn post(&self, lane: usize, piece: Piece) {

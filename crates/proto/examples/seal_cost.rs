@@ -41,6 +41,8 @@ fn request(payload_bytes: usize) -> Transmit {
     let call = Call {
         replicas: Arc::new(Replicas::new(origin, [route])),
         first_replica: 0,
+        stripe: 0,
+        started_at: Time::ZERO,
         method: MethodId::new("service", "method"),
         is_write: false,
         payload: vec![0; payload_bytes].into(),

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::credit::{Grants, Prefix};
-use crate::tuning::{INCAST_SENDERS, QUEUE_TARGET_SHARE};
+use crate::tuning::{INCAST_SENDERS, LATE_AFTER_LIMITS, QUEUE_TARGET_SHARE};
 
 /// The largest request or response.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 20;
@@ -88,6 +88,11 @@ impl Settings {
     /// The queue for a core that grants aim for.
     pub(crate) fn queue_target(&self) -> Duration {
         self.core_wait_max.mul_f32(QUEUE_TARGET_SHARE)
+    }
+
+    /// A wait that has missed any goal for latency.
+    pub(crate) fn late_after(&self) -> Duration {
+        LATE_AFTER_LIMITS * self.core_wait_max
     }
 
     /// The prefix that any sender may use toward a service with no queue.

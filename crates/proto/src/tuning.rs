@@ -60,6 +60,9 @@ pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(15);
 /// How fast the limit on a service's calls moves in a second, for each unit of load off its target.
 pub(crate) const LIMIT_RATE: f32 = 1.25;
 
+/// A limit that has left no queue at all for this long is doubted, and rises steeply.
+pub(crate) const LIMIT_MEMORY: Duration = Duration::from_millis(500);
+
 /// The longest that a cutoff outlasts the last missed deadline. Finding out whether it is still
 /// needed costs about a tenth of a second of late calls.
 pub(crate) const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
@@ -84,6 +87,10 @@ pub(crate) const STEERING_POWER: i32 = 8;
 /// calls from one caller to one server of a large fleet.
 pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
 
+/// The most of a page's calls to one server that go by one lane: as cache reads, about 100 µs of
+/// a core.
+pub(crate) const STRIPE_CALLS: u32 = 20;
+
 // What a caller sends unasked.
 
 /// The calls and probes that a caller may send to one server before it hears of any: most of a
@@ -96,9 +103,9 @@ pub(crate) const CREDIT_MAX: u32 = 256;
 /// admitted request has nearly always started by then.
 pub(crate) const RETRANSMISSION_MARGIN: Duration = Duration::from_micros(700);
 
-/// The timeout grows by a quarter when a response is late, and shrinks by one part in this many
-/// when one is not. It settles where about one response in a thousand is late.
-pub(crate) const RETRANSMISSION_DECAY_PARTS: f32 = 4096.0;
+/// The timeout grows when a response is late, and shrinks again only once this many have been on
+/// time for each that was late. So about one call in this many is probed or hedged for nothing.
+pub(crate) const RESPONSES_A_LATE_ONE: f32 = 256.0;
 
 /// A caller's running means are of about this many responses.
 pub(crate) const MEAN_RESPONSES: f32 = 32.0;
@@ -124,6 +131,6 @@ pub(crate) const UPLINK_LEAD: Duration = Duration::from_micros(40);
 /// of all lanes goes first.
 pub(crate) const SEND_AGING_PARTS: u32 = 20;
 
-/// A message that has waited for the link for this many times the limit on the wait for a core has
-/// missed any goal for latency, and lets the others pass.
+/// A wait of this many times the limit has missed any goal for latency. A message that has waited
+/// that long for the link lets the others pass, and a queue that long halves what a cutoff lets in.
 pub(crate) const LATE_AFTER_LIMITS: u32 = 3;

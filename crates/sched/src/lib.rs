@@ -12,6 +12,7 @@ mod directory;
 mod interleavings;
 mod ledger;
 mod long_turns;
+mod overhead;
 mod picker;
 mod planner;
 mod presence;
@@ -24,6 +25,7 @@ mod visit;
 
 pub use capacity::Reviewer;
 pub use directory::{Describe, list_methods};
+pub use overhead::Overhead;
 pub use picker::Picker;
 pub use planner::{Planner, Scan, lanes_in};
 pub use presence::Presence;

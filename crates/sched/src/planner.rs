@@ -68,6 +68,12 @@ impl Planner {
         self.unflushed_lanes != 0 || self.helping.is_some()
     }
 
+    /// Whether requests are waiting for this core, in its own queue or in one that it helps with.
+    #[inline]
+    pub fn has_backlog(&self, lanes: &impl Lanes) -> bool {
+        lanes.shared_at(self.home) != Time::NEVER || self.helping.is_some()
+    }
+
     /// When after `now` the core will next try to scan the other lanes, if it stays idle.
     pub fn idle_scan_at(&self, now: Time) -> Time {
         let due_at = self.scanned_at + IDLE_SCAN_EVERY;
@@ -210,7 +216,7 @@ impl Planner {
     /// waiting, or to look after this one's lane and timers through a long turn.
     #[inline]
     pub fn needs_company(&self, lanes: &impl Lanes) -> bool {
-        lanes.shared_at(self.home) != Time::NEVER || self.helping.is_some() || self.is_in_long_turn
+        self.has_backlog(lanes) || self.is_in_long_turn
     }
 
     /// Says that the core starts a turn of `claim`. Returns whether it has changed service.

@@ -28,6 +28,8 @@ pub struct RealRun {
     servers: usize,
     cores: usize,
     pages_per_server_per_second: f64,
+    offered: u64,
+    responses: u64,
     cpu: CpuInUse,
     stall_share: f64,
 }
@@ -62,6 +64,10 @@ impl RealRun {
         ensure!(
             (&self.workload, self.servers, self.cores) == (name, 1, cores),
             "the report is not of a full-size slice of {name}; make one with --on slice --json FILE"
+        );
+        ensure!(
+            self.responses >= self.offered - self.offered / 100,
+            "the report's run left calls unanswered; make one with a lower --scale"
         );
         let in_use = self.cpu.handlers + self.cpu.transport;
         ensure!(

@@ -62,11 +62,13 @@ pub(crate) fn plain_call(
     replicas: Arc<Replicas>,
     method: MethodId,
     payload: Buffer,
-    deadline: Time,
+    (started_at, deadline): (Time, Time),
 ) -> Call {
     Call {
         replicas,
         first_replica: 0,
+        stripe: 0,
+        started_at,
         method,
         is_write: false,
         payload,

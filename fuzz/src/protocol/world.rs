@@ -91,6 +91,8 @@ impl World {
         let call = Call {
             replicas: self.callers[caller].2.clone(),
             first_replica: 0,
+            stripe: 0,
+            started_at: self.now,
             method: if is_write { WRITE } else { READ },
             is_write,
             payload: payload.into(),

@@ -92,6 +92,8 @@ impl Tenancy {
         let now = now();
         let call = Call {
             first_replica: replicas.choose(now, service, rand::random()),
+            stripe: 0,
+            started_at: now,
             replicas,
             method: MethodId { service, method },
             is_write: content.is_write,

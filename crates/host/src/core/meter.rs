@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use oncue_proto::Time;
-use oncue_sched::Presence;
 use oncue_sched::tuning::WAIT;
+use oncue_sched::{Overhead, Presence};
 
 use crate::os;
 use crate::stats::CoreFigures;
@@ -28,10 +28,9 @@ pub(super) struct Meter<'a> {
     figures: &'a CoreFigures,
     presence: &'a Presence,
     now: Time,
+    pub(super) overhead: Overhead,
     /// Since the last sample.
     awake: Duration,
-    slept: Duration,
-    network: Duration,
     lent: Duration,
     sampled_cpu_time: Duration,
 }
@@ -44,8 +43,7 @@ impl<'a> Meter<'a> {
             presence,
             now: os::now(),
             awake: Duration::ZERO,
-            slept: Duration::ZERO,
-            network: Duration::ZERO,
+            overhead: Overhead::default(),
             lent: Duration::ZERO,
             sampled_cpu_time,
         }
@@ -63,14 +61,13 @@ impl<'a> Meter<'a> {
         let figure = match spent {
             Spent::Handlers => &self.figures.handlers_ns,
             _ if elapsed > STALL => &self.figures.stalled_ns,
-            Spent::Transport => &self.figures.transport_ns,
-            Spent::Network => {
-                self.network += elapsed;
-                &self.figures.transport_ns
-            }
+            Spent::Transport | Spent::Network => &self.figures.transport_ns,
             Spent::Polling => &self.figures.polling_ns,
         };
         figure.add(elapsed.as_nanos() as u64);
+        if elapsed <= STALL {
+            self.overhead.note(elapsed, matches!(spent, Spent::Handlers | Spent::Transport));
+        }
         self.awake += elapsed;
         self.presence.expect_back_at(now);
         now
@@ -85,8 +82,7 @@ impl<'a> Meter<'a> {
     pub(super) fn asleep<T>(&mut self, sleep: impl FnOnce() -> T) -> T {
         self.presence.expect_back_at(Time::NEVER);
         let result = sleep();
-        let now = os::now();
-        self.slept += now - std::mem::replace(&mut self.now, now);
+        self.now = os::now();
         result
     }
 
@@ -97,35 +93,8 @@ impl<'a> Meter<'a> {
             let cpu_time = os::thread_cpu_time();
             let ran = cpu_time - std::mem::replace(&mut self.sampled_cpu_time, cpu_time);
             let ran = ran + std::mem::take(&mut self.lent);
-            let [awake, slept, network] =
-                [&mut self.awake, &mut self.slept, &mut self.network].map(std::mem::take);
-            self.presence.note_sample(left_for_requests(ran, network, awake, slept), awake);
+            let awake = std::mem::take(&mut self.awake);
+            self.presence.note_sample(self.overhead.deduct(ran, awake), awake);
         }
-    }
-}
-
-/// The network's share is of all the time, as on a core that polls. Of its time awake, a core that
-/// sleeps between datagrams spends most on them, and would seem full when it is nearly idle.
-fn left_for_requests(
-    ran: Duration,
-    network: Duration,
-    awake: Duration,
-    slept: Duration,
-) -> Duration {
-    ran.saturating_sub(network.mul_f64(awake.div_duration_f64(awake + slept)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_core_that_sleeps_has_as_much_left_as_one_that_polls() {
-        let millis = Duration::from_millis;
-        let share = |awake, slept| {
-            left_for_requests(awake, millis(8), awake, slept).div_duration_f64(awake)
-        };
-        let (polling, sleeping) = (share(millis(100), millis(0)), share(millis(10), millis(90)));
-        assert!((polling - 0.92).abs() < 0.001 && (sleeping - polling).abs() < 0.001);
     }
 }

@@ -95,6 +95,7 @@ impl<'a> Core<'a> {
 
     fn turn(&mut self) {
         self.restore.exit_if_restored();
+        self.meter.overhead.begin_turn(self.planner.has_backlog(&&**self.shared));
         self.run_pollers();
         let began_at = self.meter.now();
         let moved_datagrams = self.attend_lanes();

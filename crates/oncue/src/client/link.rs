@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use oncue_attach::Uplink;
 use oncue_host::{Dialer, Ticket};
-use oncue_proto::{Call, Downlink, Origin, Refusal, Settings};
+use oncue_proto::{Call, Downlink, Origin, Settings};
 
 use crate::{Sink, Time};
 
@@ -55,8 +55,10 @@ impl Link {
     }
 
     /// An attached service knows of no cutoffs, so its host refuses its calls one by one.
-    pub(super) fn refuse_page(&self, now: Time, calls: &[(Call, u64)]) -> Option<Refusal> {
-        if let Self::Own(dialer) = self { dialer.refuse_page(now, calls) } else { None }
+    pub(super) fn note_shed(&self, calls: usize) {
+        if let Self::Own(dialer) = self {
+            dialer.note_shed(calls);
+        }
     }
 
     /// An attached service's calls reach its host one by one, which chooses their replicas anew.

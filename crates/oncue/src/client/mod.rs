@@ -212,7 +212,7 @@ impl Client {
         cancel_id: Option<u64>,
     ) -> Ticket {
         let now = crate::now();
-        let mut call = self.describe(shard, method, payload, self.deadline_from(now));
+        let mut call = self.describe(shard, method, payload, (now, self.deadline_from(now)));
         if call.deadline <= now {
             // A caller that has fallen behind must not load its host's cores further. Nothing
             // cancels a call that has ended, so its ticket is never used.
@@ -229,11 +229,13 @@ impl Client {
         shard: &Shard,
         method: &Method<Request, Response>,
         mut payload: Buffer,
-        deadline: Time,
+        (started_at, deadline): (Time, Time),
     ) -> Call {
         Call {
             replicas: Arc::clone(&shard.0),
             first_replica: 0,
+            stripe: 0,
+            started_at,
             method: method.id,
             is_write: method.is_write,
             is_traced: self.trace.as_ref().is_some_and(|it| it.append_to(&mut payload)),

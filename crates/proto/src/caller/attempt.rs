@@ -188,7 +188,7 @@ impl<T> Caller<T> {
         let open = &self.calls[attempt.call];
         attempt.rounds += 1;
         // The gaps double, but leave a call a few more tries before its deadline.
-        let longest = attempt.timeout.max(open.margin());
+        let longest = attempt.timeout.max(open.call.margin());
         attempt.probe_at = now + longest.min(attempt.timeout * (1 << attempt.rounds.min(16)));
         let session = &mut self.sessions[attempt.session];
         // A server with no capacity to spare ignores a hedge.

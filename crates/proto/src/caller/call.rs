@@ -33,14 +33,13 @@ pub(super) struct OpenCall<T> {
     refusal: Option<Refusal>,
     /// Whether any attempt has left this host.
     pub(super) was_sent: bool,
-    pub(super) started_at: Time,
     retry_at: Time,
 }
 
-impl<T> OpenCall<T> {
+impl Call {
     /// The last part of its time, in which an answer is no longer likely to be in time.
     pub(super) fn margin(&self) -> Duration {
-        (self.call.deadline - self.started_at) / REFUSAL_MARGIN_PARTS
+        (self.deadline - self.started_at) / REFUSAL_MARGIN_PARTS
     }
 
     /// Gives its method's controller the time that it has waited at this host, and `more`.
@@ -50,17 +49,19 @@ impl<T> OpenCall<T> {
         more: Duration,
         settings: &Settings,
     ) -> &Overload {
-        let overload = &self.call.replicas.origin.estimate(self.call.method).overload;
+        let overload = &self.replicas.origin.estimate(self.method).overload;
         let wait = overload.sample(now, settings, || (now - self.started_at) + more);
-        if wait.is_some_and(|wait| 2 * wait > self.call.deadline - self.started_at) {
+        if wait.is_some_and(|wait| 2 * wait > self.deadline - self.started_at) {
             overload.note_danger(now);
         }
         overload
     }
+}
 
+impl<T> OpenCall<T> {
     /// When it ends, unless it is answered. One that has not been sent is refused a little early.
     fn ends_at(&self) -> Time {
-        if self.was_sent { self.call.deadline } else { self.call.deadline - self.margin() }
+        if self.was_sent { self.call.deadline } else { self.call.deadline - self.call.margin() }
     }
 }
 
@@ -69,6 +70,7 @@ impl<T> Caller<T> {
     pub fn start(&mut self, now: Time, call: Call, token: T) {
         assert!(call.payload.len() <= MESSAGE_BYTES_MAX);
         if call.deadline <= now {
+            call.note_own_wait(now, Duration::ZERO, &self.settings);
             return self.endings.push_back((token, Ending::Timeout));
         }
         if self.calls.len() >= CALLS_MAX {
@@ -89,7 +91,6 @@ impl<T> Caller<T> {
             refused: 0,
             refusal: None,
             was_sent: false,
-            started_at: now,
             retry_at: Time::NEVER,
         });
         self.open_or_hold(now, key);
@@ -174,7 +175,7 @@ impl<T> Caller<T> {
         };
         // A host that is behind hears too late, so a silence may be its own doing until it is long.
         if !open.was_sent && !open.call.replicas.are_away(now) {
-            open.note_own_wait(now, Duration::ZERO, &self.settings);
+            open.call.note_own_wait(now, Duration::ZERO, &self.settings);
         }
         self.counters.shed += u64::from(!open.was_sent);
         while let Some(&attempt) = self.calls[key].attempts.last() {
@@ -277,7 +278,7 @@ impl<T> Caller<T> {
                 self.probe(now, eldest);
             }
         }
-        let OpenCall { call, attempts, attempts_made, started_at, .. } = &self.calls[key];
+        let OpenCall { call, attempts, attempts_made, .. } = &self.calls[key];
         let may_retry = call.may_retry && *attempts_made < ATTEMPTS_MAX;
         let may_move = match why {
             // A hedge that is deflected goes on, since the attempt beside it is still stuck.
@@ -286,7 +287,7 @@ impl<T> Caller<T> {
             Reason::Busy => {
                 attempts.is_empty()
                     && report.load() <= LOAD_TARGET
-                    && now - *started_at < call.deadline - now
+                    && now - call.started_at < call.deadline - now
             }
             Reason::Declined | Reason::Forgotten | Reason::Overloaded => attempts.is_empty(),
         };

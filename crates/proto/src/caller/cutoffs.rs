@@ -29,16 +29,35 @@ impl Call {
     }
 }
 
-/// Says why a page should be refused whole, if it should.
-///
-/// While only one of its services is overloaded, a page loses its calls to that one and no others,
-/// so a flood costs its neighbours nothing, unless it has no others. Once a second is overloaded
-/// too, they are competing for the same hosts, and a page that would have a hole only takes time
-/// from those that could be whole.
-pub fn refuse_page<T>(now: Time, calls: &[(Call, T)]) -> Option<Refusal> {
-    let calls = || calls.iter().map(|(call, _)| call);
-    let (service, why) = calls().find_map(|it| Some((it.method.service, it.is_cut_off(now)?)))?;
-    let is_lost = calls().any(|it| it.method.service != service && it.meets_an_overload(now))
-        || calls().all(|it| it.meets_an_overload(now));
-    is_lost.then_some(why)
+/// What one page has met of the cutoffs, in the rounds that it has sent so far.
+#[derive(Default)]
+pub struct PageCutoffs {
+    /// A service that has cut off one of its calls, and why.
+    hole: Option<(u32, Refusal)>,
+    meets_another_overload: bool,
+    /// That call's deadline. A round after this is judged afresh.
+    until: Time,
+}
+
+impl PageCutoffs {
+    /// Says why the page's next round should be refused whole, if it should.
+    ///
+    /// While only one of its services is overloaded, a page loses its calls to that one and no
+    /// others, so a flood costs its neighbours nothing. Once a second is overloaded too, they are
+    /// competing for the same hosts, and a page that would have a hole only takes time from those
+    /// that could be whole.
+    pub fn refuse<T>(&mut self, now: Time, round: &[(Call, T)]) -> Option<Refusal> {
+        let calls = || round.iter().map(|(call, _)| call);
+        let cut = calls().find_map(|it| Some((it, it.is_cut_off(now)?)));
+        if now >= self.until {
+            *self = Self::default();
+            let (call, why) = cut?;
+            (self.hole, self.until) = (Some((call.method.service, why)), call.deadline);
+        }
+        let (service, why) = self.hole?;
+        self.meets_another_overload |=
+            calls().any(|it| it.method.service != service && it.meets_an_overload(now));
+        let has_nothing_else = || cut.is_some() && calls().all(|it| it.meets_an_overload(now));
+        (self.meets_another_overload || has_nothing_else()).then_some(why)
+    }
 }

@@ -40,7 +40,7 @@ use self::attempt::Attempt;
 use self::call::OpenCall;
 pub use self::cancel::CallKey;
 pub use self::cover::plan_page;
-pub use self::cutoffs::refuse_page;
+pub use self::cutoffs::PageCutoffs;
 use self::grant::Line;
 pub use self::origin::Origin;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
@@ -56,6 +56,8 @@ pub struct Call {
     pub replicas: Arc<Replicas>,
     /// Who is asked first, from [`Replicas::choose`] or [`plan_page`].
     pub first_replica: usize,
+    /// How many lanes beyond that replica's usual one it leaves from. Zero but for [`plan_page`].
+    pub stripe: u8,
     /// What to run.
     pub method: MethodId,
     /// Whether it must run at most once.
@@ -64,6 +66,8 @@ pub struct Call {
     pub payload: Buffer,
     /// Whether the request ends with a trace context, which the transport does not read.
     pub is_traced: bool,
+    /// When it was made. It may have waited for its lane since.
+    pub started_at: Time,
     /// When to give up, at most [`TIMEOUT_MAX`](crate::TIMEOUT_MAX) away.
     pub deadline: Time,
     /// The page's priority. The lowest are refused first.
@@ -72,6 +76,13 @@ pub struct Call {
     pub may_hedge: bool,
     /// Whether a refused call may be tried again.
     pub may_retry: bool,
+}
+
+impl Call {
+    /// The lane that should make it, modulo however many the host has.
+    pub fn lane(&self) -> usize {
+        self.replicas.lane(self.first_replica) + usize::from(self.stripe)
+    }
 }
 
 /// How a call ended.

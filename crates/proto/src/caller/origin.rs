@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::credit::{Overload, book};
-use crate::support::{Dated, Gauge, Table};
+use crate::support::{Gauge, Table};
 use crate::tuning::{
-    FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX, RETRANSMISSION_DECAY_PARTS,
+    FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX, RESPONSES_A_LATE_ONE,
     RETRANSMISSION_MARGIN,
 };
 use crate::{Downlink, MethodId, Settings, Time};
@@ -23,8 +23,8 @@ pub(super) struct Estimate {
     wait: Gauge,
     /// How long a healthy server can stay quiet about a call, beyond the round trip, in seconds.
     quiet: Gauge,
-    /// When that last shrank.
-    shrunk: Dated,
+    /// How many responses must still be on time to make up for those that were not.
+    owed: Gauge,
     /// The share of recent attempts that were deflected.
     moved: Gauge,
     /// Of the queue in which its calls wait for this host's own cores and link.
@@ -117,19 +117,18 @@ impl Estimate {
 
     /// Learns from a response that came after a silence of `quiet`, where `allowed` was expected.
     /// Neither includes the round trip.
-    pub(super) fn learn_quiet(&self, now: Time, quiet: Duration, allowed: Duration) {
-        let current = self.quiet.get();
+    pub(super) fn learn_quiet(&self, quiet: Duration, allowed: Duration) {
+        let (current, owed) = (self.quiet.get(), self.owed.get());
         if quiet > allowed {
             // A whole page is often late together, and its 300 steps must not pass what was seen.
             let step = allowed.as_secs_f32() / 4.0;
             let raised = current.max(allowed.as_secs_f32()) + step;
             self.quiet.set(raised.min(quiet.as_secs_f32() + step).max(current));
-        } else if current > RETRANSMISSION_MARGIN.as_secs_f32() && self.shrunk.get(now).1 >= allowed
-        {
-            // Responses that are late together raise it once, so those that are on time together
-            // lower it once.
-            self.shrunk.set(now, 1.0);
-            self.quiet.set(current - current / RETRANSMISSION_DECAY_PARTS);
+            self.owed.set((owed + RESPONSES_A_LATE_ONE).min(RESPONSES_A_LATE_ONE.powi(2)));
+        } else if owed > 0.0 {
+            self.owed.set(owed - 1.0);
+        } else if current > RETRANSMISSION_MARGIN.as_secs_f32() {
+            self.quiet.set(current - current / RESPONSES_A_LATE_ONE);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What each of a server's frames does.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::{Caller, Ending};
@@ -30,6 +31,7 @@ impl<T> Caller<T> {
         session.heard_at = now;
         session.route.note_heard();
         if !session.is_bound() {
+            session.route.lanes.store(header.own_lane.max(1), Relaxed);
             self.bind(key, header.server);
         }
         for (frame, bytes) in frames {
@@ -103,7 +105,8 @@ impl<T> Caller<T> {
             Frame::Delayed { by, .. } => {
                 let open = &self.calls[attempt.call];
                 let time_left = open.call.deadline - now;
-                attempt.delayed_until = Some((now + by).min(open.call.deadline - open.margin()));
+                attempt.delayed_until =
+                    Some((now + by).min(open.call.deadline - open.call.margin()));
                 // The server may die, so it is looked at again while there is time to go elsewhere.
                 self.note_progress(now + by.min(time_left / 2), key);
             }
@@ -158,7 +161,7 @@ impl<T> Caller<T> {
             // The path's jitter is part of the silence, since the timeout has only its mean. That
             // is the mean from before this response, which would otherwise hide its own lateness.
             let quiet = (now - attempt.progress_at).saturating_sub(attempt.path);
-            estimate.learn_quiet(now, quiet, attempt.timeout - attempt.path);
+            estimate.learn_quiet(quiet, attempt.timeout - attempt.path);
         }
         if size as usize > self.settings.mtu {
             link.book(now, size.min(attempt.first_grant_bytes).min(link.window_bytes()));

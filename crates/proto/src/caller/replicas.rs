@@ -48,10 +48,12 @@ impl Replicas {
     /// them is not overloaded.
     pub(super) fn cutoff(&self, now: Time, service: u32) -> Option<u8> {
         let present = self.routes.iter().filter(|route| !route.is_away(now));
-        present.map(|route| route.cutoff(now, service)).min()?
+        let mut cutoffs = present.map(|route| route.cutoff(now, service));
+        let first = cutoffs.next()??;
+        cutoffs.try_fold(first, |lowest, cutoff| Some(lowest.min(cutoff?)))
     }
 
-    /// The lane that should make a call to `replica`, modulo however many the host has.
+    /// The usual lane for calls to `replica`, modulo however many the host has.
     pub fn lane(&self, replica: usize) -> usize {
         self.routes[replica].lane
     }

@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::time::Duration;
 
 use crate::Time;
@@ -13,17 +13,24 @@ use crate::tuning::{LOAD_MEMORY, NEWS_MEMORY, PING_EVERY, STEERING_POWER};
 use crate::wire::Report;
 
 /// One server, as one origin sees it.
+// A page looks at hundreds. All that it needs of a healthy one is in the first cache line, which is
+// written only when the server is in trouble.
+#[repr(C, align(64))]
 pub struct Route {
-    pub(super) address: SocketAddr,
-    /// Our lane for calls to this server. Keeping them on one lets them share sends.
+    /// Our usual lane for calls to this server. Keeping them on one lets them share sends.
     pub(super) lane: usize,
     pub(super) server_lane: u8,
+    /// How many lanes the server has. Until it has said, as many as might be used.
+    pub(super) lanes: AtomicU8,
     /// Zero while the server answers. Once it has gone silent, when to ping it next.
     ping_at_ns: AtomicU64,
     silent_since_ns: AtomicU64,
-    services: Table<LastReport, 8>,
+    /// When the last load that any of its services reported will have faded.
+    loaded_until_ns: AtomicU64,
     /// Only for the services that have been overloaded.
     cutoffs: OnceLock<Box<Table<Cutoff, 64>>>,
+    pub(super) address: SocketAddr,
+    services: Table<LastReport, 8>,
 }
 
 /// How a server stands with one call. A replica is chosen from the first class that has any.
@@ -46,8 +53,19 @@ impl Route {
     /// A server of which nothing is known yet. Calls to it leave from `lane` and arrive on
     /// `server_lane`, each modulo the number of lanes there. Vary both to spread the load.
     pub fn new(address: SocketAddr, lane: usize, server_lane: u8) -> Self {
-        let (ping_at_ns, silent_since_ns, services, cutoffs) = Default::default();
-        Self { address, lane, server_lane, ping_at_ns, silent_since_ns, services, cutoffs }
+        let (ping_at_ns, silent_since_ns, loaded_until_ns, services, cutoffs) = Default::default();
+        let lanes = AtomicU8::new(u8::MAX);
+        Self {
+            lane,
+            server_lane,
+            lanes,
+            ping_at_ns,
+            silent_since_ns,
+            loaded_until_ns,
+            cutoffs,
+            address,
+            services,
+        }
     }
 
     pub(super) fn is_silent(&self) -> bool {
@@ -97,6 +115,9 @@ impl Route {
     }
 
     pub(super) fn note_report(&self, now: Time, service: u32, report: Report) {
+        if report.load > 0 {
+            self.loaded_until_ns.store((now + NEWS_MEMORY).as_nanos(), Relaxed);
+        }
         let last = self.services.get(service);
         // A caller that calls often would otherwise chase the bursts of its own last page.
         let (load, gap) = last.load.get(now);
@@ -119,6 +140,9 @@ impl Route {
 
     /// Its chance of being chosen, over that of a server with no load. It is never zero.
     pub(super) fn weight(&self, now: Time, service: u32) -> f32 {
+        if now.as_nanos() >= self.loaded_until_ns.load(Relaxed) {
+            return 1.0;
+        }
         let load = self.services.get(service).load.faded(now, NEWS_MEMORY);
         (1.0 - load).powi(STEERING_POWER).max(1.0 / 1024.0)
     }

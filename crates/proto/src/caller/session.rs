@@ -113,7 +113,9 @@ impl Sessions {
         random: &mut impl Rng,
     ) -> usize {
         *self.key_of_route.entry(Arc::as_ptr(route).addr()).or_insert_with(|| {
-            let header = Header::first(new_incarnation(random), route.server_lane, reply_lane);
+            // Sessions from different lanes arrive on different lanes.
+            let lane = route.server_lane.wrapping_add(reply_lane);
+            let header = Header::first(new_incarnation(random), lane, reply_lane);
             let key = self.slab.insert(Session {
                 header,
                 route: Arc::clone(route),

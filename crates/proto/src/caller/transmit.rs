@@ -88,7 +88,7 @@ impl<T> Caller<T> {
                 attempt.note_first_send(now, &open.call);
             }
             if !std::mem::replace(&mut open.was_sent, true) {
-                open.note_own_wait(now, answers_wait, &self.settings).note_served();
+                open.call.note_own_wait(now, answers_wait, &self.settings).note_served();
             }
             let resends = &mut self.counters.resends;
             if !pack_attempt((now, round_trip), attempt, &open.call, &mut packer, resends) {

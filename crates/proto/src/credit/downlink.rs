@@ -6,9 +6,9 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 
-use super::Rank;
 use super::service::ServiceState;
 use super::uplink::Uplink;
+use super::{Overload, Rank};
 use crate::support::Gauge;
 use crate::tuning::{LEASE_MARGIN, MEAN_RESPONSES};
 use crate::{Settings, Target, Time};
@@ -46,7 +46,7 @@ pub struct Downlink {
     settings: Settings,
     granted: CachePadded<Granted>,
     /// One bit for each lane that has a bid.
-    bidders: AtomicU64,
+    bidders: CachePadded<AtomicU64>,
     bids: Box<[CachePadded<Bid>]>,
     dropping_until_ns: AtomicU64,
     services: Box<[CachePadded<ServiceState>]>,
@@ -67,7 +67,7 @@ impl Downlink {
         Self {
             settings: *settings,
             granted: CachePadded::default(),
-            bidders: AtomicU64::new(0),
+            bidders: CachePadded::default(),
             bids: (0..lanes).map(|_| CachePadded::default()).collect(),
             dropping_until_ns: AtomicU64::new(0),
             services: (0..services).map(|_| CachePadded::default()).collect(),
@@ -122,7 +122,9 @@ impl Downlink {
         let mask = self.overloaded.load(Relaxed);
         let indexes = (0..u64::BITS - mask.leading_zeros()).filter(move |it| mask >> it & 1 == 1);
         let services = indexes.map(|index| &self.services[index as usize]);
-        if mask != 0 && !services.clone().any(|it| it.overload.is_present()) {
+        // A caller believes the last cutoff that it heard, so an end is announced for as long.
+        let is_news = |it: &Overload| it.is_present() || it.cutoff.get(now).is_some();
+        if mask != 0 && !services.clone().any(|it| is_news(&it.overload)) {
             self.overloaded.fetch_and(!mask, Relaxed);
         }
         services.map(move |it| (it.id.load(Relaxed), it.overload.cutoff.get(now).unwrap_or(0)))

@@ -13,8 +13,8 @@ use std::time::Duration;
 use super::load::{Load, Sample, decay};
 use crate::support::{Dated, Gauge};
 use crate::tuning::{
-    CUTOFF_LAG, LIMIT_RATE, LOAD_LASTING, LOAD_MEMORY, LOAD_TARGET, MEAN_RESPONSES, NEWS_MEMORY,
-    OVERLOAD_BACKOFF, OVERLOAD_MEMORY,
+    CUTOFF_LAG, LIMIT_MEMORY, LIMIT_RATE, LOAD_LASTING, LOAD_MEMORY, LOAD_TARGET, MEAN_RESPONSES,
+    NEWS_MEMORY, OVERLOAD_BACKOFF, OVERLOAD_MEMORY,
 };
 use crate::{Settings, Time};
 
@@ -106,32 +106,34 @@ impl Overload {
             self.limit.set(throughput.max(1.0));
         }
         if self.is_present() {
-            self.move_limit(sample);
-            self.move_cutoff(now, sample);
+            self.move_limit(now, sample);
+            self.move_cutoff(now, sample, settings);
         }
         Some(sample.wait)
     }
 
     /// The slow loop. It speeds up while there is no queue at all, since capacity may have
-    /// returned.
-    fn move_limit(&self, Sample { gap, clear_for, .. }: Sample) {
+    /// returned, and soonest in a young overload, whose limit was measured under a backlog.
+    fn move_limit(&self, now: Time, Sample { gap, clear_for, .. }: Sample) {
         let steady = LIMIT_RATE * (LOAD_TARGET - self.load()) * gap.as_secs_f32();
-        let hurry =
-            onset(clear_for, NEWS_MEMORY) - onset(clear_for.saturating_sub(gap), NEWS_MEMORY);
+        let age = now - Time::from_nanos(self.began_at_ns.load(Relaxed));
+        let period = age.clamp(LOAD_MEMORY, LIMIT_MEMORY);
+        let hurry = onset(clear_for, period) - onset(clear_for.saturating_sub(gap), period);
         self.limit.set((self.limit.get() * (steady + hurry).exp()).min(u32::MAX as f32));
     }
 
     /// The fast loop.
-    fn move_cutoff(&self, now: Time, Sample { wait, gap, .. }: Sample) {
+    fn move_cutoff(&self, now: Time, Sample { wait, gap, .. }: Sample, settings: &Settings) {
         // Callers that wait for their answers can keep a queue for ever and miss no deadline, and a
         // stall's backlog passes. So the limit is lifted unless a deadline is in danger again: soon
         // after a short overload, and seldom in a long one.
         let endangered_at = Time::from_nanos(self.endangered_at_ns.load(Relaxed));
         let lasted = endangered_at - Time::from_nanos(self.began_at_ns.load(Relaxed));
         let memory = (OVERLOAD_BACKOFF * lasted).clamp(LOAD_MEMORY, OVERLOAD_MEMORY);
-        let lift = 1.0 + onset(now - endangered_at, memory);
+        let lift = 1.0 + (now - (endangered_at + memory)).div_duration_f32(LOAD_MEMORY);
         // A queue that stands is worked off by taking less than the limit, down to half.
-        let limit = self.limit.get() * lift / (1.0 + wait.div_duration_f32(CUTOFF_LAG).min(1.0));
+        let limit =
+            self.limit.get() * lift / (1.0 + wait.div_duration_f32(settings.late_after()).min(1.0));
         let excess = self.arrived.swap(0, Relaxed) as f32 - limit * gap.as_secs_f32();
         // A service with few calls would otherwise have its share thrown about by each.
         let calls_in_lag = (limit * CUTOFF_LAG.as_secs_f32()).max(MEAN_RESPONSES);

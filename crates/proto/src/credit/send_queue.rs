@@ -17,7 +17,7 @@
 use std::time::Duration;
 
 use super::Uplink;
-use crate::tuning::{LATE_AFTER_LIMITS, RECONSIDER_AFTER, SEND_AGING_PARTS, UPLINK_LEAD};
+use crate::tuning::{RECONSIDER_AFTER, SEND_AGING_PARTS, UPLINK_LEAD};
 use crate::{Settings, Time};
 
 /// Messages of this many packets or more are all equal, so that none of them starves.
@@ -118,7 +118,7 @@ impl SendQueue {
             service,
             since: now,
             transfer_time: settings.transfer_time(bytes),
-            late_at: now + LATE_AFTER_LIMITS * settings.core_wait_max,
+            late_at: now + settings.late_after(),
             allowance: UPLINK_LEAD.mul_f32(leads),
         };
         let allowance = waiter.allowance(now, uplink);

@@ -20,7 +20,7 @@ pub(crate) struct Uplink {
     drained_at_ns: CachePadded<AtomicU64>,
     /// `drained_at_ns`, as of the last time that it was beyond the lead. So while all is well,
     /// every core has the answer cached.
-    noticed_ns: AtomicU64,
+    noticed_ns: CachePadded<AtomicU64>,
     backlog_until_ns: AtomicU64,
     /// The most that a message's age has lately added to the queue, in seconds, and whose it was.
     aging: CachePadded<(Dated, AtomicU64)>,

@@ -93,13 +93,24 @@ impl Server {
             return false;
         };
         self.discard(key, reason);
-        // Its caller would otherwise time out, so a few refusals are worth an answer each.
-        if let Some(left) = self.answers_saved.checked_sub(ANSWERS_A_REFUSAL) {
-            self.answers_saved = left;
-            self.send(key);
-        }
         self.tell(now, key);
+        self.timers.set(key, self.latest_start(key));
         true
+    }
+
+    /// A refusal that no other send has taken along is about to become a timeout. A few of those
+    /// are worth an answer each.
+    pub(super) fn press_refusal(&mut self, now: Time, key: usize) {
+        if !self.requests[key].is_sending || now >= self.requests[key].deadline() {
+            return;
+        }
+        match self.answers_saved.checked_sub(ANSWERS_A_REFUSAL) {
+            Some(left) => {
+                self.answers_saved = left;
+                self.send(key);
+            }
+            None => self.review_in(now, key, self.settings.queue_target()),
+        }
     }
 
     /// Whether another replica is the better bet for a read that has this `wait` for a core.

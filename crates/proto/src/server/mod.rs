@@ -193,6 +193,7 @@ impl Machine for Server {
                     Some((Class::Deferred, _)) => self.review(now, key),
                     Some((Class::Continuing, _)) | None => self.end_lease(now, key),
                 },
+                Stage::Refused(_) => self.press_refusal(now, key),
                 _ => self.review_response(now, key),
             }
         }

@@ -11,7 +11,9 @@ use crate::{Arrival, Time};
 impl Server {
     pub(super) fn receive(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) -> Option<()> {
         let (header, frames) = wire::open(datagram, Direction::ToServer)?;
-        let session = match self.sessions.look_up(now, &header, arrival, &mut self.random) {
+        let lanes = self.link.lanes() as u8;
+        let session = match self.sessions.look_up(now, (&header, arrival), lanes, &mut self.random)
+        {
             Lookup::Found(session) => session,
             Lookup::Replayed => {
                 self.counters.replayed += 1;

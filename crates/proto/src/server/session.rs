@@ -90,8 +90,8 @@ impl Sessions {
     pub(super) fn look_up(
         &mut self,
         now: Time,
-        header: &Header,
-        arrival: Arrival,
+        (header, arrival): (&Header, Arrival),
+        lanes: u8,
         random: &mut impl Rng,
     ) -> Lookup {
         let path = (arrival.remote, arrival.local);
@@ -112,13 +112,13 @@ impl Sessions {
                 let is_reset = self.resets.len() < RESETS_MAX;
                 if is_reset {
                     // Under the incarnation that was asked for, it would repeat that one's nonce.
-                    self.resets.push_back((header.answer(new_incarnation(random)), path));
+                    self.resets.push_back((header.answer(new_incarnation(random), lanes), path));
                 }
                 Lookup::Stale { is_reset }
             }
             _ if !self.has_room_for(path.0.ip()) => Lookup::Full,
             _ => {
-                let key = self.open(now, header.answer(new_incarnation(random)), path);
+                let key = self.open(now, header.answer(new_incarnation(random), lanes), path);
                 self[key].seen.is_first(header.number);
                 Lookup::Found(key)
             }

@@ -41,8 +41,8 @@ record! {
         direction: Direction,
         /// The receiver's lane, modulo however many it has.
         lane: u8,
-        /// The lane that the sender wants its answers on.
-        reply_lane: u8,
+        /// From a caller, the lane that it wants its answers on. From a server, how many it has.
+        own_lane: u8,
         /// Counts this direction's datagrams in this session. It is part of the nonce.
         number: u64,
         caller: Incarnation,
@@ -52,15 +52,15 @@ record! {
 
 impl Header {
     /// The header of a new session's first datagram.
-    pub(crate) fn first(caller: Incarnation, lane: u8, reply_lane: u8) -> Self {
+    pub(crate) fn first(caller: Incarnation, lane: u8, own_lane: u8) -> Self {
         let direction = Direction::ToServer;
-        Self { version: VERSION, direction, lane, reply_lane, number: 0, caller, server: 0 }
+        Self { version: VERSION, direction, lane, own_lane, number: 0, caller, server: 0 }
     }
 
-    /// The header of the first datagram that answers this one.
-    pub(crate) fn answer(&self, server: Incarnation) -> Self {
-        let (lane, reply_lane) = (self.reply_lane, self.lane);
-        Self { direction: Direction::ToCaller, lane, reply_lane, number: 0, server, ..*self }
+    /// The header of the first datagram that answers this one, from a server of this many `lanes`.
+    pub(crate) fn answer(&self, server: Incarnation, lanes: u8) -> Self {
+        let (lane, own_lane) = (self.own_lane, lanes);
+        Self { direction: Direction::ToCaller, lane, own_lane, number: 0, server, ..*self }
     }
 
     pub(super) fn address(&self) -> Address {

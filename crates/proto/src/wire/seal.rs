@@ -207,7 +207,7 @@ mod tests {
 
     #[test]
     fn any_changed_bit_or_length_is_rejected() {
-        for header in [Header::first(9, 0, 0), Header::first(9, 0, 0).answer(5)] {
+        for header in [Header::first(9, 0, 0), Header::first(9, 0, 0).answer(5, 1)] {
             let (_, sealed) = sealed(&[NEW], header);
             let is_opened = |datagram: &[u8]| open(&[NEW], datagram, &[server(1)]).is_ok();
             assert!(is_opened(&sealed) && !is_opened(&[&sealed[..], &[0]].concat()));
@@ -226,8 +226,8 @@ mod tests {
             first,
             Header { number: 1, ..first },
             Header::first(8, 0, 0),
-            first.answer(9),
-            first.answer(7),
+            first.answer(9, 1),
+            first.answer(7, 1),
         ];
         let nonces: std::collections::BTreeSet<_> = headers.iter().map(nonce).collect();
         assert_eq!(nonces.len(), headers.len());
@@ -235,7 +235,7 @@ mod tests {
 
     #[test]
     fn every_bit_of_the_salt_changes_the_nonce() {
-        for header in [Header::first(9, 0, 0), Header::first(9, 0, 0).answer(5)] {
+        for header in [Header::first(9, 0, 0), Header::first(9, 0, 0).answer(5, 1)] {
             let salted = |salt| {
                 let (mut datagram, _) = sealed(&[NEW], header);
                 write_salt(&mut datagram, salt);

@@ -1,6 +1,6 @@
 //! More load than a server can take, and servers that say nothing.
 
-use oncue_proto::{Call, Ending, MethodId, Refusal, Settings, refuse_page};
+use oncue_proto::{Call, Ending, MethodId, PageCutoffs, Refusal, Settings};
 use rand::Rng;
 
 use crate::workers::{OTHER_READ, READ, WRITE};
@@ -153,10 +153,13 @@ const ANNOUNCE_BYTES: usize = 41;
 fn latencies_beside(tamper: fn(&mut Vec<u8>), request_bytes: usize) -> [f64; 2] {
     let (mut world, mut calls) = (world(), [Vec::new(), Vec::new()]);
     world.clients[1].tamper = tamper;
+    // Lanes take turns at deferred requests unevenly, which would hide a gain or make one up.
+    let replicas = [0, 1].map(|client| world.replicas(client, 1));
     for _ in 0..200 {
         for _ in 0..40 {
             let client = world.random.random_range(0..2);
-            calls[client].push(world.call(client, READ, (request_bytes, 8)));
+            let on_one_lane = |call| Call { replicas: replicas[client].clone(), ..call };
+            calls[client].push(world.call_with(client, READ, (request_bytes, 8), on_one_lane));
             world.run_for(micros(10));
         }
         world.run_for(micros(10_000));
@@ -200,7 +203,14 @@ fn a_page_is_refused_whole_once_two_of_its_services_are_overloaded() {
         let page = |priority| {
             [READ, OTHER_READ].map(|it| (Call { priority, ..world.plain_call(0, it) }, ()))
         };
-        [0, u8::MAX].map(|priority| refuse_page(world.now, &page(priority)))
+        [0, u8::MAX].map(|priority| {
+            let whole = PageCutoffs::default().refuse(world.now, &page(priority));
+            let (mut cutoffs, [first, second]) = (PageCutoffs::default(), page(priority));
+            cutoffs.refuse(world.now, &[first]);
+            let second = [(Call { priority: priority.max(u8::MAX - 1), ..second.0 }, ())];
+            assert_eq!(cutoffs.refuse(world.now, &second), whole, "as a second round");
+            whole
+        })
     };
     assert_eq!(refusal_with(&[]), [None, None]);
     assert_eq!(refusal_with(&[READ]), [None, None]);

@@ -217,6 +217,8 @@ impl World {
         Call {
             replicas: self.clients[client].replicas.clone(),
             first_replica: 0,
+            stripe: 0,
+            started_at: self.now,
             method,
             is_write: method == WRITE,
             payload: Buffer::new(),

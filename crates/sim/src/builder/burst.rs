@@ -96,7 +96,7 @@ impl Builder {
             priority: LOWEST_PRIORITY,
             may_hedge: true,
             may_retry: true,
-            ..plain_call(replicas, method, payload, deadline)
+            ..plain_call(replicas, method, payload, (context.now(), deadline))
         };
         (call, Token::Builder(Errand::Burst(key)))
     }

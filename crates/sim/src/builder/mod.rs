@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use oncue_bench::measure::{Class, Ending as Verdict, Offer};
 use oncue_bench::plan::{Arrivals, Call, IncastStart, Operation};
-use oncue_proto::{Downlink, Ending, plan_page, refuse_page};
+use oncue_proto::{Downlink, Ending, PageCutoffs, plan_page};
 use rand::Rng;
 use slab::Slab;
 
@@ -173,7 +173,7 @@ impl Builder {
     /// Treats the calls from `first_call` on as the public `Page` does. Writes go their own way.
     fn submit_page(&mut self, first_call: usize, context: &mut Context) {
         let now = context.now();
-        let Some(why) = refuse_page(now, &context.calls[first_call..]) else {
+        let Some(why) = PageCutoffs::default().refuse(now, &context.calls[first_call..]) else {
             return plan_page(now, &mut context.calls[first_call..], context.random);
         };
         for (call, token) in context.calls.split_off(first_call) {

@@ -119,7 +119,7 @@ impl Builder {
             priority: pending.priority,
             may_hedge: true,
             may_retry: true,
-            ..plain_call(replicas, method, payload, deadline)
+            ..plain_call(replicas, method, payload, (now, deadline))
         };
         context.calls.push((call, Token::Builder(Errand::Read(key))));
     }

@@ -168,7 +168,7 @@ impl Builder {
                     route,
                     context.world.method(shard.service(), true),
                     payload,
-                    deadline,
+                    (context.now(), deadline),
                 );
                 context.calls.push((Call { is_write: true, ..call }, Token::Builder(errand)));
             }

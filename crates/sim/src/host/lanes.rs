@@ -121,7 +121,7 @@ impl Host {
 
     pub(super) fn post_calls(&mut self) {
         for (call, token) in self.calls.drain(..) {
-            let index = call.replicas.lane(call.first_replica) % self.process.lanes.len();
+            let index = call.lane() % self.process.lanes.len();
             let lane = &mut self.process.lanes[index];
             lane.mail.push((call, token));
             lane.caller_due_ns = lane.caller_due_ns.min(self.now_ns);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use oncue_proto::{Answer, Call, Claim, Direction, Time};
 use oncue_sched::tuning::{REVIEW_EVERY, WAIT};
-use oncue_sched::{Planner, Presence, Scheduler, Visit};
+use oncue_sched::{Overhead, Planner, Presence, Scheduler, Visit};
 
 use super::work::{Ticket, Work};
 use super::{Host, Surroundings, Token};
@@ -64,8 +64,7 @@ pub(super) struct Core {
     batch: Vec<(Call, Token)>,
     sampled_at_ns: u64,
     sampled_lost_ns: u64,
-    /// Since the last sample: transport work that no request was charged for.
-    network_ns: u64,
+    overhead: Overhead,
 }
 
 impl Core {
@@ -81,7 +80,7 @@ impl Core {
             batch: Vec::new(),
             sampled_at_ns: 0,
             sampled_lost_ns: 0,
-            network_ns: 0,
+            overhead: Overhead::default(),
         }
     }
 }
@@ -111,10 +110,7 @@ impl Host {
                     self.figures.transport_ns += work_ns;
                     let state = &mut self.process.cores[core];
                     state.presence.expect_back_at(self.clock.read(self.now_ns));
-                    if !state.is_serving {
-                        state.had_work = true;
-                        state.network_ns += work_ns;
-                    }
+                    state.had_work |= !state.is_serving;
                     work_ns
                 }
                 Spent::Handler(work_ns) => {
@@ -122,6 +118,8 @@ impl Host {
                     work_ns
                 }
             };
+            let state = &mut self.process.cores[core];
+            state.overhead.note(Duration::from_nanos(work_ns), state.is_serving);
             let end_ns = self.cpus[core].finish(self.now_ns, work_ns);
             self.process.posts[core].busy_until_ns = Some(end_ns);
             return;
@@ -145,6 +143,8 @@ impl Host {
 
     fn begin_turn(&mut self, core: usize) {
         self.review(core);
+        let (state, _, view) = self.view(core);
+        state.overhead.begin_turn(state.planner.has_backlog(&view));
         let state = &mut self.process.cores[core];
         (state.had_work, state.attending_from) = (false, self.clock.read(self.now_ns));
         state.agenda.extend([Step::Serve, Step::Scan, Step::Attend(core)]);
@@ -205,10 +205,8 @@ impl Host {
         let awake = Duration::from_nanos(now_ns - state.sampled_at_ns);
         if awake >= WAIT {
             let lost_ns = self.cpus[core].lost_ns(now_ns);
-            let lost = Duration::from_nanos(
-                lost_ns - state.sampled_lost_ns + std::mem::take(&mut state.network_ns),
-            );
-            state.presence.note_sample(awake.saturating_sub(lost), awake);
+            let ran = awake.saturating_sub(Duration::from_nanos(lost_ns - state.sampled_lost_ns));
+            state.presence.note_sample(state.overhead.deduct(ran, awake), awake);
             (state.sampled_at_ns, state.sampled_lost_ns) = (now_ns, lost_ns);
         }
         if now_ns >= process.review_at_ns && self.server.is_some() {

@@ -155,7 +155,7 @@ impl Engine {
                     Err(at) => break wake_at = wake_at.min(at),
                 };
                 let (route, deadline) = (Arc::clone(&peer.route), context.now() + CALL_TIMEOUT);
-                let call = plain_call(route, method, frame.bytes.into(), deadline);
+                let call = plain_call(route, method, frame.bytes.into(), (context.now(), deadline));
                 context
                     .calls
                     .push((Call { is_write: true, ..call }, Token::Link(number, frame.token)));

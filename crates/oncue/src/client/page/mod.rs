@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use oncue_host::Ticket;
-use oncue_proto::Call;
+use oncue_proto::{Call, PageCutoffs};
 
 use self::compound::Round;
 pub use self::compound::{Resolver, Reviewer, Step};
@@ -29,6 +29,9 @@ use crate::{Buffer, Method, Outcome, Sink, Time};
 /// A round costs less than the same calls made one by one. Its replicas are chosen together, so
 /// that it touches few servers, its largest requests leave first, and its task is woken once. All
 /// rounds have the same rank, so an overload costs a few pages whole instead of a part of each.
+///
+/// Nothing leaves while a round is being made. Requests of several kilobytes take longest, since
+/// they wait for a grant, so add those first and [send](Self::send) them before making the rest.
 ///
 /// Dropping it gives up the calls that have not ended. A write may still run, once.
 ///
@@ -59,6 +62,7 @@ pub struct Page {
     /// One for each call that has been sent, by its number.
     stages: Vec<Stage>,
     unsent: Unsent,
+    cutoffs: PageCutoffs,
     /// How many outcomes have been collected from the record.
     ended_calls: usize,
     /// Those of them that `next_ended` has yet to name, by number.
@@ -82,7 +86,8 @@ struct Unsent {
     /// Each with its call's number.
     steps: Vec<(Step, usize)>,
     reviewers: Vec<Arc<dyn Reviewer>>,
-    deadline: Option<Time>,
+    /// When its first call was added, and its deadline.
+    times: Option<(Time, Time)>,
 }
 
 impl Page {
@@ -95,6 +100,7 @@ impl Page {
             record: Arc::new(Record::new(client.identity.link.cores())),
             stages: Vec::new(),
             unsent: Unsent::default(),
+            cutoffs: PageCutoffs::default(),
             ended_calls: 0,
             unnamed: VecDeque::new(),
             tickets: Vec::new(),
@@ -109,31 +115,39 @@ impl Page {
         method: Method<Request, Response>,
         request: Request,
     ) -> Handle<Response> {
-        let (handle, deadline) = (self.next_handle(method.response.decode), self.deadline());
-        let call = self.client.describe(shard, &method, (method.request.encode)(request), deadline);
+        let (handle, times) = (self.next_handle(method.response.decode), self.times());
+        let call = self.client.describe(shard, &method, (method.request.encode)(request), times);
         self.unsent.calls.push((call, Round::token(handle.number(), None)));
         handle
     }
 
     /// When the next round's calls time out. The client's timeout runs from its first call.
     pub fn deadline(&mut self) -> Time {
-        *self.unsent.deadline.get_or_insert_with(|| self.client.deadline_from(crate::now()))
+        self.times().1
+    }
+
+    fn times(&mut self) -> (Time, Time) {
+        *self.unsent.times.get_or_insert_with(|| {
+            let now = crate::now();
+            (now, self.client.deadline_from(now))
+        })
     }
 
     /// Starts the calls that have been added, without waiting for any.
     pub fn send(&mut self) {
-        let Unsent { mut calls, steps, reviewers, deadline } = std::mem::take(&mut self.unsent);
+        let Unsent { mut calls, steps, reviewers, times } = std::mem::take(&mut self.unsent);
         if calls.is_empty() && steps.is_empty() {
             return;
         }
-        let (now, deadline) = (crate::now(), deadline.unwrap_or(Time::NEVER));
+        let (now, deadline) = (crate::now(), times.map_or(Time::NEVER, |it| it.1));
         self.stages.extend((0..calls.len() + steps.len()).map(|_| Stage::Open { sent_at: now }));
         self.ends_by = self.ends_by.max(if steps.is_empty() { deadline } else { Time::NEVER });
         let round: Arc<dyn Sink> = Arc::new(Round::new(Arc::clone(&self.record), reviewers));
         if deadline <= now {
             // A caller that has fallen behind must not load its host's cores further.
             round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Timeout)).collect());
-        } else if let Some(why) = self.client.identity.link.refuse_page(now, &calls) {
+        } else if let Some(why) = self.cutoffs.refuse(now, &calls) {
+            self.client.identity.link.note_shed(calls.len());
             round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Busy(why))).collect());
             let refuse =
                 |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));

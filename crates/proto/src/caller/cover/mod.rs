@@ -12,9 +12,13 @@
 //! A call with no such replica goes to the one with the least `(calls so far + a draw) / weight`,
 //! which deals each service's calls out in proportion to the weights. On a small cluster that is
 //! all of them.
+//!
+//! A lane is one core at each end. So on a small cluster each page starts with one of two
+//! lanes, and takes the next for every [`STRIPE_CALLS`] to one server, up to as many as that has.
 
 use std::cmp::Reverse;
 use std::ptr;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rand::Rng;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -22,112 +26,111 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::route::Class;
 use super::{Call, Route};
 use crate::Time;
+use crate::tuning::STRIPE_CALLS;
+
+/// The services of a page beyond this many share their counts, which only blurs the dealing.
+const SERVICES_MAX: usize = 8;
 
 /// Chooses each call's first replica, and puts the calls in the order in which they should start.
 /// The largest requests go first, since they wait for a grant and so have more trips to make.
 pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     calls.sort_by_key(|(call, _)| Reverse(call.payload.len()));
-    let mut cover = Cover::with_capacity(calls.len());
-    let mut candidates = Vec::with_capacity(3 * calls.len());
-    for (call, _) in &*calls {
-        let add = |route: &_| cover.add(now, route, call.rank(), random);
-        candidates.extend(call.replicas.routes.iter().map(|route| &**route).map(add));
-    }
-    let servers = cover.servers.len();
-    let calls_max = if calls.len() < servers { servers.ilog2() / 2 } else { 0 };
+    let (mut servers, candidates) = find_candidates(now, calls, random);
+    let calls_max = if calls.len() < servers.len() { servers.len().ilog2() / 2 } else { 0 };
+    let first_stripe = if calls_max == 0 { random.random::<bool>().into() } else { 0 };
+    let (mut rest, mut services) = (&candidates[..], Vec::new());
     // From the last, so that the few large calls choose among the servers of the many small ones.
-    let mut rest = &candidates[..];
     for (call, _) in calls.iter_mut().rev() {
         let own = rest.split_off(rest.len() - call.replicas.routes.len()..);
-        call.first_replica = cover.assign(own.expect("each replica was added"), calls_max);
+        let own = own.expect("each replica is a candidate");
+        let service = place_of(&mut services, call.method.service) % SERVICES_MAX;
+        call.first_replica = choose(own, &servers, service, calls_max);
+        own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= 1);
+        let server = &mut servers[own[call.first_replica].server as usize];
+        let lanes = call.replicas.routes[call.first_replica].lanes.load(Relaxed);
+        call.stripe = ((first_stripe + server.calls / STRIPE_CALLS) % u32::from(lanes)) as u8;
+        server.calls += 1;
+        server.calls_of_service[service] += 1.0;
     }
 }
 
 /// A server within the page's reach.
+#[derive(Default)]
 struct Server {
     /// The calls that it could take, of those that have no replica yet.
     calls_in_reach: u32,
     calls: u32,
+    calls_of_service: [f32; SERVICES_MAX],
     /// From 0 to 1.
     draw: f32,
 }
 
-/// One service of such a server.
+/// One replica of one call.
 struct Candidate {
-    server: usize,
+    server: u32,
     class: Class,
     weight: f32,
-    calls: u32,
 }
 
-/// An origin has one route to each server, so a route's address in memory names the server.
-struct Cover {
-    servers: Vec<Server>,
-    candidates: Vec<Candidate>,
-    server_of_route: FxHashMap<*const Route, usize>,
-    candidate_of_service: FxHashMap<(*const Route, u32), usize>,
+/// The servers within reach, and each call's replicas in order.
+fn find_candidates<T>(
+    now: Time,
+    calls: &[(Call, T)],
+    random: &mut impl Rng,
+) -> (Vec<Server>, Vec<Candidate>) {
+    let replicas = || {
+        calls.iter().flat_map(|(call, _)| call.replicas.routes.iter().map(move |it| (call, &**it)))
+    };
+    // In a large fleet each route is a cache miss. In a loop this short, many are under way at once.
+    let judge = |(call, route): (&Call, &Route)| Candidate {
+        server: 0,
+        class: route.class(now, call.rank()),
+        weight: route.weight(now, call.method.service),
+    };
+    let mut candidates = Vec::with_capacity(3 * calls.len());
+    replicas().map(judge).for_each(|candidate| candidates.push(candidate));
+
+    // An origin has one route to each server, so a route's address in memory names the server.
+    let mut servers = Vec::with_capacity(candidates.len());
+    let mut server_of_route = FxHashMap::with_capacity_and_hasher(candidates.len(), FxBuildHasher);
+    for ((_, route), candidate) in replicas().zip(&mut candidates) {
+        candidate.server = *server_of_route.entry(ptr::from_ref(route)).or_insert_with(|| {
+            servers.push(Server { draw: random.random(), ..Server::default() });
+            servers.len() as u32 - 1
+        });
+        servers[candidate.server as usize].calls_in_reach += 1;
+    }
+    (servers, candidates)
 }
 
-impl Cover {
-    fn with_capacity(calls: usize) -> Self {
-        Self {
-            servers: Vec::with_capacity(2 * calls),
-            candidates: Vec::with_capacity(3 * calls),
-            server_of_route: FxHashMap::with_capacity_and_hasher(2 * calls, FxBuildHasher),
-            candidate_of_service: FxHashMap::with_capacity_and_hasher(3 * calls, FxBuildHasher),
-        }
-    }
+fn place_of(services: &mut Vec<u32>, service: u32) -> usize {
+    services.iter().position(|&known| known == service).unwrap_or_else(|| {
+        services.push(service);
+        services.len() - 1
+    })
+}
 
-    /// Notes that one more call could go to `route`, and returns the index of that candidate.
-    fn add(&mut self, now: Time, route: &Route, rank: (u32, u8), random: &mut impl Rng) -> usize {
-        let Self { servers, candidates, server_of_route, candidate_of_service } = self;
-        let index = *candidate_of_service.entry((route, rank.0)).or_insert_with(|| {
-            let server = *server_of_route.entry(ptr::from_ref(route)).or_insert_with(|| {
-                servers.push(Server { calls_in_reach: 0, calls: 0, draw: random.random() });
-                servers.len() - 1
-            });
-            let (class, weight) = (route.class(now, rank), route.weight(now, rank.0));
-            candidates.push(Candidate { server, class, weight, calls: 0 });
-            candidates.len() - 1
-        });
-        servers[candidates[index].server].calls_in_reach += 1;
-        index
-    }
+/// The place, among a call's `replicas`, of the one that should have it.
+fn choose(replicas: &[Candidate], servers: &[Server], service: usize, calls_max: u32) -> usize {
+    let best_class = replicas.iter().map(|it| it.class).min();
+    let best = (replicas.iter().enumerate().filter(|(_, it)| Some(it.class) == best_class))
+        .map(|(place, it)| (place, it, &servers[it.server as usize]));
+    let weight_max = best.clone().map(|(_, it, _)| it.weight).fold(0.0, f32::max);
 
-    /// Gives a call to one of its `replicas`, and returns that one's place among them.
-    fn assign(&mut self, replicas: &[usize], calls_max: u32) -> usize {
-        let chosen = self.choose(replicas, calls_max);
-        for &replica in replicas {
-            self.servers[self.candidates[replica].server].calls_in_reach -= 1;
-        }
-        let candidate = &mut self.candidates[replicas[chosen]];
-        candidate.calls += 1;
-        self.servers[candidate.server].calls += 1;
-        chosen
-    }
-
-    fn choose(&self, replicas: &[usize], calls_max: u32) -> usize {
-        let all = replicas.iter().map(|&replica| &self.candidates[replica]);
-        let best_class = all.clone().map(|it| it.class).min();
-        let best = (all.enumerate().filter(|(_, it)| Some(it.class) == best_class))
-            .map(|(place, it)| (place, it, &self.servers[it.server]));
-        let weight_max = best.clone().map(|(_, it, _)| it.weight).fold(0.0, f32::max);
-
-        let eligible = (best.clone())
-            .filter(|(_, it, server)| server.draw * weight_max < it.weight)
-            .filter(|(_, _, server)| server.calls < calls_max);
-        // The bits of numbers that are not negative are in the same order as the numbers.
-        let covering = eligible.max_by_key(|(_, it, server)| {
-            let draw = (server.draw / it.weight).to_bits();
-            (server.calls > 0, server.calls_in_reach, Reverse(draw))
-        });
-        let least_loaded = || {
-            best.min_by_key(|(_, it, server)| {
-                ((it.calls as f32 + server.draw) / it.weight).to_bits()
-            })
-        };
-        covering.or_else(least_loaded).expect("the best class has a member").0
-    }
+    let eligible = (best.clone())
+        .filter(|(_, _, server)| server.calls < calls_max)
+        .filter(|(_, it, server)| server.draw * weight_max < it.weight);
+    // The bits of numbers that are not negative are in the same order as the numbers.
+    let covering = eligible.max_by_key(|(_, it, server)| {
+        let draw = (server.draw / it.weight).to_bits();
+        (server.calls > 0, server.calls_in_reach, Reverse(draw))
+    });
+    let least_loaded = || {
+        best.min_by_key(|(_, it, server)| {
+            ((server.calls_of_service[service] + server.draw) / it.weight).to_bits()
+        })
+    };
+    covering.or_else(least_loaded).expect("the best class has a member").0
 }
 
 #[cfg(test)]

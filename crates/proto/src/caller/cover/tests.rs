@@ -40,6 +40,8 @@ impl Fleet {
         Call {
             replicas: Arc::new(Replicas::new(Arc::clone(&self.origin), routes)),
             first_replica: 0,
+            stripe: 0,
+            started_at: NOW,
             method,
             is_write: false,
             payload: vec![0; bytes].into(),
