@@ -50,8 +50,9 @@ pub(crate) const LOAD_SAMPLE_MAX: Duration = Duration::from_millis(5);
 /// that never empties reaches it in 46 ms.
 pub(crate) const LOAD_LASTING: f32 = 0.9;
 
-/// The load that a cutoff aims for. Above it too many calls are deferred for pages to be whole.
-pub(crate) const LOAD_TARGET: f32 = 0.4;
+/// The load that a cutoff aims for. Above it too many calls are deferred to be prompt, and below it
+/// the cores idle between one page's burst and the next.
+pub(crate) const LOAD_TARGET: f32 = 0.55;
 
 /// The time in which a cutoff follows a change in the offered load. It must be well over the time
 /// that callers take to hear of it.
@@ -60,7 +61,7 @@ pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(15);
 /// How fast the limit on a service's calls moves in a second, for each unit of load off its target.
 pub(crate) const LIMIT_RATE: f32 = 1.25;
 
-/// A limit that has left no queue at all for this long is doubted, and rises steeply.
+/// A limit that has left the load under its target for this long is doubted, and rises steeply.
 pub(crate) const LIMIT_MEMORY: Duration = Duration::from_millis(500);
 
 /// The longest that a cutoff outlasts the last missed deadline. Finding out whether it is still
@@ -122,6 +123,10 @@ pub(crate) const PING_EVERY: Duration = Duration::from_millis(5);
 /// A response's first grant is this many times its method's mean, which covers over 99% of a
 /// cache's values.
 pub(crate) const FIRST_GRANT_MEANS: u32 = 32;
+
+/// Nothing paces those bytes once their calls have left, and slow handlers can send them all at
+/// once. So the rest of a large response waits for a grant.
+pub(crate) const FIRST_GRANT_BYTES_MAX: u32 = 16 << 10;
 
 /// The queue that keeps the outgoing link busy until some core looks again. Small messages may join
 /// a queue that is a few times as long.

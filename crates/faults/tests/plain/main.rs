@@ -126,6 +126,10 @@ impl Trial {
 fn servers_are_killed_and_paused() {
     let mut trial = Trial::start(Network::loopback(&ROLES).unwrap(), false);
     trial.break_processes(24);
+    trial.nodes.kill(0);
+    trial.await_more("calls to a silent server are refused unsent", 1, |it| it.unreachable[0]);
+    trial.nodes.restart(0);
+    trial.await_answers();
     let stats = trial.finish();
     assert!(stats.resets > 0 && stats.retries > 0, "the faults did not bite: {stats:?}");
 }

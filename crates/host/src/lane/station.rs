@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Arrival, Buffer, Counters, Machine, Time, Transmit};
-use oncue_sync::atomic::{AtomicBool, AtomicU64};
+use oncue_sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use oncue_sync::{Mutex, MutexGuard};
 
 use crate::stripes::{Stripes, lock_briefly};
@@ -12,6 +12,8 @@ use crate::stripes::{Stripes, lock_briefly};
 /// A few microseconds: about as long as a holder that is running takes to pack a large send.
 const LOCK_SPINS: usize = 256;
 
+/// Of inputs, and of the calls in them. Ending this many that are out of date takes about 10 ms, so
+/// however much is offered, no outcome is much later than its deadline.
 const MAIL_MAX: usize = 1 << 15;
 
 /// Bounds how long the lock is held. It counts mail by its [weight](Half::weight).
@@ -39,6 +41,7 @@ pub(crate) struct Station<M: Half> {
     /// These two are for whoever next holds the lock.
     mail: Stripes<M::Input>,
     datagrams: Stripes<(Arrival, Buffer)>,
+    mail_weight: CachePadded<AtomicUsize>,
     due: CachePadded<Due>,
 }
 
@@ -57,6 +60,7 @@ impl<M: Half> Station<M> {
             machine: Mutex::new(machine),
             mail: Stripes::new(4, MAIL_MAX),
             datagrams: Stripes::new(4, MAIL_MAX),
+            mail_weight: CachePadded::default(),
             due: due.into(),
         }
     }
@@ -82,7 +86,14 @@ impl<M: Half> Station<M> {
 
     /// Leaves an input, to be taken after the next [`kick`](Self::kick) at the latest.
     pub(crate) fn post(&self, stripe: usize, input: M::Input) -> Result<(), M::Input> {
-        self.mail.push(stripe, input)
+        let weight = M::weight(&input);
+        if weight > 1 && self.mail_weight.load(Relaxed) >= MAIL_MAX {
+            return Err(input);
+        }
+        self.mail_weight.fetch_add(weight, Relaxed);
+        self.mail
+            .push(stripe, input)
+            .inspect_err(|_| _ = self.mail_weight.fetch_sub(weight, Relaxed))
     }
 
     /// Hands over a datagram, in order, or leaves a copy. If there is no room it is lost like any other.
@@ -127,6 +138,9 @@ impl<M: Half> Station<M> {
         {
             weight += M::weight(&input);
             machine.apply(now, input);
+        }
+        if weight > 0 {
+            self.mail_weight.fetch_sub(weight, Relaxed);
         }
     }
 

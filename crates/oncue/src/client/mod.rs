@@ -116,8 +116,9 @@ impl Client {
     }
 
     /// Whether a slow read is started again on another replica. It is, once it has been silent for
-    /// longer than about 999 in 1,000 of its method's calls. A hedge spends the same credit as a
-    /// call, which only that replica's answers refill, and a replica that has a queue ignores it.
+    /// longer than about 255 in 256 of its method's calls. The budget is 256 hedges at once, and
+    /// then one for every 256 responses. Beyond it a read is probed, and hedged only if that goes
+    /// unanswered too. A replica that has a queue ignores a hedge.
     #[must_use]
     pub fn with_hedging(&self, may_hedge: bool) -> Self {
         Self { may_hedge, ..self.clone() }
@@ -212,13 +213,14 @@ impl Client {
         cancel_id: Option<u64>,
     ) -> Ticket {
         let now = crate::now();
-        let mut call = self.describe(shard, method, payload, (now, self.deadline_from(now)));
+        let mut call = self.describe(shard, method, payload, self.deadline_from(now));
         if call.deadline <= now {
             // A caller that has fallen behind must not load its host's cores further. Nothing
             // cancels a call that has ended, so its ticket is never used.
             sink.finish(token, Outcome::Timeout);
             return Ticket::default();
         }
+        call.started_at = now;
         call.first_replica = shard.0.choose(now, method.id.service, rand::random());
         self.identity.link.start(call, (sink, token), cancel_id)
     }
@@ -229,13 +231,13 @@ impl Client {
         shard: &Shard,
         method: &Method<Request, Response>,
         mut payload: Buffer,
-        (started_at, deadline): (Time, Time),
+        deadline: Time,
     ) -> Call {
         Call {
             replicas: Arc::clone(&shard.0),
             first_replica: 0,
             stripe: 0,
-            started_at,
+            started_at: Time::ZERO,
             method: method.id,
             is_write: method.is_write,
             is_traced: self.trace.as_ref().is_some_and(|it| it.append_to(&mut payload)),

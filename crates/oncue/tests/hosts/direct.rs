@@ -123,19 +123,21 @@ fn other_ports_are_left_alone_and_so_is_its_own_once_the_host_has_stopped() {
     let [here, there] = network.nodes() else { unreachable!() };
     let bind =
         |node: &Node, port| node.enter(|| rebind(|| UdpSocket::bind((node.ip(), port)))).unwrap();
-    let assert_reaches = |port| {
-        let socket = bind(there, port);
-        socket.set_nonblocking(true).unwrap();
-        // Another test's child may hold the stopped host's program until it has begun its own.
-        wait_until("a datagram gets through", || {
-            bind(here, 0).send_to(&[7; 100], (there.ip(), port)).unwrap();
-            socket.recv(&mut [0; 200]).is_ok_and(|bytes| bytes == 100)
-        });
-    };
+    let send_to = |port| bind(here, 0).send_to(&[7; 100], (there.ip(), port)).unwrap();
     let host = start(there, on(there, Datapath::Direct), echo());
-    assert_reaches(PORT + 1);
+    let other = bind(there, PORT + 1);
+    other.set_read_timeout(Some(PATIENCE)).unwrap();
+    send_to(PORT + 1);
+    assert_eq!(other.recv(&mut [0; 200]).unwrap(), 100);
+
     drop(host);
-    assert_reaches(PORT);
+    let own = bind(there, PORT);
+    own.set_nonblocking(true).unwrap();
+    // Another test's child may hold the stopped host's program until it has begun its own.
+    wait_until("a datagram gets through", || {
+        send_to(PORT);
+        own.recv(&mut [0; 200]).is_ok_and(|bytes| bytes == 100)
+    });
 }
 
 #[test]

@@ -50,7 +50,10 @@ impl Call {
         settings: &Settings,
     ) -> &Overload {
         let overload = &self.replicas.origin.estimate(self.method).overload;
-        let wait = overload.sample(now, settings, || (now - self.started_at) + more);
+        // A page takes this long to leave an idle host, and no call is deferred for that.
+        let usual = settings.core_wait_max - settings.queue_target();
+        let wait = || ((now - self.started_at) + more).saturating_sub(usual);
+        let wait = overload.sample(now, settings, wait);
         if wait.is_some_and(|wait| 2 * wait > self.deadline - self.started_at) {
             overload.note_danger(now);
         }
@@ -230,14 +233,21 @@ impl<T> Caller<T> {
         let is_cheap = call.payload.len() <= call.replicas.origin.link.window_bytes() as usize;
         // One that waits in line has already been found better off there, unless its server has
         // died.
-        let is_urgent = is_cheap && self.attempts[slow].delayed_until.is_none();
+        let estimate = call.replicas.origin.estimate(call.method);
+        let is_urgent = is_cheap
+            && self.attempts[slow].delayed_until.is_none()
+            && estimate.can_afford_a_hedge();
         let is_useful = !call.is_write
             && call.may_hedge
             && attempts.last() == Some(&slow)
             && !attempts.is_full()
             && (is_urgent || rounds > 1);
         let has_hedged = is_useful && self.try_elsewhere(now, key);
-        self.counters.hedges += u64::from(has_hedged);
+        if has_hedged {
+            let call = &self.calls[key].call;
+            call.replicas.origin.estimate(call.method).owe();
+            self.counters.hedges += 1;
+        }
         has_hedged
     }
 

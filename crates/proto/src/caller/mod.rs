@@ -66,7 +66,7 @@ pub struct Call {
     pub payload: Buffer,
     /// Whether the request ends with a trace context, which the transport does not read.
     pub is_traced: bool,
-    /// When it was made. It may have waited for its lane since.
+    /// When it was handed over, as [`plan_page`] does. It may have waited for its lane since.
     pub started_at: Time,
     /// When to give up, at most [`TIMEOUT_MAX`](crate::TIMEOUT_MAX) away.
     pub deadline: Time,

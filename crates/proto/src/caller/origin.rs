@@ -6,13 +6,17 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use super::cutoffs::HighestCutoff;
 use crate::credit::{Overload, book};
 use crate::support::{Gauge, Table};
 use crate::tuning::{
-    FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX, RESPONSES_A_LATE_ONE,
-    RETRANSMISSION_MARGIN,
+    CREDIT_MAX, FIRST_GRANT_BYTES_MAX, FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN,
+    MOVED_SHARE_MAX, RESPONSES_A_LATE_ONE, RETRANSMISSION_MARGIN,
 };
 use crate::{Downlink, MethodId, Settings, Time};
+
+/// So a stall may draw a page's worth of hedges at once.
+const OWED_MAX: f32 = RESPONSES_A_LATE_ONE * CREDIT_MAX as f32;
 
 /// What an origin has learned of one method, from all its servers.
 #[derive(Default)]
@@ -23,7 +27,7 @@ pub(super) struct Estimate {
     wait: Gauge,
     /// How long a healthy server can stay quiet about a call, beyond the round trip, in seconds.
     quiet: Gauge,
-    /// How many responses must still be on time to make up for those that were not.
+    /// How many responses must still be on time to make up for hedges and late ones.
     owed: Gauge,
     /// The share of recent attempts that were deflected.
     moved: Gauge,
@@ -39,6 +43,7 @@ pub struct Origin {
     /// When the link would have carried the responses to all calls so far.
     expected_until_ns: AtomicU64,
     estimates: Table<Estimate, 32>,
+    pub(super) highest_cutoff: HighestCutoff,
 }
 
 impl Origin {
@@ -51,6 +56,7 @@ impl Origin {
             settings: *settings,
             expected_until_ns: 0.into(),
             estimates: Table::default(),
+            highest_cutoff: HighestCutoff::default(),
         }
     }
 
@@ -79,10 +85,13 @@ impl Origin {
     /// The first grant for a response, and the size that is expected. Most responses
     /// are far smaller than their grant, which lets 300 calls each be granted several packets.
     pub(super) fn first_grant(&self, method: MethodId) -> (u32, u32) {
-        let (packet, window) = (self.settings.packet_prefix_bytes(), self.link.window_bytes());
+        let packet = self.settings.packet_prefix_bytes();
         match self.estimate(method).response_bytes.get() as u32 {
             0 => (packet, packet),
-            mean => (FIRST_GRANT_MEANS.saturating_mul(mean).max(packet).min(window), mean),
+            mean => (
+                FIRST_GRANT_MEANS.saturating_mul(mean).min(FIRST_GRANT_BYTES_MAX).max(packet),
+                mean,
+            ),
         }
     }
 }
@@ -99,6 +108,16 @@ impl Estimate {
     pub(super) fn moves_after(&self, round_trip: Duration) -> Option<Duration> {
         (self.moved.get() <= MOVED_SHARE_MAX)
             .then(|| round_trip + MOVE_MARGIN + Duration::from_secs_f32(self.wait.get()))
+    }
+
+    /// Whether hedges and late responses have been few enough for one more hedge.
+    pub(super) fn can_afford_a_hedge(&self) -> bool {
+        self.owed.get() + RESPONSES_A_LATE_ONE <= OWED_MAX
+    }
+
+    /// Counts a hedge, or a response that was late.
+    pub(super) fn owe(&self) {
+        self.owed.set((self.owed.get() + RESPONSES_A_LATE_ONE).min(OWED_MAX));
     }
 
     pub(super) fn learn_move(&self) {
@@ -124,11 +143,40 @@ impl Estimate {
             let step = allowed.as_secs_f32() / 4.0;
             let raised = current.max(allowed.as_secs_f32()) + step;
             self.quiet.set(raised.min(quiet.as_secs_f32() + step).max(current));
-            self.owed.set((owed + RESPONSES_A_LATE_ONE).min(RESPONSES_A_LATE_ONE.powi(2)));
+            self.owe();
         } else if owed > 0.0 {
             self.owed.set(owed - 1.0);
         } else if current > RETRANSMISSION_MARGIN.as_secs_f32() {
             self.quiet.set(current - current / RESPONSES_A_LATE_ONE);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_lengthens_the_timeout_only_until_enough_responses_have_been_on_time() {
+        let (estimate, stall) = (Estimate::default(), Duration::from_millis(6));
+        let timeout = || estimate.quiet_max(Duration::from_secs(1));
+        let respond =
+            |count, quiet| (0..count).for_each(|_| estimate.learn_quiet(quiet, timeout()));
+        respond(20, stall);
+        assert!(timeout() > stall);
+        respond(2000, Duration::ZERO);
+        assert!(timeout() > stall);
+        respond(2000, Duration::ZERO);
+        assert_eq!(timeout(), RETRANSMISSION_MARGIN);
+    }
+
+    #[test]
+    fn beyond_a_first_burst_hedges_are_paid_for_by_responses() {
+        let estimate = Estimate::default();
+        let hedge = |_: &u32| {
+            estimate.learn_quiet(Duration::ZERO, RETRANSMISSION_MARGIN);
+            estimate.can_afford_a_hedge().then(|| estimate.owe()).is_some()
+        };
+        assert!((600..=700).contains(&(0..100_000).filter(hedge).count()));
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::support::Gauge;
-use crate::tuning::{LOAD_MEMORY, LOAD_SAMPLE_MAX};
+use crate::tuning::{LOAD_MEMORY, LOAD_SAMPLE_MAX, LOAD_TARGET};
 use crate::{Settings, Time};
 
 /// One look at a queue.
@@ -19,8 +19,8 @@ pub(crate) struct Sample {
     pub(crate) wait: Duration,
     /// The time since the last look.
     pub(super) gap: Duration,
-    /// The time since a queue was last found.
-    pub(super) clear_for: Duration,
+    /// The time since the load was last over its target.
+    pub(super) calm_for: Duration,
 }
 
 /// Lanes share it without a lock.
@@ -30,7 +30,7 @@ pub(super) struct Load {
     /// The wait that the last sample found, in seconds.
     last_wait: Gauge,
     sampled_at_ns: AtomicU64,
-    queued_at_ns: AtomicU64,
+    loaded_at_ns: AtomicU64,
 }
 
 /// How much of a running mean is left after `time`.
@@ -57,18 +57,18 @@ impl Load {
         let gap =
             now - Time::from_nanos(self.sampled_at_ns.fetch_update(Relaxed, Relaxed, claim).ok()?);
         let wait = Some(wait()).filter(|&wait| wait > least).unwrap_or_default();
-        if !wait.is_zero() {
-            self.queued_at_ns.store(now.as_nanos(), Relaxed);
-        }
         // A queue is known to have stood only for as long as the samples at each end waited.
         let known = Duration::from_secs_f32(self.last_wait.get()) + wait;
         let queued = gap.min(known).min(LOAD_SAMPLE_MAX);
         self.share.set(1.0 - (1.0 - self.get() * decay(gap - queued)) * decay(queued));
         self.last_wait.set(wait.as_secs_f32());
+        if self.get() > LOAD_TARGET {
+            self.loaded_at_ns.store(now.as_nanos(), Relaxed);
+        }
         Some(Sample {
             wait,
             gap,
-            clear_for: now - Time::from_nanos(self.queued_at_ns.load(Relaxed)),
+            calm_for: now - Time::from_nanos(self.loaded_at_ns.load(Relaxed)),
         })
     }
 }

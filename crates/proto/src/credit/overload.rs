@@ -112,13 +112,13 @@ impl Overload {
         Some(sample.wait)
     }
 
-    /// The slow loop. It speeds up while there is no queue at all, since capacity may have
+    /// The slow loop. It speeds up while the load stays under its target, since capacity may have
     /// returned, and soonest in a young overload, whose limit was measured under a backlog.
-    fn move_limit(&self, now: Time, Sample { gap, clear_for, .. }: Sample) {
+    fn move_limit(&self, now: Time, Sample { gap, calm_for, .. }: Sample) {
         let steady = LIMIT_RATE * (LOAD_TARGET - self.load()) * gap.as_secs_f32();
         let age = now - Time::from_nanos(self.began_at_ns.load(Relaxed));
         let period = age.clamp(LOAD_MEMORY, LIMIT_MEMORY);
-        let hurry = onset(clear_for, period) - onset(clear_for.saturating_sub(gap), period);
+        let hurry = onset(calm_for, period) - onset(calm_for.saturating_sub(gap), period);
         self.limit.set((self.limit.get() * (steady + hurry).exp()).min(u32::MAX as f32));
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Overload;
 use crate::Time;
+use crate::tuning::LEASE_MARGIN;
 
 #[derive(Default)]
 pub(crate) struct ServiceState {
@@ -14,6 +15,9 @@ pub(crate) struct ServiceState {
     pub(super) id: AtomicU32,
     /// When the service's cores would have started all that was granted, had it come at once.
     granted_until_ns: AtomicU64,
+    /// When the eldest deferred request of all lanes was announced, and when its lane last said so.
+    eldest_ns: AtomicU64,
+    eldest_seen_at_ns: AtomicU64,
 }
 
 impl ServiceState {
@@ -22,7 +26,22 @@ impl ServiceState {
         Time::from_nanos(self.granted_until_ns.load(Relaxed)) - now
     }
 
-    pub(crate) fn note_grant(&self, now: Time, interval: Duration) {
+    /// Whether a lane's first deferred request, announced `at` that time, is the eldest of any lane
+    /// that has lately asked. Otherwise the lane that happened to look first would always win.
+    pub(crate) fn is_eldest(&self, now: Time, at: Time) -> bool {
+        let is_stale = now - Time::from_nanos(self.eldest_seen_at_ns.load(Relaxed)) > LEASE_MARGIN;
+        let is_eldest = is_stale || at.as_nanos() <= self.eldest_ns.load(Relaxed);
+        if is_eldest {
+            self.eldest_ns.store(at.as_nanos(), Relaxed);
+            self.eldest_seen_at_ns.store(now.as_nanos(), Relaxed);
+        }
+        is_eldest
+    }
+
+    pub(crate) fn note_grant(&self, now: Time, announced_at: Time, interval: Duration) {
+        if announced_at.as_nanos() == self.eldest_ns.load(Relaxed) {
+            self.eldest_ns.store(u64::MAX, Relaxed);
+        }
         super::book(&self.granted_until_ns, now, interval);
     }
 }

@@ -143,7 +143,12 @@ impl Server {
                 let room = prompt_queue.saturating_sub(2 * cost);
                 (Commitment::Announced, room.max(target_queue))
             }
-            Some((Class::Deferred, _)) => (Commitment::Announced, target_queue),
+            // Another lane's elder goes first, but no core idles for its sake.
+            Some((Class::Deferred, _)) => {
+                let service = self.link.service(request.target());
+                let is_eldest = service.is_eldest(now, request.announced_at);
+                (Commitment::Announced, if is_eldest { target_queue } else { target_queue / 2 })
+            }
             _ => return true,
         };
         let (target, missing_bytes) = (request.target(), arriving.inbound.missing_bytes());
@@ -183,7 +188,7 @@ impl Server {
             let granted = self.workers.claim(self.lane, target, Commitment::Granted);
             let waiting = request.arriving().claim.replace(granted);
             self.workers.release(waiting.expect("a request in line has a claim"));
-            self.link.service(target).note_grant(now, self.workers.interval(target));
+            self.link.service(target).note_grant(now, announced_at, self.workers.interval(target));
         }
         request.notice_of_delay = None;
         let arriving = request.arriving();

@@ -1,10 +1,12 @@
 //! More load than a server can take, and servers that say nothing.
 
-use oncue_proto::{Call, Ending, MethodId, PageCutoffs, Refusal, Settings};
+use std::sync::Arc;
+
+use oncue_proto::{Call, Ending, MethodId, PageCutoffs, Refusal, Replicas, Route, Settings};
 use rand::Rng;
 
 use crate::workers::{OTHER_READ, READ, WRITE};
-use crate::world::{World, micros};
+use crate::world::{World, address, micros};
 
 const COST_US: u64 = 100;
 const CALLERS: usize = 4;
@@ -149,23 +151,36 @@ fn a_cold_caller_starts_thousands_of_calls_and_sends_them_as_answers_come() {
 const ANNOUNCE_AT: usize = 53;
 const ANNOUNCE_BYTES: usize = 41;
 
-/// The mean latencies of an honest caller and of one that tampers, in a queue that they share.
-fn latencies_beside(tamper: fn(&mut Vec<u8>), request_bytes: usize) -> [f64; 2] {
+/// The mean latency of a caller that tampers, over that of an honest one in the same queue.
+fn latency_ratio(lanes: [u8; 2], tamper: fn(&mut Vec<u8>), request_bytes: usize) -> f64 {
     let (mut world, mut calls) = (world(), [Vec::new(), Vec::new()]);
     world.clients[1].tamper = tamper;
-    // Lanes take turns at deferred requests unevenly, which would hide a gain or make one up.
-    let replicas = [0, 1].map(|client| world.replicas(client, 1));
+    let replicas = [0, 1].map(|client| {
+        let route = Arc::new(Route::new(address(9999), 0, lanes[client]));
+        Arc::new(Replicas::new(world.clients[client].origin.clone(), [route]))
+    });
     for _ in 0..200 {
         for _ in 0..40 {
             let client = world.random.random_range(0..2);
-            let on_one_lane = |call| Call { replicas: replicas[client].clone(), ..call };
-            calls[client].push(world.call_with(client, READ, (request_bytes, 8), on_one_lane));
+            let on_its_lane = |call| Call { replicas: replicas[client].clone(), ..call };
+            calls[client].push(world.call_with(client, READ, (request_bytes, 8), on_its_lane));
             world.run_for(micros(10));
         }
         world.run_for(micros(10_000));
     }
     let seconds = |&call: &usize| world.latency(call).as_secs_f64();
-    calls.map(|calls| calls.iter().map(seconds).sum::<f64>() / calls.len() as f64)
+    let [honest, other] = calls.map(|it| it.iter().map(seconds).sum::<f64>() / it.len() as f64);
+    other / honest
+}
+
+/// On the same lane or another, it gains neither on the honest caller nor on being honest itself.
+fn assert_gains_nothing(tamper: fn(&mut Vec<u8>), request_bytes: usize) {
+    for lanes in [[0, 0], [0, 1], [1, 0]] {
+        let [fair, ratio] =
+            [|_: &mut _| {}, tamper].map(|it| latency_ratio(lanes, it, request_bytes));
+        assert!(ratio > 0.95 * fair, "{ratio} against {fair} on {lanes:?}");
+        assert!(lanes == [1, 0] || ratio > 0.95, "{ratio} on {lanes:?}");
+    }
 }
 
 #[test]
@@ -175,8 +190,7 @@ fn a_caller_gains_nothing_by_overstating_its_round_trip() {
             datagram[ANNOUNCE_AT + 37..][..2].copy_from_slice(&5000_u16.to_le_bytes());
         }
     };
-    let [honest, liar] = latencies_beside(claim_5_ms, 5000);
-    assert!(liar > 0.95 * honest, "{liar} against {honest}");
+    assert_gains_nothing(claim_5_ms, 5000);
 }
 
 #[test]
@@ -187,8 +201,7 @@ fn a_caller_gains_nothing_by_probing() {
             datagram.splice(end..end, datagram[announce].repeat(2));
         }
     };
-    let [honest, prober] = latencies_beside(probe_twice, 50);
-    assert!(prober > 0.95 * honest, "{prober} against {honest}");
+    assert_gains_nothing(probe_twice, 50);
 }
 
 #[test]
@@ -215,6 +228,56 @@ fn a_page_is_refused_whole_once_two_of_its_services_are_overloaded() {
     assert_eq!(refusal_with(&[]), [None, None]);
     assert_eq!(refusal_with(&[READ]), [None, None]);
     assert_eq!(refusal_with(&[READ, OTHER_READ]), [Some(Refusal::Overloaded), None]);
+}
+
+#[test]
+fn an_overloaded_service_is_spared_the_pages_that_a_later_round_would_lose() {
+    let mut world = World::new(1, Settings::default(), 1);
+    let press = |world: &mut World, methods: &[MethodId], millis| {
+        methods.iter().for_each(|&it| world.host.workers.set_start_us(it, 25_000));
+        for _ in 0..10 * millis {
+            methods.iter().for_each(|&method| _ = world.call(0, method, (8, 8)));
+            world.run_for(micros(100));
+        }
+    };
+    let refuses = |world: &World, method, priority| {
+        let round = [(Call { priority, ..world.plain_call(0, method) }, ())];
+        PageCutoffs::default().refuse(world.now, &round).is_some()
+    };
+    let lowest_taken = |world: &World, method| {
+        let is_taken = |&priority: &u8| {
+            Call { priority, ..world.plain_call(0, method) }.is_cut_off(world.now).is_none()
+        };
+        (0..=u8::MAX).find(is_taken).unwrap()
+    };
+    press(&mut world, &[READ], 200);
+    assert!(refuses(&world, READ, 0) && !refuses(&world, OTHER_READ, 0), "a healthy neighbour");
+    while lowest_taken(&world, OTHER_READ) == 0 {
+        press(&mut world, &[READ, OTHER_READ], 1);
+    }
+    let [high, low] = [READ, OTHER_READ].map(|method| lowest_taken(&world, method));
+    assert!(0 < low && low < high, "{low} and {high}");
+    assert!(refuses(&world, READ, low) && refuses(&world, OTHER_READ, low));
+    assert!(!refuses(&world, OTHER_READ, high));
+}
+
+#[test]
+fn a_caller_hears_that_an_overload_ended_while_it_was_not_calling() {
+    let mut world = world();
+    offer(&mut world, 130, 75);
+    let is_cut_off = |world: &World, client| {
+        Call { priority: 0, ..world.plain_call(client, WRITE) }.is_cut_off(world.now).is_some()
+    };
+    let call_for = |world: &mut World, client, millis: u64| {
+        for _ in 0..2 * millis {
+            world.call_with(client, WRITE, (50, 8), |call| Call { priority: u8::MAX, ..call });
+            world.run_for(micros(500));
+        }
+    };
+    call_for(&mut world, 1, 180);
+    assert_eq!([0, 1].map(|client| is_cut_off(&world, client)), [true, false]);
+    call_for(&mut world, 0, 1);
+    assert!(!is_cut_off(&world, 0));
 }
 
 #[test]

@@ -89,7 +89,7 @@ pub(crate) struct World {
     transmit: Transmit,
 }
 
-fn address(node: usize) -> SocketAddr {
+pub(crate) fn address(node: usize) -> SocketAddr {
     ([10, 0, 0, 1], node as u16).into()
 }
 

@@ -35,14 +35,14 @@ impl Page {
         reviewer: &Arc<impl Reviewer + 'static>,
         decode: Decode<T>,
     ) -> Handle<T> {
-        let (handle, times) = (self.next_handle(decode), self.times());
+        let (handle, deadline) = (self.next_handle(decode), self.deadline());
         let reviewers = &mut self.unsent.reviewers;
         let is_same = |known: &_| ptr::addr_eq(Arc::as_ptr(known), Arc::as_ptr(reviewer));
         let place = reviewers.iter().rposition(is_same).unwrap_or_else(|| {
             reviewers.push(Arc::clone(reviewer) as _);
             reviewers.len() - 1
         });
-        let call = self.client.describe(shard, &method, request, times);
+        let call = self.client.describe(shard, &method, request, deadline);
         self.unsent.calls.push((call, Round::token(handle.number(), Some(place))));
         handle
     }

@@ -17,7 +17,7 @@ pub use self::handle::{Decode, Handle, Timed};
 pub(super) use self::record::Record;
 pub use self::waiting::FanOut;
 use super::{Client, Shard};
-use crate::{Buffer, Method, Outcome, Sink, Time};
+use crate::{Buffer, Method, Outcome, Refusal, Sink, Time};
 
 /// The calls of one page view, of any methods. Make it with [`Client::page`].
 ///
@@ -86,8 +86,7 @@ struct Unsent {
     /// Each with its call's number.
     steps: Vec<(Step, usize)>,
     reviewers: Vec<Arc<dyn Reviewer>>,
-    /// When its first call was added, and its deadline.
-    times: Option<(Time, Time)>,
+    deadline: Option<Time>,
 }
 
 impl Page {
@@ -115,31 +114,34 @@ impl Page {
         method: Method<Request, Response>,
         request: Request,
     ) -> Handle<Response> {
-        let (handle, times) = (self.next_handle(method.response.decode), self.times());
-        let call = self.client.describe(shard, &method, (method.request.encode)(request), times);
+        let (handle, deadline) = (self.next_handle(method.response.decode), self.deadline());
+        let call = self.client.describe(shard, &method, (method.request.encode)(request), deadline);
         self.unsent.calls.push((call, Round::token(handle.number(), None)));
         handle
     }
 
-    /// When the next round's calls time out. The client's timeout runs from its first call.
-    pub fn deadline(&mut self) -> Time {
-        self.times().1
+    /// Why this page's calls to `method` of `shard` would be refused unsent, if they would. A page
+    /// that is of no use without them can ask before its first round, and spare the other services.
+    pub fn refusal<Request, Response>(
+        &self,
+        shard: &Shard,
+        method: Method<Request, Response>,
+    ) -> Option<Refusal> {
+        self.client.describe(shard, &method, Buffer::new(), Time::NEVER).is_cut_off(crate::now())
     }
 
-    fn times(&mut self) -> (Time, Time) {
-        *self.unsent.times.get_or_insert_with(|| {
-            let now = crate::now();
-            (now, self.client.deadline_from(now))
-        })
+    /// When the next round's calls time out. The client's timeout runs from its first call.
+    pub fn deadline(&mut self) -> Time {
+        *self.unsent.deadline.get_or_insert_with(|| self.client.deadline_from(crate::now()))
     }
 
     /// Starts the calls that have been added, without waiting for any.
     pub fn send(&mut self) {
-        let Unsent { mut calls, steps, reviewers, times } = std::mem::take(&mut self.unsent);
+        let Unsent { mut calls, steps, reviewers, deadline } = std::mem::take(&mut self.unsent);
         if calls.is_empty() && steps.is_empty() {
             return;
         }
-        let (now, deadline) = (crate::now(), times.map_or(Time::NEVER, |it| it.1));
+        let (now, deadline) = (crate::now(), deadline.unwrap_or(Time::NEVER));
         self.stages.extend((0..calls.len() + steps.len()).map(|_| Stage::Open { sent_at: now }));
         self.ends_by = self.ends_by.max(if steps.is_empty() { deadline } else { Time::NEVER });
         let round: Arc<dyn Sink> = Arc::new(Round::new(Arc::clone(&self.record), reviewers));

@@ -41,6 +41,7 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     let (mut rest, mut services) = (&candidates[..], Vec::new());
     // From the last, so that the few large calls choose among the servers of the many small ones.
     for (call, _) in calls.iter_mut().rev() {
+        call.started_at = now;
         let own = rest.split_off(rest.len() - call.replicas.routes.len()..);
         let own = own.expect("each replica is a candidate");
         let service = place_of(&mut services, call.method.service) % SERVICES_MAX;

@@ -109,6 +109,18 @@ fn a_loaded_server_gets_few_calls_and_a_silent_one_none() {
 }
 
 #[test]
+fn a_servers_many_calls_use_its_lanes_and_its_few_calls_share_one() {
+    let stripes = |servers, gets, lanes| {
+        let mut fleet = Fleet::new(servers);
+        fleet.routes.iter().for_each(|route| route.lanes.store(lanes, Relaxed));
+        let stripes = fleet.plan(gets, 0).into_iter().map(|(call, _)| call.stripe);
+        stripes.collect::<std::collections::BTreeSet<_>>().len()
+    };
+    assert_eq!([stripes(3, 300, 2), stripes(3, 300, 16), stripes(3, 30, 16)], [2, 5, 1]);
+    assert_eq!(stripes(1000, 300, 16), 1);
+}
+
+#[test]
 fn large_requests_start_first_and_the_rest_keep_their_order() {
     let order: Vec<_> = Fleet::new(8).plan(3, 2).into_iter().map(|(_, number)| number).collect();
     assert_eq!(order, [3, 4, 0, 1, 2]);
