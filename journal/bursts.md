@@ -1,7 +1,7 @@
 # Bursts that can be served
 
 **The aim is not met.** Of the bursts that an ideal scheduler finishes in 70% of their timeout, none should have a hole in simulation,
-and at most 1 in 100 on real cores. We went from 41% to 14% simulated, and from 63% to 41% on real cores.
+and at most 1 in 100 on real cores. We went from 41% to @SIM% simulated, and from 63% to @REAL% on real cores.
 
 ## The problem
 
@@ -58,6 +58,18 @@ They cost nothing that we could measure elsewhere. These are single simulated ru
 
 `examples/lanternway` no longer raises `core_wait_max`. In ten runs, none of its 100 pages had a hole.
 
+5. **Large responses overflowed the caller's port, and probes and hedges then asked for all of them again.** One burst lost 129,000 packets. A first grant is now at most 16 KiB, so the rest is paced.
+6. **A server's calls use all its lanes:** see [pages](pages.md#a-page-on-a-small-cluster).
+
+| 800 seeds | rounds with a hole | packets dropped at ports |
+|---|---|---|
+| before the fifth | 13.2% | 787,000 |
+| a response's excess over its mean is booked when it starts to come | 12.8% | 548,000 |
+| hedges book their responses | 13.1% | 504,000 |
+| a probe draws only a response's start | 13.1% | 264,000 |
+| those three, with lost bytes booked and a small first grant for hedges | 12.3% | 49,000 |
+| **a first grant of at most 16 KB**, which is one rule and not five | 11.8% | 189,000 |
+
 ## What failed
 
 These are of 400 seeds, on a slightly earlier loop. A point is 1% of the rounds.
@@ -66,6 +78,7 @@ These are of 400 seeds, on a slightly earlier loop. A point is 1% of the rounds.
 |---|---|---|
 | Large responses reserve their first grant in the caller's port, or else get one packet | 1.4 points | A response that has begun cannot wait long for its server's link, so large reads delayed small ones |
 | No refusal on a prediction, outside an overload | 1 point | What a burst has beyond its deadline would no longer be refused at once |
+| A prediction is believed in proportion to the load | 1 point | The same, and some of those calls then ended as timeouts |
 | A read moves only for a wait beyond all its caller's own requests at that server | 0.2 to 1.2 points | `overload` had 2,204 timeouts, and not 93 |
 | Replicas are chosen without regard to load | 2 points | Not tried further, since a large fleet needs that steering |
 | No probes while the server says anything | lost 3 points | |
@@ -79,7 +92,7 @@ We had guessed that a few mechanisms would account for nearly all. After the fir
 - **A method with two very different costs is refused on a wrong prediction.** Sixteen calls of 1 ms teach the cost, and 5,000 of 2 µs then seem to need seconds (seed 486).
   All five of the easiest bursts with holes that we read were of this kind.
 - **A burst's own queue counts as load.** The next page is dealt unevenly among replicas that are equally idle, so a second replica can still make a burst worse (seed 24).
-- **Large responses that wait for cores at several servers come together,** and overflow the caller's port (seed 321).
+- **Responses that wait for cores at several servers come together,** and can still overflow the caller's port.
 - **Near the line the protocol's own costs are the margin.** A deferred request crosses the link twice, and draws probes and grants, for none of which the oracle pays.
 - **On real cores, thousands of small calls to few leaves fail, even at 40%.** All calls between two hosts pass through one lane at each end, where the oracle uses every core.
   A fifth of one such profile was cores spinning for a lock. The simulator has no locks and no cost for each call's state, and does not show this.

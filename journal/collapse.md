@@ -88,11 +88,55 @@ And one slow call kept the records of all later ones at the server, until their 
 
 Running the host tests on a crowded machine found two hangs. A read that had been sent on to a dead replica could not come back. And a long message could lose each probe's credit to a halving before it was spent.
 
+## A cutoff that swung
+
+On real cores 0.3% of calls still timed out. We logged the queue and the cutoff of a slice of `swamped` at 2,000, on an Intel guest, and saw a cycle of 230 ms: the limit crept past capacity, a queue of 5 to 8 ms
+grew within 20 ms, and it took 60 ms to go. The limit integrates the load and the queue integrates the excess, so the loop needed a term in proportion to the wait. It had one, but too weak.
+
+| real `swamped` at 2,000, one run each | goodput | timeouts |
+|---|---|---|
+| a wait of 15 ms halves what is let in | 1,163 | 0.27% |
+| and a refusal gets its own send only near its deadline | 1,113 | 0.29% |
+| and the limit rises more slowly without a queue | 1,178 | 0.28% |
+| **a wait of 4 ms halves it** (now 3) | 1,194 | 0.015% |
+| 2 ms, with the slower rise | 1,073 | 0.007% |
+
+We had guessed that the timeouts were refusals which found no send. The second row says that they were not.
+
+That made a cold start at 2,700 shed for longer, and three more things came out of it.
+
+- **Callers never heard that an overload had ended.** The server just stopped naming its cutoff, so each caller kept the last that it had heard for 250 ms.
+- **A young limit is too low,** since it is what was served under a backlog. It is now doubted in proportion to the overload's age. Simulated `steady` at 2,700 held the SLO for 6 seeds of 6, against 2.
+  Lifting cutoffs after 4 times the overload's length, and not 8, did as well there, but cost `swamped` up to 15% of its goodput. Holding a cutoff in proportion to how much it sheds was worse at both.
+- **A test of a cutoff should be short.** The limit used to rise over hundreds of milliseconds, against the stronger term. It now doubles in 20 ms, and the dip lasts a third as long.
+
+## A second attack
+
+Another app, with three dependent rounds, nested calls and floating cores, found no wrong answer in 800,000 writes. It found these.
+
+| | cause | change | before, after |
+|---|---|---|---|
+| Offered 20 times its capacity, a caller's outcomes were late | A lane's mail was bounded in pages and not in calls, and one busy thread's mail passed the others' | Bounded in calls, and taken in turn | 2.5 s at first, then 260 ms, now 50 |
+| A full caller kept two thirds of its best | A page's own time to leave counted as a queue, so the load was just the share of time spent on pages | That time is not counted | 1,511 and 2,148 whole pages a second |
+| It recovered in over a second | The limit hurried only with no queue at all, which pages never leave | It hurries while the load is under its target | 99% whole from 200 ms on |
+| Servers kept under half of their best | A page spent its first round on one service and lost its second to another | A caller remembers its highest cutoff, and the load's target is 0.55 | below |
+| Probing paid | Deferred requests were ordered only within a lane, and the lane that looked first won | Eldest first, across lanes | a gain of 30%, and none |
+| 4% of reads were hedged between real machines | A hedge that wins hides the late response that would have taught a longer timeout | Hedges have a budget | [the results](../docs/results.md#separate-machines) |
+
+The load's target is a real trade-off. These are single runs of that app, whose best is about 2,900, and three seeds of simulated `swamped`.
+
+| target | the app: whole pages at 3,500, 4,500 and 9,000 | `swamped`: goodput at 3,000 |
+|---|---|---|
+| 0.4 | 1,913, 1,974, 1,520 | 1,471 to 1,515 |
+| **0.55** | not run | 1,437 to 1,465 |
+| 0.65 | 2,586, 2,156, 1,924 | 1,356 to 1,398 |
+
+We first answered the failing test of probing by putting both callers on one lane, since two honest callers on different lanes differed by a third. That hid the defect. The test now tries each layout against its own control.
+
 ## What is still wrong
 
-- On a real slice in overload 0.04% of calls timed out while the machine was at its best, and 0.16 to 0.18% while its cores stalled 0.5 to 1% of the time. The aim is 0.1%.
-- On a cluster of four servers of two cores, about 1,000 pages a second are whole past capacity, against an aim of 1,400. At 1,400 up to 8% of calls are admitted and then reach no core in time.
-  We logged them: a predicted wait of 0.2 ms became 0.8, because the rest of the burst is read and other services take their turns meanwhile. A cache's call costs 4.5 µs there, of which 1 is its own work.
-  Longer turns for handlers, counting all the neighbours' work, a lower limit for granted requests and holding answers for 200 µs each changed less than the runs differ. We suspect the luck of which callers share a lane.
-- Each test of whether a cutoff is still needed costs a tenth of a second of late calls, and some timeouts when the caller is the bottleneck.
-- `proto` grew, and some factors still stand beside their formulas and not in `tuning.rs`.
+- **That app keeps about two thirds of its best at three times capacity,** and the aim is 80%. While only its ranking service is overloaded, its cache goes on serving the pages that will have a hole.
+  That is the price of a flood never shedding its neighbours. `Page::refusal` lets an application say that they are of no use.
+- When a caller's own cores are what is full, up to 1% of its calls time out as the overload begins, and at each test of its cutoff.
+- A core that stalls, or a burst that takes longer than was predicted, sends admitted calls back: about 1% on servers of two cores near their capacity.
+- `proto` grew, by a sixth. The two `tuning.rs` files name 43 numbers, but about 8 more are named elsewhere and 25 stand beside their formulas. The aim was 50 in all.

@@ -60,7 +60,7 @@ The ID cannot be inside the value: `peak` has values of 2 bytes. It is stored be
 | that, with writing requests and checking answers | 374, 387, 392 |
 
 That is a quarter of one core at 600,000 calls a second, and about 0.1 ms for a page. We had meant to prepare pages ahead of their start. At that cost we did not at first.
-Now the draws, and nothing else, [are made ahead](page-latency.md#it-is-not-only-the-builder).
+Now the draws, and nothing else, [are made ahead](page-latency.md#it-is-not-only-the-builder), and since [on a spare core](pages.md#a-pages-time-in-its-task).
 
 ## Work that is really work
 

@@ -83,3 +83,86 @@ buffers that another core last read. With 1,000 servers none of those is still i
 We first blamed the allocator for giving memory back after each page. It made 12 such calls in 2 s.
 
 What is left to gain is in the 600 µs for which one core works on a page alone. The cover could be made from state that is packed by server, and not spread over each shard's and route's own memory.
+
+## The second round of work
+
+From here on the machine was an Intel guest on which bare UDP held 3,000. Runs are of 2 to 4 s, in turn.
+
+### One read in 4,000 was lost
+
+One builder at 1,000 pages a second had 7 to 17% of its pages late, with calls of 10 ms and no packet dropped. We logged each slow call. All had responses of more than one packet.
+A datagram that found its lane locked went to the lane's mail, and the next one overtook it. The rest of a response is dropped if it comes before its start. Mail is now taken first.
+
+A hedge should have hidden that within a millisecond, but the timeouts stood at 4 to 7 ms. One stall raised them, and they fell by a 4,096th for each timeout that passed, which takes half a minute.
+They now fall as soon as enough responses have been on time. Pages within 5 ms went from 83 to 93% in most runs to 99.8% or more.
+
+### A page's time in its task
+
+Nothing leaves while a task makes a page, so we tried three designs for that time.
+
+| one builder at 1,000 | until the page has left, µs | within 2 ms | the worst service |
+|---|---|---|---|
+| before | 439 at half the rate | 99.41% | 98.08% |
+| **1. mimalloc**, which asks for huge pages | 339 | 99.81% | 99.11% |
+| **2. a cover that reads one cache line for each healthy server,** with one hash table and not two | 363, 317 | 99.83, 99.93% | 99.31, 99.63% |
+| **3. the large calls are a round of their own, sent first** | 343, 333 | 99.93, 99.84% | 99.93, 99.83% |
+
+The first is in the `oncue` command, and an application has to choose it for itself. We had earlier tried huge pages under the C library's allocator and seen nothing.
+The third is the rig's use of the API, which its documents now advise. It is safe in an overload now that a page's rounds are refused together. The peers start their large calls first too.
+
+The rig also drew each page on a polling core, for 180 µs, and a quarter of them only once they were due. A spare core now draws them. That thread at first ran on the workers' cores by mistake,
+and the generator's lateness at p99.9 was 2 to 5 ms. Before we found that, we blamed the allocator's purging and the hypervisor.
+
+### A page on a small cluster
+
+On 8 servers at 1,600, up to 1 call in 600 was admitted and then sent back, where the SLO allows 1 in 10,000. We logged them: a predicted wait of 0.25 ms had become 1.
+
+| four runs each | admitted, then refused, in 100,000 | within 2 ms, % |
+|---|---|---|
+| all of a server's calls go by one lane | 97, 64, 170, 48 | 99.79, 99.67, 99.40, 99.84 |
+| **a further lane for every 18** | 2, 4, 19, 4 | 99.75, 99.43, 99.61, 99.71 |
+| **and a core's pace is measured only while it has a queue** | 3, 1, 2, 7 | 99.81, 99.65, 99.81, 99.64 |
+| lanes, and a budget for responses three times as large | 4, 14, 11, 21 | 99.92, 99.62, 99.78, 99.89 |
+
+The last dropped packets at the builder's port, as twice the budget did in the simulator, so it is not shipped.
+More lanes than the server has cost more sends and gain nothing: four servers at 2,500 kept 87 to 89% of pages whole, against 93 to 94%. So a server now says how many it has.
+Starting each page on one of two lanes, at random, took that to 99% in two runs of three. Drawing from all the lanes left too many sessions cold.
+
+What is late now is ranking calls, when several pages overlap. Their medians, in µs:
+
+| | to its lane | for its grant | for the link | for its answer |
+|---|---|---|---|---|
+| cluster of 8 at 1,600: usual | 77 | 57 | 18 | 263 |
+| late | 99 | 689 | 114 | 794 |
+| one builder at 1,000: usual | 93 | 102 | 9 | 194 |
+| late | 134 | 523 | 684 | 588 |
+
+On the cluster such a call waits twice, for its grant and in the queue. We let its place in the queue go by its announcement. The worst service went from 99.1–99.6% to 99.5–99.8%, but the caches' calls
+paid for it: ten times as many were sent back, which also breaks the SLO. It is in the history, as "Queue a granted request by its announcement", and is not shipped.
+
+Both rigs are near what a queue allows. A page takes 0.24 ms of both cores of each server, which are 39% busy, and 0.3 ms of its builder's link, which is 33% busy. With random arrivals
+four such pages are in hand about once in a thousand times.
+
+### A server's profile
+
+`steady` on a slice at 2,000, as shares of the server's cores:
+
+| | % |
+|---|---|
+| `sendmsg`, with the shaper, the switch and the far end's receiving | 24 |
+| the handlers' own work | 19 |
+| `recvmmsg`, with the polls that find nothing | 15 |
+| taking a datagram into the protocol: its session, its record, and forgetting the last | 7 |
+| answering and packing | 6 |
+| queueing and picking | 5 |
+| finding the key, and copying its value | 4 |
+| sealing and opening | 3 |
+
+Bare UDP's whole transport is 26%. Much of our own part is a locked instruction that waits for the cache misses before it. We tried these, and the runs differed by more than any of them gained.
+
+| design | transport, as a share of the cores | |
+|---|---|---|
+| answers are held and sent in a row, so that the kernel's code stays warm | 0.544, 0.568 against 0.525, 0.550 | It also stops charging a service for its sends, so a cache took its neighbours' share in an overload. |
+| each core sends on a socket of its own | 0.564, 0.576 against the same | no gain |
+| queues and lanes are shared after 200 and 250 µs, not 50 and 100 | 0.508, 0.508 against 0.527, 0.596 | On the cluster of 8, sharing later sent more calls back. |
+| the system calls are made directly, and two shared lines are apart | too small to time | kept |
