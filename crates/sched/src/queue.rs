@@ -94,7 +94,7 @@ impl<T> Queue<T> {
     /// Adds work. A request's age counts from its arrival, and a woken handler's from `now`.
     pub fn push(&mut self, now: Time, work: Work<T>) {
         let &Claim { target, cost_ns, .. } = work.claim();
-        let since = if let Work::Start { job, .. } = &work { job.waiting_since } else { now };
+        let since = if let Work::Start { job, .. } = &work { job.arrived_at } else { now };
         let is_brief = Duration::from_nanos(cost_ns) <= MERGE_WINDOW;
         let due_at = if is_brief { Time::ZERO } else { since + HALF_WAIT };
         self.by_service[target.service].push_back(Entry { since, due_at, work });

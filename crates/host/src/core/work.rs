@@ -73,9 +73,7 @@ impl Core<'_> {
     /// Runs a request's handler, unless it has waited too long. Says whether it ran.
     fn start(&mut self, lane: usize, job: Job) -> (Claim, bool) {
         let start_by = self.planner.start_by(self.meter.now(), &job, &self.shared.scheduler);
-        let Job {
-            handle, claim, method, payload, is_traced, arrived_at, deadline, priority, ..
-        } = job;
+        let Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority } = job;
         let (shared, now) = (self.shared, self.meter.now());
         let mut waited = now - arrived_at;
         let Some(start_by) = start_by.filter(|_| shared.has_room_for_task(claim.target.service))

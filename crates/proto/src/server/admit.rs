@@ -150,15 +150,9 @@ impl Server {
             return self.turn_down(key, Reason::Deflected);
         }
         request.wait += wait;
-        let Request {
-            serial,
-            is_traced,
-            announced_at,
-            announce: Announce { method, priority, .. },
-            ..
-        } = *request;
+        let Request { serial, is_traced, announce: Announce { method, priority, .. }, .. } =
+            *request;
         let (payload, deadline) = (request.arriving().inbound.take_bytes(), request.deadline());
-        let is_prompt = arrived_at - announced_at < self.settings.late_after() / 2;
         self.enter(key, Stage::Running);
         self.jobs.push_back(Job {
             handle: RequestHandle { key, serial },
@@ -167,7 +161,6 @@ impl Server {
             payload,
             is_traced,
             arrived_at,
-            waiting_since: if is_prompt { announced_at } else { arrived_at },
             deadline,
             priority,
         });

@@ -96,9 +96,6 @@ pub struct Job {
     pub is_traced: bool,
     /// When its last byte reached the kernel.
     pub arrived_at: Time,
-    /// When it was announced, if it can still be prompt, and otherwise `arrived_at`. Its place in a
-    /// queue goes by this, or else a request that had waited for a grant would wait twice.
-    pub waiting_since: Time,
     /// When its caller stops waiting.
     pub deadline: Time,
     /// Its page's priority, for any calls that it makes.
