@@ -110,6 +110,9 @@ That made a cold start at 2,700 shed for longer, and three more things came out 
   Lifting cutoffs after 4 times the overload's length, and not 8, did as well there, but cost `swamped` up to 15% of its goodput. Holding a cutoff in proportion to how much it sheds was worse at both.
 - **A test of a cutoff should be short.** The limit used to rise over hundreds of milliseconds, against the stronger term. It now doubles in 20 ms, and the dip lasts a third as long.
 
+Just past capacity 0.1 to 0.4% of calls still timed out. There only the ranking service has a cutoff. Each time that its limit overshot, the caches had a queue for 46 ms before their own overload began, and this time
+the timeouts were refusals that found no send. In three runs at 1,340, one refusal for 3 answers had 0.04 to 0.12% of timeouts, against 0.02 to 0.13% for 8. Doubting a limit after 1 s, and not after half of one, then gave 0.03% in each. We ship 4 and 1 s.
+
 ## A second attack
 
 Another app, with three dependent rounds, nested calls and floating cores, found no wrong answer in 800,000 writes. It found these.

@@ -21,7 +21,7 @@ pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;
 
 /// A lane with no time to spare sends one refusal for this many answers.
-pub(crate) const ANSWERS_A_REFUSAL: u8 = 8;
+pub(crate) const ANSWERS_A_REFUSAL: u8 = 4;
 
 /// A late request's answer may wait for others for one part in this many of the request's own wait.
 pub(crate) const ANSWER_DELAY_PARTS: u32 = 20;
@@ -62,7 +62,7 @@ pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(15);
 pub(crate) const LIMIT_RATE: f32 = 1.25;
 
 /// A limit that has left the load under its target for this long is doubted, and rises steeply.
-pub(crate) const LIMIT_MEMORY: Duration = Duration::from_millis(500);
+pub(crate) const LIMIT_MEMORY: Duration = Duration::from_secs(1);
 
 /// The longest that a cutoff outlasts the last missed deadline. Finding out whether it is still
 /// needed costs about a tenth of a second of late calls.
