@@ -34,6 +34,8 @@ fn it_finds_the_costs_of_a_slower_machine() {
 fn it_refuses_a_run_near_capacity_or_of_another_workload() {
     let run = run_on(Hardware { send_ns: 100_000, ..Hardware::default() }, &steady(0.2));
     assert!(run.hardware(&steady(1.0)).unwrap_err().to_string().contains("a lower --scale"));
+    let hot = run_on(Hardware::default(), &steady(1.1));
+    assert!(hot.hardware(&steady(1.0)).unwrap_err().to_string().contains("of its cores"));
     let other = Workload { name: "other".into(), ..steady(1.0) };
     assert!(run.hardware(&other).unwrap_err().to_string().contains("slice of other"));
 }

@@ -12,8 +12,6 @@ use crate::stripes::{Stripes, lock_briefly};
 /// A few microseconds: about as long as a holder that is running takes to pack a large send.
 const LOCK_SPINS: usize = 256;
 
-/// Of inputs, and of the calls in them. Ending this many that are out of date takes about 10 ms, so
-/// however much is offered, no outcome is much later than its deadline.
 const MAIL_MAX: usize = 1 << 15;
 
 /// Bounds how long the lock is held. It counts mail by its [weight](Half::weight).
@@ -30,6 +28,11 @@ pub(crate) trait Half: Machine {
     /// How many calls' worth of work the input is.
     fn weight(_: &Self::Input) -> usize {
         1
+    }
+
+    /// The most weight of mail that the input would rather wait behind than be turned away.
+    fn weight_ahead_max(_: &Self::Input) -> usize {
+        usize::MAX
     }
 
     fn poll_output(&mut self) -> Option<Self::Output>;
@@ -87,7 +90,7 @@ impl<M: Half> Station<M> {
     /// Leaves an input, to be taken after the next [`kick`](Self::kick) at the latest.
     pub(crate) fn post(&self, stripe: usize, input: M::Input) -> Result<(), M::Input> {
         let weight = M::weight(&input);
-        if weight > 1 && self.mail_weight.load(Relaxed) >= MAIL_MAX {
+        if self.mail_weight.load(Relaxed) > M::weight_ahead_max(&input) {
             return Err(input);
         }
         self.mail_weight.fetch_add(weight, Relaxed);

@@ -4,20 +4,8 @@
 //! Servers therefore publish the lowest priority that they take, and all callers drop the same
 //! pages.
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
-
 use super::{Call, Refusal};
 use crate::Time;
-use crate::support::Dated;
-use crate::tuning::LOAD_MEMORY;
-
-/// The highest cutoff that an origin's pages have lately met, and whose it is.
-#[derive(Default)]
-pub(super) struct HighestCutoff {
-    service: AtomicU32,
-    priority: Dated,
-}
 
 impl Call {
     /// What a cutoff is held against: its service and its priority.
@@ -32,23 +20,6 @@ impl Call {
         }
         let own = self.replicas.origin.estimate(self.method).overload.cutoff.get(now);
         (Some(self.priority) < own).then_some(Refusal::CallerOverloaded)
-    }
-
-    /// Whether its service is overloaded, and another that its origin calls has a cutoff above it.
-    /// The page would most likely be lost in a later round, after it had taken this one's time.
-    fn is_under_highest_cutoff(&self, now: Time) -> bool {
-        let Some(cutoff) = self.replicas.cutoff(now, self.method.service) else { return false };
-        let HighestCutoff { service, priority } = &self.replicas.origin.highest_cutoff;
-        let (highest, age) = priority.get(now);
-        if service.load(Relaxed) == self.method.service
-            || f32::from(cutoff) > highest
-            || age > LOAD_MEMORY
-        {
-            service.store(self.method.service, Relaxed);
-            priority.set(now, cutoff.into());
-            return false;
-        }
-        f32::from(self.priority) < highest
     }
 
     /// Whether it has a cutoff to pass at all, however low.
@@ -77,9 +48,6 @@ impl PageCutoffs {
     /// that could be whole.
     pub fn refuse<T>(&mut self, now: Time, round: &[(Call, T)]) -> Option<Refusal> {
         let calls = || round.iter().map(|(call, _)| call);
-        if calls().any(|it| it.is_under_highest_cutoff(now)) {
-            return Some(Refusal::Overloaded);
-        }
         let cut = calls().find_map(|it| Some((it, it.is_cut_off(now)?)));
         if now >= self.until {
             *self = Self::default();

@@ -6,7 +6,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::cutoffs::HighestCutoff;
 use crate::credit::{Overload, book};
 use crate::support::{Gauge, Table};
 use crate::tuning::{
@@ -43,7 +42,6 @@ pub struct Origin {
     /// When the link would have carried the responses to all calls so far.
     expected_until_ns: AtomicU64,
     estimates: Table<Estimate, 32>,
-    pub(super) highest_cutoff: HighestCutoff,
 }
 
 impl Origin {
@@ -56,7 +54,6 @@ impl Origin {
             settings: *settings,
             expected_until_ns: 0.into(),
             estimates: Table::default(),
-            highest_cutoff: HighestCutoff::default(),
         }
     }
 

@@ -231,7 +231,7 @@ fn a_page_is_refused_whole_once_two_of_its_services_are_overloaded() {
 }
 
 #[test]
-fn an_overloaded_service_is_spared_the_pages_that_a_later_round_would_lose() {
+fn a_page_is_not_held_to_the_cutoff_of_a_service_that_it_does_not_call() {
     let mut world = World::new(1, Settings::default(), 1);
     let press = |world: &mut World, methods: &[MethodId], millis| {
         methods.iter().for_each(|&it| world.host.workers.set_start_us(it, 25_000));
@@ -257,8 +257,7 @@ fn an_overloaded_service_is_spared_the_pages_that_a_later_round_would_lose() {
     }
     let [high, low] = [READ, OTHER_READ].map(|method| lowest_taken(&world, method));
     assert!(0 < low && low < high, "{low} and {high}");
-    assert!(refuses(&world, READ, low) && refuses(&world, OTHER_READ, low));
-    assert!(!refuses(&world, OTHER_READ, high));
+    assert!(refuses(&world, READ, low) && !refuses(&world, OTHER_READ, low));
 }
 
 #[test]
