@@ -437,3 +437,11 @@ given the map of each move in turn, since each of them then saw its two peers st
 
 That fix added a field to the promises and left the disk's format as it was, so a folder of the commit before read as empty. The format is raised, and a test now
 ties it to the promises' length. With the fix, the eight scenarios were clean again, over 2.5 million calls.
+
+## After the work on overload and pages
+
+Three more passes found no wrong answer, no write that ran twice or after `Busy`, and no hang. On four separate machines the store kept its promises through kills, pauses, partitions and power cuts.
+What they did find is in [the page on overload](collapse.md#a-second-attack).
+
+One run of `run.py times --seed 2`, on `26e917e`, failed: every shard's writes stopped for 80 ms while reads went on, and seven timed out. No election was logged. A build had written to the same disk
+half a minute before, so we suspect a slow flush, but that is not proved. The same seed was clean on the next commit, which does not touch the store.

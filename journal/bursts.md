@@ -1,7 +1,7 @@
 # Bursts that can be served
 
 **The aim is not met.** Of the bursts that an ideal scheduler finishes in 70% of their timeout, none should have a hole in simulation,
-and at most 1 in 100 on real cores. We went from 41% to @SIM% simulated, and from 63% to @REAL% on real cores.
+and at most 1 in 100 on real cores. We went from 41% to 13% simulated, and from 63% to 41% on real cores, the latter before the fifth and sixth changes.
 
 ## The problem
 
@@ -32,9 +32,10 @@ Rounds with a hole, by the share of the timeout that the oracle needs. The simul
 | simulated, `2b30903`'s loop | 11 of 678 | 65 of 366 | 143 of 375 | 1,015 of 1,581 | **41%** |
 | simulated, with cutoffs, credit and pages | 10 | 28 | 87 | 738 | 29% |
 | and the first three changes below | 7 | 13 | 54 | 500 | 19% |
-| and the fourth | 8 | 12 | 39 | 374 | **14%** |
+| and the fourth | 8 | 12 | 39 | 374 | 14% |
+| and the rest | 6 | 7 | 37 | 339 | **13%** |
 | real, `2b30903`'s loop | 3 of 51 | 13 of 39 | 17 of 30 | 156 of 180 | **63%** |
-| real, as shipped | 3 of 54 | 4 of 30 | 11 of 36 | 104 of 177 | **41%** |
+| real, with the first four | 3 of 54 | 4 of 30 | 11 of 36 | 104 of 177 | **41%** |
 
 The four first bursts are whole in simulation. On real cores the fetch and the 4,000 reads still have holes.
 The real score is noisy: the costs differ from run to run, and two earlier versions of these changes scored 39% and 52%.
@@ -69,6 +70,9 @@ They cost nothing that we could measure elsewhere. These are single simulated ru
 | a probe draws only a response's start | 13.1% | 264,000 |
 | those three, with lost bytes booked and a small first grant for hedges | 12.3% | 49,000 |
 | **a first grant of at most 16 KB**, which is one rule and not five | 11.8% | 189,000 |
+
+It has a price on `peak`. For one simulated seed of eight, whole pages on a slice fell from 98.7 to 91.6%, in a comparison that had other changes in it too. We put that down to a hot value of just over 16 KB,
+whose responses have begun and so can no longer be turned down. It should be looked at again.
 
 ## What failed
 

@@ -119,14 +119,18 @@ Another app, with three dependent rounds, nested calls and floating cores, found
 
 | | cause | change | before, after |
 |---|---|---|---|
-| Offered 20 times its capacity, a caller's outcomes were late | A lane's mail was bounded in pages and not in calls, and one busy thread's mail passed the others' | Bounded in calls, and taken in turn | 2.5 s at first, then 260 ms, now 50 |
+| Offered 20 times its capacity, a caller's outcomes were late | A lane's mail was bounded in pages and not in calls, and one busy thread's mail passed the others' | Bounded in calls, by their timeout, and taken in turn | 2.5 s at first, then 260 ms, now 37 to 66 |
 | A full caller kept two thirds of its best | A page's own time to leave counted as a queue, so the load was just the share of time spent on pages | That time is not counted | 1,511 and 2,148 whole pages a second |
 | It recovered in over a second | The limit hurried only with no queue at all, which pages never leave | It hurries while the load is under its target | 99% whole from 200 ms on |
-| Servers kept under half of their best | A page spent its first round on one service and lost its second to another | A caller remembers its highest cutoff, and the load's target is 0.55 | below |
+| Servers kept under half of their best | A page spent its first round on one service and lost its second to another | The load's target is 0.55, and a page can ask first | below |
 | Probing paid | Deferred requests were ordered only within a lane, and the lane that looked first won | Eldest first, across lanes | a gain of 30%, and none |
 | 4% of reads were hedged between real machines | A hedge that wins hides the late response that would have taught a longer timeout | Hedges have a budget | [the results](../docs/results.md#separate-machines) |
 
-The load's target is a real trade-off. These are single runs of that app, whose best is about 2,900, and three seeds of simulated `swamped`.
+We also had a caller hold its pages to the highest cutoff that any had lately met. That app then kept 53 to 82% of its best at three times capacity, against 26 to 30%. But a flood of one service cut
+a second's calls from 7,400 to 1,600, and refused 87% of an idle third's, in pages that never called the first. It is gone again. The rule would have to learn which services share pages.
+And a fixed bound on the mail refused a third of one page of 60,000 calls that had seconds to wait.
+
+The load's target is a real trade-off. These are single runs of that app, made with that rule, whose best is about 2,900, and three seeds of simulated `swamped`.
 
 | target | the app: whole pages at 3,500, 4,500 and 9,000 | `swamped`: goodput at 3,000 |
 |---|---|---|
@@ -138,8 +142,9 @@ We first answered the failing test of probing by putting both callers on one lan
 
 ## What is still wrong
 
-- **That app keeps about two thirds of its best at three times capacity,** and the aim is 80%. While only its ranking service is overloaded, its cache goes on serving the pages that will have a hole.
+- **That app keeps a third to a half of its best at three times capacity,** and the aim is 80%. It has 1% of timeouts there, and 6% in the first second. While only its ranking service is overloaded, its cache goes on serving the pages that will have a hole.
   That is the price of a flood never shedding its neighbours. `Page::refusal` lets an application say that they are of no use.
-- When a caller's own cores are what is full, up to 1% of its calls time out as the overload begins, and at each test of its cutoff.
+- When a caller's own cores are what is full, 1 to 3% of its calls time out as the overload begins, and up to 0.3% after that. At ten to twenty times its capacity, outcomes of the first second took up to 66 ms.
+- On four separate machines, 32 clients of `oncue verify` beside `peak` left only 20 to 45% of page calls in time, and up to 60% were refused while the servers were 40% idle. We have not found out why.
 - A core that stalls, or a burst that takes longer than was predicted, sends admitted calls back: about 1% on servers of two cores near their capacity.
 - `proto` grew, by a sixth. The two `tuning.rs` files name 43 numbers, but about 8 more are named elsewhere and 25 stand beside their formulas. The aim was 50 in all.

@@ -114,8 +114,8 @@ impl Half for HostCaller {
         if let Command::Start(piece) = command { piece.len() } else { 1 }
     }
 
-    /// However much is offered, no outcome is then much later than its deadline. The highest
-    /// priority is never shed.
+    /// This bounds how long after its deadline a flood can make an outcome. The highest priority is
+    /// never shed, so a flood of that has only the bound on the mail's length.
     fn weight_ahead_max(command: &Command) -> usize {
         let Command::Start(Piece { calls, .. }) = command else { return usize::MAX };
         let timeout =
