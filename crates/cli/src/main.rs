@@ -15,8 +15,8 @@ use commands::{
     top, up, verify,
 };
 
-/// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are made
-/// on one core and ended on others: see `journal/pages.md`.
+/// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are
+/// made on one core and ended on others: see `journal/pages.md`.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -99,7 +99,8 @@ impl<M: Half> Station<M> {
             .inspect_err(|_| _ = self.mail_weight.fetch_sub(weight, Relaxed))
     }
 
-    /// Hands over a datagram, in order, or leaves a copy. If there is no room it is lost like any other.
+    /// Hands over a datagram, in order, or leaves a copy. If there is no room it is lost like any
+    /// other.
     pub(crate) fn deliver(&self, now: Time, arrival: Arrival, datagram: &[u8]) {
         if let Some(mut machine) = self.lock_briefly() {
             // A machine drops the rest of a message if that overtakes its start.

@@ -1,5 +1,5 @@
-//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate, and the C
-//! library's make each call a point of thread cancellation, at the price of two atomic writes.
+//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate, and the
+//! C library's make each call a point of thread cancellation, at the price of two atomic writes.
 #![allow(unsafe_code)]
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};

@@ -82,7 +82,8 @@ fn find_candidates<T>(
     let replicas = || {
         calls.iter().flat_map(|(call, _)| call.replicas.routes.iter().map(move |it| (call, &**it)))
     };
-    // In a large fleet each route is a cache miss. In a loop this short, many are under way at once.
+    // In a large fleet each route is a cache miss. In a loop this short, many are under way at
+    // once.
     let judge = |(call, route): (&Call, &Route)| Candidate {
         server: 0,
         class: route.class(now, call.rank()),
