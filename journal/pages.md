@@ -165,4 +165,4 @@ Bare UDP's whole transport is 26%. Much of our own part is a locked instruction 
 | answers are held and sent in a row, so that the kernel's code stays warm | 0.544, 0.568 against 0.525, 0.550 | It also stops charging a service for its sends, so a cache took its neighbours' share in an overload. |
 | each core sends on a socket of its own | 0.564, 0.576 against the same | no gain |
 | queues and lanes are shared after 200 and 250 µs, not 50 and 100 | 0.508, 0.508 against 0.527, 0.596 | On the cluster of 8, sharing later sent more calls back. |
-| the system calls are made directly, and two shared lines are apart | too small to time | kept |
+| the system calls are made directly | too small to time | It went round the fault tests' false wall clock, and is gone again. |

@@ -1,5 +1,4 @@
-//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate, and the
-//! C library's make each call a point of thread cancellation, at the price of two atomic writes.
+//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate.
 #![allow(unsafe_code)]
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
@@ -49,8 +48,7 @@ impl Inbox {
         let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
         // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths
         // it states.
-        let count =
-            unsafe { libc::syscall(libc::SYS_recvmmsg, fd, headers, BATCH, 0, ptr::null::<u8>()) };
+        let count = unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
         let Ok(count) = usize::try_from(count) else { return false };
         let (now, wall) = super::now_and_wall();
         batch.read_at = now;
@@ -156,8 +154,7 @@ fn send_bytes(socket: &Socket, transmit: &Transmit, bytes: &[u8]) -> io::Result<
     header.msg_control = (&raw mut control.buffer).cast();
     header.msg_controllen = control.len as _;
     // SAFETY: all that the header points to lives until the call returns, and is only read.
-    let sent =
-        unsafe { libc::syscall(libc::SYS_sendmsg, socket.as_raw_fd(), &raw const header, 0) };
+    let sent = unsafe { libc::sendmsg(socket.as_raw_fd(), &header, 0) };
     if sent < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
