@@ -86,15 +86,19 @@ fn a_station_stays_due_until_it_has_taken_everything() {
 }
 
 #[test]
-fn the_datagrams_that_one_core_delivers_keep_their_order() {
+fn a_datagram_does_not_overtake_one_that_found_the_lock_taken() {
     schedules(|| {
         let station = Station::new(Echo::default());
         let arrival = Arrival { remote: loopback(), local: None, at: NOW, has_more: false };
-        let busy = station.lock_briefly();
-        station.deliver(NOW, arrival, &[1]);
-        drop(busy);
-        station.deliver(NOW, arrival, &[2]);
-        assert_eq!(station.visit(|echo| echo.0.clone()), [1, 2]);
+        scope(|scope| {
+            let busy = station.lock_briefly();
+            station.deliver(NOW, arrival, &[1]);
+            let second = scope.spawn(|| station.deliver(NOW, arrival, &[2]));
+            drop(busy);
+            second.join().unwrap();
+        });
+        // The machine gives its outputs last first.
+        assert_eq!(step(&station), [2, 1]);
     });
 }
 
