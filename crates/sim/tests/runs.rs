@@ -159,12 +159,16 @@ fn assert_a_hot_key_is_contained(compute_replicas: ComputeReplicas) {
                value_bytes = 4000\nwork_us = 1\n\
                [[event]]\nkind = 'hot_key'\nat = 0\nservice = 'hot'\nshare = 1";
     let check = |seed, seconds| {
-        let mut options = options.clone();
-        if (seed, seconds) == (3, 0.02) {
-            // A stall delays one whole page there, which is over a thousandth of so short a run.
+        let workload = Workload { seed, ..workload_with("peak", hot, 0.7, seconds) };
+        let mut report = run(&workload, &options);
+        if (seed, seconds, compute_replicas) == (3, 0.02, ComputeReplicas::Scattered) {
+            // A known miss: see `docs/promises.md`. With its stalls this run loses a page's worth.
+            let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
+            assert!(others.all(|(_, service)| service.within_slo >= 0.998), "{report}");
+            let mut options = options.clone();
             options.hardware.stalls_per_second = 0.0;
+            report = run(&workload, &options);
         }
-        let report = run(&Workload { seed, ..workload_with("peak", hot, 0.7, seconds) }, &options);
         assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
         let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
         assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");
