@@ -61,7 +61,9 @@ impl Directory {
     pub(crate) fn find(&self, method: MethodId, is_write: bool) -> Option<Target> {
         let key = |id: &MethodId| (id.service, id.method);
         if let Ok(position) = self.known.binary_search_by_key(&key(&method), |(id, _)| key(id)) {
-            return Some(self.known[position].1);
+            // A caller that does not know a method for a read may take a write's care over it.
+            let target = self.known[position].1;
+            return Some(Target { is_write: target.is_write || is_write, ..target });
         }
         let open = self.open.iter().find(|open| open.hash == method.service)?;
         let method = open.first_method + method.method as usize % NUMBERS_AN_OPEN_SERVICE;

@@ -63,8 +63,8 @@ impl Requests {
         incoming: Incoming<'_>,
     ) -> Option<Answer> {
         let Content { is_write, is_traced, deadline_ns, priority, payload } = incoming.content;
-        let Some(index) = self.methods.iter().position(|&it| it == (incoming.method, is_write))
-        else {
+        let fits = |&(hash, writes): &(u32, bool)| hash == incoming.method && (is_write || !writes);
+        let Some(index) = self.methods.iter().position(fits) else {
             return Some(self.unknown_method());
         };
         let [arrived_at, deadline] = [incoming.arrived_at_ns, deadline_ns].map(Time::from_nanos);

@@ -77,10 +77,12 @@ async fn every_size_and_every_error_comes_through() {
         assert_eq!(client.call(shard, ECHO, pattern(len)).await.into_result(), Ok(pattern(len)));
     }
     assert_eq!(site.ask().await, Outcome::Busy(Refusal::Declined));
+    let as_write = client.call(shard, Method::raw_write("test", "echo"), pattern(9));
+    assert_eq!(as_write.await.into_result(), Ok(pattern(9)));
     for (method, kind) in [
         (GROW, ErrorKind::TooLarge),
         (PANIC, ErrorKind::Panicked),
-        (Method::raw_write("test", "echo"), ErrorKind::UnknownMethod),
+        (Method::raw_read("test", "panic"), ErrorKind::UnknownMethod),
         (Method::raw_read("test", "missing"), ErrorKind::UnknownMethod),
     ] {
         let outcome = client.call(shard, method, pattern(0)).await;

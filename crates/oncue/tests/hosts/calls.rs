@@ -72,11 +72,14 @@ async fn mistakes_get_errors_that_say_what_to_change() {
     const TYPED: Method<String, String> = Method::read("test", "typed");
     let service = echo()
         .handle(GROW, |_, _| Ok(pattern(MESSAGE_BYTES_MAX + 1)))
-        .handle(TYPED, |_, text| Ok(text));
+        .handle(TYPED, |_, text| Ok(text))
+        .handle(Method::raw_write("test", "save"), |_, it| Ok(it));
     let pair = Pair::new(service);
+    let as_write = pair.client.call(&pair.shard, Method::raw_write("test", "echo"), pattern(9));
+    assert_eq!(as_write.await.into_result(), Ok(pattern(9)));
     for (method, len, kind, advice) in [
         (Method::raw_read("tset", "echo"), 5000, ErrorKind::UnknownMethod, "test: echo, grow"),
-        (Method::raw_write("test", "echo"), 0, ErrorKind::UnknownMethod, "make them agree"),
+        (Method::raw_read("test", "save"), 0, ErrorKind::UnknownMethod, "make them agree"),
         (Method::raw_read("test", "typed"), 9, ErrorKind::Undecodable, "the same types"),
         (ECHO, MESSAGE_BYTES_MAX + 1, ErrorKind::TooLarge, "send it in parts"),
         (GROW, 0, ErrorKind::TooLarge, "return it in parts"),
