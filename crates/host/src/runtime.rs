@@ -16,7 +16,7 @@ use crate::direct::Direct;
 use crate::lane::Lane;
 use crate::restore::RestoreWatch;
 use crate::sleep::Sleep;
-use crate::{Config, Datapath, Dialer, Error, Hosted, Poller, Stats, os};
+use crate::{Config, Datapath, Dialer, Error, Hosted, Poller, Reactor, Stats, os};
 
 /// Time for callers to hear that a host is leaving, and for the calls that they had sent to end.
 const DRAIN_NOTICE: Duration = Duration::from_millis(250);
@@ -81,6 +81,8 @@ impl Runtime {
             }
         }
         let scheduler = Arc::new(scheduler);
+        let has_handlers = services.iter().any(|hosted| !hosted.handlers.is_empty());
+        let reactor = has_handlers.then(Reactor::find_or_start).transpose()?;
         let lanes = self.sockets.drain(..).enumerate().map(|(lane, socket)| {
             let (workers, link) = (Arc::clone(&scheduler), Arc::clone(link));
             let server = Server::new(config.settings(), lane, workers, link, fresh_seed());
@@ -91,9 +93,12 @@ impl Runtime {
         let shared = Arc::new(shared.with_direct(open_direct(config, &self.dialer)?));
         self.shared = Some(Arc::clone(&shared));
         for index in 0..config.cores.count() {
-            let shared = Arc::clone(&shared);
+            let (shared, reactor) = (Arc::clone(&shared), reactor.clone());
             let builder = std::thread::Builder::new().name(format!("oncue-{index}"));
-            let thread = builder.spawn(move || core::run(&shared, index));
+            let thread = builder.spawn(move || {
+                let _entered = reactor.as_ref().map(Reactor::enter);
+                core::run(&shared, index);
+            });
             self.threads.push(thread.map_err(|error| Error::System("start a thread", error))?);
         }
         Ok(())

@@ -45,7 +45,9 @@ pub use oncue_host::{
     CallError, Config, Cores, Datapath, Error, ErrorKind, Outcome, Poller, Rotation, Secret,
     ServiceStats, Sink, Stats, Times, Unanswered, machine_generation, now,
 };
-pub use oncue_proto::{Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, Time, UnknownChoice};
+pub use oncue_proto::{
+    Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, TIMEOUT_MAX, Time, UnknownChoice,
+};
 pub use oncue_sched::Lending;
 pub use placement::scatter;
 pub use service::{Context, Failure, Service};

@@ -31,7 +31,8 @@ impl Codec<Buffer> {
 /// Something that a service does. Declare it as a constant that server and client share.
 ///
 /// A **read** may be hedged, and retried on any replica, so it can run more than once.
-/// A **write** runs at most once, across retries and across restarts of the server.
+/// A **write** runs at most once, across retries and across restarts of the server. A caller
+/// may call a read as a write, but not a write as a read.
 pub struct Method<Request, Response> {
     pub(crate) service: &'static str,
     pub(crate) name: &'static str,
@@ -81,6 +82,13 @@ impl RawMethod {
     /// A write, of plain bytes.
     pub const fn raw_write(service: &'static str, name: &'static str) -> Self {
         Self::new(service, name, true, Codec::RAW, Codec::RAW)
+    }
+
+    /// For a caller that learns the names only as it runs. It does not keep them, so it cannot be
+    /// given a handler.
+    pub fn raw_to_call(service: &str, name: &str, is_write: bool) -> Self {
+        let id = MethodId::new(service, name);
+        Self { id, ..Self::new("?", "?", is_write, Codec::RAW, Codec::RAW) }
     }
 }
 

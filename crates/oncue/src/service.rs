@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use oncue_host::{Handler, Hosted, Request as RawRequest, Started};
 use oncue_proto::{Answer, Status};
@@ -20,10 +21,18 @@ pub enum Failure {
 }
 
 /// A nested call's failure is an error, even when it was `Busy`: the handler that made it may
-/// already have changed something.
+/// already have changed something. If it has not, use [`Failure::unchanged`].
 impl From<Unanswered> for Failure {
     fn from(unanswered: Unanswered) -> Self {
         Self::Error(unanswered.to_string())
+    }
+}
+
+impl Failure {
+    /// A nested call's failure, in a handler that **has changed nothing**. `Busy` is passed on as
+    /// `Busy`, so that the handler's own caller may try again, even with a write.
+    pub fn unchanged(unanswered: Unanswered) -> Self {
+        if let Unanswered::Busy(_) = unanswered { Self::Busy } else { unanswered.into() }
     }
 }
 
@@ -61,7 +70,18 @@ impl Context {
 
     /// A client whose calls have this one's deadline, page and trace context.
     pub fn client(&self) -> Client {
-        self.client.nested(self.deadline, self.priority, self.trace.clone())
+        self.adopt(&self.client)
+    }
+
+    /// The same, but its calls end `spare` before this one's deadline. That leaves time to answer
+    /// with what has come, and for the answer to travel.
+    pub fn client_sparing(&self, spare: Duration) -> Client {
+        self.client.nested(self.deadline - spare, self.priority, self.trace.clone())
+    }
+
+    /// Gives a client that was made elsewhere this call's deadline, page and trace context.
+    pub fn adopt(&self, client: &Client) -> Client {
+        client.nested(self.deadline, self.priority, self.trace.clone())
     }
 
     /// Lets other requests have this core. A handler that computes for long should do this every
@@ -114,8 +134,8 @@ impl Service {
 
     /// Answers `method` with a future, which holds no core while it waits.
     ///
-    /// The host's own cores poll it. It can be woken from anywhere, so tokio's channels work, but
-    /// tokio's timers and sockets need a tokio runtime: spawn those there and await the handle.
+    /// The host's own cores poll it, and it may use tokio's timers, sockets and `spawn`. Those run
+    /// on the multi-threaded runtime in which the host was started, or else on one of its own.
     pub fn handle_async<Request: 'static, Response: 'static, Answering>(
         self,
         method: Method<Request, Response>,

@@ -1,31 +1,44 @@
-//! Generates `etcd-client`'s gRPC code without the `protoc` program.
+//! Generates gRPC code without the `protoc` program.
 //!
 //! The build script of `etcd-client` calls `tonic-prost-build`, which runs `protoc`. The workspace
 //! patches that crate with this one, which parses the same files with `protox`, a compiler written
-//! in Rust. It has only the three functions that the build script calls.
+//! in Rust, and hands them to tonic's own generator. It has only the functions that the workspace's
+//! build scripts call.
 
 use std::error::Error;
+use std::path::{Path, PathBuf};
 
+use prost::Message;
 use tonic_build::{CodeGenBuilder, manual};
 
-/// Generates messages and clients.
-pub struct Builder;
+/// Generates messages, clients and servers.
+pub struct Builder {
+    builds_server: bool,
+    descriptors_path: Option<PathBuf>,
+}
 
 /// Where a build script starts.
 pub fn configure() -> Builder {
-    Builder
+    Builder { builds_server: true, descriptors_path: None }
 }
 
 impl Builder {
-    /// Only `false` is supported.
-    pub fn build_server(self, is_wanted: bool) -> Self {
-        assert!(!is_wanted, "only clients are generated; remove the patch, and install protoc");
-        self
+    /// Whether servers are generated too.
+    pub fn build_server(self, builds_server: bool) -> Self {
+        Self { builds_server, ..self }
+    }
+
+    /// Also writes the files' descriptors to `path`.
+    pub fn file_descriptor_set_path(self, path: impl AsRef<Path>) -> Self {
+        Self { descriptors_path: Some(path.as_ref().into()), ..self }
     }
 
     /// Writes one file for each protobuf package to `OUT_DIR`.
     pub fn compile_protos(self, files: &[&str], includes: &[&str]) -> Result<(), Box<dyn Error>> {
         let descriptors = protox::compile(files, includes)?;
+        if let Some(path) = &self.descriptors_path {
+            std::fs::write(path, descriptors.encode_to_vec())?;
+        }
         Ok(prost_build::Config::new().service_generator(Box::new(self)).compile_fds(descriptors)?)
     }
 }
@@ -33,8 +46,11 @@ impl Builder {
 impl prost_build::ServiceGenerator for Builder {
     fn generate(&mut self, service: prost_build::Service, code: &mut String) {
         let methods = service.methods.iter().map(describe).collect();
-        let client = CodeGenBuilder::new().generate_client(&Service { service, methods }, "");
-        code.push_str(&client.to_string());
+        let (service, generator) = (Service { service, methods }, CodeGenBuilder::new());
+        code.push_str(&generator.generate_client(&service, "").to_string());
+        if self.builds_server {
+            code.push_str(&generator.generate_server(&service, "").to_string());
+        }
     }
 }
 
@@ -69,7 +85,7 @@ impl tonic_build::Service for Service {
     }
 }
 
-/// A client is generated in a module of its own, one level below the messages.
+/// Clients and servers are generated in modules of their own, one level below the messages.
 fn describe(method: &prost_build::Method) -> manual::Method {
     let mut builder = manual::Method::builder()
         .name(&method.name)

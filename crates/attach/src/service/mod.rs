@@ -58,9 +58,9 @@ impl Uplink {
     /// Runs `service` until it is replaced or stopped, and has answered all that it was given.
     pub fn serve(&self, service: Hosted) -> Result<(), Error> {
         let (service, started_at) = (Arc::new(service), oncue_host::now());
-        let mut warn_at = started_at;
+        let (mut warn_at, reactor) = (started_at, oncue_host::Reactor::find_or_start()?);
         while !self.is_stopping.load(SeqCst) {
-            match Session::open(&self.socket, &service) {
+            match Session::open(&self.socket, &service, &reactor) {
                 Ok(session) if self.see_out(&session, started_at)? => break,
                 Ok(_) => tracing::warn!("detached from the host; attaching again"),
                 Err(Failure::Lasting(error)) => return Err(error),

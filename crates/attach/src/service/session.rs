@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use oncue_host::{Error, Hosted, now};
+use oncue_host::{Error, Hosted, Reactor, now};
 use oncue_proto::Time;
 use oncue_sched::list_methods;
 use parking_lot::Mutex;
@@ -40,7 +40,11 @@ pub(super) struct Session {
 
 impl Session {
     /// Gets as far as having every worker parked.
-    pub(super) fn open(path: &Path, service: &Arc<Hosted>) -> Result<Arc<Self>, Failure> {
+    pub(super) fn open(
+        path: &Path,
+        service: &Arc<Hosted>,
+        reactor: &Reactor,
+    ) -> Result<Arc<Self>, Failure> {
         let (socket, welcome) = greet(path, service)?;
         let seats = Seats::map(&os::receive_file(&socket)?, welcome.cpus.len())?;
         let session = Arc::new(Self {
@@ -55,20 +59,23 @@ impl Session {
             is_over: false.into(),
             workers: Mutex::default(),
         });
-        if let Err(error) = session.start_threads(socket) {
+        if let Err(error) = session.start_threads(socket, reactor) {
             session.wind_up().map_err(Failure::Lasting)?;
             return Err(error.into());
         }
         Ok(session)
     }
 
-    fn start_threads(self: &Arc<Self>, socket: UnixStream) -> io::Result<()> {
+    fn start_threads(self: &Arc<Self>, socket: UnixStream, reactor: &Reactor) -> io::Result<()> {
         let (report, reports) = mpsc::channel();
         for core in 0..self.welcome.cpus.len() {
-            let (session, report) = (Arc::clone(self), report.clone());
+            let (session, report, reactor) = (Arc::clone(self), report.clone(), reactor.clone());
             let recalls = os::receive_file(&socket)?;
             let builder = std::thread::Builder::new().name(format!("oncue-worker-{core}"));
-            let worker = builder.spawn(move || worker::run(session, core, recalls, report))?;
+            let worker = builder.spawn(move || {
+                let _entered = reactor.enter();
+                worker::run(session, core, recalls, report);
+            })?;
             self.workers.lock().push(worker);
         }
         drop(report);

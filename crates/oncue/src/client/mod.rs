@@ -33,7 +33,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_millis(20);
 #[derive(Clone)]
 pub struct Client {
     identity: Arc<Identity>,
-    timeout: Duration,
+    timeout: Option<Duration>,
     deadline: Time,
     /// Without one, each page draws its own, and a single call has the highest.
     priority: Option<u8>,
@@ -60,7 +60,7 @@ impl Client {
     fn with_identity(identity: Identity) -> Self {
         Self {
             identity: Arc::new(identity),
-            timeout: DEFAULT_TIMEOUT,
+            timeout: None,
             deadline: Time::NEVER,
             priority: None,
             may_hedge: true,
@@ -70,17 +70,28 @@ impl Client {
     }
 
     pub(crate) fn nested(&self, deadline: Time, priority: u8, trace: Option<Arc<Trace>>) -> Self {
-        Self { timeout: TIMEOUT_MAX, deadline, priority: Some(priority), trace, ..self.clone() }
+        Self {
+            timeout: Some(TIMEOUT_MAX),
+            deadline,
+            priority: Some(priority),
+            trace,
+            ..self.clone()
+        }
     }
 
     /// Gives each call this long instead of 20 ms, up to a minute.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
+        Self { timeout: Some(timeout.min(TIMEOUT_MAX)), ..self.clone() }
     }
 
     /// How long each call is given.
     pub fn timeout(&self) -> Duration {
+        self.timeout.unwrap_or(DEFAULT_TIMEOUT)
+    }
+
+    /// Its timeout, if it was given one. It is for libraries that have a default of their own.
+    pub fn chosen_timeout(&self) -> Option<Duration> {
         self.timeout
     }
 
@@ -202,7 +213,7 @@ impl Client {
 
     /// When a call that starts at `now` times out.
     pub fn deadline_from(&self, now: Time) -> Time {
-        self.deadline.min(now + self.timeout)
+        self.deadline.min(now + self.timeout())
     }
 
     fn submit<Request, Response>(

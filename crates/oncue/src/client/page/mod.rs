@@ -120,6 +120,25 @@ impl Page {
         handle
     }
 
+    /// Adds a call that has the page's rank, and `client`'s timeout and other settings. It gives
+    /// the request back if `client` is not a clone of the page's own.
+    pub fn call_as<Request, Response>(
+        &mut self,
+        client: &Client,
+        (shard, method): (&Shard, Method<Request, Response>),
+        request: Request,
+    ) -> Result<Handle<Response>, Request> {
+        if !Arc::ptr_eq(&client.identity, &self.client.identity) {
+            return Err(request);
+        }
+        let handle = self.next_handle(method.response.decode);
+        let deadline = client.deadline_from(crate::now());
+        let mut call = client.describe(shard, &method, (method.request.encode)(request), deadline);
+        call.priority = self.client.priority.unwrap_or(call.priority);
+        self.unsent.calls.push((call, Round::token(handle.number(), None)));
+        Ok(handle)
+    }
+
     /// Why this page's calls to `method` of `shard` would be refused unsent, if they would. A page
     /// that is of no use without them can ask before its first round, and spare the other services.
     pub fn refusal<Request, Response>(

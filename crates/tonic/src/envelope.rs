@@ -1,0 +1,114 @@
+//! How a gRPC request or response is laid out in one oncue message.
+//!
+//! It is the headers, then the trailers, then the body as gRPC frames it, so any codec and any
+//! compression pass through untouched. Each list of fields ends with [`END`]. A field is one byte
+//! if it is among the [`COMMON`] ones. Any other is [`LITERAL`], and then its name and its value,
+//! each after its length as a protobuf varint.
+
+use bytes::{Buf, Bytes};
+use http::header::{CONTENT_TYPE, TE};
+use http::{HeaderMap, HeaderName, HeaderValue};
+use oncue::Buffer;
+use tonic::Status;
+
+const END: u8 = 0;
+const LITERAL: u8 = 1;
+const FIRST_COMMON: u8 = 2;
+
+/// Nearly every call has these, so they are worth neither the bytes nor the parsing.
+static COMMON: [(HeaderName, HeaderValue); 3] = [
+    (CONTENT_TYPE, HeaderValue::from_static("application/grpc")),
+    (TE, HeaderValue::from_static("trailers")),
+    (HeaderName::from_static("grpc-status"), HeaderValue::from_static("0")),
+];
+
+/// A request or a response. A request has no trailers.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Envelope {
+    pub(crate) headers: HeaderMap,
+    pub(crate) trailers: HeaderMap,
+    pub(crate) body: Bytes,
+}
+
+impl Envelope {
+    pub(crate) fn encode(&self) -> Buffer {
+        let mut buffer = Buffer::new();
+        for fields in [&self.headers, &self.trailers] {
+            fields.iter().for_each(|field| put_field(&mut buffer, field));
+            buffer.extend_from_slice(&[END]);
+        }
+        buffer.extend_from_slice(&self.body);
+        buffer
+    }
+
+    pub(crate) fn decode(buffer: Buffer) -> Result<Self, Status> {
+        let mut rest = Bytes::from_owner(buffer);
+        match (take_fields(&mut rest), take_fields(&mut rest)) {
+            (Some(headers), Some(trailers)) => Ok(Self { headers, trailers, body: rest }),
+            _ => Err(Status::internal("the message is not gRPC's; use oncue-tonic on both sides")),
+        }
+    }
+}
+
+fn put_field(buffer: &mut Buffer, (name, value): (&HeaderName, &HeaderValue)) {
+    if let Some(index) = COMMON.iter().position(|it| it.0 == name && it.1 == value) {
+        return buffer.extend_from_slice(&[FIRST_COMMON + index as u8]);
+    }
+    buffer.extend_from_slice(&[LITERAL]);
+    for text in [name.as_ref(), value.as_bytes()] {
+        let start = buffer.len();
+        buffer.resize(start + prost::length_delimiter_len(text.len()), 0);
+        prost::encode_length_delimiter(text.len(), &mut &mut buffer[start..])
+            .expect("room was made for the length");
+        buffer.extend_from_slice(text);
+    }
+}
+
+fn take_fields(rest: &mut Bytes) -> Option<HeaderMap> {
+    let mut fields = HeaderMap::new();
+    loop {
+        let (name, value) = match rest.try_get_u8().ok()? {
+            END => return Some(fields),
+            LITERAL => (
+                HeaderName::from_bytes(&take_text(rest)?).ok()?,
+                // A copy, or metadata that is kept would keep the whole message.
+                HeaderValue::from_bytes(&take_text(rest)?).ok()?,
+            ),
+            common => COMMON.get(usize::from(common - FIRST_COMMON))?.clone(),
+        };
+        fields.try_append(name, value).ok()?;
+    }
+}
+
+fn take_text(rest: &mut Bytes) -> Option<Bytes> {
+    let len = prost::decode_length_delimiter(&mut *rest).ok()?;
+    (len <= rest.len()).then(|| rest.split_to(len))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn fields() -> impl Strategy<Value = HeaderMap> {
+        let literal = ("te|[a-c]{1,2}", "[ -~]{0,200}")
+            .prop_map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        let common = (0..COMMON.len()).prop_map(|index| COMMON[index].clone());
+        vec(prop_oneof![literal, common], 0..8).prop_map(HeaderMap::from_iter)
+    }
+
+    proptest! {
+        #[test]
+        fn an_envelope_comes_back_whole(headers in fields(), trailers in fields(), body: Vec<u8>) {
+            let envelope = Envelope { headers, trailers, body: body.into() };
+            prop_assert_eq!(Envelope::decode(envelope.encode()).unwrap(), envelope);
+        }
+
+        #[test]
+        fn no_bytes_make_it_panic(bytes in vec(prop_oneof![0..6u8, any::<u8>()], 0..40)) {
+            let _ = Envelope::decode(bytes.into());
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Runs the clients and servers that [tonic](https://docs.rs/tonic) generates on oncue.
+//!
+//! A [`Schema`] says which methods there are and which of them are reads. It turns a generated
+//! server into an [`oncue::Service`]. A [`Channel`] takes the place of tonic's own, and [`page()`]
+//! sends many calls as one [`oncue::Page`]. Only unary methods can be called.
+//!
+//! ```
+//! # use oncue_tonic_fixture::{DESCRIPTORS, Note, notes_client::NotesClient, notes_server::*};
+//! use oncue::{Config, Host};
+//! use oncue_tonic::{Channel, Schema};
+//!
+//! async fn run(notes: impl Notes) -> anyhow::Result<()> {
+//!     let schema = Schema::new(DESCRIPTORS)?.with_reads(["notes.Notes/Get"])?;
+//!     let service = schema.service(NotesServer::new(notes))?;
+//!     let host = Host::bind(Config::new("127.0.0.1:0".parse()?))?.service(service).start()?;
+//!
+//!     let shard = host.client().shard(&[host.address()])?;
+//!     let mut notes = NotesClient::new(Channel::new(&host.client(), &schema, shard));
+//!     println!("{:?}", notes.get(Note::default()).await?);
+//!     Ok(())
+//! }
+//! ```
+
+mod body;
+mod channel;
+mod envelope;
+mod locate;
+mod page;
+mod schema;
+mod server;
+mod status;
+mod timeout;
+
+pub use body::WholeBody;
+pub use channel::Channel;
+pub use locate::{Locate, keyed};
+pub use page::page;
+pub use schema::Schema;
+pub use server::Server;
+pub use status::{busy, unchanged};

@@ -1,0 +1,51 @@
+//! Which hosts a call goes to.
+
+use std::borrow::Cow;
+
+use oncue::Shard;
+use tonic::metadata::{MetadataMap, MetadataValue};
+use tonic::{Request, Status};
+
+/// A key travels as metadata, so that any gRPC client can give one.
+const TEXT_KEY: &str = "oncue-key";
+const BINARY_KEY: &str = "oncue-key-bin";
+
+/// Finds the hosts that can answer a call. A [`Shard`] is the simplest: every call goes to it.
+pub trait Locate: Send + Sync + 'static {
+    /// The shard of `service` that has `key`, or any if there is no key. It must be made by the
+    /// channel's client. This is asked for every call, so it must not block.
+    fn locate(&self, service: &str, key: Option<&[u8]>) -> Result<Shard, Status>;
+}
+
+impl Locate for Shard {
+    fn locate(&self, _: &str, _: Option<&[u8]>) -> Result<Shard, Status> {
+        Ok(self.clone())
+    }
+}
+
+impl<Function> Locate for Function
+where
+    Function: Fn(&str, Option<&[u8]>) -> Result<Shard, Status> + Send + Sync + 'static,
+{
+    fn locate(&self, service: &str, key: Option<&[u8]>) -> Result<Shard, Status> {
+        self(service, key)
+    }
+}
+
+/// A request for the shard that has `key`. It sets the metadata `oncue-key-bin`; a key that is
+/// plain text may be given as `oncue-key` instead.
+pub fn keyed<Message>(key: impl AsRef<[u8]>, message: Message) -> Request<Message> {
+    let mut request = Request::new(message);
+    request.metadata_mut().insert_bin(BINARY_KEY, MetadataValue::from_bytes(key.as_ref()));
+    request
+}
+
+pub(crate) fn key_of(metadata: &MetadataMap) -> Result<Option<Cow<'_, [u8]>>, Status> {
+    let Some(key) = metadata.get_bin(BINARY_KEY) else {
+        return Ok(metadata.get(TEXT_KEY).map(|key| key.as_encoded_bytes().into()));
+    };
+    let key = key.to_bytes().map_err(|_| {
+        Status::invalid_argument(format!("{BINARY_KEY} is not base64; give text as {TEXT_KEY}"))
+    })?;
+    Ok(Some(Vec::from(key).into()))
+}

@@ -1,0 +1,138 @@
+//! The answering side.
+
+use std::future::poll_fn;
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures_lite::FutureExt;
+use http::{Method, Request, Response, Uri, Version};
+use http_body::Body;
+use oncue::{Buffer, Context, Error, Failure, RawMethod, Service};
+use tonic::Status;
+use tonic::server::NamedService;
+
+use crate::body::{BoxError, Until};
+use crate::envelope::Envelope;
+use crate::schema::Kind;
+use crate::{Schema, WholeBody, status};
+
+tokio::task_local! {
+    /// The call whose handler is running, for the calls that it makes.
+    pub(crate) static HANDLING: Context;
+}
+
+/// A server that tonic has generated, with any interceptors and tower layers around it.
+pub trait Server: Clone + Send + Sync + 'static {
+    /// Its responses' body.
+    type Body: Body<Data = Bytes, Error: Into<BoxError>> + Send;
+
+    /// Waits until it is ready, and has it answer.
+    fn answer(
+        self,
+        request: Request<tonic::body::Body>,
+    ) -> impl Future<Output = Result<Response<Self::Body>, Status>> + Send;
+}
+
+impl<Tower, Answer> Server for Tower
+where
+    Tower: tower_service::Service<Request<tonic::body::Body>, Response = Response<Answer>>,
+    Tower: Clone + Send + Sync + 'static,
+    Tower::Future: Send,
+    Tower::Error: Into<BoxError>,
+    Answer: Body<Data = Bytes, Error: Into<BoxError>> + Send,
+{
+    type Body = Answer;
+
+    async fn answer(
+        mut self,
+        request: Request<tonic::body::Body>,
+    ) -> Result<Response<Answer>, Status> {
+        let as_status = |error: Tower::Error| Status::from_error(error.into());
+        poll_fn(|context| self.poll_ready(context).map_err(as_status)).await?;
+        self.call(request).await.map_err(as_status)
+    }
+}
+
+impl Schema {
+    /// Makes a service of a generated server, to add to a host or to attach to one.
+    ///
+    /// Its handlers run on the host's cores, as [async ones](Service::handle_async) do, so they
+    /// must not block. Each finds its [`Context`] in its request's extensions, and is dropped if it
+    /// is still waiting at its deadline.
+    pub fn service<Named: Server + NamedService>(&self, server: Named) -> Result<Service, Error> {
+        self.service_named(Named::NAME, server)
+    }
+
+    /// The same, for a server whose name is hidden by the tower layers around it.
+    pub fn service_named(&self, name: &'static str, server: impl Server) -> Result<Service, Error> {
+        let mut service = Service::new(name);
+        for (method, &kind) in self.methods(name)? {
+            // A host keeps its methods' names for good, and services are made only at the start.
+            let path: &'static str = format!("/{name}/{method}").leak();
+            let method = &path[path.len() - method.len()..];
+            let declared = match kind {
+                Kind::Write => RawMethod::raw_write(name, method),
+                Kind::Read | Kind::Streaming => RawMethod::raw_read(name, method),
+            };
+            service = if kind == Kind::Streaming {
+                service.handle(declared, move |_, _| Ok(failed(status::streaming(name, method))))
+            } else {
+                let (server, uri) = (server.clone(), Uri::from_static(path));
+                service.handle_async(declared, move |context, request| {
+                    handle(server.clone(), uri.clone(), context, request)
+                })
+            };
+        }
+        Ok(service)
+    }
+}
+
+async fn handle(
+    server: impl Server,
+    uri: Uri,
+    context: Context,
+    request: Buffer,
+) -> Result<Buffer, Failure> {
+    let deadline = context.deadline();
+    let answering = HANDLING.scope(context.clone(), answer(server, uri, context, request));
+    // This is polled only once the handler has had to wait, so most calls set no timer.
+    let expiry = async {
+        tokio::time::sleep(deadline - oncue::now()).await;
+        Err(Status::deadline_exceeded("the handler was still waiting at its deadline"))
+    };
+    match answering.or(expiry).await {
+        Ok(response) => Ok(response),
+        Err(status) if status::is_busy(&status) => Err(Failure::Busy),
+        Err(status) => Ok(failed(status)),
+    }
+}
+
+async fn answer(
+    server: impl Server,
+    uri: Uri,
+    context: Context,
+    request: Buffer,
+) -> Result<Buffer, Status> {
+    let Envelope { headers, body: data, .. } = Envelope::decode(request)?;
+    let mut request =
+        Request::new(tonic::body::Body::new(WholeBody { data, ..Default::default() }));
+    (*request.method_mut(), *request.version_mut()) = (Method::POST, Version::HTTP_2);
+    (*request.uri_mut(), *request.headers_mut()) = (uri, headers);
+    request.extensions_mut().insert(context);
+
+    let (mut head, body) = server.answer(request).await?.into_parts();
+    if let Some(status) = head.extensions.remove().filter(status::is_busy) {
+        return Err(status);
+    }
+    let WholeBody { data, trailers } = WholeBody::read(pin!(body), Until::End).await?;
+    if !head.status.is_success() && !head.headers.contains_key(Status::GRPC_STATUS) {
+        return Err(status::of_http(head.status));
+    }
+    Ok(Envelope { headers: head.headers, trailers, body: data }.encode())
+}
+
+/// A response that is only a status.
+fn failed(status: Status) -> Buffer {
+    let headers = status.into_http::<()>().into_parts().0.headers;
+    Envelope { headers, ..Envelope::default() }.encode()
+}

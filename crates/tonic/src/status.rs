@@ -1,0 +1,72 @@
+//! oncue's outcomes as gRPC's statuses, and the way back.
+//!
+//! That a call has not run is told by a status's source, and not by its code or its metadata. A
+//! source never leaves its process, so a status that a handler merely passes on cannot claim it.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use oncue::{ErrorKind, Unanswered};
+use tonic::{Code, Status};
+
+/// The source of a status whose handler says that it has changed nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("the handler has changed nothing")]
+struct Unchanged;
+
+/// For a handler that **has changed nothing**, when another replica or a later try may do better.
+/// Its caller tries those, even with a write, and in the end gets `UNAVAILABLE`.
+pub fn busy() -> Status {
+    let mut status = Status::unavailable("the service is busy; try again later");
+    status.set_source(Arc::new(Unchanged));
+    status
+}
+
+/// A nested call's status, in a handler that **has changed nothing**. If that call was refused,
+/// this one is [`busy`] too. Any other status stays as it is.
+pub fn unchanged(status: Status) -> Status {
+    match status.source().and_then(|source| source.downcast_ref()) {
+        Some(Unanswered::Busy(_)) => busy(),
+        _ => status,
+    }
+}
+
+pub(crate) fn is_busy(status: &Status) -> bool {
+    status.source().is_some_and(|source| source.is::<Unchanged>())
+}
+
+/// The status has `unanswered` as its source.
+pub(crate) fn of_unanswered(unanswered: Unanswered) -> Status {
+    let code = match &unanswered {
+        Unanswered::Busy(_) => Code::Unavailable,
+        Unanswered::Timeout => Code::DeadlineExceeded,
+        Unanswered::Error(error) => match error.kind {
+            ErrorKind::UnknownMethod => Code::Unimplemented,
+            ErrorKind::TooLarge => Code::ResourceExhausted,
+            _ => Code::Internal,
+        },
+    };
+    let mut status = Status::new(code, unanswered.to_string());
+    status.set_source(Arc::new(unanswered));
+    status
+}
+
+pub(crate) fn streaming(service: &str, method: &str) -> Status {
+    Status::unimplemented(format!(
+        "{service}/{method} is a streaming method, and oncue carries only unary ones; serve it \
+         over HTTP/2, or send its messages as unary calls"
+    ))
+}
+
+/// A tower layer may answer in plain HTTP. gRPC's specification says what its clients make of that.
+pub(crate) fn of_http(status: http::StatusCode) -> Status {
+    let code = match status.as_u16() {
+        400 => Code::Internal,
+        401 => Code::Unauthenticated,
+        403 => Code::PermissionDenied,
+        404 => Code::Unimplemented,
+        429 | 502..=504 => Code::Unavailable,
+        _ => Code::Unknown,
+    };
+    Status::new(code, format!("a layer of the service answered with HTTP status {status}"))
+}

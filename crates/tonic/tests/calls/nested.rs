@@ -1,0 +1,78 @@
+//! Handlers that make calls.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use oncue::Context;
+use oncue_tonic::{busy, page, unchanged};
+use oncue_tonic_fixture::Note;
+use oncue_tonic_fixture::notes_client::NotesClient;
+use tonic::{Code, Request, Response, Status};
+
+use crate::{Answer, caller, channel, connect, echo, note, schema, serve, within};
+
+/// The seconds left, to the next twenty, and the page's rank.
+fn describe(request: &Request<Note>) -> [u8; 2] {
+    let context = request.extensions().get::<Context>().unwrap();
+    let left = context.deadline() - oncue::now();
+    [(left.as_secs_f32() / 20.0).ceil() as u8 * 20, context.page_rank()]
+}
+
+#[tokio::test]
+async fn a_nested_call_has_its_parents_rank_and_at_most_its_deadline() {
+    let leaf = serve(|request| async move { Ok(Response::new(note(describe(&request)))) });
+    let caller = caller();
+    let notes = connect(&caller, &leaf);
+    let middle = serve(move |request| {
+        let (mut notes, [_, rank]) = (notes.clone(), describe(&request));
+        page(async move {
+            assert_eq!(notes.get(note("")).await?.into_inner(), note([40, rank]));
+            for (asked, given) in [(20, 20), (60, 40)] {
+                let request = within(Duration::from_secs(asked), note(""));
+                assert_eq!(notes.get(request).await?.into_inner(), note([given, rank]));
+            }
+            echo(request).await
+        })
+    });
+    connect(&caller, &middle).put(within(Duration::from_secs(40), note(""))).await.unwrap();
+}
+
+/// Writes to a handler that calls `leaf` and treats its failure so. Returns the status, and how
+/// often that handler ran.
+async fn write_through(leaf: fn() -> Status, treat: fn(Status) -> Status) -> (Status, usize) {
+    let (leaf, caller) = (serve(move |_| async move { Err(leaf()) }), caller());
+    let (notes, runs) = (connect(&caller, &leaf), Arc::new(AtomicUsize::new(0)));
+    let counted = Arc::clone(&runs);
+    let middle = serve(move |request| {
+        counted.fetch_add(1, SeqCst);
+        let mut notes = notes.clone();
+        async move { notes.put(request.into_inner()).await.map_err(treat) }
+    });
+    let status = connect(&caller, &middle).put(note("")).await.unwrap_err();
+    (status, runs.load(SeqCst))
+}
+
+#[tokio::test]
+async fn a_nested_refusal_is_a_refusal_only_where_the_handler_says_so() {
+    let was_refused = |status: &Status| std::error::Error::source(status).is_some();
+    let (status, runs) = write_through(busy, unchanged).await;
+    assert!(status.code() == Code::Unavailable && was_refused(&status) && runs > 1);
+
+    let own: fn() -> Status = || Status::unavailable("half done");
+    let kept: fn(Status) -> Status = |status| status;
+    for (leaf, treat) in [(busy as fn() -> Status, kept), (own, unchanged)] {
+        let (status, runs) = write_through(leaf, treat).await;
+        assert!(status.code() == Code::Unavailable && !was_refused(&status) && runs == 1);
+    }
+}
+
+#[tokio::test]
+async fn a_write_moves_off_a_busy_replica() {
+    let (busy, well, caller) = (serve(|_| async { Answer::Err(busy()) }), serve(echo), caller());
+    let mut notes = NotesClient::new(channel(&caller, &schema(), &[&busy, &well]));
+    for number in 0..20 {
+        assert_eq!(notes.put(note([number])).await.unwrap().into_inner(), note([number]));
+    }
+}

@@ -1,0 +1,188 @@
+//! What a single call carries, and how it fails.
+
+use std::error::Error;
+use std::future::pending;
+use std::time::Duration;
+
+use oncue::{Context, Unanswered};
+use oncue_tonic::{Channel, Schema, keyed};
+use oncue_tonic_fixture::notes_client::NotesClient;
+use oncue_tonic_fixture::notes_server::NotesServer;
+use oncue_tonic_fixture::{DESCRIPTORS, Note};
+use tokio::sync::mpsc;
+use tonic::metadata::{MetadataMap, MetadataValue};
+use tonic::{Code, Request, Response, Status};
+
+use crate::{
+    Handler, PATIENCE, caller, channel, connect, echo, note, schema, serve, start, within,
+};
+
+#[tokio::test]
+async fn metadata_passes_both_ways_and_through_interceptors() {
+    let mirror = Handler(|request: Request<Note>| async move {
+        let (metadata, _, note) = request.into_parts();
+        Ok(Response::from_parts(metadata, note, Default::default()))
+    });
+    let guard = |request: Request<()>| match request.metadata().get("token") {
+        Some(_) => Ok(request),
+        None => Err(Status::unauthenticated("no token")),
+    };
+    let server = start(schema().service(NotesServer::with_interceptor(mirror, guard)).unwrap());
+    let caller = caller();
+    let refusal = connect(&caller, &server).put(note("a")).await.unwrap_err();
+    assert_eq!((refusal.code(), refusal.message()), (Code::Unauthenticated, "no token"));
+
+    let sign = |mut request: Request<()>| {
+        let metadata = request.metadata_mut();
+        ["one", "two"].into_iter().for_each(|it| _ = metadata.append("token", it.parse().unwrap()));
+        metadata.insert_bin("raw-bin", MetadataValue::from_bytes(&[0, 255, 10]));
+        Ok(request)
+    };
+    let mut notes = NotesClient::with_interceptor(channel(&caller, &schema(), &[&server]), sign);
+    let response = notes.put(note("a")).await.unwrap();
+    assert_eq!(Vec::from_iter(response.metadata().get_all("token")), ["one", "two"]);
+    assert_eq!(
+        response.metadata().get_bin("raw-bin").unwrap().to_bytes().unwrap()[..],
+        [0, 255, 10]
+    );
+    assert_eq!(response.into_inner(), note("a"));
+}
+
+#[tokio::test]
+async fn a_status_keeps_its_message_details_and_metadata() {
+    let server = serve(|_| async {
+        let mut metadata = MetadataMap::new();
+        metadata.insert("retry", "never".parse().unwrap());
+        Err(Status::with_details_and_metadata(Code::Unavailable, "☂\n", "why".into(), metadata))
+    });
+    let status = connect(&caller(), &server).get(note("")).await.unwrap_err();
+    assert_eq!((status.code(), status.message()), (Code::Unavailable, "☂\n"));
+    assert_eq!(status.details(), b"why");
+    assert_eq!(status.metadata().get("retry").unwrap(), "never");
+    assert!(status.source().is_none(), "only a call that oncue itself ended has a source");
+}
+
+#[tokio::test]
+async fn a_call_has_the_shortest_timeout_that_was_set() {
+    let server = serve(|request: Request<Note>| async move {
+        let left = request.extensions().get::<Context>().unwrap().deadline() - oncue::now();
+        Ok(Response::new(note([(left.as_secs_f32() / 15.0).ceil() as u8 * 15])))
+    });
+    let caller = caller();
+    let seconds = |it: u8| Duration::from_secs(it.into());
+    for (of_client, of_request, given) in [
+        (None, None, 15),
+        (None, Some(45), 45),
+        (None, Some(200), 60),
+        (Some(30), None, 30),
+        (Some(30), Some(45), 30),
+        (Some(45), Some(30), 30),
+    ] {
+        let client =
+            of_client.map_or(caller.client(), |it| caller.client().with_timeout(seconds(it)));
+        let shard = client.shard(&[server.address()]).unwrap();
+        let mut notes = NotesClient::new(Channel::new(&client, &schema(), shard));
+        let request = of_request.map_or(Request::new(note("")), |it| within(seconds(it), note("")));
+        assert_eq!(notes.put(request).await.unwrap().into_inner(), note([given]));
+    }
+}
+
+#[tokio::test]
+async fn a_handler_that_waits_past_its_deadline_is_dropped() {
+    let (sender, mut started) = mpsc::unbounded_channel();
+    let server = serve(move |_| {
+        let (held, released) = tokio::sync::oneshot::channel::<()>();
+        sender.send(released).unwrap();
+        async move {
+            let _held = held;
+            pending().await
+        }
+    });
+    let (caller, mut timeout) = (caller(), Duration::from_millis(50));
+    // On a loaded machine the first calls may end before they reach the handler.
+    let (status, released) = loop {
+        let status = connect(&caller, &server).put(within(timeout, note(""))).await.unwrap_err();
+        match started.try_recv() {
+            Ok(released) if status.code() != Code::Unavailable => break (status, released),
+            _ => timeout *= 2,
+        }
+    };
+    assert_eq!(status.code(), Code::DeadlineExceeded);
+    tokio::time::timeout(PATIENCE, released).await.unwrap().unwrap_err();
+}
+
+#[tokio::test]
+async fn streaming_methods_are_unimplemented_and_say_why() {
+    let (server, caller) = (serve(echo), caller());
+    // The first channel knows that they stream, and the second is told by the server.
+    for schema in [schema(), Schema::default()] {
+        let mut notes = NotesClient::new(channel(&caller, &schema, &[&server]));
+        let endless = futures_lite::StreamExt::chain(
+            futures_lite::stream::once(note("hello")),
+            futures_lite::stream::pending(),
+        );
+        for status in
+            [notes.follow(note("")).await.unwrap_err(), notes.chat(endless).await.unwrap_err()]
+        {
+            assert_eq!(status.code(), Code::Unimplemented);
+            assert!(status.message().contains("is a streaming method"), "{status}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn methods_are_writes_unless_listed_as_reads() {
+    let (server, caller) = (serve(echo), caller());
+    let client = caller.client().with_timeout(PATIENCE);
+    let shard = client.shard(&[server.address()]).unwrap();
+    let list =
+        client.call(&shard, oncue::Method::raw_read("oncue", "services"), Default::default());
+    let list = String::from_utf8(list.await.into_result().unwrap().to_vec()).unwrap();
+    assert!(list.contains("Get, Peek, Put (write)"), "{list}");
+
+    let mut careful = NotesClient::new(channel(&caller, &Schema::default(), &[&server]));
+    assert_eq!(careful.get(note("a")).await.unwrap().into_inner(), note("a"));
+    let rash = schema().with_reads(["notes.Notes/Put"]).unwrap();
+    let refusal = NotesClient::new(channel(&caller, &rash, &[&server])).put(note("a")).await;
+    assert!(refusal.unwrap_err().message().contains("make them agree"));
+}
+
+#[tokio::test]
+async fn a_key_chooses_the_shard() {
+    let names = ["first", "second"];
+    let servers = names.map(|name| serve(move |_| async move { Ok(Response::new(note(name))) }));
+    let caller = caller();
+    let shards = servers.each_ref().map(|it| caller.client().shard(&[it.address()]).unwrap());
+    let by_last_byte = move |service: &str, key: Option<&[u8]>| {
+        let key = key.ok_or_else(|| Status::invalid_argument(service))?;
+        Ok(shards[usize::from(key[key.len() - 1] % 2)].clone())
+    };
+    let mut notes = NotesClient::new(Channel::new(&caller.client(), &schema(), by_last_byte));
+    for (key, name) in [([255, 0], "first"), ([255, 1], "second")] {
+        assert_eq!(notes.get(keyed(key, note(""))).await.unwrap().into_inner(), note(name));
+    }
+    let mut request = Request::new(note(""));
+    request.metadata_mut().insert("oncue-key", "user-7".parse().unwrap());
+    assert_eq!(notes.get(request).await.unwrap().into_inner(), note("second"));
+    assert_eq!(notes.get(note("")).await.unwrap_err().message(), "notes.Notes");
+}
+
+#[tokio::test]
+async fn mistakes_get_statuses_that_say_what_to_change() {
+    let (panicking, caller) = (serve(|_| async { panic!("on purpose") }), caller());
+    let status = connect(&caller, &panicking).put(note("")).await.unwrap_err();
+    assert!(status.code() == Code::Internal && status.message().contains("on purpose"));
+    let status = connect(&caller, &caller).put(note("")).await.unwrap_err();
+    assert!(status.code() == Code::Unimplemented && status.message().contains("no such service"));
+
+    let mut orphan = connect(&caller, &panicking);
+    drop(caller);
+    let status = orphan.put(note("")).await.unwrap_err();
+    assert_eq!(status.code(), Code::Unavailable);
+    assert!(matches!(status.source().unwrap().downcast_ref(), Some(Unanswered::Busy(_))));
+
+    let error = Schema::new(DESCRIPTORS).unwrap().with_reads(["Get"]).unwrap_err();
+    assert!(error.to_string().contains("notes.Notes/Get, notes.Notes/Peek"), "{error}");
+    let error = Schema::default().service(NotesServer::new(Handler(echo))).err().unwrap();
+    assert!(error.to_string().contains("descriptors"), "{error}");
+}
