@@ -148,3 +148,16 @@ async fn calls_end_when_nobody_answers_and_when_their_host_stops() {
     assert_eq!(open.await, Outcome::Timeout);
     assert_eq!(client.call(&shard, ECHO, pattern(1)).await, Outcome::Busy(Refusal::Stopped));
 }
+
+#[tokio::test]
+async fn a_read_gets_past_five_dead_replicas() {
+    let pair = Pair::new(echo());
+    for _ in 0..20 {
+        // New ones each time, so that the caller has not learned to avoid them.
+        let dead = [(); 5].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let dead_addresses = dead.iter().map(|socket| socket.local_addr().unwrap());
+        let replicas = Vec::from_iter(dead_addresses.chain([pair.server.address()]));
+        let call = pair.client.call(&pair.client.shard(&replicas).unwrap(), ECHO, pattern(10));
+        assert_eq!(call.await.into_result().unwrap(), pattern(10));
+    }
+}

@@ -211,6 +211,10 @@ impl<T> Caller<T> {
         if !self.hedge(now, key, attempt, rounds) || rounds > 1 {
             self.probe(now, attempt);
         }
+        if rounds > 1 {
+            // A replica that was only late may be all that is left, and no new call may ping it.
+            self.ping_silent_replicas(now, key, self.attempts[attempt].replica);
+        }
     }
 
     /// Whether an attempt's silence is explained by something other than a loss or a stall.
@@ -240,15 +244,30 @@ impl<T> Caller<T> {
         let is_useful = !call.is_write
             && call.may_hedge
             && attempts.last() == Some(&slow)
-            && !attempts.is_full()
             && (is_urgent || rounds > 1);
-        let has_hedged = is_useful && self.try_elsewhere(now, key);
+        let has_hedged = is_useful && self.make_room(now, key) && self.try_elsewhere(now, key);
         if has_hedged {
             let call = &self.calls[key].call;
             call.replicas.origin.estimate(call.method).owe();
             self.counters.hedges += 1;
         }
         has_hedged
+    }
+
+    /// Says whether the read can have one more attempt open. Its eldest gives way if that server is
+    /// silent, or a read that met three dead replicas would never reach a fourth.
+    fn make_room(&mut self, now: Time, key: usize) -> bool {
+        let OpenCall { call, attempts, attempts_made, tried, .. } = &self.calls[key];
+        if attempts.is_full()
+            && *attempts_made < ATTEMPTS_MAX
+            && call.replicas.routes[self.attempts[attempts[0]].replica].is_silent()
+            && call.replicas.has_untried(now, call.rank(), *tried)
+        {
+            self.abandon_attempt(attempts[0], false);
+            // A hedge's silence says nothing of its server, so the next must stop being one.
+            self.attempts[self.calls[key].attempts[0]].is_hedge = false;
+        }
+        !self.calls[key].attempts.is_full()
     }
 
     /// Opens an attempt at a replica that has not been tried, or else at one that only sent the

@@ -68,7 +68,13 @@ impl Route {
         }
     }
 
-    pub(super) fn is_silent(&self) -> bool {
+    /// Where the server is.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Whether it has left a call overdue, and has said nothing since.
+    pub fn is_silent(&self) -> bool {
         self.ping_at_ns.load(Relaxed) != 0
     }
 
