@@ -4,7 +4,7 @@
 gateway, with no TLS and no login. That gateway also cannot take a user's name from a client certificate.
 
 **The choice** is `etcd-client`, over rustls. It costs tokio, tonic and rustls in every program that follows a map in etcd, so
-it is a feature of `oncue-fleet`.
+it is a feature of `oncue-fleet` and `oncue-names`.
 
 **Its build script runs `protoc`,** and oncue must build with Rust and a C compiler alone. Only the last of these was built.
 

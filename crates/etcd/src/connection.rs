@@ -5,11 +5,10 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use etcd_client::Client;
-use oncue_cache::EtcdEntry;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::coop::unconstrained;
 
-use super::security;
+use crate::{EtcdEntry, security};
 
 const CONNECT_TIME: Duration = Duration::from_secs(1);
 
@@ -18,7 +17,10 @@ const ADVICE: [(&str, &str); 10] = [
     ("authentication failed", "check `user` and `password_file`"),
     ("authentication is not enabled", "run `etcdctl auth enable`, or leave `user` out"),
     ("user name is empty", "etcd wants a login, so set `user` and `password_file`"),
-    ("permission denied", "grant this user's role `readwrite` on `key`, with `etcdctl role`"),
+    (
+        "permission denied",
+        "grant this user's role `readwrite` on the keys that docs/fleet.md names, with `etcdctl role`",
+    ),
     ("not valid for name", "call etcd by a name or address that its certificate has"),
     ("invalid peer certificate", "check that `ca_file` signed etcd's certificate, and its dates"),
     ("fatal alert", "set `certificate_file` and `private_key_file` to a pair that etcd trusts"),
@@ -27,13 +29,13 @@ const ADVICE: [(&str, &str); 10] = [
     ("", "check that etcd is up, and `endpoints` and any `certificate_file`"),
 ];
 
-pub(super) struct Connection {
-    pub(super) endpoint: String,
+pub(crate) struct Connection {
+    pub(crate) endpoint: String,
     client: Client,
     driver: Driver,
 }
 
-pub(super) enum Failure {
+pub(crate) enum Failure {
     /// The deadline passed.
     Silence,
     /// etcd refused, or the connection broke.
@@ -44,7 +46,7 @@ pub(super) enum Failure {
 
 impl Connection {
     /// Reads the credentials, and logs in if there is a user.
-    pub(super) fn open(
+    pub(crate) fn open(
         endpoint: &str,
         entry: &EtcdEntry,
         deadline: Instant,
@@ -57,12 +59,12 @@ impl Connection {
         Ok(Self { endpoint: endpoint.into(), client, driver })
     }
 
-    pub(super) fn client(&self) -> Client {
+    pub(crate) fn client(&self) -> Client {
         self.client.clone()
     }
 
     /// Blocks this thread until `call` ends or the deadline passes.
-    pub(super) fn wait<Answer>(
+    pub(crate) fn wait<Answer>(
         &self,
         deadline: Instant,
         call: impl Future<Output = Result<Answer, etcd_client::Error>>,

@@ -9,10 +9,11 @@ use std::path::Path;
 
 use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
 use http::Uri;
-use oncue_cache::EtcdEntry;
+
+use crate::EtcdEntry;
 
 /// Beyond loopback, etcd must prove who it is and be told who we are, unless `insecure` is set.
-pub(super) fn check(entry: &EtcdEntry) -> Result<(), String> {
+pub(crate) fn check(entry: &EtcdEntry) -> Result<(), String> {
     let EtcdEntry { ca_file, certificate_file, private_key_file, user, password_file, .. } = entry;
     let files = [ca_file, certificate_file, private_key_file, password_file];
     let problem = if entry.endpoints.is_empty() {
@@ -58,7 +59,7 @@ fn is_loopback(uri: &Uri) -> bool {
 }
 
 /// The files are read for each connection, so replacing them needs no restart.
-pub(super) fn options(entry: &EtcdEntry) -> Result<ConnectOptions, String> {
+pub(crate) fn options(entry: &EtcdEntry) -> Result<ConnectOptions, String> {
     let mut options = ConnectOptions::new();
     if let Some(ca_file) = &entry.ca_file {
         let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(read(ca_file)?));

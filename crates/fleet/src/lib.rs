@@ -38,6 +38,12 @@ pub enum Error {
     Thread(std::io::Error),
 }
 
+impl From<oncue_etcd::Error> for Error {
+    fn from(error: oncue_etcd::Error) -> Self {
+        Self::Etcd(error.to_string())
+    }
+}
+
 fn invalid(message: String) -> Error {
     oncue_cache::Error::Invalid(message).into()
 }

@@ -35,8 +35,8 @@ mod trace;
 
 pub use attachment::Attachment;
 pub use client::{
-    Answering, Client, Decode, Endpoint, FanOut, Handle, Page, Pending, Resolver, Reviewer, Shard,
-    Step, Timed,
+    Answering, Client, Decode, Endpoint, FanOut, Handle, Page, Pending, Pool, Resolver, Reviewer,
+    Shard, Step, Timed,
 };
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};

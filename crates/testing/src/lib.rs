@@ -39,6 +39,7 @@ pub const PYTHON: &str = "/usr/bin/python3";
 const IPROUTE: Package = Package { name: "iproute2", probe: &["tc", "-V"] };
 const ETCD: Package = Package { name: "etcd-server", probe: &["etcd", "--version"] };
 const ETCDCTL: Package = Package { name: "etcd-client", probe: &["etcdctl", "version"] };
+const DNSMASQ: Package = Package { name: "dnsmasq-base", probe: &["dnsmasq", "--version"] };
 const NFTABLES: Package = Package { name: "nftables", probe: &["nft", "--version"] };
 const MEMCACHED: Package = Package { name: "memcached", probe: &["memcached", "-V"] };
 const MEMCACHED_TOOLS: Package =
@@ -59,6 +60,7 @@ pub const PACKAGES: &[Package] = &[
     COMPILERS,
     ETCD,
     ETCDCTL,
+    DNSMASQ,
     PROMETHEUS,
     EXT4_TOOLS,
 ];
@@ -83,6 +85,8 @@ pub enum Need {
     LoopDevice,
     /// The `etcd` and `etcdctl` programs.
     Etcd,
+    /// The `dnsmasq` program, and namespaces to run it in.
+    Dns,
     /// Room for a little over 10,000 open files in one process.
     ManyFiles,
     /// The `memcached` program.
@@ -123,6 +127,8 @@ impl Need {
                 &[EXT4_TOOLS]
             }
             Need::Etcd => &[ETCD, ETCDCTL],
+            Need::Dns if Need::Shaping.missing().is_some() => return Need::Shaping.missing(),
+            Need::Dns => &[DNSMASQ],
             Need::ManyFiles => {
                 return (!succeeds(&["sh", "-c", "ulimit -n 11000"]))
                     .then_some("11,000 open files");

@@ -1,6 +1,5 @@
 //! Which servers hold which shards.
 
-mod etcd;
 mod moves;
 mod server;
 
@@ -13,11 +12,11 @@ use oncue_store::{Epoch, REPLICAS_MAX, encode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::etcd::EtcdEntry;
 pub use self::moves::{MoveEntry, RosterEntry};
 pub use self::server::{ServerEntry, ServerState};
 use crate::Error;
 use crate::wire::STORE_SERVICE;
+pub use oncue_etcd::EtcdEntry;
 
 /// Which servers hold which shards of which caches.
 ///

@@ -108,7 +108,7 @@ impl MapSource {
             return Err(invalid(format!("the map's place holds another cluster's map; {advice}")));
         }
         if map.version > latest.version {
-            let etcd = self.0.etcd.as_ref().map(|etcd| etcd.entry.clone());
+            let etcd = self.0.etcd.as_ref().map(|etcd| etcd.entry().clone());
             *latest = Arc::new(ShardMap { etcd, ..map });
         }
         Ok(())

@@ -6,6 +6,7 @@ mod interleavings;
 mod link;
 mod page;
 mod pending;
+mod pool;
 mod shard;
 
 use std::net::{IpAddr, SocketAddr};
@@ -21,6 +22,7 @@ use self::link::Link;
 pub use self::page::{Decode, FanOut, Handle, Page, Resolver, Reviewer, Step, Timed};
 pub use self::pending::Pending;
 use self::pending::Slot;
+pub use self::pool::Pool;
 use self::shard::Identity;
 pub use self::shard::Shard;
 use crate::{Buffer, Error, Method, Outcome, RawMethod, Sink, Time, Trace};
@@ -145,6 +147,11 @@ impl Client {
     /// Names the one to eight hosts that can each answer for a shard. Make it once and keep it.
     pub fn shard(&self, replicas: &[SocketAddr]) -> Result<Shard, Error> {
         self.identity.shard(replicas)
+    }
+
+    /// Names any number of hosts that can each answer the same calls. Make it once and keep it.
+    pub fn pool(&self, replicas: &[SocketAddr]) -> Result<Pool, Error> {
+        self.identity.pool(replicas)
     }
 
     /// Starts one call at once. Dropping the result gives the call up.

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use oncue_proto::{Origin, REPLICAS_MAX, Replicas, Route};
 use parking_lot::Mutex;
 
+use super::Pool;
 use super::link::Link;
 use crate::Error;
 
@@ -18,6 +19,11 @@ use crate::Error;
 pub struct Shard(pub(super) Arc<Replicas>);
 
 impl Shard {
+    /// Its hosts.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.0.addresses()
+    }
+
     /// Whether all its hosts have left this client unanswered for tens of milliseconds. It is only
     /// a hint: the next call may find one back.
     pub fn is_away(&self) -> bool {
@@ -55,15 +61,26 @@ impl Identity {
         if !(1..=REPLICAS_MAX).contains(&addresses.len()) {
             let count = addresses.len();
             return Err(Error::Invalid(format!(
-                "a shard has {count} replicas; give 1 to {REPLICAS_MAX}"
+                "a shard has {count} replicas; give 1 to {REPLICAS_MAX}, or use `Client::pool`"
             )));
         }
+        let routes = self.routes_to(addresses)?;
+        Ok(Shard(Arc::new(Replicas::new(Arc::clone(&self.origin), routes))))
+    }
+
+    pub(super) fn pool(&self, addresses: &[SocketAddr]) -> Result<Pool, Error> {
+        if addresses.is_empty() {
+            return Err(Error::Invalid("a pool has no replicas; give it one or more".into()));
+        }
+        Ok(Pool::new(Arc::clone(&self.origin), self.routes_to(addresses)?))
+    }
+
+    fn routes_to(&self, addresses: &[SocketAddr]) -> Result<Box<[Arc<Route>]>, Error> {
         if let Some(own) = self.link.address() {
             addresses.iter().try_for_each(|&address| check_reach(own, address))?;
         }
         let mut routes = self.routes.lock();
-        let routes = addresses.iter().map(|&address| routes.get(address));
-        Ok(Shard(Arc::new(Replicas::new(Arc::clone(&self.origin), routes))))
+        Ok(addresses.iter().map(|&address| routes.get(address)).collect())
     }
 }
 

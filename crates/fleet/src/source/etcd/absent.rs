@@ -8,13 +8,16 @@ use super::Stored;
 use crate::{Error, invalid};
 
 pub(crate) struct Etcd {
-    pub(crate) entry: EtcdEntry,
     never: Infallible,
 }
 
 impl Etcd {
     pub(crate) fn new(_: EtcdEntry) -> Result<Self, Error> {
         Err(invalid("the map lives in etcd; build oncue-fleet with its `etcd` feature".into()))
+    }
+
+    pub(crate) fn entry(&self) -> &EtcdEntry {
+        match self.never {}
     }
 
     pub(in crate::source) fn get(&self) -> Result<Stored, Error> {

@@ -2,10 +2,6 @@
 
 #[cfg(feature = "etcd")]
 mod client;
-#[cfg(feature = "etcd")]
-mod connection;
-#[cfg(feature = "etcd")]
-mod security;
 
 #[cfg(not(feature = "etcd"))]
 #[path = "absent.rs"]

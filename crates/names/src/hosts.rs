@@ -1,0 +1,155 @@
+//! A caller's view of one service.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
+use oncue::{Client, Pool, Shard};
+
+use crate::table::{Listing, Table};
+use crate::{Error, shard_of};
+
+const WAIT_STEP: Duration = Duration::from_millis(10);
+
+/// The hosts of one service, kept up to date. It comes from [`Names::find`](crate::Names::find).
+///
+/// Ask it for a [`Shard`] at each call, and do not keep those: asking takes no lock, and is how
+/// changes reach the caller. Clones are cheap, and following ends with the last of them.
+#[derive(Clone)]
+pub struct Hosts(Arc<Inner>);
+
+struct Inner {
+    service: String,
+    /// Each shard's replicas, if it has any.
+    pools: ArcSwap<Vec<Option<Pool>>>,
+    /// What to tell a caller that finds no host.
+    advice: ArcSwap<String>,
+}
+
+impl Hosts {
+    /// The replicas of the shard that holds `key`, by [`shard_of`].
+    pub fn for_key(&self, key: impl AsRef<[u8]>) -> Result<Shard, Error> {
+        let shards = self.0.pools.load();
+        self.draw(&shards, shard_of(key, shards.len()))
+    }
+
+    /// The replicas of the shard with this number, for a caller that asks every shard.
+    pub fn shard(&self, number: usize) -> Result<Shard, Error> {
+        self.draw(&self.0.pools.load(), number)
+    }
+
+    /// Replicas of a stateless service. Calls spread over all of them, however many there are.
+    pub fn any(&self) -> Result<Shard, Error> {
+        let (shards, service) = (self.0.pools.load(), &self.0.service);
+        match shards.len() {
+            0 | 1 => self.draw(&shards, 0),
+            count => Err(Error::Invalid(format!("{service} has {count} shards; call it by key"))),
+        }
+    }
+
+    /// How many shards the service has, or 0 while no host of it has been heard of.
+    pub fn shard_count(&self) -> usize {
+        self.0.pools.load().len()
+    }
+
+    /// The hosts that calls may go to now, in order.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        let shards = self.0.pools.load();
+        let mut addresses = Vec::from_iter(shards.iter().flatten().flat_map(Pool::addresses));
+        addresses.sort_unstable();
+        addresses.dedup();
+        addresses
+    }
+
+    /// Blocks until every shard has a replica. After `limit` it names one that has none.
+    pub fn wait_until_whole(&self, limit: Duration) -> Result<(), Error> {
+        let started = Instant::now();
+        loop {
+            let shards = self.0.pools.load_full();
+            let whole =
+                (0..shards.len().max(1)).try_for_each(|it| self.draw(&shards, it).map(drop));
+            if whole.is_ok() || started.elapsed() >= limit {
+                return whole;
+            }
+            std::thread::sleep(WAIT_STEP);
+        }
+    }
+
+    fn draw(&self, shards: &[Option<Pool>], number: usize) -> Result<Shard, Error> {
+        let pool = shards.get(number).and_then(Option::as_ref);
+        pool.map(Pool::draw).ok_or_else(|| self.explain_gap(number, shards.len()))
+    }
+
+    fn explain_gap(&self, number: usize, count: usize) -> Error {
+        let (service, advice) = (&self.0.service, self.0.advice.load());
+        match count {
+            0 => Error::NoHost(format!("no host of {service} is known; {advice}")),
+            _ if number < count => {
+                Error::NoHost(format!("no host serves shard {number} of {service}; {advice}"))
+            }
+            _ => Error::Invalid(format!("{service} has {count} shards, so no shard {number}")),
+        }
+    }
+}
+
+impl fmt::Debug for Hosts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} at {:?}", self.0.service, self.addresses())
+    }
+}
+
+/// The side of a [`Hosts`] that a source writes to.
+pub(crate) struct Feed {
+    hosts: Weak<Inner>,
+    client: Client,
+    table: Table,
+    usual_advice: String,
+    is_troubled: bool,
+}
+
+impl Feed {
+    /// `advice` says how a host comes to be listed.
+    pub(crate) fn new(service: &str, client: &Client, advice: String) -> (Self, Hosts) {
+        let (pools, shown) = (ArcSwap::default(), ArcSwap::from_pointee(advice.clone()));
+        let inner = Arc::new(Inner { service: service.into(), pools, advice: shown });
+        let (hosts, client, table) = (Arc::downgrade(&inner), client.clone(), Table::default());
+        (Self { hosts, client, table, usual_advice: advice, is_troubled: false }, Hosts(inner))
+    }
+
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.hosts.strong_count() > 0
+    }
+
+    /// Takes all that the source says now. It fails if that has hosts, and none can be called.
+    pub(crate) fn update(&mut self, mut listing: Listing) -> Result<(), String> {
+        // A DNS name often has addresses of both IP versions, and a host speaks only one.
+        let mut refusal = None;
+        listing
+            .retain(|&host, _| self.client.shard(&[host]).map_err(|it| refusal = Some(it)).is_ok());
+        let next = self.table.after(&listing);
+        if let Some(hosts) = self.hosts.upgrade().filter(|_| next != self.table) {
+            // The old pools live until the new are made, so what is known of each host is kept.
+            let pools = next.0.iter().map(|replicas| self.client.pool(replicas).ok());
+            hosts.pools.store(Arc::new(pools.collect()));
+            tracing::debug!("using {:?}", Hosts(hosts));
+            self.table = next;
+        }
+        refusal.filter(|_| listing.is_empty()).map_or(Ok(()), |error| Err(error.to_string()))
+    }
+
+    /// Notes how a look at the source ended. Only a change is logged.
+    pub(crate) fn report(&mut self, result: Result<(), String>) {
+        let Some(hosts) = self.hosts.upgrade() else { return };
+        let service = &hosts.service;
+        match (&result, std::mem::replace(&mut self.is_troubled, result.is_err())) {
+            (Err(problem), false) => {
+                tracing::warn!(service, "going on with the hosts that were last known: {problem}");
+            }
+            (Ok(()), true) => tracing::info!(service, "the service's hosts can be looked up again"),
+            _ => {}
+        }
+        hosts.advice.store(Arc::new(result.err().unwrap_or_else(|| self.usual_advice.clone())));
+    }
+}

@@ -1,0 +1,139 @@
+//! Hosts that somebody has listed: in a file, in DNS, or in a file of DNS names.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use oncue_etcd::EtcdEntry;
+use serde::Deserialize;
+
+use crate::hosts::Feed;
+use crate::table::Listing;
+use crate::{Error, Shards};
+
+/// On average. It varies, so that a fleet does not ask DNS all at once.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const PLACEHOLDER: &str = "{service}";
+
+/// A file of names. Its other keys are ignored, so that a shard map is one too.
+#[derive(Deserialize)]
+pub(crate) struct File {
+    pub(crate) etcd: Option<EtcdEntry>,
+    pub(crate) services: Option<BTreeMap<String, Entry>>,
+}
+
+/// One service of a file. Each host is an address or a DNS name, with a port.
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Entry {
+    Hosts(Vec<String>),
+    Shards(Vec<Vec<String>>),
+}
+
+impl File {
+    pub(crate) fn read(path: &Path) -> Result<Self, String> {
+        let explain = |error: &dyn std::fmt::Display| {
+            let error = error.to_string();
+            format!("cannot use {}: {}; see docs/names.md", path.display(), error.trim())
+        };
+        let text = std::fs::read_to_string(path).map_err(|error| explain(&error))?;
+        toml::from_str(&text).map_err(|error| explain(&error))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum List {
+    File(PathBuf),
+    /// A name and a port, in which [`PLACEHOLDER`] stands for the service.
+    Dns(String),
+}
+
+impl List {
+    pub(crate) fn advice(&self, service: &str) -> String {
+        match self {
+            Self::File(path) => format!("list one in {}", path.display()),
+            Self::Dns(name) => format!("put one in DNS, at {}", name.replace(PLACEHOLDER, service)),
+        }
+    }
+
+    /// The names of each shard's hosts.
+    fn read(&self, service: &str) -> Result<Vec<Vec<String>>, String> {
+        let path = match self {
+            Self::Dns(name) => return Ok(vec![vec![name.replace(PLACEHOLDER, service)]]),
+            Self::File(path) => path,
+        };
+        match File::read(path)?.services.unwrap_or_default().remove(service) {
+            Some(Entry::Hosts(hosts)) => Ok(vec![hosts]),
+            Some(Entry::Shards(shards)) => Ok(shards),
+            None => Err(format!("add [services.{service:?}] to {}", path.display())),
+        }
+    }
+
+    /// Looks once before it returns, and then on a thread for as long as `feed` is wanted.
+    pub(crate) fn follow(&self, service: &str, feed: Feed) -> Result<(), Error> {
+        let (list, service, shards, resolved) =
+            (self.clone(), service.into(), Vec::new(), BTreeMap::new());
+        let mut follower = Follower { list, service, feed, shards, resolved };
+        follower.look();
+        crate::spawn("oncue-names", move || {
+            while follower.feed.is_wanted() {
+                std::thread::sleep(LOOK_EVERY.mul_f64(rand::random_range(0.5..1.5)));
+                follower.look();
+            }
+        })
+    }
+}
+
+struct Follower {
+    list: List,
+    service: String,
+    feed: Feed,
+    /// The names of each shard's hosts, when those could last be read.
+    shards: Vec<Vec<String>>,
+    /// Each of those names' addresses, when it last had any.
+    resolved: BTreeMap<String, Vec<SocketAddr>>,
+}
+
+impl Follower {
+    /// Whatever fails is left as it was last known, and holds up nothing else.
+    fn look(&mut self) {
+        let read = self.read();
+        let resolved = self.resolve();
+        let updated = self.feed.update(self.listing());
+        self.feed.report(read.and(resolved).and(updated));
+    }
+
+    fn read(&mut self) -> Result<(), String> {
+        let shards = self.list.read(&self.service)?;
+        Shards::of(shards.len(), []).check().map_err(|error| error.to_string())?;
+        self.shards = shards;
+        Ok(())
+    }
+
+    fn resolve(&mut self) -> Result<(), String> {
+        let names: BTreeSet<_> = self.shards.iter().flatten().collect();
+        self.resolved.retain(|name, _| names.contains(name));
+        let mut result = Ok(());
+        for name in names {
+            match name.to_socket_addrs() {
+                Ok(addresses) => drop(self.resolved.insert(name.clone(), addresses.collect())),
+                Err(error) => {
+                    let advice = "check DNS, and that it is written as NAME:PORT or IP:PORT";
+                    result = Err(format!("cannot resolve {name} ({error}); {advice}"));
+                }
+            }
+        }
+        result
+    }
+
+    fn listing(&self) -> Listing {
+        let (mut listing, none) = (Listing::new(), || Shards::of(self.shards.len(), []));
+        for (shard, names) in self.shards.iter().enumerate() {
+            for &host in names.iter().filter_map(|name| self.resolved.get(name)).flatten() {
+                listing.entry(host).or_insert_with(none).served.insert(shard);
+            }
+        }
+        listing
+    }
+}

@@ -1,0 +1,97 @@
+//! Where names are kept.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use oncue::Client;
+
+use crate::etcd::{Lease, Registry};
+use crate::hosts::Feed;
+use crate::listed::{File, List};
+use crate::{Error, Hosts, Shards};
+
+/// Where services are looked up: etcd, a file or DNS. A program is the same for all three.
+#[derive(Clone)]
+pub struct Names(Source);
+
+#[derive(Clone)]
+enum Source {
+    Etcd(Registry),
+    Listed(List),
+}
+
+impl Names {
+    /// Takes a file that has `[services]`, or one that has `[etcd]`, as a shard map in etcd does.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = path.as_ref();
+        let advice = match File::read(path).map_err(Error::Invalid)? {
+            File { etcd: Some(entry), services: None } => {
+                return Ok(Self(Source::Etcd(Registry::new(entry)?)));
+            }
+            File { etcd: None, services: Some(_) } => {
+                return Ok(Self(Source::Listed(List::File(path.into()))));
+            }
+            File { etcd: None, .. } => "neither [services] nor [etcd]; add one",
+            File { etcd: Some(_), .. } => "both [services] and [etcd]; keep one",
+        };
+        Err(Error::Invalid(format!("{} has {advice}, as in docs/names.md", path.display())))
+    }
+
+    /// Takes a DNS name and a port, such as `{service}.shop.svc.cluster.local:7400`. Each of its
+    /// addresses is a replica of a stateless service. For shards, put such names in a file.
+    pub fn dns(name_and_port: impl Into<String>) -> Self {
+        Self(Source::Listed(List::Dns(name_and_port.into())))
+    }
+
+    /// Follows a service's hosts, for calls by `client` and its clones.
+    ///
+    /// It blocks for one look at the source. A service that has no host yet is no error, and nor is
+    /// a source that is down: the result says so when it is asked for a shard.
+    pub fn find(&self, service: &str, client: &Client) -> Result<Hosts, Error> {
+        check_name(service)?;
+        let advice = match &self.0 {
+            Source::Etcd(_) => "start one that announces it".into(),
+            Source::Listed(list) => list.advice(service),
+        };
+        let (feed, hosts) = Feed::new(service, client, advice);
+        match &self.0 {
+            Source::Etcd(registry) => registry.follow(service, feed)?,
+            Source::Listed(list) => list.follow(service, feed)?,
+        }
+        Ok(hosts)
+    }
+
+    /// Tells callers that the host at `address` serves these shards, for as long as the result is
+    /// kept. It blocks for one try, and goes on trying if etcd is down.
+    ///
+    /// A file and DNS are written by others, so there this only checks its arguments.
+    pub fn announce(
+        &self,
+        service: &str,
+        address: SocketAddr,
+        shards: Shards,
+    ) -> Result<Announcement, Error> {
+        check_name(service).and(shards.check())?;
+        let Source::Etcd(registry) = &self.0 else { return Ok(Announcement { _lease: None }) };
+        if address.ip().is_unspecified() || address.port() == 0 {
+            let advice = "announce the address and port at which others reach this host";
+            return Err(Error::Invalid(format!("nobody can call {address}; {advice}")));
+        }
+        Ok(Announcement { _lease: Some(registry.announce(service, address, shards)?) })
+    }
+}
+
+/// A host's word that it serves some shards. Drop it before the host drains, to withdraw that.
+/// Dropping waits up to a second for etcd.
+#[must_use = "dropping an announcement withdraws it"]
+pub struct Announcement {
+    _lease: Option<Lease>,
+}
+
+fn check_name(service: &str) -> Result<(), Error> {
+    if service.is_empty() || service.contains('/') {
+        let advice = "give it a name that has no slash";
+        return Err(Error::Invalid(format!("a service cannot be called {service:?}; {advice}")));
+    }
+    Ok(())
+}

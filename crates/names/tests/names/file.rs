@@ -1,0 +1,89 @@
+//! Names in a file.
+
+use std::io::Write;
+use std::path::Path;
+use std::time::Duration;
+
+use oncue::Host;
+use oncue_names::{Names, Shards};
+use oncue_testing::wait_until;
+
+use crate::{Load, PATIENCE, caller, leaf, wait_until_called, wait_until_found};
+
+fn write(path: &Path, text: &str) {
+    oncue_files::replace(path, |file| file.write_all(text.as_bytes())).unwrap();
+}
+
+fn list(path: &Path, shards: &[&[&Host]]) {
+    let names = |hosts: &&[&Host]| Vec::from_iter(hosts.iter().map(|it| it.address().to_string()));
+    let shards = Vec::from_iter(shards.iter().map(names));
+    write(path, &format!("[services.leaf]\nshards = {shards:?}"));
+}
+
+#[test]
+fn a_file_adds_and_removes_replicas_and_a_broken_one_fails_no_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, (_caller, client)) = (folder.path().join("names.toml"), caller());
+    let [even, odd, both] = [&[0][..], &[1], &[0, 1]].map(|it| leaf(Shards::of(2, it.to_vec())));
+    list(&path, &[&[&even], &[&odd]]);
+    let hosts = Names::open(&path).unwrap().find("leaf", &client).unwrap();
+    let load = Load::start(&client, &hosts);
+
+    list(&path, &[&[&even, &both], &[&odd, &both]]);
+    wait_until_called(&both);
+    drop(even);
+    load.wait_for_more_pages();
+    assert!(odd.drain(PATIENCE));
+    drop(odd);
+    list(&path, &[&[&both], &[&both]]);
+    wait_until_found(&hosts, [&both]);
+
+    for broken in ["[services.leaf", "", "[services.leaf]\nshards = [[], []]"] {
+        write(&path, broken);
+        std::thread::sleep(Duration::from_secs(2));
+        assert_eq!(hosts.addresses(), [both.address()], "{broken}");
+    }
+    load.finish();
+}
+
+#[test]
+fn calls_reach_all_of_two_hundred_replicas_and_outlast_three_quarters_of_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, (_caller, client)) = (folder.path().join("names.toml"), caller());
+    let mut leaves = Vec::from_iter((0..200).map(|_| leaf(Shards::stateless())));
+    let names = Vec::from_iter(leaves.iter().map(|it| it.address().to_string()));
+    write(&path, &format!("[services.leaf]\nhosts = {names:?}"));
+    let hosts = Names::open(&path).unwrap().find("leaf", &client).unwrap();
+    assert_eq!(hosts.any().unwrap().addresses().count(), 8);
+
+    let load = Load::start(&client, &hosts);
+    wait_until("all are called", || leaves.iter().all(|it| it.stats().calls_answered > 0));
+    // A call has six attempts, so fewer than that die at once.
+    while leaves.len() > 50 {
+        leaves.truncate(leaves.len() - 5);
+        load.wait_for_more_pages();
+    }
+    load.finish();
+}
+
+#[test]
+fn a_name_that_cannot_be_found_says_why() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, (_caller, client)) = (folder.path().join("names.toml"), caller());
+    for (text, advice) in [
+        ("", "neither [services] nor [etcd]"),
+        ("[services.leaf]\nhost = []", "expected `hosts` or `shards`"),
+        ("[services.other]\nhosts = []", "add [services.\"leaf\"]"),
+        ("[services.leaf]\nhosts = []", "list one in"),
+        ("[services.leaf]\nhosts = ['127.0.0.1']", "IP:PORT"),
+        ("[services.leaf]\nhosts = ['[::1]:7400']", "use one IP version"),
+        ("[services.leaf]\nshards = [['127.0.0.1:1'], []]", "no host serves shard 1 of leaf"),
+    ] {
+        write(&path, text);
+        let hosts = Names::open(&path).and_then(|names| names.find("leaf", &client));
+        let error = hosts.and_then(|hosts| hosts.wait_until_whole(Duration::ZERO)).unwrap_err();
+        assert!(error.to_string().contains(advice), "{text}: {error}");
+    }
+    let hosts = Names::open(&path).unwrap().find("leaf", &client).unwrap();
+    assert!(hosts.any().unwrap_err().to_string().contains("call it by key"));
+}

@@ -1,0 +1,34 @@
+# Finding services by name
+
+**The problem.** A caller could only be given addresses, at most eight for a shard, and had to restart to change them.
+
+**One table, three sources.** etcd, a file and DNS each yield the same thing: hosts, and the shards that each serves. A stateless
+service is one with a single shard, and DNS is a file of one line, so neither has code of its own.
+
+## Hundreds of replicas
+
+A call keeps the replicas that it has tried in one byte, and weighs all of them, so eight is its limit.
+
+| option | |
+|---|---|
+| raise the limit | Not built. Each call would weigh hundreds of routes, and a page has hundreds of calls. |
+| a fixed subset for each caller | Not built. A few callers would load a large fleet unevenly. |
+| a ring of overlapping groups of eight, made when the list changes | Built first. A killed host stays listed, so groups thin out: with three quarters dead, 13% of hosts' groups have no other that lives. |
+| **draw eight that answer, for each call** | One allocation for each call, and only for shards of more than eight. It needs no thread to regroup, and is less code. |
+
+**What the test found.** It kills 150 of 200 hosts, five at a time, under load, and a read timed out after 30 s. Besides the thin groups, a read
+could have three attempts open, and never gave one up. With three replicas that had never mattered. Now the eldest gives way if its server is silent.
+
+With two replicas, one run in 24 on busy cores also left a read to time out. The replica that lived had been late a moment before the other was killed, so it counted as
+silent, and only *new* calls pinged silent servers. A caller that makes one page at a time makes none. Now an overdue call pings them too.
+
+## When to believe that a host is gone
+
+In etcd a key vanishes when its host dies. It also vanishes when the hosts cannot reach etcd and the callers can, or when etcd comes back empty.
+A caller that believed it would then send all of a service's load to the last host to lapse, or the first to return. Calling a dead host costs one hedge,
+so the safe mistake is to keep it: for one more lease, and for as long as all have lapsed. A host that leaves on purpose says that it serves nothing, which is believed at once.
+
+For the same reason an empty answer from DNS, or an empty list in a file, changes nothing.
+
+**The system's resolver** is asked once a second, in place of a DNS library that would honour lifetimes. It already knows the
+machine's search domains and `/etc/hosts`, and retries over TCP when 100 addresses do not fit in a datagram.
