@@ -44,5 +44,5 @@ pub use restore::machine_generation;
 pub use runtime::Runtime;
 pub use sealed_socket::{SealedSocket, Sealer};
 pub use secret::{Rotation, Secret};
-pub use service_stats::{ServiceStats, Times};
+pub use service_stats::{MethodStats, ServiceStats, Times};
 pub use stats::Stats;

@@ -43,6 +43,41 @@ pub struct ServiceStats {
     pub latency: Times,
     /// From a request's last byte reaching the kernel to its handler starting.
     pub core_wait: Times,
+    /// Each of its methods, in the order added. A host does not know an attached service's.
+    #[serde(default)]
+    pub methods: Vec<MethodStats>,
+}
+
+/// One method's part of its [service's figures](ServiceStats), whose fields have the same meanings.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MethodStats {
+    /// Its name.
+    pub name: String,
+    /// The core time that one turn of its handler has lately taken.
+    pub cost_ns: u64,
+    /// Requests that its handler answered.
+    pub answered: u64,
+    /// Requests that were answered with an error.
+    pub failed: u64,
+    /// Requests that were refused for overload.
+    pub refused: u64,
+    /// Requests that were sent on to another replica.
+    pub redirected: u64,
+    /// Requests that were queued or running when their caller gave them up.
+    pub abandoned: u64,
+    /// From a request's first datagram reaching the kernel to its response being sent.
+    pub latency: Times,
+}
+
+impl MethodStats {
+    pub(crate) fn add_lane(&mut self, tally: &Tally) {
+        self.answered += tally.answered;
+        self.failed += tally.failed;
+        self.refused += tally.refused;
+        self.redirected += tally.redirected;
+        self.abandoned += tally.abandoned;
+        self.latency.add(tally.latency.counts, tally.latency.sum_ns);
+    }
 }
 
 /// Counts of times, in buckets that double.

@@ -1,6 +1,6 @@
 //! The names of a host's figures.
 
-use oncue::{ServiceStats, Stats};
+use oncue::{MethodStats, ServiceStats, Stats};
 
 use crate::{Page, seconds};
 
@@ -22,6 +22,7 @@ impl Page {
         for service in &stats.services {
             page.add_state(service);
             page.add_totals(service);
+            service.methods.iter().for_each(|method| page.add_method(&service.name, method));
         }
         page
     }
@@ -36,6 +37,26 @@ impl Page {
         add("predicted_start_seconds", "When one more request would start.", start);
         let prefix = service.prefix_bytes.into();
         add("prefix_bytes", "How much of a request may come without a grant.", prefix);
+    }
+
+    fn add_method(&mut self, service: &str, method: &MethodStats) {
+        let labels = [("service", service), ("method", &method.name)];
+        let outcomes = [
+            ("answered", method.answered),
+            ("failed", method.failed),
+            ("refused", method.refused),
+            ("redirected", method.redirected),
+            ("abandoned", method.abandoned),
+        ];
+        for (outcome, count) in outcomes {
+            let labels = [labels[0], labels[1], ("outcome", outcome)];
+            self.counter("method_requests", "Requests, by how they ended.", &labels, count as f64);
+        }
+        let help = "The core time that one turn of its handler has lately taken.";
+        self.gauge("method_cost_seconds", help, &labels, seconds(method.cost_ns));
+        let help =
+            "From a request's first datagram reaching the kernel to its response being sent.";
+        self.histogram("method_latency_seconds", help, &labels, &method.latency);
     }
 
     fn add_totals(&mut self, service: &ServiceStats) {

@@ -63,6 +63,11 @@ impl Host {
         self.runtime.drain(limit)
     }
 
+    /// The settings that it was made with.
+    pub fn config(&self) -> &Config {
+        self.runtime.config()
+    }
+
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
         self.runtime.stats()

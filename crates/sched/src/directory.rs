@@ -28,23 +28,26 @@ pub(crate) struct Directory {
     entries: Vec<Entry>,
     /// In the order of their hashes.
     known: Vec<(MethodId, Target)>,
+    /// The same methods, in the order of their numbers.
+    pub(crate) named: Vec<(&'static str, Target)>,
     open: Vec<Open>,
 }
 
 impl Directory {
     pub(crate) fn new(services: &[ServiceSpec]) -> Self {
-        let (mut entries, mut known) = (Vec::new(), Vec::new());
+        let (mut entries, mut known, mut named) = (Vec::new(), Vec::new(), Vec::new());
         for (service, spec) in services.iter().enumerate() {
             for &MethodSpec { name, is_write } in &spec.methods {
                 let target = Target { service, method: known.len(), is_write };
                 known.push((MethodId::new(spec.name, name), target));
+                named.push((name, target));
             }
             let methods = list_methods(spec.methods.iter().map(|it| (it.name, it.is_write)));
             let describe = Box::new(move || format!("{methods} [linked]"));
             entries.push(Entry { name: spec.name, describe });
         }
         known.sort_by_key(|(id, _)| (id.service, id.method));
-        Self { entries, known, open: Vec::new() }
+        Self { entries, known, named, open: Vec::new() }
     }
 
     /// How many numbers are in use.

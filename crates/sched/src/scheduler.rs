@@ -176,6 +176,11 @@ impl Scheduler {
         })
     }
 
+    /// The linked services' methods, in the order of their numbers, which start at 0.
+    pub fn known_methods(&self) -> impl Iterator<Item = (&'static str, Target)> {
+        self.directory.named.iter().copied()
+    }
+
     /// When a request would start, if those before it take `cost_ns` each.
     fn predict(&self, service: usize, cost_ns: f32, behind: Commitment) -> Duration {
         let ahead = COMMITMENTS.into_iter().filter(|&commitment| commitment >= behind);

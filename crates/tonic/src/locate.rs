@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use oncue::Shard;
+use oncue_names::Hosts;
 use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::{Request, Status};
 
@@ -20,6 +21,16 @@ pub trait Locate: Send + Sync + 'static {
 impl Locate for Shard {
     fn locate(&self, _: &str, _: Option<&[u8]>) -> Result<Shard, Status> {
         Ok(self.clone())
+    }
+}
+
+/// A service that was [found by name](oncue_names::Names::find). A sharded one needs a key.
+impl Locate for Hosts {
+    fn locate(&self, _: &str, key: Option<&[u8]>) -> Result<Shard, Status> {
+        key.map_or_else(|| self.any(), |key| self.for_key(key)).map_err(|error| match error {
+            oncue_names::Error::NoHost(text) => Status::unavailable(text),
+            _ => Status::invalid_argument(format!("{error}, with the metadata {TEXT_KEY}")),
+        })
     }
 }
 

@@ -1,16 +1,12 @@
 //! `oncue host`: cores and a port for attached services, with no store.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use anyhow::Result;
 use oncue::Host;
-use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
+use oncue_operate::Operator;
 
 use crate::flags::{self, AttachFlags, DaemonFlags, SecretFlag};
-
-const DRAIN_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(mut_arg("attach", |flag| flag.required(true)))]
@@ -18,6 +14,9 @@ pub(crate) struct Arguments {
     /// The UDP address to take calls on.
     #[arg(long, value_name = "IP:PORT", default_value = flags::DEFAULT_HOST)]
     listen: SocketAddr,
+    /// Where it serves /metrics, /ready and /healthz [default: nowhere].
+    #[arg(long, value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
     #[command(flatten)]
     secret: SecretFlag,
     #[command(flatten)]
@@ -29,12 +28,11 @@ pub(crate) struct Arguments {
 /// Runs until it is told to stop.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.daemon.log.start();
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let operator = arguments.http.map_or_else(Operator::without_http, Operator::bind)?;
     let mut config = arguments.daemon.host.config(arguments.listen);
     config.secret = arguments.secret.secret()?;
     let host = arguments.attach.add_to(Host::bind(config)?).start()?;
     println!("listening on {}", host.address());
-    signals.forever().next();
-    host.drain(DRAIN_LIMIT);
+    operator.start(host).wait();
     Ok(())
 }

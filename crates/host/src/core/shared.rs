@@ -17,7 +17,7 @@ use crate::lane::{Lane, Queue, Work};
 use crate::service_stats::CoreWaits;
 use crate::sleep::Sources;
 use crate::stats::CoreFigures;
-use crate::{Config, Dialer, Guest, Handler, Hosted, Poller, ServiceStats, Stats};
+use crate::{Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, ServiceStats, Stats};
 
 pub(crate) struct Shared {
     pub(super) config: Config,
@@ -128,11 +128,18 @@ impl Shared {
         let settings = self.config.settings();
         let mut services: Vec<_> =
             self.scheduler.loads().map(|load| ServiceStats::new(load, &settings)).collect();
+        let known = || self.scheduler.known_methods();
+        let mut methods = Vec::from_iter(known().map(|(name, target)| {
+            let cost_ns = self.scheduler.cost(target).as_nanos() as u64;
+            MethodStats { name: name.into(), cost_ns, ..MethodStats::default() }
+        }));
         for lane in &self.lanes {
-            lane.server.visit(|server| {
-                zip(&mut services, server.tallies()).for_each(|(it, tally)| it.add_lane(tally))
-            });
+            let tallies = lane.server.visit(|server| server.tallies().to_vec());
+            tallies.iter().for_each(|tally| services[tally.service].add_lane(tally));
+            zip(&mut methods, &tallies).for_each(|(it, tally)| it.add_lane(tally));
         }
+        zip(methods, known())
+            .for_each(|(it, (_, target))| services[target.service].methods.push(it));
         for waits in &self.waits {
             zip(&mut services, waits).for_each(|(it, waits)| it.add_core(waits));
         }

@@ -1,4 +1,4 @@
-//! What became of each service's requests. A lane counts under its own lock, so it costs a few
+//! What became of each method's requests. A lane counts under its own lock, so it costs a few
 //! additions a call.
 
 use std::time::Duration;
@@ -38,9 +38,11 @@ impl Histogram {
     }
 }
 
-/// What became of one service's requests.
+/// What became of one method's requests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
+    /// The index of its service. It means nothing until something is counted.
+    pub service: usize,
     /// Answered by their handler.
     pub answered: u64,
     /// Answered with an error.
@@ -58,7 +60,7 @@ pub struct Tally {
 }
 
 impl Server {
-    /// By service. It stops at the last that has had a request.
+    /// By [method](Target::method). It stops at the last that has had a request.
     pub fn tallies(&self) -> &[Tally] {
         &self.tallies.0
     }
@@ -70,11 +72,12 @@ pub(super) struct Tallies(Vec<Tally>);
 impl Tallies {
     /// A request for a method that the host does not have is of no service, and is not counted.
     pub(super) fn count(&mut self, target: Option<Target>, count: impl FnOnce(&mut Tally)) {
-        let Some(Target { service, .. }) = target else { return };
-        if service >= self.0.len() {
-            self.0.resize(service + 1, Tally::default());
+        let Some(Target { service, method, .. }) = target else { return };
+        if method >= self.0.len() {
+            self.0.resize(method + 1, Tally::default());
         }
-        count(&mut self.0[service]);
+        self.0[method].service = service;
+        count(&mut self.0[method]);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Generated clients and servers on real hosts. The tests check what happens, not how fast.
 
+mod names;
 mod nested;
 mod pages;
 mod unary;

@@ -20,7 +20,7 @@ pub(super) async fn log_changes(running: http::Shared) {
         replicas.iter().filter(|it| !before.iter().any(|old| is_alike(it, old))).for_each(log_role);
         if look % LOOKS_A_SUMMARY == 0 {
             let before = std::mem::replace(&mut summarised, running.snapshot());
-            log_trouble(&before.host, &summarised.host);
+            log_trouble(&before.report.host, &summarised.report.host);
         }
     }
 }

@@ -10,11 +10,9 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use oncue_fleet::steward;
 use tokio::net::TcpListener;
 
-use super::visitors::Visitors;
 use super::{Running, metrics};
 
 /// For each of two attempts to reach a peer, so that a probe is answered within a second.
@@ -32,9 +30,7 @@ pub(super) async fn serve(listener: TcpListener, running: Shared) -> std::io::Re
         .route("/can-stop", get(can_stop))
         .route("/metrics", get(scrape))
         .route("/stats", get(stats));
-    let mut visitors = Visitors::default();
-    let listener = listener.tap_io(move |stream| visitors.admit(stream));
-    axum::serve(listener, routes.with_state(running)).await
+    oncue_operate::serve_http(listener, routes.with_state(running)).await
 }
 
 fn unavailable(reason: String) -> Unavailable {

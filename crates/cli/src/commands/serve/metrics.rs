@@ -6,16 +6,7 @@ use oncue_metrics::Page;
 use super::Snapshot;
 
 pub(super) fn render(snapshot: &Snapshot) -> String {
-    let mut page = Page::of(&snapshot.host);
-    let version = [("version", env!("CARGO_PKG_VERSION"))];
-    page.gauge("build_info", "The version that is running.", &version, 1.0);
-    page.gauge("draining", "1 once it has been told to stop.", &[], snapshot.is_draining.into());
-    let help = "The fingerprints of the secret's keys. The first one seals.";
-    page.gauge("secret_info", help, &[("keys", &snapshot.secret_keys.join(" "))], 1.0);
-    let help = "The process's resident memory.";
-    page.gauge("resident_memory_bytes", help, &[], snapshot.process.resident_bytes as f64);
-    let help = "The CPU time of all the process's threads.";
-    page.counter("process_cpu_seconds", help, &[], snapshot.process.cpu_ns as f64 / 1e9);
+    let mut page = snapshot.report.metrics();
     for (bound, &count) in &snapshot.turned_away {
         let help = "What each of the store's bounds has turned away.";
         page.counter("store_turned_away", help, &[("bound", bound)], count as f64);

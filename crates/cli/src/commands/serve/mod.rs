@@ -6,7 +6,6 @@ pub(crate) mod file;
 mod http;
 mod metrics;
 mod snapshot;
-mod visitors;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -15,7 +14,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use oncue::{Binding, Config, Cores, Host, Secret};
+use oncue::{Binding, Config, Cores, Host};
 use oncue_bench::node::{guest_read_hook, guest_service};
 use oncue_cache::{Server, ServerConfig, ShardMap};
 use oncue_fleet::{MapSource, steward};
@@ -83,7 +82,6 @@ impl Arguments {
 /// A server that has loaded its disk and takes calls.
 struct Running {
     name: String,
-    secret: Secret,
     source: MapSource,
     host: Host,
     server: Server,
@@ -112,7 +110,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
 fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let ((source, config), name) = (arguments.resolve()?, &arguments.name);
-    let (secret, version) = (config.secret.clone(), env!("CARGO_PKG_VERSION"));
+    let version = env!("CARGO_PKG_VERSION");
     tracing::info!(name, version, address = %config.listen, cores = ?config.cores, "starting");
     let background_cpus = spare_cpus(&config.cores);
     let mut binding = Host::bind(config)
@@ -133,7 +131,7 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let server = Server::start(config, binding.client())?;
     let binding = server.services().into_iter().fold(binding, Binding::service);
     let (host, is_draining) = (arguments.attach.add_to(binding).start()?, AtomicBool::new(false));
-    Ok(Running { name: name.clone(), secret, source, host, server, is_draining })
+    Ok(Running { name: name.clone(), source, host, server, is_draining })
 }
 
 /// The CPUs for the threads that do not poll. Empty if they may as well run anywhere.

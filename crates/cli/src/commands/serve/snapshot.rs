@@ -3,41 +3,34 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use oncue::Stats;
 use oncue_cache::{ReplicaStatus, ScrubStats};
-use oncue_rig::OwnUsage;
+use oncue_operate::Report;
 use serde::{Deserialize, Serialize};
 
 use super::Running;
 
-/// The body of `/stats`. `/metrics` is made from the same.
+/// The body of `/stats`. `/metrics` is made from the same. A user's host has only the report.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
-    pub(crate) name: String,
-    /// On the server's monotonic clock.
-    pub(crate) at_ns: u64,
-    pub(crate) is_draining: bool,
-    pub(crate) secret_keys: Vec<String>,
-    pub(crate) process: OwnUsage,
-    pub(crate) host: Stats,
+    #[serde(flatten)]
+    pub(crate) report: Report,
     /// By the name of the bound.
+    #[serde(default)]
     pub(crate) turned_away: BTreeMap<String, u64>,
+    #[serde(default)]
     pub(crate) scrub: ScrubStats,
+    #[serde(default)]
     pub(crate) replicas: Vec<ReplicaStatus>,
 }
 
 impl Running {
     pub(super) fn snapshot(&self) -> Snapshot {
-        let http = ("http", super::visitors::DISPLACED.load(Relaxed));
+        let http = ("http", oncue_operate::displaced_connections());
         let turned_away = self.server.turned_away().chain([http]);
+        let is_draining = self.is_draining.load(Relaxed);
         Snapshot {
+            report: Report { is_draining, ..Report::of(&self.name, &self.host) },
             turned_away: turned_away.map(|(bound, count)| (bound.into(), count)).collect(),
-            name: self.name.clone(),
-            at_ns: oncue::now().as_nanos(),
-            is_draining: self.is_draining.load(Relaxed),
-            secret_keys: self.secret.fingerprints(),
-            process: OwnUsage::now(),
-            host: self.host.stats(),
             scrub: self.server.scrub_stats(),
             replicas: self.server.status(),
         }

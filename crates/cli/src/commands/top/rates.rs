@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::iter::zip;
 
-use oncue::{ServiceStats, Stats, Times};
+use oncue::{MethodStats, ServiceStats, Stats, Times};
 
 use crate::commands::serve::Snapshot;
 
-/// One service's, on one server or over many.
+/// One service's or method's, on one server or over many.
 #[derive(Clone, Default)]
 pub(super) struct Rates {
     pub(super) answered: f64,
+    /// Those of them that were answered with an error. Only a method has it.
+    pub(super) failed: f64,
     pub(super) refused: f64,
     pub(super) redirected: f64,
     pub(super) grants: f64,
@@ -19,6 +21,7 @@ pub(super) struct Rates {
     pub(super) queued: f64,
     /// Of the server where they are worst, at the second reading.
     pub(super) predicted_start_ns: u64,
+    pub(super) cost_ns: u64,
     pub(super) prefix_bytes: Option<u32>,
     pub(super) core_wait: Times,
     pub(super) latency: Times,
@@ -29,6 +32,8 @@ pub(super) struct Rates {
 pub(super) struct HostRates {
     pub(super) cores: usize,
     pub(super) services: BTreeMap<String, Rates>,
+    /// By `service/method`.
+    pub(super) methods: BTreeMap<String, Rates>,
     pub(super) cores_stalled: f64,
     pub(super) drops: f64,
     pub(super) resends: f64,
@@ -41,10 +46,6 @@ impl Rates {
         let rate = |total: fn(&ServiceStats) -> u64| {
             total(to).saturating_sub(total(from)) as f64 / seconds
         };
-        let grown = |from: &Times, to: &Times| Times {
-            counts: std::array::from_fn(|it| to.counts[it].saturating_sub(from.counts[it])),
-            sum_ns: 0,
-        };
         Self {
             answered: rate(|it| it.answered + it.failed),
             refused: rate(|it| it.refused),
@@ -56,11 +57,28 @@ impl Rates {
             prefix_bytes: Some(to.prefix_bytes),
             core_wait: grown(&from.core_wait, &to.core_wait),
             latency: grown(&from.latency, &to.latency),
+            ..Self::default()
+        }
+    }
+
+    fn of_method(from: &MethodStats, to: &MethodStats, seconds: f64) -> Self {
+        let rate =
+            |total: fn(&MethodStats) -> u64| total(to).saturating_sub(total(from)) as f64 / seconds;
+        Self {
+            answered: rate(|it| it.answered + it.failed),
+            failed: rate(|it| it.failed),
+            refused: rate(|it| it.refused),
+            redirected: rate(|it| it.redirected),
+            cost_ns: to.cost_ns,
+            latency: grown(&from.latency, &to.latency),
+            ..Self::default()
         }
     }
 
     fn add(&mut self, other: &Self) {
         self.answered += other.answered;
+        self.failed += other.failed;
+        self.cost_ns = self.cost_ns.max(other.cost_ns);
         self.refused += other.refused;
         self.redirected += other.redirected;
         self.grants += other.grants;
@@ -76,17 +94,28 @@ impl Rates {
     }
 }
 
+fn grown(from: &Times, to: &Times) -> Times {
+    let counts = std::array::from_fn(|it| to.counts[it].saturating_sub(from.counts[it]));
+    Times { counts, sum_ns: 0 }
+}
+
 impl HostRates {
     /// `None` if the server restarted in between.
     pub(super) fn between(before: &Snapshot, now: &Snapshot) -> Option<Self> {
-        now.process.cpu_ns.checked_sub(before.process.cpu_ns)?;
-        let seconds = now.at_ns.checked_sub(before.at_ns)?.max(1) as f64 / 1e9;
-        let (from, to) = (&before.host, &now.host);
+        now.report.process.cpu_ns.checked_sub(before.report.process.cpu_ns)?;
+        let seconds = now.report.at_ns.checked_sub(before.report.at_ns)?.max(1) as f64 / 1e9;
+        let (from, to) = (&before.report.host, &now.report.host);
         let rate =
             |total: fn(&Stats) -> u64| total(to).saturating_sub(total(from)) as f64 / seconds;
         let services = zip(&from.services, &to.services)
             .map(|(from, to)| (to.name.clone(), Rates::between(from, to, seconds)));
+        let methods = zip(&from.services, &to.services).flat_map(|(from, service)| {
+            zip(&from.methods, &service.methods).map(|(from, to)| {
+                (format!("{}/{}", service.name, to.name), Rates::of_method(from, to, seconds))
+            })
+        });
         Some(Self {
+            methods: methods.collect(),
             cores: to.cores,
             services: services.collect(),
             cores_stalled: rate(|it| it.stalled_ns) / 1e9,
@@ -100,6 +129,9 @@ impl HostRates {
     pub(super) fn add(&mut self, other: &Self) {
         for (name, rates) in &other.services {
             self.services.entry(name.clone()).or_default().add(rates);
+        }
+        for (name, rates) in &other.methods {
+            self.methods.entry(name.clone()).or_default().add(rates);
         }
         self.cores += other.cores;
         self.cores_stalled += other.cores_stalled;

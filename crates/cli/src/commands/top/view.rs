@@ -1,5 +1,6 @@
-//! The screen: the services of the selected server, above the list of servers.
+//! The screen: the services and methods of the selected server, above the list of servers.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::once;
 
@@ -12,6 +13,8 @@ use super::rates::{HostRates, Rates};
 use super::watch::Server;
 
 const HISTORY_MAX: usize = 20;
+/// Only the busiest are shown, to leave room for the servers.
+const METHOD_ROWS_MAX: usize = 12;
 const TEXT_COLUMNS: u16 = 130;
 
 /// Each column's heading and width. A narrow terminal loses the last ones.
@@ -28,6 +31,15 @@ const SERVICE_COLUMNS: [(&str, u16); 12] = [
     ("prefix", 6),
     ("moved/s", 7),
     ("refusals", 20),
+];
+const METHOD_COLUMNS: [(&str, u16); 7] = [
+    ("method", 36),
+    ("calls/s", 7),
+    ("failed/s", 8),
+    ("refused/s", 9),
+    ("cost", 7),
+    ("total p99", 9),
+    ("moved/s", 7),
 ];
 const SERVER_COLUMNS: [(&str, u16); 11] = [
     ("server", 12),
@@ -77,11 +89,16 @@ impl View {
     pub(super) fn draw(&mut self, area: Rect, buffer: &mut Buffer) {
         let selected = &self.servers[self.selection.selected().unwrap_or(0)];
         let host = selected.rates.clone().unwrap_or_default();
-        let [top, bottom] =
-            Layout::vertical([Length(self.refusals.len() as u16 + 3), Fill(1)]).areas(area);
+        let heights = [self.refusals.len(), self.method_rows()].map(|it| Length(it as u16 + 3));
+        let [top, middle, bottom] = Layout::vertical([heights[0], heights[1], Fill(1)]).areas(area);
         let rows = host.services.iter().map(|(name, it)| self.service_row(name, it, host.cores));
         let title = format!("Services on {}: {} ", selected.name, selected.state);
         Widget::render(table(title, &SERVICE_COLUMNS, rows, area), top, buffer);
+
+        let mut methods = Vec::from_iter(&host.methods);
+        methods.sort_by_key(|(_, rates)| Reverse((rates.answered + rates.refused) as u64));
+        let rows = methods.into_iter().take(METHOD_ROWS_MAX).map(|(name, it)| method_row(name, it));
+        Widget::render(table("Methods ".into(), &METHOD_COLUMNS, rows, area), middle, buffer);
 
         let title = "Servers (↑↓ select, q quit) ".into();
         let servers = table(title, &SERVER_COLUMNS, self.servers.iter().map(server_row), area);
@@ -90,13 +107,18 @@ impl View {
     }
 
     pub(super) fn into_text(mut self) -> String {
-        let area =
-            Rect::new(0, 0, TEXT_COLUMNS, (self.refusals.len() + self.servers.len() + 5) as u16);
+        let rows = self.refusals.len() + self.method_rows() + self.servers.len();
+        let area = Rect::new(0, 0, TEXT_COLUMNS, rows as u16 + 8);
         let mut buffer = Buffer::empty(area);
         self.draw(area, &mut buffer);
         let lines = buffer.content.chunks(TEXT_COLUMNS.into());
         let text = lines.map(|cells| cells.iter().map(|cell| cell.symbol()).collect::<String>());
         text.map(|line| line.trim_end().to_owned() + "\n").collect()
+    }
+
+    /// It is that of all servers, so that the list below stays put as the selection moves.
+    fn method_rows(&self) -> usize {
+        self.servers[0].rates.as_ref().map_or(0, |all| all.methods.len().min(METHOD_ROWS_MAX))
     }
 
     fn service_row(&self, name: &str, rates: &Rates, cores: usize) -> Row<'static> {
@@ -112,6 +134,18 @@ impl View {
         ];
         Row::new(load_cells(name, rates, cores).into_iter().chain(rest))
     }
+}
+
+fn method_row(name: &str, rates: &Rates) -> Row<'static> {
+    Row::new([
+        name.to_owned().into(),
+        number(count(rates.answered)),
+        alarming(rates.failed),
+        alarming(rates.refused),
+        number(time(rates.cost_ns)),
+        number(p99(&rates.latency)),
+        number(count(rates.redirected)),
+    ])
 }
 
 fn server_row(server: &Server) -> Row<'static> {

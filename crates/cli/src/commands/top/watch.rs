@@ -46,8 +46,9 @@ impl Watch {
                     server
                 }
                 Err(state) => {
-                    let name =
-                        last.as_ref().map_or_else(|| address.to_string(), |it| it.name.clone());
+                    let name = last
+                        .as_ref()
+                        .map_or_else(|| address.to_string(), |it| it.report.name.clone());
                     Server { name, state, is_well: false, rates: None }
                 }
             })
@@ -57,14 +58,14 @@ impl Watch {
 
 fn describe(before: Option<&Snapshot>, now: &Snapshot) -> Server {
     let troubled = now.replicas.iter().find_map(|it| Some((it, it.problem.as_ref()?)));
-    let state = match troubled {
-        _ if now.is_draining => "draining".into(),
-        Some((replica, problem)) => format!("{}/{}: {problem}", replica.cache, replica.shard),
-        None => "ready".into(),
+    let problem = match troubled {
+        _ if now.report.is_draining => Some("draining".into()),
+        Some((replica, problem)) => Some(format!("{}/{}: {problem}", replica.cache, replica.shard)),
+        None => now.report.problem.clone(),
     };
-    let is_well = troubled.is_none() && !now.is_draining;
+    let (is_well, state) = (problem.is_none(), problem.unwrap_or("ready".into()));
     let rates = before.and_then(|before| HostRates::between(before, now));
-    Server { name: now.name.clone(), state, is_well, rates }
+    Server { name: now.report.name.clone(), state, is_well, rates }
 }
 
 fn read_all(addresses: &[SocketAddr]) -> Vec<Result<Snapshot, String>> {

@@ -1,0 +1,28 @@
+//! What a program's own host needs in production, in one line.
+//!
+//! ```no_run
+//! # fn serve(host: oncue::Host) -> Result<(), Box<dyn std::error::Error>> {
+//! oncue_operate::start(host, "0.0.0.0:7480".parse()?)?.wait(); // Or `.await`.
+//! # Ok(()) }
+//! ```
+//!
+//! That serves `/metrics`, `/ready`, `/healthz` and the `/stats` that `oncue top` reads. It returns
+//! once SIGTERM or SIGINT has come and the host has drained. An [`Operator`] adds a name, a check
+//! for readiness, and things to do before the drain.
+
+mod endpoints;
+mod operator;
+mod report;
+mod visitors;
+
+use std::net::SocketAddr;
+
+use oncue::{Error, Host};
+pub use operator::{Operated, Operator};
+pub use report::{Report, Usage};
+pub use visitors::{displaced_connections, serve_http};
+
+/// Operates `host`, with its endpoints at `http`. They have no authentication.
+pub fn start(host: Host, http: SocketAddr) -> Result<Operated, Error> {
+    Ok(Operator::bind(http)?.start(host))
+}
