@@ -65,6 +65,9 @@ where a read ends, and a real store answers differently each time. We ran it aga
 Moving a cut reaches no new code, so the search had no reason to keep one. With the bug mended, 599,542 inputs in 151 seconds found nothing. The tests also cut seeded pipelines at every byte,
 which finds the bug with no search. The stand-in store never refuses or times out, so those paths are not fuzzed.
 
+Since requests [overlap key by key](gateway-pipelines.md), the stand-in keeps a digest of each key's writes and takes a seeded time over each call. The run to
+compare with is one in which each request is answered before the next arrives.
+
 ## Not covered
 
 Raft's messages are fuzzed only as far as their decoding. No fuzzer found the flaws in

@@ -1,5 +1,7 @@
 # Pipelines and failures in the gateway
 
+[A later design](gateway-pipelines.md) replaced the phases, the batches and the putting back that are described here.
+
 **Problem.** A memcached client may send many requests before it reads a reply, and expects them to act in order. The
 store's calls are independent, and reads go to any replica.
 
@@ -67,4 +69,4 @@ The parser now takes the line end with its request. Its fuzzer could not see thi
 **A rejected `set`.** Its value is skipped whenever its length can be read. Otherwise a value that holds `flush_all`
 would run as a command because its key was too long.
 
-**The version** starts with 1.4.39, the dialect spoken, since clients choose commands by that number.
+**The version** starts with that of the dialect spoken, 1.4.39 at first, since clients choose commands by that number.

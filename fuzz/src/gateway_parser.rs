@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use oncue_cache::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use oncue_gateway::parser::{BUFFERED_BYTES_MAX, Command, Parser, Request};
+use oncue_gateway::parser::{BUFFERED_BYTES_MAX, Command, Echo, Field, Parser, Request};
 
 const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 
@@ -55,14 +55,26 @@ fn check(request: &Request) {
         assert!(!key.contains(&b' ') && !key.contains(&b'\n'), "a key could forge a reply");
     };
     match &request.command {
-        Command::Get { keys, .. } => {
-            assert!(!keys.is_empty() && !request.noreply);
+        Command::Get { keys, touch, .. } => {
+            assert!((!keys.is_empty() || touch.is_some()) && !request.noreply);
             keys.iter().for_each(|key| check_key(key));
         }
         Command::Write(write) => {
             check_key(&write.key);
             assert!(write.value_bytes() <= VALUE_BYTES_MAX);
         }
+        Command::MetaGet { key, echo, .. } => check_meta(key, echo, request),
+        Command::MetaWrite { write, echo } => {
+            check_meta(&write.key, echo, request);
+            assert!(write.value_bytes() <= VALUE_BYTES_MAX);
+        }
         _ => {}
     }
+}
+
+/// A key in base 64 may hold any bytes, so it is what is echoed that must forge no reply.
+fn check_meta(key: &[u8], echo: &Echo, request: &Request) {
+    assert!((1..=KEY_BYTES_MAX).contains(&key.len()) && !request.noreply);
+    let is_harmless = |field: &Field| !matches!(field, Field::Text(text) if text.contains(&b'\n'));
+    assert!(echo.fields.iter().all(is_harmless), "a flag could forge a reply");
 }

@@ -14,6 +14,7 @@
 mod disk;
 mod gateway_connection;
 mod gateway_parser;
+mod gateway_store;
 mod protocol;
 mod store_messages;
 

@@ -8,10 +8,14 @@ use oncue_store::*;
 
 const REQUESTS_MAX: usize = 8;
 
-/// The input is tried as a frame of a link, and as requests to a shard of one replica.
+/// The input is tried as a frame of a link, as a batch of reads and as the answers to one, and as
+/// requests to a shard of one replica.
 pub(crate) fn run(input: &[u8]) {
     let mut link = Link::new(0, 0);
     receive(input, Time::ZERO, |_| Some(&mut link));
+    assert!(batch::parse_request(input).map_or(0, |(_, keys)| keys.len()) <= batch::KEYS_MAX);
+    let mut answers = input;
+    while batch::take_answer(&mut answers).is_ok() {}
 
     let Ok(requests) = decode::<Vec<WriteRequest>>(input) else { return };
     let settings = Settings {

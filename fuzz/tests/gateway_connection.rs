@@ -17,10 +17,19 @@ const REQUESTS: &[&str] = &[
     "flush_all\r\n",
     "version\r\n",
     "stats\r\n",
+    "get c d e\r\n",
+    "gat 60 a c a\r\n",
+    "mg a v c\r\n",
+    "mg c N60 t k q\r\n",
+    "ms c 1 c O1\r\nx\r\n",
+    "md YQ== b I\r\n",
+    "ma d N0 v\r\n",
+    "mn\r\n",
     // These are rejected, and what is left of each must be skipped.
     "set a 0 0 1\r\nxy get a\r\n",
     "set a 0 0 1\r\nx\n",
     "set a -1 0 7\r\nget a\r\n\r\n",
+    "ms a 7 z\r\nget a\r\n\r\n",
     "nonsense\r\n",
     "\r\n",
 ];
@@ -34,7 +43,7 @@ fn run_cut_at(stream: &[u8], mut cuts: Vec<usize>) {
     assert!(passed, "cut at {cuts:?}: {:.2000}", stream.escape_ascii().to_string());
 }
 
-/// Some are short enough to be one batch, and some are not.
+/// Some are short enough to be read at once, and some are not.
 fn pipeline(coin: &mut SmallRng) -> Vec<u8> {
     let length = coin.random_range(1..80);
     (0..length).flat_map(|_| REQUESTS.choose(coin).unwrap().bytes()).collect()
@@ -57,7 +66,7 @@ fn a_pipeline_gets_the_same_replies_in_any_number_of_reads() {
     }
 }
 
-/// The gateway cuts too, since it reads 32 KiB at a time.
+/// The gateway cuts too, since it reads a value 32 KiB at a time.
 #[test]
 fn a_pipeline_gets_the_same_replies_after_a_value_that_fills_a_read() {
     for length in (32 << 10) - 100..32 << 10 {

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use oncue_testing::PACKAGES;
+use oncue_testing::{META_MEMCACHE, PACKAGES, PYTHON, PYTHON_PATH, has_meta_memcache};
 
 /// Installs what is missing if this is root, and returns the names that are missing still.
 pub(crate) fn install_missing() -> Vec<&'static str> {
@@ -15,6 +15,9 @@ pub(crate) fn install_missing() -> Vec<&'static str> {
             apt_get(&["install", "--yes", "--no-install-recommends", package]);
         }
     }
+    if !has_meta_memcache() {
+        pip_install(META_MEMCACHE);
+    }
     let missing = missing();
     if !missing.is_empty() {
         eprintln!("not installed, so their tests will be skipped: {}", missing.join(" "));
@@ -24,6 +27,15 @@ pub(crate) fn install_missing() -> Vec<&'static str> {
 
 fn missing() -> Vec<&'static str> {
     PACKAGES.iter().filter(|package| !package.is_installed()).map(|package| package.name).collect()
+}
+
+/// Installs into the build folder, so it needs no root and changes nothing else.
+fn pip_install(package: &str) {
+    let arguments =
+        ["-m", "pip", "install", "--quiet", "--upgrade", "--target", PYTHON_PATH, package];
+    if !Command::new(PYTHON).args(arguments).status().is_ok_and(|status| status.success()) {
+        eprintln!("pip could not install {package}, so its test will be skipped");
+    }
 }
 
 /// A failure is not fatal: the tests that need the package are skipped and counted.

@@ -39,12 +39,12 @@ mod server;
 mod wire;
 
 pub use admin::{Capacity, ReplicaStatus};
-pub use client::{Cache, Found, Item, Position, ReadSink, Reader, Session};
+pub use client::{Batch, Cache, Entry, Found, Item, Portion, Position, ReadSink, Reader, Session};
 pub use error::Error;
 pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 pub use oncue_store::{
-    Change, Disk, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest, NewEpoch, REPLICAS_MAX,
-    Reply, Roster, Table, VALUE_BYTES_MAX, Value, Write, shard_of,
+    Change, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest, Marks,
+    NewEpoch, REPLICAS_MAX, Reply, Roster, Table, Ttl, VALUE_BYTES_MAX, Value, Write, shard_of,
 };
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]

@@ -27,6 +27,8 @@ pub(crate) struct Methods {
     pub(crate) service: &'static str,
     /// `GetRequest` and a key; `GetResponse`.
     pub(crate) get: RawMethod,
+    /// The same for many keys, as [`oncue_store::batch`] lays them out.
+    pub(crate) get_batch: RawMethod,
     /// `Addressed` and a `WriteRequest`; an `Answer`, and maybe [`Whereabouts`].
     pub(crate) write: RawMethod,
     /// `Addressed` and the end of a request that is too large for `write` alone; nothing.
@@ -45,6 +47,7 @@ impl Methods {
         Self {
             service,
             get: Method::raw_read(service, "get"),
+            get_batch: Method::raw_read(service, "get-batch"),
             write: Method::raw_write(service, "write"),
             stage: Method::raw_read(service, "stage"),
             barrier: Method::raw_read(service, "barrier"),

@@ -4,35 +4,34 @@
 //! order that keeps the store's promises, and answers them in the order asked. `docs/gateway.md`
 //! says what a client can count on.
 
-mod batch;
+mod calls;
 mod connection;
-mod fan_out;
-mod gate;
+mod look;
 mod memory;
+mod order;
 pub mod parser;
-mod read;
+mod pipeline;
+mod queue;
 mod reply;
 mod socket;
 mod stats;
+mod step;
 mod store;
-mod window;
 
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_cache::Session;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 use connection::Connection;
-use gate::Gate;
 use memory::Pool;
-#[doc(hidden)]
-pub use socket::Stream;
 use stats::{Counter, Stats};
 #[doc(hidden)]
-pub use store::{Call, Store};
+pub use store::{Call, Portions, Store};
 
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
@@ -44,8 +43,6 @@ pub struct Limits {
     pub connections: usize,
     /// The memory for requests and replies, beyond 16 KiB for each connection.
     pub buffer_bytes: usize,
-    /// Further keys of large `get`s wait their turn.
-    pub keys_in_flight: usize,
     /// How long a request may take from being read, with its wait for earlier ones. The session's
     /// own timeouts still bound each call to the store.
     pub timeout: Duration,
@@ -53,12 +50,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            connections: 16_384,
-            buffer_bytes: 256 << 20,
-            keys_in_flight: 2048,
-            timeout: Duration::from_millis(40),
-        }
+        Self { connections: 16_384, buffer_bytes: 256 << 20, timeout: Duration::from_millis(40) }
     }
 }
 
@@ -66,7 +58,6 @@ impl Default for Limits {
 struct Shared {
     stats: Stats,
     pool: Arc<Pool>,
-    gate: Gate,
     timeout: Duration,
 }
 
@@ -75,7 +66,6 @@ impl Shared {
         Self {
             stats: Stats::new(limits.connections),
             pool: Pool::new(limits.buffer_bytes),
-            gate: Gate::new(limits.keys_in_flight),
             timeout: limits.timeout,
         }
     }
@@ -118,7 +108,11 @@ pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> !
 
 /// Serves one client until it leaves. It is for the fuzzers, and may change in any release.
 #[doc(hidden)]
-pub async fn serve_one(stream: impl Stream, store: impl Store, limits: Limits) -> io::Result<()> {
+pub async fn serve_one(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    store: impl Store,
+    limits: Limits,
+) -> io::Result<()> {
     Connection::serve(stream, store, &Shared::new(limits)).await
 }
 

@@ -5,8 +5,8 @@
 //! ones, and only until they are cut off.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicIsize};
 
 const ALLOWANCE_BYTES: isize = 16 * 1024;
 
@@ -47,6 +47,11 @@ impl Account {
         self.pool.lent_bytes.load(Relaxed) > self.pool.bytes_max / 2
     }
 
+    /// Whether to take on nothing more for now, so that small requests stay within the allowance.
+    pub(crate) fn must_save(&self) -> bool {
+        self.bytes.load(Relaxed) > ALLOWANCE_BYTES / 2 && self.is_pool_low()
+    }
+
     /// Records a change, and says whether the total is one that the connection may keep.
     fn add(&self, change: isize) -> bool {
         let loan = |bytes: isize| (bytes - ALLOWANCE_BYTES).max(0);
@@ -64,16 +69,11 @@ impl Account {
 pub(crate) struct Charge {
     account: Arc<Account>,
     bytes: AtomicIsize,
-    was_refused: AtomicBool,
 }
 
 impl Charge {
     pub(crate) fn new(account: &Arc<Account>) -> Self {
-        Self { account: Arc::clone(account), bytes: 0.into(), was_refused: false.into() }
-    }
-
-    pub(crate) fn was_refused(&self) -> bool {
-        self.was_refused.load(Relaxed)
+        Self { account: Arc::clone(account), bytes: 0.into() }
     }
 
     /// For memory that is not taken yet. Changes nothing unless there is room.
@@ -84,7 +84,6 @@ impl Charge {
             self.bytes.fetch_add(bytes, Relaxed);
         } else {
             self.account.add(-bytes);
-            self.was_refused.store(true, Relaxed);
         }
         has_room
     }

@@ -1,43 +1,27 @@
 //! A client's socket and its two buffers, which take no memory while the client is idle.
-//!
-//! Input is first copied with `MSG_PEEK`, and leaves the socket only once it has been used. So
-//! requests that the connection is not ready for stay there, and TCP holds their client back.
 
-use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::BytesMut;
-use futures_lite::future::poll_once;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::memory::{Account, Charge};
 
-/// How much is read at once, and how much output gathers before it is sent.
-const BUFFER_BYTES: usize = 32 * 1024;
+/// The most that is read at once, and how much output gathers before it is sent.
+const INPUT_BYTES_MAX: usize = 32 << 10;
+const OUTPUT_BYTES_MAX: usize = 64 << 10;
 
-/// How much is read at once while the pool is low. It leaves most of the allowance for the reply.
-const SMALL_READ_BYTES: usize = 2 * 1024;
+/// Both, while the pool is low. That leaves most of the allowance for the requests themselves.
+const SCARCE_BYTES_MAX: usize = 2 << 10;
 
 /// How long a client may sit on borrowed memory while the pool is low.
 const HOARDING_MAX: Duration = Duration::from_secs(2);
-
-/// What a connection needs of TCP. A fuzzer has one of its own, to choose where reads end.
-pub trait Stream: AsyncRead + AsyncWrite + Unpin {
-    /// As [`TcpStream::poll_peek`].
-    fn poll_peek(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<usize>>;
-}
-
-impl Stream for TcpStream {
-    fn poll_peek(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<usize>> {
-        TcpStream::poll_peek(self, context, buffer)
-    }
-}
 
 /// Both buffers are charged to the connection's account.
 pub(crate) struct Socket<Client> {
@@ -45,20 +29,18 @@ pub(crate) struct Socket<Client> {
     account: Arc<Account>,
     pub(crate) input: BytesMut,
     pub(crate) output: Vec<u8>,
-    /// Also covers the values that have been taken from the input, until [`Socket::trim_input`].
     input_charge: Charge,
     output_charge: Charge,
-    /// How much input there was after the last read.
+    /// How much input there was when its buffer was last made or filled.
     received_bytes: usize,
-    /// How much of that is also still in the socket.
-    peeked_bytes: usize,
+    /// How much of the output has left.
+    sent_bytes: usize,
     /// When a request was last whole, or still small. Bytes that trickle after that do not move it.
-    pub(crate) request_at: Instant,
-    /// How long sends have waited for the client to read, since the last [`Socket::peek`].
-    pub(crate) blocked_for: Duration,
+    request_at: Instant,
+    hoarding_timer: Option<Pin<Box<Sleep>>>,
 }
 
-impl<Client: Stream> Socket<Client> {
+impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
     pub(crate) fn new(stream: Client, account: &Arc<Account>) -> Self {
         Self {
             stream,
@@ -68,98 +50,84 @@ impl<Client: Stream> Socket<Client> {
             input_charge: Charge::new(account),
             output_charge: Charge::new(account),
             received_bytes: 0,
-            peeked_bytes: 0,
+            sent_bytes: 0,
             request_at: Instant::now(),
-            blocked_for: Duration::ZERO,
+            hoarding_timer: None,
         }
     }
 
-    /// Waits for more input. Returns false once the client has left.
-    pub(crate) async fn peek(&mut self) -> io::Result<bool> {
-        assert_eq!(self.peeked_bytes, 0, "these bytes would be seen twice");
-        let read = poll_fn(|context| {
-            let mut space = [MaybeUninit::uninit(); BUFFER_BYTES];
-            let size = if self.account.is_pool_low() { SMALL_READ_BYTES } else { BUFFER_BYTES };
-            let mut buffer = ReadBuf::uninit(&mut space[..size]);
-            self.peeked_bytes = ready!(self.stream.poll_peek(context, &mut buffer))?;
-            self.input.extend_from_slice(buffer.filled());
-            Poll::Ready(Ok(!buffer.filled().is_empty()))
-        });
-        let has_more = unless_hoarding(read, &self.account, self.request_at).await?;
+    /// Adds up to `bytes_max` to the input, and says how many. None means that the client has left.
+    pub(crate) fn poll_receive(
+        &mut self,
+        context: &mut Context,
+        bytes_max: usize,
+    ) -> Poll<io::Result<usize>> {
+        let mut space = [const { MaybeUninit::uninit() }; INPUT_BYTES_MAX];
+        let size = if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { INPUT_BYTES_MAX };
+        let mut buffer = ReadBuf::uninit(&mut space[..size.min(bytes_max)]);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
         if !self.account.is_borrowing() {
             self.request_at = Instant::now();
         }
-        (self.received_bytes, self.blocked_for) = (self.input.len(), Duration::ZERO);
-        self.input_charge.set(self.input.capacity());
-        Ok(has_more)
+        self.input.extend_from_slice(buffer.filled());
+        self.received_bytes = self.input.len();
+        Poll::Ready(Ok(buffer.filled().len()))
     }
 
-    /// Forgets the input, so that the next [`Socket::peek`] begins with the last `bytes` again.
-    pub(crate) fn leave_unread(&mut self, bytes: usize) {
-        self.peeked_bytes = self.peeked_bytes.checked_sub(bytes).expect("they are in the socket");
-        self.input.clear();
-    }
-
-    /// Takes the bytes that were peeked at out of the socket.
-    pub(crate) async fn consume(&mut self) -> io::Result<()> {
-        poll_fn(|context| {
-            let mut space = [MaybeUninit::uninit(); BUFFER_BYTES];
-            while self.peeked_bytes > 0 {
-                let mut buffer = ReadBuf::uninit(&mut space[..self.peeked_bytes]);
-                ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
-                if buffer.filled().is_empty() {
-                    return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-                }
-                self.peeked_bytes -= buffer.filled().len();
-            }
-            Poll::Ready(Ok(()))
-        })
-        .await
+    pub(crate) fn note_whole_request(&mut self) {
+        (self.request_at, self.hoarding_timer) = (Instant::now(), None);
+        // The request is about to be charged for what it has taken.
+        self.has_room_for_input();
     }
 
     /// Frees the input that has been used. Says whether there is room to keep the rest.
-    pub(crate) fn trim_input(&mut self) -> bool {
+    pub(crate) fn has_room_for_input(&mut self) -> bool {
         if self.input.len() < self.received_bytes {
             self.input = BytesMut::from(&self.input[..]);
+            self.received_bytes = self.input.len();
         }
         self.input_charge.set(self.input.capacity())
     }
 
-    pub(crate) async fn send_if_full(&mut self) -> io::Result<()> {
-        let has_room = self.output_charge.set(self.output.capacity());
-        if self.output.len() < BUFFER_BYTES && has_room { Ok(()) } else { self.send().await }
+    pub(crate) fn output_bytes_max(&self) -> usize {
+        if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { OUTPUT_BYTES_MAX }
     }
 
-    /// A client that does not read stops here, and so stops being read.
-    pub(crate) async fn send(&mut self) -> io::Result<()> {
-        let output = std::mem::take(&mut self.output);
-        let mut rest = &output[..];
-        poll_once(self.stream.write_all_buf(&mut rest)).await.transpose()?;
-        if !rest.is_empty() {
-            let blocked_at = Instant::now();
-            unless_hoarding(self.stream.write_all(rest), &self.account, self.request_at).await?;
-            self.blocked_for += blocked_at.elapsed();
+    /// Is ready once all the output has left.
+    pub(crate) fn poll_send(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while self.sent_bytes < self.output.len() {
+            match Pin::new(&mut self.stream).poll_write(context, &self.output[self.sent_bytes..])? {
+                Poll::Ready(0) => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                Poll::Ready(bytes) => self.sent_bytes += bytes,
+                Poll::Pending => {
+                    self.output_charge.set(self.output.capacity());
+                    return Poll::Pending;
+                }
+            }
         }
+        (self.output, self.sent_bytes) = (Vec::new(), 0);
         self.output_charge.set(0);
-        Ok(())
+        Poll::Ready(Ok(()))
     }
-}
 
-/// A client may be as slow as it likes, unless it holds memory that others need.
-async fn unless_hoarding<T>(
-    transfer: impl Future<Output = io::Result<T>>,
-    account: &Account,
-    since: Instant,
-) -> io::Result<T> {
-    let cut_off = async {
-        if !account.is_borrowing() {
-            return std::future::pending().await;
+    /// A client may be as slow as it likes, unless it holds memory that others need.
+    pub(crate) fn poll_hoarding(
+        &mut self,
+        context: &mut Context,
+        is_slow: bool,
+    ) -> Poll<io::Error> {
+        if !is_slow || !self.account.is_borrowing() {
+            self.hoarding_timer = None;
+            return Poll::Pending;
         }
-        tokio::time::sleep_until((since + HOARDING_MAX).into()).await;
-        while !account.is_pool_low() {
-            tokio::time::sleep(HOARDING_MAX).await;
+        let due_at = self.request_at + HOARDING_MAX;
+        let timer = self.hoarding_timer.get_or_insert_with(|| Box::pin(sleep_until(due_at)));
+        loop {
+            ready!(timer.as_mut().poll(context));
+            if self.account.is_pool_low() {
+                return Poll::Ready(io::ErrorKind::OutOfMemory.into());
+            }
+            timer.as_mut().reset(Instant::now() + HOARDING_MAX);
         }
-        Err(io::ErrorKind::OutOfMemory.into())
-    };
-    futures_lite::future::or(transfer, cut_off).await
+    }
 }

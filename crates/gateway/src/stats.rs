@@ -20,11 +20,10 @@ pub(crate) enum Counter {
     Timeouts,
     UnreportedFailures,
     OutOfMemory,
-    MissedTurns,
     CutOffConnections,
 }
 
-const NAMES: [(Counter, &str); 14] = [
+const NAMES: [(Counter, &str); 13] = [
     (Counter::OpenConnections, "curr_connections"),
     (Counter::TotalConnections, "total_connections"),
     (Counter::RejectedConnections, "rejected_connections"),
@@ -37,7 +36,6 @@ const NAMES: [(Counter, &str); 14] = [
     (Counter::Timeouts, "failed_timeout"),
     (Counter::UnreportedFailures, "failed_noreply"),
     (Counter::OutOfMemory, "failed_out_of_memory"),
-    (Counter::MissedTurns, "failed_waiting_turn"),
     (Counter::CutOffConnections, "idle_kicks"),
 ];
 
@@ -57,7 +55,9 @@ impl Stats {
     }
 
     pub(crate) fn add(&self, counter: Counter, amount: usize) {
-        self.counts[counter as usize].fetch_add(amount as u64, Relaxed);
+        if amount > 0 {
+            self.counts[counter as usize].fetch_add(amount as u64, Relaxed);
+        }
     }
 
     pub(crate) fn connection_closed(&self) {

@@ -1,47 +1,41 @@
 //! What a connection needs of the store. A fuzzer puts one of its own in a [`Session`]'s place.
 
 use std::pin::Pin;
-use std::time::Duration;
 
 use bytes::Bytes;
+use futures_lite::{Stream, stream};
 use oncue::{Outcome, Time};
-use oncue_cache::{Item, Reply, Session, Write};
+use oncue_cache::{Portion, Reply, Session, Write};
 
 /// A call that has started.
 pub type Call<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
+/// The outcomes of reads that have started, as they come.
+pub type Portions = Pin<Box<dyn Stream<Item = Portion> + Send>>;
+
 /// One client of the store.
-pub trait Store: Clone + Send + 'static {
-    /// As [`Session::write`].
-    fn write_by(&self, deadline: Time, write: Write) -> Call<Outcome<Reply>>;
+pub trait Store: Clone + Send + Sync + 'static {
+    /// As [`Session::shard_count`].
+    fn shards(&self) -> usize;
 
-    /// As [`Session::flush_all`].
-    fn flush_all_by(&self, deadline: Time, delay: Duration) -> Call<Outcome<()>>;
+    /// As [`Session::write_to`].
+    fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>>;
 
-    /// As [`Session::get_many_within`].
-    fn read_within(
-        &self,
-        timeout: Duration,
-        keys: Vec<Bytes>,
-        has_room: impl Fn(usize) -> bool + Send + Sync + 'static,
-    ) -> Call<Vec<Outcome<Option<Item>>>>;
+    /// As [`Session::get_batch`].
+    fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions;
 }
 
 impl Store for Session {
-    fn write_by(&self, deadline: Time, write: Write) -> Call<Outcome<Reply>> {
-        Box::pin(self.with_deadline(deadline).write(write))
+    fn shards(&self) -> usize {
+        self.shard_count()
     }
 
-    fn flush_all_by(&self, deadline: Time, delay: Duration) -> Call<Outcome<()>> {
-        Box::pin(self.with_deadline(deadline).flush_all(delay))
+    fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {
+        Box::pin(self.with_deadline(deadline).write_to(shard, write))
     }
 
-    fn read_within(
-        &self,
-        timeout: Duration,
-        keys: Vec<Bytes>,
-        has_room: impl Fn(usize) -> bool + Send + Sync + 'static,
-    ) -> Call<Vec<Outcome<Option<Item>>>> {
-        self.get_many_within(keys, timeout, has_room)
+    fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions {
+        let batch = Box::new(self.with_deadline(deadline).get_batch(keys));
+        Box::pin(stream::unfold(batch, |mut batch| async { Some((batch.next().await?, batch)) }))
     }
 }

@@ -8,7 +8,9 @@
 //!
 //! `docs/store.md` states the promises and the restart rule.
 
+pub mod batch;
 mod codec;
+mod edit;
 mod engine;
 mod epoch;
 pub mod link;
@@ -23,6 +25,7 @@ mod write;
 mod writer;
 
 pub use codec::{Malformed, decode, encode};
+pub use edit::{Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
 pub use raft::eraftpb::Entry;

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Conditional, Edit};
+
 /// The longest key.
 pub const KEY_BYTES_MAX: usize = 250;
 /// The longest value.
@@ -45,6 +47,15 @@ pub enum Change {
     /// Empties the whole shard after this delay, replacing any flush that is still to come. The key
     /// is ignored.
     FlushAll(Duration),
+    /// One of the rarer changes, which [`Change::edit`] makes.
+    Conditional(Box<Conditional>),
+}
+
+impl Change {
+    /// Does `edit`, unless `cas` names a version and the key's value has another.
+    pub fn edit(cas: Option<u64>, edit: Edit) -> Self {
+        Self::Conditional(Box::new(Conditional { cas, edit }))
+    }
 }
 
 /// A value to store.
@@ -85,6 +96,22 @@ pub enum Reply {
     TooLarge,
     /// The shard is empty, or will be after the delay.
     Flushed,
+    /// [`Edit::Visit`] found the value.
+    Visited {
+        /// Whether it was claimed before.
+        was_claimed: bool,
+    },
+    /// [`Edit::Count`] stored a number.
+    Counted {
+        /// That number.
+        number: u64,
+        /// Its version.
+        cas: u64,
+        /// The seconds that the old value had left, if there was one and it would have expired.
+        old_ttl_s: Option<u32>,
+        /// Whether the key was absent.
+        is_new: bool,
+    },
 }
 
 /// A key or value that the store cannot hold.
@@ -140,6 +167,7 @@ impl Write {
             | Change::Replace(value)
             | Change::Cas(value, _) => value.bytes.len(),
             Change::Append(bytes) | Change::Prepend(bytes) => bytes.len(),
+            Change::Conditional(change) => change.edit.value_bytes(),
             _ => 0,
         }
     }
@@ -148,10 +176,12 @@ impl Write {
     pub(crate) fn reads_old_value(&self) -> bool {
         use Change::{Append, Decrement, Increment, Prepend, Touch};
         matches!(self.change, Append(_) | Prepend(_) | Touch(_) | Increment(_) | Decrement(_))
+            || matches!(self.change, Change::Conditional(_))
     }
 
     /// Whether it is a way out of a reached memory limit, and so is accepted there.
     pub(crate) fn frees_memory(&self) -> bool {
         matches!(self.change, Change::Delete | Change::Touch(_) | Change::FlushAll(_))
+            || matches!(&self.change, Change::Conditional(change) if change.edit.never_grows())
     }
 }

@@ -36,6 +36,12 @@ pub struct Package {
 /// Debian's own interpreter, the one that sees Debian's Python packages.
 pub const PYTHON: &str = "/usr/bin/python3";
 
+/// Where the Python packages that Debian lacks are installed, for the tests alone.
+pub const PYTHON_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/python");
+
+/// The one such package, as `pip` names it.
+pub const META_MEMCACHE: &str = "meta-memcache==4.3.0";
+
 const IPROUTE: Package = Package { name: "iproute2", probe: &["tc", "-V"] };
 const ETCD: Package = Package { name: "etcd-server", probe: &["etcd", "--version"] };
 const ETCDCTL: Package = Package { name: "etcd-client", probe: &["etcdctl", "version"] };
@@ -46,6 +52,7 @@ const MEMCACHED_TOOLS: Package =
     Package { name: "libmemcached-tools", probe: &["sh", "-c", "command -v memccapable"] };
 const PYMEMCACHE: Package =
     Package { name: "python3-pymemcache", probe: &[PYTHON, "-c", "import pymemcache"] };
+const PIP: Package = Package { name: "python3-pip", probe: &[PYTHON, "-m", "pip", "--version"] };
 const PROMETHEUS: Package = Package { name: "prometheus", probe: &["promtool", "--version"] };
 const COMPILERS: Package = Package { name: "g++", probe: &["g++", "--version"] };
 const EXT4_TOOLS: Package = Package { name: "e2fsprogs", probe: &["mkfs.ext4", "-V"] };
@@ -57,6 +64,7 @@ pub const PACKAGES: &[Package] = &[
     MEMCACHED,
     MEMCACHED_TOOLS,
     PYMEMCACHE,
+    PIP,
     COMPILERS,
     ETCD,
     ETCDCTL,
@@ -95,6 +103,8 @@ pub enum Need {
     Memccapable,
     /// The `pymemcache` module, for [`PYTHON`].
     Pymemcache,
+    /// [`META_MEMCACHE`], for [`PYTHON`] with [`PYTHON_PATH`].
+    MetaMemcache,
     /// `gcc` and `g++`.
     Compilers,
     /// Starting a process as another user.
@@ -148,10 +158,16 @@ impl Need {
                 return (!can).then_some("root, with the right to make cgroups");
             }
             Need::Promtool => &[PROMETHEUS],
+            Need::MetaMemcache => return (!has_meta_memcache()).then_some(META_MEMCACHE),
             Need::Pymemcache => &[PYMEMCACHE],
         };
         packages.iter().find(|package| !package.is_installed()).map(|package| package.name)
     }
+}
+
+/// Whether [`META_MEMCACHE`] is installed.
+pub fn has_meta_memcache() -> bool {
+    succeeds(&["env", &format!("PYTHONPATH={PYTHON_PATH}"), PYTHON, "-c", "import meta_memcache"])
 }
 
 /// Where cgroups that limit CPU time are made, in either version.

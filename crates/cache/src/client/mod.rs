@@ -2,6 +2,7 @@
 //! only waits for something that is already under way.
 
 mod barrier;
+mod batch;
 mod page;
 mod pause;
 mod place;
@@ -14,6 +15,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use batch::{Batch, Entry, Portion};
 pub use page::Found;
 pub use position::Position;
 pub use read::{Item, ReadSink, Reader};

@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use super::read::{Progress, ReadSink, Reader};
 use super::routes::Routes;
-use crate::wire::{call_error, join};
+use crate::wire::join;
 use crate::{ItemRef, Reply};
 
 /// A stored value, in the buffer that it came in.
@@ -42,14 +42,9 @@ fn response_with(item: Option<ItemRef<'_>>) -> Buffer {
     join(&[header.as_bytes(), value])
 }
 
-/// Is told the size of each read's value, or 0 without one, and says whether to keep it.
-pub(super) type HasRoom = Arc<dyn Fn(usize) -> bool + Send + Sync>;
-
 /// Reviews the first call of each of a session's reads, and makes the others if it needs any.
-#[derive(Clone)]
 pub(super) struct PageReader {
     pub(super) routes: Arc<Routes>,
-    pub(super) has_room: Option<HasRoom>,
 }
 
 impl PageReader {
@@ -65,21 +60,9 @@ impl PageReader {
                 page.call_reviewed(&route, call, self, Found::decode)
             }
             Err(error) => {
-                let mut outcome = Outcome::Response(Err(error));
-                self.check_room(&mut outcome);
+                let outcome = Outcome::Response(Err(error));
                 page.call_with(Box::new(|resolver| resolver.resolve(outcome)), Found::decode)
             }
-        }
-    }
-
-    fn check_room(&self, outcome: &mut Outcome<Buffer>) {
-        let Some(has_room) = &self.has_room else { return };
-        let response =
-            if let Outcome::Response(Ok(response)) = outcome { &**response } else { &[] };
-        let item = item_in(response);
-        if !has_room(item.map_or(0, |item| item.value.len())) && item.is_some() {
-            let advice = "no room for the value; read fewer at once";
-            *outcome = Outcome::Response(Err(call_error(oncue::ErrorKind::Service, advice)));
         }
     }
 }
@@ -92,28 +75,25 @@ impl Reviewer for PageReader {
                 Progress::Found { .. } | Progress::Missing => {}
                 Progress::Failed(failure) => *outcome = failure,
                 Progress::Again(next) => {
-                    let reader = self.clone();
+                    let routes = Arc::clone(&self.routes);
                     return Some(Box::new(move |resolver| {
-                        let routes = Arc::clone(&reader.routes);
-                        let sink = Arc::new(Reread(reader, Mutex::new(Some(resolver))));
+                        let sink = Arc::new(Reread(Mutex::new(Some(resolver))));
                         Reader::new(routes, sink).ask_again(next, 0);
                     }));
                 }
             }
         }
-        self.check_room(outcome);
         None
     }
 }
 
 /// Ends a read that took more than one call.
-struct Reread(PageReader, Mutex<Option<Resolver>>);
+struct Reread(Mutex<Option<Resolver>>);
 
 impl ReadSink for Reread {
     fn finish(&self, _: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
-        let mut outcome = outcome.and_then(|item| Ok(response_with(item)));
-        self.0.check_room(&mut outcome);
-        let resolver = self.1.lock().take();
+        let outcome = outcome.and_then(|item| Ok(response_with(item)));
+        let resolver = self.0.lock().take();
         resolver.expect("a read ends once").resolve(outcome);
     }
 }

@@ -101,40 +101,54 @@ impl Routes {
         deadline: Time,
     ) -> Result<Buffer, CallError> {
         check_key(key).map_err(|error| call_error(ErrorKind::Service, error))?;
-        let request = GetRequest {
+        Ok(join(&[self.read_header(shard, deadline).as_bytes(), key]))
+    }
+
+    pub(super) fn read_header(&self, shard: usize, deadline: Time) -> GetRequest {
+        GetRequest {
             shard_id: self.place(shard).id.into(),
             position: self.position(shard).max(self.place(shard).position_min()).into(),
             shard: (shard as u32).into(),
             deadline_ns: deadline.as_nanos().into(),
             wants_rest: 0,
-        };
-        Ok(join(&[request.as_bytes(), key]))
+        }
     }
 
-    /// Learns from a response how far its shard has come, and where it is.
-    pub(super) fn hear_read<'a>(&self, reading: &Reading, response: &'a [u8]) -> Progress<'a> {
-        let malformed = || Progress::Failed(Outcome::Response(Err(undecodable())));
-        let Ok((header, rest)) = GetResponse::read_from_prefix(response) else {
-            return malformed();
-        };
+    /// Learns from a response how far its shard has come, and where it is. `None` if it is
+    /// malformed.
+    #[inline]
+    pub(super) fn hear<'a>(
+        &self,
+        reading: &Reading,
+        response: &'a [u8],
+    ) -> Option<(GetResponse, Heard<'a>)> {
+        let (header, rest) = GetResponse::read_from_prefix(response).ok()?;
         let shard = header.shard.get() as usize;
-        let Some(place) = self.cache.shards.get(shard) else { return malformed() };
+        let place = self.cache.shards.get(shard)?;
         place.hear_of_epoch(Epoch::of_position(header.position.get()));
         self.advance(shard, header.position.get());
         let has_moved =
             |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));
-        match reading.hear(&header, rest, has_moved) {
-            Some(Heard::Missing) => Progress::Missing,
-            Some(Heard::Found(value)) => {
+        Some((header, reading.hear(&header, rest, has_moved)?))
+    }
+
+    /// The same, for a read of one key.
+    pub(super) fn hear_read<'a>(&self, reading: &Reading, response: &'a [u8]) -> Progress<'a> {
+        let Some((header, heard)) = self.hear(reading, response) else {
+            return Progress::Failed(Outcome::Response(Err(undecodable())));
+        };
+        match heard {
+            Heard::Missing => Progress::Missing,
+            Heard::Found(value) => {
                 Progress::Found { value, flags: header.flags.get(), cas: header.cas.get() }
             }
-            Some(Heard::Again(NextCall { target, request, key, needs_pause, reading })) => {
+            Heard::Again(NextCall { target, request, key, needs_pause, reading }) => {
                 let deadline = Time::from_nanos(request.deadline_ns.get());
-                let (to, request) = ((shard, target), join(&[request.as_bytes(), key]));
+                let to = (header.shard.get() as usize, target);
+                let request = join(&[request.as_bytes(), key]);
                 Progress::Again(Again { to, request, deadline, needs_pause, reading })
             }
-            Some(Heard::Busy) => Progress::Failed(Outcome::Busy(Refusal::Declined)),
-            None => malformed(),
+            Heard::Busy => Progress::Failed(Outcome::Busy(Refusal::Declined)),
         }
     }
 }

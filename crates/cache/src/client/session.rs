@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_channel::oneshot;
 use oncue::{ErrorKind, Handle, Outcome, Page, Time};
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use super::barrier::Barrier;
 use super::page::{PageReader, add_write};
 use super::routes::Routes;
 use super::write::ShardWriter;
-use super::{Found, Item, Position, ReadSink, Reader};
+use super::{Batch, Found, Item, Position, ReadSink, Reader};
 use crate::wire::call_error;
 use crate::{Change, Error, ItemRef, Reply, Write};
 
@@ -31,7 +32,7 @@ pub struct Session {
 impl Session {
     pub(super) fn new(routes: Arc<Routes>) -> Self {
         let writers = routes.cache.shards.iter().map(|_| OnceLock::new()).collect();
-        let page_reader = Arc::new(PageReader { routes: Arc::clone(&routes), has_room: None });
+        let page_reader = Arc::new(PageReader { routes: Arc::clone(&routes) });
         Self { routes, page_reader, writers, deadline: Time::NEVER }
     }
 
@@ -55,7 +56,7 @@ impl Session {
     /// Reads a key from any replica that has everything that this session has seen.
     pub fn get(&self, key: &[u8]) -> impl Future<Output = Outcome<Option<Item>>> + Send + use<> {
         let (sink, outcome) = Single::new();
-        self.reader(sink).start(&self.read_client(Duration::MAX), self.shard_of(key), key, 0);
+        self.reader(sink).start(&self.read_client(), self.shard_of(key), key, 0);
         outcome
     }
 
@@ -85,31 +86,9 @@ impl Session {
 
     /// Reads many keys as one page, and gives each one's outcome, in the same order.
     pub fn get_many(&self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Gathered {
-        self.read_page(&self.page_reader, keys, Duration::MAX)
-    }
-
-    /// The same, for a caller that bounds its time and memory. As each read ends, `has_room` is
-    /// told the size of its value, or 0 without one. A value that it declines becomes an error.
-    /// It usually runs on a polling core, so it must not block.
-    pub fn get_many_within(
-        &self,
-        keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
-        timeout: Duration,
-        has_room: impl Fn(usize) -> bool + Send + Sync + 'static,
-    ) -> Gathered {
-        let (routes, has_room) = (Arc::clone(&self.routes), Some(Arc::new(has_room) as _));
-        self.read_page(&Arc::new(PageReader { routes, has_room }), keys, timeout)
-    }
-
-    fn read_page(
-        &self,
-        reader: &Arc<PageReader>,
-        keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
-        timeout: Duration,
-    ) -> Gathered {
-        let (mut page, mut handles) = (self.read_client(timeout).page(), Vec::new());
+        let (mut page, mut handles) = (self.read_client().page(), Vec::new());
         for key in keys {
-            handles.push(reader.add(&mut page, (self.shard_of(key.as_ref()), key.as_ref())));
+            handles.push(self.get_in(&mut page, key.as_ref()));
         }
         page.send();
         Box::pin(async move {
@@ -119,9 +98,21 @@ impl Session {
         })
     }
 
-    fn read_client(&self, timeout: Duration) -> oncue::Client {
-        let timeout = timeout.min(self.routes.cache.read_timeout);
-        self.routes.client.with_deadline(self.deadline.min(oncue::now() + timeout))
+    /// Reads many keys with one call for each shard, or for each 128 of its keys. That is several
+    /// times cheaper than [`Session::get_many`] where keys share shards, but they then also share
+    /// their outcome. Keys that are refused are asked for again while there is time.
+    pub fn get_batch(&self, keys: Vec<Bytes>) -> Batch {
+        Batch::start(Arc::clone(&self.routes), &self.read_client(), keys)
+    }
+
+    fn read_client(&self) -> oncue::Client {
+        let deadline = oncue::now() + self.routes.cache.read_timeout;
+        self.routes.client.with_deadline(self.deadline.min(deadline))
+    }
+
+    /// How many shards its cache has.
+    pub fn shard_count(&self) -> usize {
+        self.writers.len()
     }
 
     fn shard_of(&self, key: &[u8]) -> usize {
@@ -148,7 +139,15 @@ impl Session {
         add_write(page, move |done| session.start_write(shard, write, done))
     }
 
-    fn write_to(&self, shard: usize, write: Write) -> impl Future<Output = Outcome<Reply>> + use<> {
+    /// Like [`Session::write`], but to a shard of the caller's choice.
+    ///
+    /// # Panics
+    /// If the cache has no such shard.
+    pub fn write_to(
+        &self,
+        shard: usize,
+        write: Write,
+    ) -> impl Future<Output = Outcome<Reply>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
         self.start_write(shard, write, |outcome| drop(sender.send(outcome)));
         async { receiver.await.unwrap_or(Outcome::Timeout) }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
 use oncue_store::wire::{Addressed, Get};
-use oncue_store::{Answer, Epoch, Malformed, Refusal, Time, decode, encode};
+use oncue_store::{Answer, Epoch, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
 use zerocopy::FromBytes;
 
 use super::shared::{Input, Shared};
@@ -19,11 +19,16 @@ const STAGED_BYTES_MAX: usize = 4096;
 
 pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<ReadHook>) -> Service {
     let methods = Methods::of(cache);
-    let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
+    let [for_get, for_batch, for_write, for_stage, for_barrier] =
+        [(); 5].map(|()| Arc::clone(shared));
     let first_slot = shared.slots.iter().take_while(|slot| slot.cache != cache).count();
+    let batch_hook = hook.clone();
     Service::new(methods.service)
         .handle(methods.get, move |context, request| {
             get(&for_get, first_slot, hook.as_ref(), context, &request)
+        })
+        .handle(methods.get_batch, move |context, request| {
+            get_batch(&for_batch, first_slot, batch_hook.as_ref(), context, &request)
         })
         .handle_async(methods.write, move |_, payload| {
             ask_engine(&for_write, payload, |slot, epoch, payload, answer| Input::Write {
@@ -72,10 +77,43 @@ fn get(
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
-    let get @ Get { request, key } = Get::parse(request).map_err(malformed)?;
+    let get = Get::parse(request).map_err(malformed)?;
+    read(shared, first_slot, &get, |slot, view| {
+        if let Some(hook) = hook {
+            hook(context, get.key);
+        }
+        get.respond((view.position(), view.get(get.key)), || ranks(slot), join)
+    })
+}
+
+fn get_batch(
+    shared: &Shared,
+    first_slot: usize,
+    hook: Option<&ReadHook>,
+    context: &Context,
+    request: &[u8],
+) -> Result<Buffer, Failure> {
+    let (get, keys) = batch::parse_request(request).map_err(malformed)?;
+    read(shared, first_slot, &get, |slot, view| {
+        if let Some(hook) = hook {
+            keys.iter().for_each(|key| hook(context, key));
+        }
+        let (answers, cas) = batch::answer(view, &keys);
+        let item = ItemRef { value: &answers, flags: 0, cas };
+        get.respond((view.position(), Some(item)), || ranks(slot), join)
+    })
+}
+
+/// Has `respond` answer from the shard's view, unless the caller must ask another replica.
+#[inline]
+fn read(
+    shared: &Shared,
+    first_slot: usize,
+    get @ Get { request, .. }: &Get,
+    respond: impl FnOnce(&Slot, &View) -> Buffer,
+) -> Result<Buffer, Failure> {
     let slot = shared.slots.get(first_slot + request.shard.get() as usize);
     let slot = slot.filter(|slot| slot.id == request.shard_id.get()).ok_or_else(not_here)?;
-    let ranks = || [&slot.rank, &slot.leader].map(|it| it.load(Ordering::Relaxed));
 
     // In this order: a view is published before the time that allows it to be read.
     let (readable, view) = (slot.is_readable(), slot.view.load());
@@ -83,12 +121,13 @@ fn get(
         if slot.was_never_here() {
             return Err(not_here());
         }
-        return Ok(get.send_elsewhere(&whereabouts(shared, slot), ranks(), join));
+        return Ok(get.send_elsewhere(&whereabouts(shared, slot), ranks(slot), join));
     };
-    if let Some(hook) = hook {
-        hook(context, key);
-    }
-    Ok(get.respond((view.position(), view.get(key)), ranks, join))
+    Ok(respond(slot, view))
+}
+
+fn ranks(slot: &Slot) -> [u8; 2] {
+    [&slot.rank, &slot.leader].map(|it| it.load(Ordering::Relaxed))
 }
 
 fn whereabouts(shared: &Shared, slot: &Slot) -> Vec<u8> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_lite::future::block_on;
 use oncue::Outcome;
 use oncue_cache::{
-    Cache, Change, Found, Item, ItemRef, ReadSink, Reply, VALUE_BYTES_MAX, Value, Write,
+    Cache, Change, Found, Item, ItemRef, Portion, ReadSink, Reply, VALUE_BYTES_MAX, Value, Write,
 };
 use oncue_testing::wait_until;
 
@@ -36,6 +36,47 @@ fn one_two_or_more_servers_read_their_own_writes() {
             get(&cluster.session_of(Cache::new(&cluster.map, "other").unwrap()), "k0"),
             None
         );
+    }
+}
+
+#[test]
+fn a_batch_gives_each_key_one_outcome_whatever_its_size_and_replica() {
+    let cluster = Cluster::new(3, 2);
+    let session = cluster.session();
+    let length_of = |number: usize| match number {
+        0..4 => VALUE_BYTES_MAX - 1024 * (number % 2) - 21 * (number / 2),
+        4..20 => 30_000,
+        _ => number % 7,
+    };
+    let value_of =
+        |number| Vec::from_iter((0..length_of(number)).map(|at| (at % 251 + number) as u8));
+    let keys = Vec::from_iter((0..600).map(|number| format!("k{number}")));
+    let is_stored = |number: usize| number < 20 || number.is_multiple_of(3);
+    for number in (0..keys.len()).filter(|&number| is_stored(number)) {
+        write(&session, Write::set(keys[number].as_str(), value_of(number)));
+    }
+    for server in 0..3 {
+        let reader = cluster.session_at(server, &session);
+        let mut unread = Vec::from_iter(0..keys.len());
+        wait_until("every key is read", || {
+            let asked = std::mem::take(&mut unread);
+            let mut batch =
+                reader.get_batch(asked.iter().map(|&it| keys[it].clone().into()).collect());
+            let mut named = Vec::new();
+            while let Some(Portion { indexes, outcome }) = block_on(batch.next()) {
+                named.extend(indexes.iter().copied());
+                let numbers = indexes.iter().map(|&index| asked[index]);
+                let Outcome::Response(entries) = outcome else {
+                    unread.extend(numbers);
+                    continue;
+                };
+                let values = entries.unwrap().into_iter().map(|it| Some(it?.value.to_vec()));
+                assert!(values.eq(numbers.map(|it| is_stored(it).then(|| value_of(it)))));
+            }
+            named.sort_unstable();
+            assert!(named.into_iter().eq(0..asked.len()));
+            unread.is_empty()
+        });
     }
 }
 

@@ -29,10 +29,6 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "MIB")]
     #[arg(default_value_t = (Limits::default().buffer_bytes >> 20) as u32)]
     buffers_mib: u32,
-    /// Further keys of large gets wait their turn. Raise it for a large or distant cluster.
-    #[arg(long, value_name = "N", default_value_t = Limits::default().keys_in_flight as u32)]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    keys_in_flight: u32,
     /// How many threads serve the connections.
     #[arg(long, value_name = "N", default_value = "2")]
     connection_threads: NonZero<usize>,
@@ -54,7 +50,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let limits = Limits {
         connections: room_for_connections(arguments.connections_max.into())? as usize,
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
-        keys_in_flight: arguments.keys_in_flight as usize,
         timeout: Duration::from_millis(arguments.timeout_ms),
     };
     runtime.block_on(oncue_gateway::serve(listener, session, limits))

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use nix::sys::signal::Signal;
 use oncue_rig::Scratch;
-use oncue_testing::{Need, PYTHON, require, wait_until};
+use oncue_testing::{Need, PYTHON, PYTHON_PATH, require, wait_until};
 
 use crate::support::{Cluster, is_gone, printed, signal};
 
@@ -37,6 +37,14 @@ fn memccapable_passes() {
 fn pymemcache_works() {
     if require(Need::Pymemcache) {
         run_against_gateway(&[PYTHON, "-c", include_str!("pymemcache_client.py")]);
+    }
+}
+
+#[test]
+fn meta_memcache_works() {
+    if require(Need::MetaMemcache) {
+        let path = format!("PYTHONPATH={PYTHON_PATH}");
+        run_against_gateway(&["env", &path, PYTHON, "-c", include_str!("meta_memcache_client.py")]);
     }
 }
 

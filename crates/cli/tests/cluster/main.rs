@@ -8,6 +8,7 @@ mod etcd;
 mod fleet;
 mod gateway;
 mod hostile;
+mod meta;
 mod pipelines;
 mod readiness;
 mod restart;

@@ -4,22 +4,28 @@
 //! ratio, so that they do not depend on the machine being quiet.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
+use oncue_cache::{ShardMap, shard_of};
 use oncue_rig::{Launch, Scratch};
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, Memcached, ONCUE, signal};
+use crate::support::{Cluster, Memcached, ONCUE, is_frozen, signal};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 const OUTCOME_LIMIT: Duration = Duration::from_millis(1250);
 
 fn with_client(test: impl FnOnce(&Cluster, &mut Memcached)) {
+    with_client_of(&[], test);
+}
+
+fn with_client_of(cluster_flags: &[&str], test: impl FnOnce(&Cluster, &mut Memcached)) {
     let folder = Scratch::new().unwrap();
-    let cluster = Cluster::start(folder.path(), &[]);
+    let cluster = Cluster::start(folder.path(), cluster_flags);
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let launch = Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]);
     let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);
@@ -115,7 +121,6 @@ fn a_long_pipeline_is_held_back_and_none_of_it_fails() {
     });
 }
 
-/// The gateway puts the rest of a long pipeline back in the socket, where the CR no longer is.
 #[test]
 fn a_long_pipeline_is_answered_when_a_read_ends_between_a_values_cr_and_lf() {
     with_client(|_, client| {
@@ -136,5 +141,60 @@ fn a_client_that_is_slow_to_read_its_replies_loses_no_request() {
         thread::sleep(2 * TIMEOUT);
         let reply = format!("VALUE big 0 {length}\r\n{value}\r\nEND\r\n");
         client.expect("", &(reply.repeat(16) + "1\r\n"));
+    });
+}
+
+#[test]
+fn what_cannot_be_taken_on_stays_unread() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let [client, mut watcher] = [0; 2].map(|gateway| cluster.connect(gateway));
+    signal_servers(&cluster, Signal::SIGSTOP);
+    wait_until("they stop", || cluster.nodes.servers.iter().all(|server| is_frozen(server.pid)));
+    client.send(&"set k 0 0 1\r\nv\r\n".repeat(2000));
+    wait_until("it has taken on all that it will", || watcher.stat("cmd_set") >= 128);
+    // One more read of 128 bytes may have been under way.
+    assert!(watcher.stat("cmd_set") <= 128 + 8);
+    assert!(client.bytes_unread_by_peer() >= (2000 - 128 - 9) * 16);
+}
+
+/// Freezes all the servers of one shard. Returns a key of it, and one of a shard that goes on.
+fn freeze_a_shard(cluster: &Cluster) -> [String; 2] {
+    let map = ShardMap::load(Path::new(&cluster.map)).unwrap();
+    let shards = &map.caches[0].shards;
+    let is_healthy = |shard: usize| shards[shard].iter().all(|it| !shards[0].contains(it));
+    let key_in = |is_wanted: &dyn Fn(usize) -> bool| {
+        let mut keys = (0..10_000).map(|number| format!("k{number}"));
+        keys.find(|key| is_wanted(shard_of(key.as_bytes(), shards.len()))).unwrap()
+    };
+    let pids = || shards[0].iter().map(|&server| cluster.nodes.servers[server].pid);
+    pids().for_each(|pid| signal(pid, Signal::SIGSTOP));
+    wait_until("they stop", || pids().all(is_frozen));
+    [key_in(&|shard| shard == 0), key_in(&is_healthy)]
+}
+
+#[test]
+fn a_dead_shard_fails_only_its_own_requests_however_they_are_pipelined() {
+    with_client_of(&["--servers", "9"], |cluster, client| {
+        let [dead, well] = freeze_a_shard(cluster);
+        client.expect(&format!("ms {well} 1\r\n0\r\n"), "HD\r\n");
+        let mut count = 0;
+        for failing in ["get DEAD", "incr DEAD 1\r\nmg DEAD", "get WELL DEAD", "gat 0 DEAD WELL"] {
+            let failing = failing.replace("DEAD", &dead).replace("WELL", &well);
+            for rounds in [4, 200] {
+                client
+                    .send(&format!("{failing}\r\nincr {well} 1\r\nmg {well} v\r\n").repeat(rounds));
+                for _ in 0..rounds {
+                    for _ in failing.lines() {
+                        assert!(client.first_line("").starts_with("SERVER_ERROR "), "{failing}");
+                    }
+                    count += 1;
+                    let digits = format!("{count}").len();
+                    client.expect("", &format!("{count}\r\nVA {digits}\r\n{count}\r\n"));
+                }
+            }
+        }
+        let requests = format!("flush_all\r\nmg {well}\r\nms {well} 0\r\n\r\n");
+        client.expect(&requests, "SERVER_ERROR timeout\r\nEN\r\nHD\r\n");
     });
 }

@@ -46,6 +46,13 @@ wait_until_gone("brief")
 wait_until_gone("key0")
 assert client.get("kept") == b"x"
 
+# Debian's release has no method for these two, so they go the way of its gets.
+assert client._fetch_cmd(b"gat 1", ["key1", "missing"], False) == {"key1": b"1"}
+versioned = client.gets("key2")
+assert client._fetch_cmd(b"gats 1", ["key2"], True) == {"key2": versioned}
+wait_until_gone("key1")
+wait_until_gone("key2")
+
 assert client.flush_all(delay=1)
 wait_until_gone("kept")
 assert client.set_many(page) == [] and client.flush_all()

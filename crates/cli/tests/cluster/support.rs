@@ -137,6 +137,26 @@ impl Memcached {
         line
     }
 
+    /// Sends `requests` and then `mn`, and returns the lines that come before its reply.
+    pub(crate) fn until_no_op(&mut self, requests: &str) -> Vec<String> {
+        self.send(&format!("{requests}mn\r\n"));
+        self.0.by_ref().lines().map(Result::unwrap).take_while(|line| line != "MN").collect()
+    }
+
+    /// How much of what was sent lies in the kernel's buffers, at either end.
+    pub(crate) fn bytes_unread_by_peer(&self) -> usize {
+        let port = format!(":{:04X}", self.0.get_ref().local_addr().unwrap().port());
+        let peer = format!(":{:04X}", self.0.get_ref().peer_addr().unwrap().port());
+        let queued = |line: &str| {
+            let columns = Vec::from_iter(line.split_whitespace());
+            let joins = |from, to| columns[1].ends_with(from) && columns[2].ends_with(to);
+            let (sending, receiving) = columns[4].split_once(':')?;
+            let queue = joins(&port, &peer).then_some(sending);
+            usize::from_str_radix(queue.or(joins(&peer, &port).then_some(receiving))?, 16).ok()
+        };
+        std::fs::read_to_string("/proc/net/tcp").unwrap().lines().filter_map(queued).sum()
+    }
+
     /// Sends `requests` in one pipeline, and holds the replies to `expected` byte for byte.
     #[track_caller]
     pub(crate) fn expect(&mut self, requests: &str, expected: &str) {

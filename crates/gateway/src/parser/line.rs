@@ -4,15 +4,15 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use oncue_cache::{Change, KEY_BYTES_MAX, VALUE_BYTES_MAX, Value, Write};
+use oncue_cache::{Change, Edit, KEY_BYTES_MAX, Ttl, VALUE_BYTES_MAX, Value, Write};
 
-use super::{Command, Rejection, Request};
+use super::{Command, Echo, Rejection, Request, meta};
 
 /// A larger expiry is a Unix time.
 const RELATIVE_SECONDS_MAX: u64 = 30 * 24 * 60 * 60;
 
-/// One more than the longest command but `get` has, so that a longer line matches none.
-const WORDS_MAX: usize = 8;
+/// More than any command but `get` and `gat` can use, since a meta command repeats no flag.
+const WORDS_MAX: usize = 32;
 
 /// What a command line is, which decides how the bytes after it are read.
 pub(super) enum Line {
@@ -23,38 +23,49 @@ pub(super) enum Line {
 }
 
 /// A command that waits for its value.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(super) struct Storage {
-    verb: Verb,
-    key: Vec<u8>,
-    flags: u32,
-    ttl: Option<Duration>,
+    pub(super) verb: Verb,
+    pub(super) key: Vec<u8>,
+    pub(super) flags: u32,
+    pub(super) ttl: Ttl,
     pub(super) length: usize,
     pub(super) noreply: bool,
+    /// Only `ms` has one.
+    pub(super) echo: Option<Echo>,
 }
 
-#[derive(Clone, Debug)]
-enum Verb {
+/// Each number is the version that the value must have.
+#[derive(Debug)]
+pub(super) enum Verb {
     Set,
     Add,
     Replace,
-    Append,
-    Prepend,
+    Append(Option<u64>),
+    Prepend(Option<u64>),
     Cas(u64),
+    Refill(u64),
 }
 
 impl Storage {
-    pub(super) fn into_write(self, bytes: Vec<u8>) -> Write {
+    pub(super) fn into_command(self, bytes: Vec<u8>) -> Command {
         let value = Value { bytes, flags: self.flags, ttl: self.ttl };
         let change = match self.verb {
             Verb::Set => Change::Set(value),
             Verb::Add => Change::Add(value),
             Verb::Replace => Change::Replace(value),
-            Verb::Append => Change::Append(value.bytes),
-            Verb::Prepend => Change::Prepend(value.bytes),
-            Verb::Cas(version) => Change::Cas(value, version),
+            Verb::Append(None) => Change::Append(value.bytes),
+            Verb::Prepend(None) => Change::Prepend(value.bytes),
+            Verb::Append(cas) => Change::edit(cas, Edit::Append(value.bytes)),
+            Verb::Prepend(cas) => Change::edit(cas, Edit::Prepend(value.bytes)),
+            Verb::Cas(cas) => Change::Cas(value, cas),
+            Verb::Refill(cas) => Change::edit(Some(cas), Edit::Refill(value)),
         };
-        Write { key: self.key, change }
+        let write = Write { key: self.key, change };
+        match self.echo {
+            Some(echo) => Command::MetaWrite { write, echo },
+            None => Command::Write(write),
+        }
     }
 }
 
@@ -63,47 +74,55 @@ pub(super) fn parse(line: &Bytes, unix_time: Duration) -> Line {
     let text = text.strip_suffix(b"\r").unwrap_or(text);
     let mut words = text.split(|&byte| byte == b' ').filter(|word| !word.is_empty());
     let name = words.next().unwrap_or_default();
-    let whole = |command: Result<_, _>, noreply| Request {
-        command: command.unwrap_or_else(Command::Rejected),
-        noreply,
-    };
-    if let b"get" | b"gets" = name {
-        let keys = words.map(|word| key(word).map(|word| line.slice_ref(word)));
-        return Line::Whole(whole(get(keys, name == b"gets"), false));
+    if let b"get" | b"gets" | b"gat" | b"gats" = name {
+        return Line::Whole(request(get(name, line, words, unix_time), false));
     }
 
     let words: Vec<_> = words.take(WORDS_MAX).collect();
     let (arguments, noreply) = split_noreply(name, &words);
-    match (name, arguments) {
+    let (storage, length) = match (name, arguments) {
         (b"set" | b"add" | b"replace" | b"append" | b"prepend", &[_, _, _, length])
-        | (b"cas", &[_, _, _, length, _]) => {
-            match (storage(name, arguments, noreply, unix_time), number(length)) {
-                (Ok(storage), _) => Line::BeforeValue(storage),
-                (Err(why), Ok(length)) => {
-                    Line::BeforeUnwantedValue(whole(Err(why), noreply), length)
-                }
-                (Err(why), Err(_)) => Line::Whole(whole(Err(why), noreply)),
-            }
+        | (b"cas", &[_, _, _, length, _]) => (storage(name, arguments, noreply, unix_time), length),
+        (b"ms", &[key, length, ref flags @ ..]) => {
+            (meta::set((key, length), flags, unix_time), length)
         }
-        _ => Line::Whole(whole(without_value(name, arguments, unix_time), noreply)),
+        _ => return Line::Whole(request(without_value(name, arguments, unix_time), noreply)),
+    };
+    match (storage, number(length)) {
+        (Ok(storage), _) => Line::BeforeValue(storage),
+        (Err(why), Ok(length)) => Line::BeforeUnwantedValue(request(Err(why), noreply), length),
+        (Err(why), Err(_)) => Line::Whole(request(Err(why), noreply)),
     }
+}
+
+fn request(command: Result<Command, Rejection>, noreply: bool) -> Request {
+    Request { command: command.unwrap_or_else(Command::Rejected), noreply }
 }
 
 fn split_noreply<'a>(name: &[u8], words: &'a [&'a [u8]]) -> (&'a [&'a [u8]], bool) {
     match (name, words) {
         // These always reply, and `noreply` is a fine name for a key.
-        (b"stats" | b"version" | b"quit", _) | (b"delete", [_]) => (words, false),
+        (b"stats" | b"version" | b"quit" | [b'm', _], _) | (b"delete", [_]) => (words, false),
         (_, [arguments @ .., b"noreply"]) => (arguments, true),
         _ => (words, false),
     }
 }
 
-fn get(
-    keys: impl Iterator<Item = Result<Bytes, Rejection>>,
-    with_cas: bool,
+fn get<'a>(
+    name: &[u8],
+    line: &Bytes,
+    mut words: impl Iterator<Item = &'a [u8]>,
+    unix_time: Duration,
 ) -> Result<Command, Rejection> {
-    let keys = keys.collect::<Result<Vec<_>, _>>()?;
-    if keys.is_empty() { Err(Rejection::Unknown) } else { Ok(Command::Get { keys, with_cas }) }
+    let mut expiry = || {
+        ttl(words.next().ok_or(Rejection::Unknown)?, unix_time).map_err(|_| Rejection::BadExpiry)
+    };
+    let touch = if name.starts_with(b"gat") { Some(expiry()?) } else { None };
+    let keys = words.map(|word| key(word).map(|word| line.slice_ref(word)));
+    match keys.collect::<Result<Vec<_>, _>>()? {
+        keys if keys.is_empty() && touch.is_none() => Err(Rejection::Unknown),
+        keys => Ok(Command::Get { keys, with_cas: name.ends_with(b"s"), touch }),
+    }
 }
 
 fn storage(
@@ -116,13 +135,15 @@ fn storage(
         b"set" => Verb::Set,
         b"add" => Verb::Add,
         b"replace" => Verb::Replace,
-        b"append" => Verb::Append,
-        b"prepend" => Verb::Prepend,
+        b"append" => Verb::Append(None),
+        b"prepend" => Verb::Prepend(None),
         _ => Verb::Cas(number(words[4])?),
     };
     let (key, flags, ttl) = (key(words[0])?.to_vec(), number(words[1])?, ttl(words[2], unix_time)?);
     match number(words[3])? {
-        length @ ..=VALUE_BYTES_MAX => Ok(Storage { verb, key, flags, ttl, length, noreply }),
+        length @ ..=VALUE_BYTES_MAX => {
+            Ok(Storage { verb, key, flags, ttl, length, noreply, echo: None })
+        }
         _ => Err(Rejection::TooLarge),
     }
 }
@@ -141,25 +162,30 @@ fn without_value(name: &[u8], words: &[&[u8]], unix_time: Duration) -> Result<Co
         (b"flush_all", []) => Ok(Command::FlushAll(Duration::ZERO)),
         (b"flush_all", [delay]) => Ok(Command::FlushAll(time(delay)?.unwrap_or_default())),
         (b"verbosity", [level]) => number::<u32>(level).map(|_| Command::Verbosity),
+        (b"mg", [word, flags @ ..]) => meta::get(word, flags, unix_time),
+        (b"md", [word, flags @ ..]) => meta::delete(word, flags, unix_time),
+        (b"ma", [word, flags @ ..]) => meta::count(word, flags, unix_time),
+        (b"ms", [_]) => Err(Rejection::BadFormat),
+        (b"mn", _) => Ok(Command::NoOp),
         (b"stats", []) => Ok(Command::Stats),
-        (b"version", []) => Ok(Command::Version),
-        (b"quit", []) => Ok(Command::Quit),
+        (b"version", _) => Ok(Command::Version),
+        (b"quit", _) => Ok(Command::Quit),
         // A web page can make a browser send this to loopback, with commands as its body.
         (_, [.., last]) if last.starts_with(b"HTTP/") => Ok(Command::Quit),
         _ => Err(Rejection::Unknown),
     }
 }
 
-fn key(word: &[u8]) -> Result<&[u8], Rejection> {
+pub(super) fn key(word: &[u8]) -> Result<&[u8], Rejection> {
     if word.len() <= KEY_BYTES_MAX { Ok(word) } else { Err(Rejection::BadFormat) }
 }
 
-fn number<T: FromStr>(word: &[u8]) -> Result<T, Rejection> {
+pub(super) fn number<T: FromStr>(word: &[u8]) -> Result<T, Rejection> {
     str::from_utf8(word).ok().and_then(|text| text.parse().ok()).ok_or(Rejection::BadFormat)
 }
 
 /// `None` never expires, and zero has expired already.
-fn ttl(word: &[u8], unix_time: Duration) -> Result<Option<Duration>, Rejection> {
+pub(super) fn ttl(word: &[u8], unix_time: Duration) -> Result<Ttl, Rejection> {
     Ok(match u64::try_from(number::<i64>(word)?) {
         Ok(0) => None,
         Ok(seconds @ ..=RELATIVE_SECONDS_MAX) => Some(Duration::from_secs(seconds)),

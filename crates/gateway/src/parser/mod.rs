@@ -4,15 +4,18 @@
 //! [`BUFFERED_BYTES_MAX`] in the buffer.
 
 mod line;
+mod meta;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use oncue_cache::{VALUE_BYTES_MAX, Write};
+use oncue_cache::{Ttl, VALUE_BYTES_MAX, Write};
 
+pub use crate::look::{Look, Recache};
 use line::{Line, Storage};
+pub use meta::{Echo, Field, GivenTtl};
 
 /// The longest command line: a `get` of some 4,000 of the longest keys.
 pub const LINE_BYTES_MAX: usize = 1024 * 1024;
@@ -38,15 +41,35 @@ pub struct Request {
 /// What a request asks for.
 #[derive(Debug, PartialEq)]
 pub enum Command {
-    /// `get` or `gets`.
+    /// `get`, `gets`, `gat` or `gats`.
     Get {
-        /// At least one.
+        /// At least one, unless it touches.
         keys: Vec<Bytes>,
         /// Whether to show each value's version.
         with_cas: bool,
+        /// The time to live that each value is to get.
+        touch: Option<Ttl>,
     },
-    /// Any command that changes one key.
+    /// Any classic command that changes one key.
     Write(Write),
+    /// `mg`.
+    MetaGet {
+        /// What to read. It may hold any bytes.
+        key: Bytes,
+        /// What else to do with it.
+        look: Look,
+        /// What to reply.
+        echo: Echo,
+    },
+    /// `ms`, `md` or `ma`.
+    MetaWrite {
+        /// What to change. The key may hold any bytes.
+        write: Write,
+        /// What to reply.
+        echo: Echo,
+    },
+    /// `mn`.
+    NoOp,
     /// `flush_all`, after this long.
     FlushAll(Duration),
     /// `stats`.
@@ -59,6 +82,16 @@ pub enum Command {
     Quit,
     /// Something that will not be run.
     Rejected(Rejection),
+}
+
+impl Command {
+    /// The size of the value that it carries, if any.
+    pub fn value_bytes(&self) -> usize {
+        match self {
+            Self::Write(write) | Self::MetaWrite { write, .. } => write.value_bytes(),
+            _ => 0,
+        }
+    }
 }
 
 /// Why a request will not be run. Parsing goes on with the next.
@@ -84,6 +117,26 @@ pub enum Rejection {
     NoRoomForLine,
     /// The same, once the line has been read.
     NoRoomForValue,
+    /// The request is whole, but there is no memory to work on its keys.
+    NoRoomForKeys,
+    /// A key that is said to be in base 64 is not.
+    BadBase64,
+    /// No meta command has this flag.
+    UnknownFlag,
+    /// A flag is given twice.
+    RepeatedFlag,
+    /// A flag's number is not one.
+    BadToken,
+    /// Any of those four, in `md` or `ma`.
+    BadFlags,
+    /// The token of `O` is over 31 bytes.
+    LongOpaque,
+    /// The token of `M` is not one letter.
+    LongMode,
+    /// `ms` has no such mode.
+    BadSetMode,
+    /// `ma` has no such mode.
+    BadCountMode,
 }
 
 impl From<Rejection> for Request {
@@ -93,14 +146,14 @@ impl From<Rejection> for Request {
 }
 
 /// The state of one connection's input.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Parser {
     expecting: Expecting,
     /// How much of the buffer is known to have no line end, so that no byte is searched twice.
     searched_bytes: usize,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 enum Expecting {
     #[default]
     Line,
@@ -114,7 +167,6 @@ enum Expecting {
 
 impl Parser {
     /// Takes the next whole request off `input`, or returns `None` if that needs more bytes.
-    /// Unless the request is rejected, no byte of it is left, so the rest can be read anew.
     /// It is not to be called again after a `Quit`.
     /// `unix_time` turns absolute expiry times into durations.
     pub fn next(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Request> {
@@ -135,10 +187,13 @@ impl Parser {
         }
     }
 
-    /// How many whole requests `input` holds, up to `most`. It takes none of them.
-    pub fn count_requests(&self, input: &[u8], most: usize) -> usize {
-        let (mut parser, mut input) = (self.clone(), BytesMut::from(input));
-        std::iter::from_fn(|| parser.next(&mut input, Duration::ZERO)).take(most).count()
+    /// How many more bytes are known to belong to the unfinished request in `input`.
+    pub fn missing_bytes(&self, input: &[u8]) -> usize {
+        match &self.expecting {
+            Expecting::Value(storage) => (storage.length + END.len()).saturating_sub(input.len()),
+            Expecting::UnwantedBytes(count) => (*count).min(BUFFERED_BYTES_MAX as u64) as usize,
+            _ => 0,
+        }
     }
 
     /// Rejects the unfinished request in `input`, for want of memory. The rest of it is skipped.
@@ -150,9 +205,11 @@ impl Parser {
         Request { command: Command::Rejected(Rejection::NoRoomForValue), noreply }
     }
 
-    /// Any line but a `get` may have a value after it, whose length will now never be read.
+    /// Any line but a read may have a value after it, whose length will now never be read.
     fn skip_line(&mut self, input: &[u8], why: Rejection) -> Request {
-        let is_get = input.starts_with(b"get ") || input.starts_with(b"gets ");
+        let is_get = ["get ", "gets ", "gat ", "gats ", "mg "]
+            .iter()
+            .any(|name| input.starts_with(name.as_bytes()));
         self.expecting = if is_get { Expecting::UnwantedLine } else { Expecting::Nothing };
         self.searched_bytes = 0;
         why.into()
@@ -172,7 +229,10 @@ impl Parser {
             self.searched_bytes = allowed.len();
             return None;
         };
-        Some(match line::parse(&input.split_to(searched + length).freeze(), unix_time) {
+        // A copy, since keys that lay in the input would keep all its memory alive.
+        let line = Bytes::copy_from_slice(&input[..searched + length]);
+        input.advance(line.len());
+        Some(match line::parse(&line, unix_time) {
             Line::Whole(request) => Some(request),
             Line::BeforeValue(storage) => {
                 self.expecting = Expecting::Value(storage);
@@ -193,7 +253,7 @@ impl Parser {
         let (value, noreply) = (input.split_to(storage.length), storage.noreply);
         let command = if input.starts_with(END) {
             input.advance(END.len());
-            Command::Write(storage.into_write(value.to_vec()))
+            storage.into_command(value.to_vec())
         } else {
             // The rest of this line is no command.
             self.expecting = Expecting::UnwantedLine;

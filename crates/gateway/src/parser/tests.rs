@@ -39,7 +39,10 @@ fn a_value_may_hold_line_ends() {
 #[test]
 fn noreply_is_also_a_key() {
     let requests = parse_in_pieces(b"get noreply\r\ndelete noreply\n", 1);
-    assert_eq!(requests[0].command, Command::Get { keys: vec!["noreply".into()], with_cas: false });
+    assert_eq!(
+        requests[0].command,
+        Command::Get { keys: vec!["noreply".into()], with_cas: false, touch: None }
+    );
     assert_eq!(requests[1], Request { command: write("noreply", Change::Delete), noreply: false });
 }
 
@@ -67,6 +70,8 @@ fn no_part_of_a_rejected_request_runs_and_the_next_one_does() {
         ("set k -1 0 9\r\nflush_all\r\n".into(), Rejection::BadFormat),
         ("set k 0 0 1\r\nx  flush_all\r\n".into(), Rejection::BadChunk),
         (format!("get{}flush_all\r\n", " ".repeat(3 * LINE_BYTES_MAX)), Rejection::LineTooLong),
+        ("ms k 9 z\r\nflush_all\r\n".into(), Rejection::UnknownFlag),
+        (format!("ms k {}\r\n{huge}\r\n", huge.len()), Rejection::TooLarge),
         ("set k 0 0 -1\r\n".into(), Rejection::BadFormat),
         ("incr k 18446744073709551616\r\n".into(), Rejection::BadDelta),
         ("get\r\n".into(), Rejection::Unknown),
@@ -111,8 +116,8 @@ fn the_largest_value_is_taken() {
 }
 
 fn nearly_commands() -> impl Strategy<Value = Vec<u8>> {
-    let name = "get|gets|set|append|cas|incr|delete|touch|flush_all|verbosity|quit";
-    let word = "k|0|1|2|-1|noreply|18446744073709551615";
+    let name = "get|gets|gat|set|append|cas|incr|delete|touch|flush_all|verbosity|quit|m[gsdan]";
+    let word = "k|0|1|2|-1|noreply|18446744073709551615|[bckqtvI]|[CMNORT][1A]";
     let pattern = format!("(({name})( ({word})){{0,6}}\r?\n|(?s-u:.){{0,3}}(\r\n)?){{0,20}}");
     proptest::string::bytes_regex(&pattern).unwrap()
 }

@@ -1,5 +1,6 @@
 //! The replicated state: what a shard's log amounts to.
 
+mod edits;
 mod operations;
 mod results;
 mod snapshot;
@@ -11,6 +12,7 @@ use results::{Record, Results};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{Snapshot, SnapshotReader};
 
+use crate::batch::EntryRef;
 use crate::replica::{Admissions, Admitted};
 use crate::table::{FIRST_CAS, NEVER_MS};
 use crate::{
@@ -82,6 +84,13 @@ impl View {
     /// Looks up a key, with no lock and no allocation.
     pub fn get(&self, key: &[u8]) -> Option<ItemRef<'_>> {
         self.table.get(key, self.time_ms).map(|item| item.as_ref())
+    }
+
+    /// The same, with all else that is known of the key.
+    pub fn entry(&self, key: &[u8]) -> Option<EntryRef<'_>> {
+        let item = self.table.get(key, self.time_ms)?;
+        let (ttl_s, marks) = (item.header().ttl_s(self.time_ms), item.header().marks);
+        Some(EntryRef { item: item.as_ref(), ttl_s, marks })
     }
 
     /// It may answer clients that have seen no more than this.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::State;
-use crate::table::{Item, NEVER_MS};
-use crate::{Change, ItemRef, Reply, VALUE_BYTES_MAX, Value, Write};
+use crate::table::{Header, Item, NEVER_MS};
+use crate::{Change, ItemRef, Marks, Reply, VALUE_BYTES_MAX, Value, Write};
 
 /// What one request may copy of old values: about a millisecond's work.
 const COPIED_BYTES_MAX: usize = 4 << 20;
@@ -32,6 +32,7 @@ impl State {
                 self.flush_if_due();
                 Reply::Flushed
             }
+            (Change::Conditional(change), old) => self.edit(key, change, old),
             (Change::Set(value), _)
             | (Change::Add(value), None)
             | (Change::Replace(value), Some(_)) => self.store(key, value),
@@ -61,7 +62,8 @@ impl State {
                 Reply::Deleted
             }
             (Change::Touch(ttl), Some(old)) => {
-                self.table.put(&Item::new(key, old.as_ref(), self.after(*ttl)));
+                let header = Header { expires_ms: self.after(*ttl), ..*old.header() };
+                self.table.put(&old.with_header(header));
                 Reply::Touched
             }
         }
@@ -74,36 +76,45 @@ impl State {
         }
     }
 
-    fn after(&self, delay: Option<Duration>) -> u64 {
+    pub(super) fn after(&self, delay: Option<Duration>) -> u64 {
         let delay_ms = delay.and_then(|delay| u64::try_from(delay.as_millis()).ok());
         delay_ms.map_or(NEVER_MS, |delay_ms| self.summary.time_ms.saturating_add(delay_ms))
     }
 
-    fn store(&mut self, key: &[u8], value: &Value) -> Reply {
-        self.put(key, &value.bytes, value.flags, self.after(value.ttl))
+    pub(super) fn store(&mut self, key: &[u8], value: &Value) -> Reply {
+        self.put(key, &value.bytes, (value.flags, Marks::default()), self.after(value.ttl))
     }
 
     /// Changes a value, and keeps its flags and expiry.
-    fn rewrite(&mut self, old: &Item, value: &[u8]) -> Reply {
-        self.put(old.key(), value, old.header().flags, old.header().expires_ms)
+    pub(super) fn rewrite(&mut self, old: &Item, value: &[u8]) -> Reply {
+        self.put(old.key(), value, (old.header().flags, Marks::default()), old.header().expires_ms)
     }
 
-    fn put(&mut self, key: &[u8], value: &[u8], flags: u32, expires_ms: u64) -> Reply {
+    pub(super) fn put(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        (flags, marks): (u32, Marks),
+        expires_ms: u64,
+    ) -> Reply {
         if value.len() > VALUE_BYTES_MAX {
             return Reply::TooLarge;
         }
         self.summary.last_cas += 1;
         let cas = self.summary.last_cas;
-        self.table.put(&Item::new(key, ItemRef { value, flags, cas }, expires_ms));
+        self.table.put(&Item::marked(key, ItemRef { value, flags, cas }, expires_ms, marks));
         Reply::Stored { cas }
     }
 
     fn count(&mut self, old: &Item, step: impl Fn(u64) -> u64) -> Reply {
-        let digits = str::from_utf8(old.as_ref().value.trim_ascii());
-        let Some(number) = digits.ok().and_then(|digits| digits.parse().ok()).map(step) else {
+        let Some(number) = number_in(old.as_ref().value).map(step) else {
             return Reply::NotANumber;
         };
         self.rewrite(old, number.to_string().as_bytes());
         Reply::Number(number)
     }
+}
+
+pub(super) fn number_in(value: &[u8]) -> Option<u64> {
+    str::from_utf8(value.trim_ascii()).ok()?.parse().ok()
 }

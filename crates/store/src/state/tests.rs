@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::{Change, VALUE_BYTES_MAX, Value, Write, encode};
+use crate::{Change, Edit, Marks, VALUE_BYTES_MAX, Value, Write, encode};
 
 fn two_keys() -> Table {
     let mut table = Table::new(1);
@@ -60,6 +60,61 @@ fn operations_mean_what_they_do_in_memcached() {
         assert_eq!(run(state, "k", change), reply, "step {step}");
         assert_eq!(get(state, "k").as_deref(), after, "step {step}");
     }
+}
+
+#[test]
+fn edits_keep_their_conditions_and_their_marks() {
+    let state = &mut State::new(two_keys());
+    let (claim, hour) =
+        (Edit::Visit { touch: None, claims: true }, Some(Duration::from_secs(3600)));
+    let count =
+        Edit::Count { step: 2, is_down: false, touch: Some(None), initial: Some((7, hour)) };
+    let counted =
+        |number, cas, old_ttl_s, is_new| Reply::Counted { number, cas, old_ttl_s, is_new };
+    let steps = [
+        (None, claim.clone(), Reply::NotFound, "absent"),
+        (None, Edit::Lease(hour), Reply::Stored { cas: 2 }, " claimed 3600"),
+        (None, Edit::Lease(None), Reply::NotStored, " claimed 3600"),
+        (Some(2), Edit::Refill(value("a", Some(1500))), Reply::Stored { cas: 3 }, "a 2"),
+        (Some(2), Edit::Invalidate { touch: None }, Reply::Exists, "a 2"),
+        (Some(3), Edit::Invalidate { touch: Some(hour) }, Reply::Deleted, "a stale 3600"),
+        (Some(3), claim.clone(), Reply::Exists, "a stale 3600"),
+        (Some(4), claim.clone(), Reply::Visited { was_claimed: false }, "a stale claimed 3600"),
+        (Some(4), claim, Reply::Visited { was_claimed: true }, "a stale claimed 3600"),
+        (Some(9), Edit::Refill(value("b", None)), Reply::Exists, "a stale claimed 3600"),
+        (Some(3), Edit::Refill(value("b", None)), Reply::Stored { cas: 5 }, "b stale claimed 3600"),
+        (Some(5), Edit::Append("c".into()), Reply::Stored { cas: 6 }, "bc 3600"),
+        (None, count.clone(), Reply::NotANumber, "bc 3600"),
+        (Some(6), Edit::Delete, Reply::Deleted, "absent"),
+        (None, count.clone(), counted(7, 7, None, true), "7 3600"),
+        (None, count, counted(9, 8, Some(3600), false), "9"),
+    ];
+    for (step, (cas, edit, reply, after)) in steps.into_iter().enumerate() {
+        assert_eq!(run(state, "k", Change::edit(cas, edit)), reply, "step {step}");
+        assert_eq!(describe(state, "k"), after, "step {step}");
+        assert_eq!(describe(&through_snapshot(state), "k"), after, "step {step}");
+    }
+}
+
+fn describe(state: &State, key: &str) -> String {
+    let view = state.view(0);
+    let Some(entry) = view.entry(key.as_bytes()) else { return "absent".into() };
+    let Marks { is_stale, is_claimed } = entry.marks;
+    let marks = [is_stale.then(|| "stale".into()), is_claimed.then(|| "claimed".into())];
+    let ttl = entry.ttl_s.map(|seconds| seconds.to_string());
+    Vec::from_iter([get(state, key)].into_iter().chain(marks).chain([ttl]).flatten()).join(" ")
+}
+
+fn through_snapshot(state: &State) -> State {
+    let (snapshot, mut reader) =
+        (Snapshot { state: state.clone(), epoch: crate::Epoch::FIRST }, SnapshotReader::new(2));
+    snapshot.into_chunks().find_map(|chunk| reader.push(&chunk).unwrap()).unwrap().state
+}
+
+#[test]
+fn a_header_that_was_saved_before_there_were_marks_has_none() {
+    let header: crate::table::Header = decode(&encode(&(5_u64, 6_u64, u32::MAX, 1_u8))).unwrap();
+    assert_eq!((header.flags, header.marks, header.key_bytes), (u32::MAX, Marks::default(), 1));
 }
 
 #[test]

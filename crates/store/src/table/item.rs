@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use triomphe::ThinArc;
 
+use crate::Marks;
+
 /// The expiry of an item that has none.
 pub(crate) const NEVER_MS: u64 = u64::MAX;
 
@@ -12,11 +14,45 @@ const OVERHEAD_BYTES: u64 = 80;
 
 /// All of an item but its key and its value.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "SavedHeader", into = "SavedHeader")]
 pub(crate) struct Header {
     pub(crate) cas: u64,
     pub(crate) expires_ms: u64,
     pub(crate) flags: u32,
     pub(crate) key_bytes: u8,
+    pub(crate) marks: Marks,
+}
+
+impl Header {
+    /// The seconds that are left at `time_ms`, rounded up, unless it never expires.
+    pub(crate) fn ttl_s(&self, time_ms: u64) -> Option<u32> {
+        let seconds = self.expires_ms.saturating_sub(time_ms).div_ceil(1000);
+        (self.expires_ms != NEVER_MS).then(|| seconds.try_into().unwrap_or(u32::MAX))
+    }
+}
+
+/// The marks lie above the flags, in one number. Numbers are encoded without their width, so a
+/// snapshot from before there were marks reads as one that has none.
+#[derive(Serialize, Deserialize)]
+struct SavedHeader {
+    cas: u64,
+    expires_ms: u64,
+    marks_and_flags: u64,
+    key_bytes: u8,
+}
+
+impl From<Header> for SavedHeader {
+    fn from(Header { cas, expires_ms, flags, key_bytes, marks }: Header) -> Self {
+        let marks_and_flags = u64::from(marks.to_bits()) << u32::BITS | u64::from(flags);
+        Self { cas, expires_ms, marks_and_flags, key_bytes }
+    }
+}
+
+impl From<SavedHeader> for Header {
+    fn from(SavedHeader { cas, expires_ms, marks_and_flags, key_bytes }: SavedHeader) -> Self {
+        let marks = Marks::from_bits((marks_and_flags >> u32::BITS) as u8);
+        Self { cas, expires_ms, flags: marks_and_flags as u32, key_bytes, marks }
+    }
 }
 
 /// Immutable, and shared by every version of the table that holds it.
@@ -36,9 +72,18 @@ pub struct ItemRef<'a> {
 
 impl Item {
     pub(crate) fn new(key: &[u8], value: ItemRef<'_>, expires_ms: u64) -> Self {
-        let header =
-            Header { cas: value.cas, expires_ms, flags: value.flags, key_bytes: length(key) };
-        Self(ThinArc::from_header_and_slice(header, &[key, value.value].concat()))
+        Self::marked(key, value, expires_ms, Marks::default())
+    }
+
+    pub(crate) fn marked(key: &[u8], value: ItemRef<'_>, expires_ms: u64, marks: Marks) -> Self {
+        let ItemRef { value, flags, cas } = value;
+        let header = Header { cas, expires_ms, flags, key_bytes: length(key), marks };
+        Self(ThinArc::from_header_and_slice(header, &[key, value].concat()))
+    }
+
+    /// A copy of the key and the value, under a header that was made from this one's.
+    pub(crate) fn with_header(&self, header: Header) -> Self {
+        Self(ThinArc::from_header_and_slice(header, self.body()))
     }
 
     /// The reverse of [`Item::header`] and [`Item::body`].

@@ -1,0 +1,155 @@
+//! A connection's calls to the store.
+//!
+//! Writes start one by one. Reads are gathered into a *round*, whichever requests they are of, and
+//! leave together as one call for each shard.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use oncue::Time;
+use oncue_cache::{Change, Entry, Portion, Write};
+
+use crate::look::Visit;
+use crate::memory::{Account, Charge};
+use crate::order::Seat;
+use crate::step::{Action, Answer, Failure, Hit, Step, result_of};
+use crate::store::{Call, Portions, Store};
+
+/// A step that is no longer in flight.
+pub(crate) struct Ended {
+    pub(crate) step: Step,
+    pub(crate) started_at: Time,
+    pub(crate) result: Result<Answer, Failure>,
+}
+
+pub(crate) struct Calls<Session> {
+    pub(crate) session: Session,
+    account: Arc<Account>,
+    unsent: Round,
+    rounds_sent: u64,
+    reads: Vec<(Portions, Round)>,
+    writes: FuturesUnordered<Call<Ended>>,
+}
+
+/// Reads that have one deadline.
+#[derive(Default)]
+struct Round {
+    deadline: Time,
+    started_at: Time,
+    /// By seat, the first step that named each key.
+    steps: Vec<Option<Step>>,
+    /// The others.
+    joined: HashMap<usize, Vec<Step>>,
+}
+
+impl<Session: Store> Calls<Session> {
+    pub(crate) fn new(session: Session, account: &Arc<Account>) -> Self {
+        let (unsent, rounds_sent, reads, writes) = Default::default();
+        Self { session, account: Arc::clone(account), unsent, rounds_sent, reads, writes }
+    }
+
+    /// Where the next read goes, if it has this deadline.
+    pub(crate) fn free_seat(&mut self, deadline: Time) -> Seat {
+        if deadline != self.unsent.deadline {
+            self.send_round();
+            self.unsent.deadline = deadline;
+        }
+        Seat { round: self.rounds_sent, index: self.unsent.steps.len() }
+    }
+
+    pub(crate) fn start(&mut self, mut step: Step, seat: Seat, started_at: Time) {
+        let change = match &mut step.action {
+            Action::Write(change) => *change.take().expect("a write starts once"),
+            Action::Flush(delay) => Change::FlushAll(*delay),
+            _ if seat.index == self.unsent.steps.len() => {
+                return self.unsent.steps.push(Some(step));
+            }
+            _ => return self.unsent.joined.entry(seat.index).or_default().push(step),
+        };
+        let write = Write::new(&step.key[..], change);
+        let call = self.session.write_by(step.deadline, step.shard, write);
+        self.writes.push(Box::pin(async move {
+            Ended { result: result_of(call.await).map(Answer::Written), step, started_at }
+        }));
+    }
+
+    fn send_round(&mut self) {
+        if self.unsent.steps.is_empty() {
+            return;
+        }
+        let round = Round { started_at: oncue::now(), ..std::mem::take(&mut self.unsent) };
+        let keys: Vec<Bytes> = round.steps.iter().flatten().map(|step| step.key.clone()).collect();
+        self.reads.push((self.session.read_by(round.deadline, keys), round));
+        self.rounds_sent += 1;
+    }
+
+    /// Sends the reads that have been gathered, and returns the steps that have ended.
+    pub(crate) fn poll(&mut self, context: &mut Context) -> Vec<Ended> {
+        self.send_round();
+        let (mut reads, mut ended) = (std::mem::take(&mut self.reads), Vec::new());
+        reads.retain_mut(|(portions, round)| {
+            loop {
+                match portions.poll_next_unpin(context) {
+                    Poll::Ready(Some(portion)) => self.hear(round, portion, &mut ended),
+                    Poll::Ready(None) => return false,
+                    Poll::Pending => return true,
+                }
+            }
+        });
+        if !reads.is_empty() {
+            self.reads = reads;
+        }
+        while let Poll::Ready(Some(write)) = self.writes.poll_next_unpin(context) {
+            ended.push(write);
+        }
+        ended
+    }
+
+    fn hear(&mut self, round: &mut Round, portion: Portion, ended: &mut Vec<Ended>) {
+        let (charge, started_at) = (Arc::new(Charge::new(&self.account)), round.started_at);
+        let mut entries = result_of(portion.outcome).and_then(|entries| {
+            let bytes = entries.iter().flatten().map(|entry| entry.value.len()).sum();
+            if charge.try_add(bytes) { Ok(entries.into_iter()) } else { Err(Failure::OutOfMemory) }
+        });
+        ended.reserve(portion.indexes.len());
+        for index in portion.indexes {
+            let read = entries.as_mut().map(|it| it.next().flatten()).map_err(|why| why.clone());
+            let first = round.steps[index].take().expect("each key has one outcome");
+            for step in round.joined.remove(&index).into_iter().flatten() {
+                ended.extend(self.after_read((step, started_at), read.clone(), &charge));
+            }
+            ended.extend(self.after_read((first, started_at), read, &charge));
+        }
+    }
+
+    /// Ends the step, unless it is a look that has something to change.
+    fn after_read(
+        &mut self,
+        (step, started_at): (Step, Time),
+        read: Result<Option<Entry>, Failure>,
+        charge: &Arc<Charge>,
+    ) -> Option<Ended> {
+        let result = match (&step.action, read) {
+            (Action::Look(look), Ok(entry)) if look.change_for(entry.as_ref()).is_some() => {
+                let visit = Visit {
+                    session: self.session.clone(),
+                    look: (**look).clone(),
+                    shard: step.shard,
+                    key: step.key.clone(),
+                    deadline: step.deadline,
+                    charge: Arc::clone(charge),
+                };
+                let end = async move { Ended { result: visit.run(entry).await, step, started_at } };
+                self.writes.push(Box::pin(end));
+                return None;
+            }
+            (_, Ok(Some(entry))) => Ok(Answer::Found(Hit::new(entry, charge))),
+            (_, Ok(None)) => Ok(Answer::Missing),
+            (_, Err(failure)) => Err(failure),
+        };
+        Some(Ended { step, started_at, result })
+    }
+}

@@ -1,0 +1,198 @@
+//! The requests that a connection has read and not yet answered.
+//!
+//! Each has one timeout from when it was read, so the connection must read no more than it can
+//! finish. [`Pipeline::has_room`] decides that. The rest stays in the socket, where no clock runs.
+
+use std::sync::Arc;
+use std::task::Context;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use oncue::Time;
+use oncue_cache::shard_of;
+
+use crate::Shared;
+use crate::calls::{Calls, Ended};
+use crate::memory::{Account, Charge};
+use crate::order::Order;
+use crate::parser::{Command, Rejection, Request};
+use crate::queue::Queue;
+use crate::reply::Form;
+use crate::stats::Counter;
+use crate::step::{Action, Failure, Place, Step};
+use crate::store::Store;
+
+/// A pipeline this short is read whatever is in flight, so its client can count on all the replies
+/// within one timeout. A store with fast disks runs so many in turn in under half of the default.
+const SHORT_PIPELINE_REQUESTS_MAX: usize = 32;
+const SHORT_PIPELINE_BYTES_MAX: usize = 32 << 10;
+
+/// Beyond these, a longer one waits in the socket. Writes are fewer, since no more should be in
+/// flight than a shard saves in a few milliseconds.
+const STEPS_MAX: usize = 1024;
+const WRITES_MAX: usize = 128;
+const WRITE_BYTES_MAX: usize = 1 << 20;
+
+/// A step with less time than this would turn a `busy` into a `timeout`.
+const STEP_TIME_MIN: Duration = Duration::from_millis(2);
+
+/// About what a step takes beside its key and value: its places in the lists, and its answer.
+const STEP_COST_BYTES: usize = 384;
+
+pub(crate) struct Pipeline<'a, Session> {
+    shared: &'a Shared,
+    account: Arc<Account>,
+    calls: Calls<Session>,
+    order: Order,
+    queue: Queue,
+    /// Since the connection was last idle.
+    requests_read: usize,
+    bytes_read: usize,
+    /// The shards that have left a read, or a write, unanswered. Each request that was behind it
+    /// in the socket would be read only to wait as long again, so those are refused at once. The
+    /// value is the `bytes_read` at which the shard gets another chance.
+    silent_until: HashMap<(usize, bool), usize>,
+}
+
+impl<'a, Session: Store> Pipeline<'a, Session> {
+    pub(crate) fn new(session: Session, shared: &'a Shared, account: &Arc<Account>) -> Self {
+        let (account, calls) = (Arc::clone(account), Calls::new(session, account));
+        let (order, queue, requests_read, bytes_read, silent_until) = Default::default();
+        Self { shared, account, calls, order, queue, requests_read, bytes_read, silent_until }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queue.oldest_deadline().is_none()
+    }
+
+    /// Whether a little more input can be read, and be done in time.
+    pub(crate) fn has_room(&self, now: Time) -> bool {
+        let Some(oldest_deadline) = self.queue.oldest_deadline() else { return true };
+        let is_short = self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
+            && self.bytes_read < SHORT_PIPELINE_BYTES_MAX;
+        let load = self.queue.load;
+        let keeps_up = !self.order.has_waiting()
+            && oldest_deadline - now > self.shared.timeout / 2
+            && load.steps < STEPS_MAX
+            && load.writes < WRITES_MAX
+            && load.write_bytes < WRITE_BYTES_MAX;
+        (is_short || keeps_up) && !self.account.must_save()
+    }
+
+    pub(crate) fn note_read(&mut self, bytes: usize) {
+        self.bytes_read += bytes;
+    }
+
+    /// The socket is empty, so whatever comes next has waited behind nothing.
+    pub(crate) fn note_drained(&mut self) {
+        self.silent_until = HashMap::default();
+        if self.is_empty() {
+            (self.order, self.queue, self.requests_read, self.bytes_read) = Default::default();
+        }
+    }
+
+    /// Starts as much as may start of a request that has just been read.
+    pub(crate) fn add(&mut self, Request { command, noreply }: Request, now: Time) {
+        let (mut charge, bytes) = (Charge::new(&self.account), command.value_bytes());
+        let command = match self.steps_in(&command) {
+            steps if charge.set(steps.max(1) * STEP_COST_BYTES + bytes) || steps == 0 => command,
+            _ => {
+                charge.set(STEP_COST_BYTES);
+                self.shared.stats.add(Counter::OutOfMemory, 1);
+                let why =
+                    if bytes > 0 { Rejection::NoRoomForValue } else { Rejection::NoRoomForKeys };
+                Command::Rejected(why)
+            }
+        };
+        self.count(&command);
+        let steps = self.steps_in(&command);
+        let (form, work) = Form::split(command);
+        let (deadline, writes) =
+            (now + self.shared.timeout, work.as_ref().is_some_and(|it| it.1.writes()));
+        let request = self.queue.push((form, noreply), (steps, writes, bytes), deadline, charge);
+        let Some((keys, action)) = work else { return };
+        self.order.reserve(keys.len());
+        let (shards, is_flush) = (self.calls.session.shards(), matches!(action, Action::Flush(_)));
+        let keys = keys.into_iter().chain(std::iter::repeat(Bytes::from_static(b"*")));
+        for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
+            let shard = if is_flush { index } else { shard_of(&key, shards) };
+            let step = Step { place: Place { request, index }, shard, key, action, deadline };
+            let blocked = match self.order.has_waiting_for(shard) {
+                true => Some(step),
+                false => self.try_start(step, now).err(),
+            };
+            blocked.into_iter().for_each(|step| self.order.wait_last(step));
+        }
+    }
+
+    fn steps_in(&self, command: &Command) -> usize {
+        match command {
+            Command::Get { keys, .. } => keys.len(),
+            Command::Write(_) | Command::MetaGet { .. } | Command::MetaWrite { .. } => 1,
+            Command::FlushAll(_) => self.calls.session.shards(),
+            _ => 0,
+        }
+    }
+
+    fn count(&mut self, command: &Command) {
+        self.requests_read += 1;
+        let stats = &self.shared.stats;
+        match command {
+            Command::Get { keys, .. } => stats.add(Counter::KeysAsked, keys.len()),
+            Command::MetaGet { .. } => stats.add(Counter::KeysAsked, 1),
+            Command::Write(_) | Command::MetaWrite { .. } => stats.add(Counter::Writes, 1),
+            Command::FlushAll(_) => stats.add(Counter::Flushes, 1),
+            _ => {}
+        }
+    }
+
+    /// Starts the step or refuses it, or gives it back if it has to wait.
+    fn try_start(&mut self, step: Step, now: Time) -> Result<(), Step> {
+        let silent_until = self.silent_until.get(&(step.shard, step.action.writes()));
+        if step.deadline - now < STEP_TIME_MIN
+            || silent_until.is_some_and(|&bytes| self.bytes_read < bytes)
+        {
+            self.queue.record(step.place, Err(Failure::Busy));
+            return Ok(());
+        }
+        let Some(seat) = self.order.try_begin(&step, self.calls.free_seat(step.deadline)) else {
+            return Err(step);
+        };
+        self.calls.start(step, seat, now);
+        Ok(())
+    }
+
+    /// Takes the outcomes that have come, and starts the steps that were waiting for them.
+    pub(crate) fn poll_calls(&mut self, context: &mut Context) {
+        while let ended = self.calls.poll(context)
+            && !ended.is_empty()
+        {
+            let now = oncue::now();
+            ended.into_iter().for_each(|ended| self.finish(ended, now));
+        }
+    }
+
+    fn finish(&mut self, Ended { step, started_at, result }: Ended, now: Time) {
+        let shard = step.shard;
+        if matches!(result, Err(Failure::Busy | Failure::Timeout))
+            && now - started_at > self.shared.timeout / 2
+        {
+            let until = self.bytes_read + SHORT_PIPELINE_BYTES_MAX;
+            self.silent_until.insert((shard, step.action.writes()), until);
+        }
+        self.queue.record(step.place, result);
+        self.order.end(step);
+        while let Some(next) = self.order.take_first_waiting(shard) {
+            if let Err(next) = self.try_start(next, now) {
+                return self.order.wait_first(next);
+            }
+        }
+    }
+
+    /// Adds the replies that are ready to `output`, until that holds `bytes_max`. Returns whether
+    /// there were any, though they may all have been silent ones.
+    pub(crate) fn put_replies(&mut self, output: &mut Vec<u8>, bytes_max: usize) -> bool {
+        self.queue.put_replies(output, bytes_max, self.shared)
+    }
+}

@@ -1,0 +1,156 @@
+//! A connection's requests in the order asked, each gathering the answers to its steps.
+
+use std::collections::VecDeque;
+
+use oncue::Time;
+
+use crate::Shared;
+use crate::memory::Charge;
+use crate::reply::{self, Form};
+use crate::stats::Counter;
+use crate::step::{Answer, Failure, Place};
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    slots: VecDeque<Slot>,
+    /// The number of the first slot's request.
+    first_request: usize,
+    /// Of all the slots together.
+    pub(crate) load: Load,
+}
+
+/// How much work some requests are.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Load {
+    /// A request without any counts as one.
+    pub(crate) steps: usize,
+    pub(crate) writes: usize,
+    pub(crate) write_bytes: usize,
+}
+
+struct Slot {
+    form: Form,
+    noreply: bool,
+    deadline: Time,
+    load: Load,
+    answers: Vec<Answer>,
+    open_steps: usize,
+    failed_steps: usize,
+    failure: Option<Failure>,
+    /// How many of the answers are in the output already.
+    answers_put: usize,
+    _charge: Charge,
+}
+
+impl Queue {
+    pub(crate) fn oldest_deadline(&self) -> Option<Time> {
+        self.slots.front().map(|slot| slot.deadline)
+    }
+
+    /// Returns the request's number.
+    pub(crate) fn push(
+        &mut self,
+        (form, noreply): (Form, bool),
+        (steps, writes, write_bytes): (usize, bool, usize),
+        deadline: Time,
+        charge: Charge,
+    ) -> usize {
+        let load =
+            Load { steps: steps.max(1), writes: if writes { steps } else { 0 }, write_bytes };
+        self.load.steps += load.steps;
+        self.load.writes += load.writes;
+        self.load.write_bytes += load.write_bytes;
+        self.slots.push_back(Slot {
+            form,
+            noreply,
+            deadline,
+            load,
+            answers: vec![Answer::Missing; steps],
+            open_steps: steps,
+            failed_steps: 0,
+            failure: None,
+            answers_put: 0,
+            _charge: charge,
+        });
+        self.first_request + self.slots.len() - 1
+    }
+
+    pub(crate) fn record(&mut self, place: Place, result: Result<Answer, Failure>) {
+        let slot = &mut self.slots[place.request - self.first_request];
+        slot.open_steps -= 1;
+        match result {
+            Ok(answer) => slot.answers[place.index] = answer,
+            Err(failure) => {
+                slot.failed_steps += 1;
+                if slot.failure.is_none() || failure == Failure::Timeout {
+                    slot.failure = Some(failure);
+                }
+            }
+        }
+    }
+
+    /// As [`Pipeline::put_replies`](crate::pipeline::Pipeline::put_replies).
+    pub(crate) fn put_replies(
+        &mut self,
+        output: &mut Vec<u8>,
+        bytes_max: usize,
+        shared: &Shared,
+    ) -> bool {
+        let mut has_put = false;
+        while output.len() < bytes_max
+            && let Some(slot) = self.slots.front_mut().filter(|slot| slot.open_steps == 0)
+        {
+            has_put = true;
+            if slot.put(output, bytes_max, shared) {
+                self.load.steps -= slot.load.steps;
+                self.load.writes -= slot.load.writes;
+                self.load.write_bytes -= slot.load.write_bytes;
+                self.slots.pop_front();
+                self.first_request += 1;
+            }
+        }
+        has_put
+    }
+}
+
+impl Slot {
+    /// Returns whether the whole reply is in the output.
+    fn put(&mut self, output: &mut Vec<u8>, bytes_max: usize, shared: &Shared) -> bool {
+        // All the answers or none, since the protocol can show one key's failure only as a miss.
+        if let Some(failure) = self.failure.take() {
+            self.put_failure(output, failure, shared);
+            return true;
+        }
+        if let Form::Values { keys, with_cas } = &self.form {
+            let rest = (&keys[self.answers_put..], &self.answers[self.answers_put..]);
+            self.answers_put += reply::put_values(output, bytes_max, rest, *with_cas);
+            if self.answers_put < keys.len() {
+                return false;
+            }
+        }
+        if !self.noreply {
+            self.form.put_end(output, self.answers.first(), shared);
+        }
+        let count = |is_wanted: fn(&&Answer) -> bool| self.answers.iter().filter(is_wanted).count();
+        shared.stats.add(Counter::Hits, count(|answer| matches!(answer, Answer::Found(_))));
+        shared.stats.add(Counter::Misses, count(|answer| matches!(answer, Answer::Missing)));
+        true
+    }
+
+    fn put_failure(&self, output: &mut Vec<u8>, failure: Failure, shared: &Shared) {
+        // Any other line would say that nothing has run.
+        let has_run_in_part = self.failed_steps < self.load.writes;
+        let failure = if has_run_in_part { Failure::Timeout } else { failure };
+        match failure {
+            Failure::Busy => shared.stats.add(Counter::Busy, 1),
+            Failure::Timeout => shared.stats.add(Counter::Timeouts, 1),
+            Failure::OutOfMemory => shared.stats.add(Counter::OutOfMemory, 1),
+            Failure::Error(_) => {}
+        }
+        if self.noreply {
+            shared.stats.add(Counter::UnreportedFailures, 1);
+        } else {
+            reply::put_line(output, reply::failure(&failure));
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The store's outcomes, in memcached's words.
+
+mod meta;
+
+use bytes::Bytes;
+use oncue_cache::{Reply, Write};
+
+use crate::Shared;
+use crate::look::Look;
+use crate::parser::{Command, Echo, Rejection};
+use crate::step::{Action, Answer, Failure};
+
+/// Clients choose commands by this number. The tests compare with that release of memcached.
+pub(crate) const VERSION: &str = concat!("1.6.18-oncue-", env!("CARGO_PKG_VERSION"));
+
+/// What a value takes in a reply beside its key and itself, at most.
+const VALUE_FRAME_BYTES_MAX: usize = 56;
+
+/// What is kept of a request to word its reply.
+pub(crate) enum Form {
+    Values { keys: Vec<Bytes>, with_cas: bool },
+    Written,
+    Meta(Echo),
+    Stats,
+    Version,
+    Line(&'static str),
+    Nothing,
+}
+
+impl Form {
+    /// Parts a command into its form, and what is to be done to which keys.
+    pub(crate) fn split(command: Command) -> (Self, Option<(Vec<Bytes>, Action)>) {
+        let writing =
+            |Write { key, change }| Some((vec![key.into()], Action::Write(Some(change.into()))));
+        match command {
+            Command::Get { keys, with_cas, touch } => {
+                let touching =
+                    |ttl| Action::Look(Look { touch: Some(ttl), ..Look::default() }.into());
+                let work = (keys.clone(), touch.map_or(Action::Read, touching));
+                (Self::Values { keys, with_cas }, Some(work))
+            }
+            Command::Write(write) => (Self::Written, writing(write)),
+            Command::MetaGet { key, look, echo } => {
+                (Self::Meta(echo), Some((vec![key], Action::Look(look.into()))))
+            }
+            Command::MetaWrite { write, echo } => (Self::Meta(echo), writing(write)),
+            Command::FlushAll(delay) => (Self::Written, Some((Vec::new(), Action::Flush(delay)))),
+            Command::Stats => (Self::Stats, None),
+            Command::Version => (Self::Version, None),
+            Command::Verbosity => (Self::Line("OK"), None),
+            Command::NoOp => (Self::Line("MN"), None),
+            Command::Rejected(why) => (Self::Line(rejection(why)), None),
+            Command::Quit => (Self::Nothing, None),
+        }
+    }
+
+    /// Puts all of a reply but the values of a `get`. `answer` is that of its first step.
+    pub(crate) fn put_end(&self, output: &mut Vec<u8>, answer: Option<&Answer>, shared: &Shared) {
+        match (self, answer) {
+            (Self::Values { .. }, _) => put_line(output, "END"),
+            (Self::Written, Some(&Answer::Written(reply))) => put_written(output, reply),
+            (Self::Meta(echo), Some(answer)) => meta::put(output, echo, answer),
+            (Self::Stats, _) => put_line(output, shared.stats.report(shared.pool.lent_bytes())),
+            (Self::Version, _) => put_line(output, format!("VERSION {VERSION}")),
+            (Self::Line(line), _) => put_line(output, line),
+            (Self::Nothing, _) => {}
+            (Self::Written | Self::Meta(_), _) => unreachable!("each has a step of its own kind"),
+        }
+    }
+}
+
+pub(crate) fn failure(failure: &Failure) -> String {
+    let reason = match failure {
+        Failure::Busy => "busy",
+        Failure::Timeout => "timeout",
+        Failure::OutOfMemory => "out of memory writing get response",
+        Failure::Error(message) => &message.replace(['\r', '\n'], " "),
+    };
+    format!("SERVER_ERROR {reason}")
+}
+
+fn rejection(rejection: Rejection) -> &'static str {
+    match rejection {
+        Rejection::Unknown => "ERROR",
+        Rejection::BadFormat => "CLIENT_ERROR bad command line format",
+        Rejection::BadDelta => "CLIENT_ERROR invalid numeric delta argument",
+        Rejection::BadExpiry => "CLIENT_ERROR invalid exptime argument",
+        Rejection::BadHoldTime => {
+            "CLIENT_ERROR bad command line format.  Usage: delete <key> [noreply]"
+        }
+        Rejection::BadChunk => "CLIENT_ERROR bad data chunk",
+        Rejection::LineTooLong => "CLIENT_ERROR bad command line format",
+        Rejection::NoRoomForLine => "SERVER_ERROR out of memory reading request",
+        Rejection::NoRoomForValue => "SERVER_ERROR out of memory storing object",
+        Rejection::NoRoomForKeys => "SERVER_ERROR out of memory writing get response",
+        Rejection::BadBase64 => "CLIENT_ERROR error decoding key",
+        Rejection::UnknownFlag => "CLIENT_ERROR invalid flag",
+        Rejection::RepeatedFlag => "CLIENT_ERROR duplicate flag",
+        Rejection::BadFlags => "CLIENT_ERROR invalid or duplicate flag",
+        Rejection::BadToken => "CLIENT_ERROR bad token in command line format",
+        Rejection::LongOpaque => "CLIENT_ERROR opaque token too long",
+        Rejection::LongMode => "CLIENT_ERROR incorrect length for M token",
+        Rejection::BadSetMode => "CLIENT_ERROR invalid mode for ms M token",
+        Rejection::BadCountMode => "CLIENT_ERROR invalid mode for ma M token",
+        Rejection::TooLarge => "SERVER_ERROR object too large for cache",
+    }
+}
+
+fn put_written(output: &mut Vec<u8>, reply: Reply) {
+    let word = match reply {
+        Reply::Stored { .. } => "STORED",
+        Reply::NotStored => "NOT_STORED",
+        Reply::Exists => "EXISTS",
+        Reply::NotFound => "NOT_FOUND",
+        Reply::Deleted => "DELETED",
+        Reply::Touched | Reply::Visited { .. } => "TOUCHED",
+        Reply::Flushed => "OK",
+        Reply::Number(number) | Reply::Counted { number, .. } => &number.to_string(),
+        Reply::NotANumber => "CLIENT_ERROR cannot increment or decrement non-numeric value",
+        Reply::TooLarge => rejection(Rejection::TooLarge),
+    };
+    put_line(output, word);
+}
+
+pub(crate) fn put_line(output: &mut Vec<u8>, line: impl AsRef<[u8]>) {
+    // Growing twice would double what a large value takes.
+    output.reserve(line.as_ref().len() + 2);
+    output.extend_from_slice(line.as_ref());
+    output.extend_from_slice(b"\r\n");
+}
+
+fn put_number(output: &mut Vec<u8>, prefix: &str, number: u64) {
+    output.extend_from_slice(prefix.as_bytes());
+    output.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+}
+
+/// Puts the values of some keys, until the output holds `bytes_max`. Returns for how many keys.
+pub(crate) fn put_values(
+    output: &mut Vec<u8>,
+    bytes_max: usize,
+    (keys, answers): (&[Bytes], &[Answer]),
+    with_cas: bool,
+) -> usize {
+    let (mut count, mut bytes) = (0, output.len());
+    while count < keys.len() && bytes < bytes_max {
+        if let Answer::Found(hit) = &answers[count] {
+            bytes += VALUE_FRAME_BYTES_MAX + keys[count].len() + hit.entry.value.len();
+        }
+        count += 1;
+    }
+    output.reserve(bytes - output.len());
+    for (key, answer) in keys.iter().zip(&answers[..count]) {
+        let Answer::Found(hit) = answer else { continue };
+        output.extend_from_slice(b"VALUE ");
+        output.extend_from_slice(key);
+        put_number(output, " ", hit.entry.flags.into());
+        put_number(output, " ", hit.entry.value.len() as u64);
+        if with_cas {
+            put_number(output, " ", hit.entry.cas);
+        }
+        put_line(output, "");
+        put_line(output, &hit.entry.value);
+    }
+    count
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue::Outcome;
+
+    use super::*;
+    use crate::step::result_of;
+
+    #[test]
+    fn each_failure_is_one_line() {
+        let line = |outcome: Outcome<()>| failure(&result_of(outcome).unwrap_err());
+        assert_eq!(line(Outcome::Busy(oncue::Refusal::Overloaded)), "SERVER_ERROR busy");
+        assert_eq!(line(Outcome::Timeout), "SERVER_ERROR timeout");
+        assert_eq!(failure(&Failure::Error("no\nEND".into())), "SERVER_ERROR no END");
+    }
+}

@@ -1,0 +1,96 @@
+//! The part of a request that concerns one key, or for `flush_all` one shard.
+//!
+//! Steps are what wait for each other. So a `get` that is held up by one shard does not hold up
+//! the requests that follow it for its keys in other shards.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use oncue::{Outcome, Time};
+use oncue_cache::{Change, Entry, Reply};
+
+use crate::look::Look;
+use crate::memory::Charge;
+
+pub(crate) struct Step {
+    pub(crate) place: Place,
+    pub(crate) shard: usize,
+    pub(crate) key: Bytes,
+    pub(crate) action: Action,
+    pub(crate) deadline: Time,
+}
+
+/// Where a step's answer goes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Place {
+    /// Its request's number.
+    pub(crate) request: usize,
+    /// Which of that request's steps it is.
+    pub(crate) index: usize,
+}
+
+#[derive(Clone)]
+pub(crate) enum Action {
+    Read,
+    /// A read that may go on to change the key.
+    Look(Box<Look>),
+    /// The change is taken out when it is sent.
+    Write(Option<Box<Change>>),
+    Flush(std::time::Duration),
+}
+
+impl Action {
+    /// Whether it certainly needs the shard's leader.
+    pub(crate) fn writes(&self) -> bool {
+        match self {
+            Self::Read => false,
+            Self::Look(look) => look.touch.is_some(),
+            Self::Write(_) | Self::Flush(_) => true,
+        }
+    }
+}
+
+/// How a step went, unless it failed.
+#[derive(Clone, Default)]
+pub(crate) enum Answer {
+    #[default]
+    Missing,
+    Found(Hit),
+    Written(Reply),
+}
+
+/// A value, as it was before the step changed anything.
+#[derive(Clone)]
+pub(crate) struct Hit {
+    pub(crate) entry: Entry,
+    /// The step has claimed it.
+    pub(crate) has_won: bool,
+    /// The key was absent, and the step has stored this.
+    pub(crate) is_new: bool,
+    /// For the response that the value lies in.
+    _charge: Arc<Charge>,
+}
+
+impl Hit {
+    pub(crate) fn new(entry: Entry, charge: &Arc<Charge>) -> Self {
+        Self { entry, has_won: false, is_new: false, _charge: Arc::clone(charge) }
+    }
+}
+
+/// Why a step has no answer.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Failure {
+    Busy,
+    Timeout,
+    /// The gateway has no room for the keys or the values of a `get`.
+    OutOfMemory,
+    Error(String),
+}
+
+pub(crate) fn result_of<T>(outcome: Outcome<T>) -> Result<T, Failure> {
+    match outcome {
+        Outcome::Response(result) => result.map_err(|error| Failure::Error(error.message)),
+        Outcome::Busy(_) => Err(Failure::Busy),
+        Outcome::Timeout => Err(Failure::Timeout),
+    }
+}

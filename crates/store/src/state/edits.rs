@@ -1,0 +1,68 @@
+//! What each conditional edit does to the table.
+
+use super::State;
+use super::operations::number_in;
+use crate::table::{Header, Item};
+use crate::{Conditional, Edit, Marks, Reply, Ttl, Value};
+
+impl State {
+    pub(super) fn edit(&mut self, key: &[u8], change: &Conditional, old: Option<Item>) -> Reply {
+        let Some(old) = old else { return self.edit_absent(key, &change.edit) };
+        let (header, value) = (*old.header(), old.as_ref().value);
+        match (&change.edit, change.cas.filter(|&cas| cas != header.cas)) {
+            (Edit::Refill(new), Some(cas)) if cas < header.cas => {
+                let marks = Marks { is_stale: true, ..header.marks };
+                self.put(key, &new.bytes, (new.flags, marks), header.expires_ms)
+            }
+            (_, Some(_)) => Reply::Exists,
+            (Edit::Refill(new), _) => self.store(key, new),
+            (Edit::Append(bytes), _) => self.rewrite(&old, &[value, bytes].concat()),
+            (Edit::Prepend(bytes), _) => self.rewrite(&old, &[bytes, value].concat()),
+            (Edit::Lease(_), _) => Reply::NotStored,
+            (Edit::Delete, _) => {
+                self.table.remove(key);
+                Reply::Deleted
+            }
+            (&Edit::Invalidate { touch }, _) => {
+                let marks = Marks { is_stale: true, is_claimed: false };
+                self.put(key, value, (header.flags, marks), self.expiry_after(&header, touch));
+                Reply::Deleted
+            }
+            (&Edit::Visit { touch, claims }, _) => {
+                let was_claimed = header.marks.is_claimed;
+                let marks = Marks { is_claimed: was_claimed || claims, ..header.marks };
+                let expires_ms = self.expiry_after(&header, touch);
+                self.table.put(&old.with_header(Header { marks, expires_ms, ..header }));
+                Reply::Visited { was_claimed }
+            }
+            (&Edit::Count { step, is_down, touch, .. }, _) => {
+                let Some(number) = number_in(value) else { return Reply::NotANumber };
+                let number =
+                    if is_down { number.saturating_sub(step) } else { number.wrapping_add(step) };
+                let (digits, expires_ms) = (number.to_string(), self.expiry_after(&header, touch));
+                self.put(key, digits.as_bytes(), (header.flags, Marks::default()), expires_ms);
+                let old_ttl_s = header.ttl_s(self.summary.time_ms);
+                Reply::Counted { number, cas: self.summary.last_cas, old_ttl_s, is_new: false }
+            }
+        }
+    }
+
+    fn edit_absent(&mut self, key: &[u8], edit: &Edit) -> Reply {
+        match *edit {
+            Edit::Append(_) | Edit::Prepend(_) => Reply::NotStored,
+            Edit::Lease(ttl) => {
+                let marks = Marks { is_stale: false, is_claimed: true };
+                self.put(key, &[], (0, marks), self.after(ttl))
+            }
+            Edit::Count { initial: Some((number, ttl)), .. } => {
+                self.store(key, &Value { bytes: number.to_string().into(), flags: 0, ttl });
+                Reply::Counted { number, cas: self.summary.last_cas, old_ttl_s: None, is_new: true }
+            }
+            _ => Reply::NotFound,
+        }
+    }
+
+    fn expiry_after(&self, old: &Header, touch: Option<Ttl>) -> u64 {
+        touch.map_or(old.expires_ms, |ttl| self.after(ttl))
+    }
+}

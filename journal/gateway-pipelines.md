@@ -1,0 +1,44 @@
+# Ordering by key, reading only what can be finished, and the meta commands
+
+**Problem.** [The first design](gateway.md) ran a pipeline in phases, and looked at 32 KiB of it with `MSG_PEEK`. Reading the code showed two faults. A phase
+waited for all of the one before, so a dead shard used up the time of the healthy requests behind it. And what was put back in the socket got a new
+40 ms when it was looked at again, so the promise of 50 ms held only by not counting the first look.
+
+## What waits for what
+
+These were weighed by reasoning, not measured.
+
+1. Phases for each shard. A dead shard is then alone, but `set a`, `get b`, `set c` on one shard still take a flush each, and all that has been read must end in 40 ms.
+2. Conflicts for each key, between whole requests. A `get` of a live key and a dead one then holds up the next write to the live key.
+3. Conflicts for each key, between *steps*, each of which is one key of one request.
+4. Sending a read that follows a write through the log with it. Any pipeline would then take a flush for each 128 requests. But the replies are kept
+   on three replicas for retries, and one message could not hold those of a request.
+
+We took 3. A step that waits holds up the later ones of its shard, since the store's writer needs deadlines that never fall. What is lost is the order between a
+read and an earlier write to *another* key. Across shards that had to go in any case, and two writes never had it.
+
+## How much to read
+
+Without a look there is no knowing what a read will bring, and the worst is one key that is written and read in turn: a flush for every 12 bytes. So a read takes 128 bytes
+beyond the value in progress, and the next follows only while nothing waits. A `get` of 300 keys takes 17 system calls in this way, which with `recv`'s own work
+did not show among the first 45 entries of the profile. The first 32 requests after a pause are read whatever is in flight, which keeps the bound that clients could check before.
+
+A dead shard would now cost a long pipeline 40 ms for every 128 bytes. So once it has left a call unanswered, what was waiting in the socket for it is refused at once, for 32 KiB.
+That is the old rule for a silent store, made for each shard, and for reads and writes apart, since a shard without a leader can still be read.
+
+## `gat` and the meta commands
+
+`gat` and `mg` can change a key and return its value in one step.
+
+1. Return the value through the log: the same trouble as 4 above.
+2. Touch, then read. Another client's `set` between the two is returned, but was never touched.
+3. Read, then touch on condition of the version, and start again if that fails.
+
+We took 3. It is atomic, a refusal still means that nothing ran, and an `mg` with `N` or `R` that finds a fresh value costs only a read. The price is that a key which others
+replace in every flush can starve it.
+
+Leases and stale values need two bits on each item. They fit in the header's padding, and in a snapshot they lie above the flags in one number of variable width, so old snapshots read as before.
+`h` and `l` would make every read a write. meta-memcache asks for both in every `get`, so they cannot be errors. They are left out of the reply, which is better than a figure that is made up.
+
+We learned the meaning of the flags from a running memcached 1.6.18, and a test sends both the same 6,000 random commands. The surprise was that flags act in order: `t T60` shows the old
+time to live, and `T60 t` the new. The version now starts with 1.6.18. That made `memccapable` fail, since it then expects `version` to ignore its arguments.
