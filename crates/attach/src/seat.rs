@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::os::{self, Memory};
 
 /// Messages are added to a turn while it has fewer bytes than this.
-pub(crate) const TURN_BYTES_FULL: usize = MESSAGE_BYTES_MAX;
+pub(crate) const TURN_BYTES_FULL: usize = 1 << 20;
 
 /// The encoding of any one message is shorter.
 pub(crate) const LETTER_BYTES_MAX: usize = MESSAGE_BYTES_MAX + 4096;

@@ -22,7 +22,7 @@ typedef struct oncue_request oncue_request;
 typedef struct oncue_client oncue_client;
 typedef struct oncue_shard oncue_shard;
 
-/* At most 1 MiB. `data` may be NULL if `size` is 0. */
+/* At most 4 MiB and 64 KiB. `data` may be NULL if `size` is 0. */
 typedef struct {
     const void *data;
     size_t size;

@@ -19,7 +19,7 @@ pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");
 pub(crate) const BEGIN_EPOCH: RawMethod = Method::raw_write(STORE_SERVICE, "begin-epoch");
 
-const _: () = assert!(PART_BYTES_MAX + 1024 == MESSAGE_BYTES_MAX);
+const _: () = assert!(PART_BYTES_MAX + 1024 <= MESSAGE_BYTES_MAX);
 
 /// The methods of one cache's service.
 #[derive(Clone, Copy)]

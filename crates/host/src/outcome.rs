@@ -91,7 +91,7 @@ pub enum ErrorKind {
     UnknownMethod,
     /// The handler panicked.
     Panicked,
-    /// The request or the response was over 1 MiB.
+    /// The request or the response was over [`MESSAGE_BYTES_MAX`](oncue_proto::MESSAGE_BYTES_MAX).
     TooLarge,
     /// The request or the response was not of the method's type.
     Undecodable,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use crate::credit::{Grants, Prefix};
 use crate::tuning::{INCAST_SENDERS, LATE_AFTER_LIMITS, QUEUE_TARGET_SHARE};
 
-/// The largest request or response.
-pub const MESSAGE_BYTES_MAX: usize = 1 << 20;
+/// The largest request or response: gRPC's usual limit of 4 MiB, and 64 KiB for its metadata.
+pub const MESSAGE_BYTES_MAX: usize = (4 << 20) + (64 << 10);
 
 /// The longest that a call may be given, and so the longest that a server remembers one.
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(60);

@@ -9,7 +9,7 @@ use oncue_bench::bursts::Burst;
 use oncue_bench::payload::Pattern;
 use oncue_bench::plan::{Key, Placement, Plan, REPLICAS, Size, Window};
 use oncue_bench::workload::{Effect, Loss, ServiceKind, Workload};
-use oncue_proto::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings};
+use oncue_proto::{Downlink, MethodId, Settings};
 use oncue_sched::{MethodSpec, ServiceSpec};
 use rand::Rng;
 use rand::seq::index::sample_array;
@@ -26,7 +26,7 @@ pub(crate) const METHODS: [MethodSpec; 2] =
     [MethodSpec { name: "read", is_write: false }, MethodSpec { name: "write", is_write: true }];
 
 /// The real client fetches a larger value in two calls. Here it is cut short instead.
-const VALUE_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 1024;
+const VALUE_BYTES_MAX: usize = oncue_store::wire::PART_BYTES_MAX;
 
 /// The real slice's round trip is 21 µs, nearly all of which is two sends and two receives.
 const SLICE_ONE_WAY_NS: u64 = 2_000;

@@ -103,8 +103,8 @@ impl Trial {
 
     /// Checks the record against the servers' traces. Returns what the callers' host counted.
     fn finish(mut self) -> Stats {
-        self.await_more("a request of 1 MiB is answered", 1, |tally| tally.largest_requests);
-        self.await_more("a response of 1 MiB arrives", 1, |tally| tally.largest_responses);
+        self.await_more("the largest request is answered", 1, |tally| tally.largest_requests);
+        self.await_more("the largest response arrives", 1, |tally| tally.largest_responses);
         self.callers.finish();
         (0..SERVERS).for_each(|server| self.nodes.kill(server));
         let trace = |server| errand::runs(&self.nodes.path(&format!("trace{server}")));

@@ -222,7 +222,8 @@ impl<T> Caller<T> {
                 // The lease on the response's credit ends here too.
                 if inbound.holds_credit() {
                     self.counters.leases_expired += 1;
-                    self.sessions[attempt.session].probation.note_wasted_grant(now);
+                    let bytes = inbound.credit_bytes();
+                    self.sessions[attempt.session].probation.note_wasted_grant(now, bytes);
                 }
                 inbound.release(&self.calls[attempt.call].call.replicas.origin.link);
                 inbound.ask_again();

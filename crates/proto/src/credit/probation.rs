@@ -8,6 +8,8 @@ use crate::Time;
 const WASTED_GRANTS_MIN: u32 = 16;
 /// over at least this long. A sender that stalls loses its leases all at once.
 const WASTING_FOR_MIN: Duration = Duration::from_millis(10);
+/// A larger grant counts as several. Few such fit the link at once, so 16 would take long to waste.
+const BYTES_A_GRANT: u32 = 1 << 20;
 /// It ends with a delivery, or after this long without more waste.
 const FORGIVEN_AFTER: Duration = Duration::from_millis(100);
 
@@ -20,11 +22,12 @@ pub(crate) struct Probation {
 }
 
 impl Probation {
-    pub(crate) fn note_wasted_grant(&mut self, now: Time) {
+    pub(crate) fn note_wasted_grant(&mut self, now: Time, bytes: u32) {
         if self.wasted_grants == 0 || now - self.last_at >= FORGIVEN_AFTER {
             (self.wasted_grants, self.first_at) = (0, now);
         }
-        (self.wasted_grants, self.last_at) = (self.wasted_grants.saturating_add(1), now);
+        let grants = bytes.div_ceil(BYTES_A_GRANT);
+        (self.wasted_grants, self.last_at) = (self.wasted_grants.saturating_add(grants), now);
     }
 
     /// The sender has finished a granted message, or a window of one.

@@ -78,6 +78,10 @@ impl Inbound {
         self.credit > 0
     }
 
+    pub(crate) fn credit_bytes(&self) -> u32 {
+        self.credit
+    }
+
     pub(crate) fn missing_bytes(&self) -> u32 {
         let in_islands: u32 = self.islands.iter().map(|island| island.end - island.start).sum();
         self.size - self.contiguous - in_islands

@@ -255,7 +255,8 @@ impl Server {
         let arriving = self.requests[key].arriving();
         if arriving.inbound.holds_credit() {
             self.counters.leases_expired += 1;
-            self.sessions.peer(session).probation.note_wasted_grant(now);
+            let bytes = arriving.inbound.credit_bytes();
+            self.sessions.peer(session).probation.note_wasted_grant(now, bytes);
         }
         arriving.inbound.release(&self.link);
         // If it is still in line then it waits for our link, and not for its sender.

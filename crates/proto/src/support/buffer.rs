@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 /// cache line. Memory from the pool was last used by another core, and costs each side a miss.
 const INLINE_BYTES: usize = 56;
 
-/// Capacities are powers of two, from `1 << SMALLEST_LOG2` to the largest message.
+/// Capacities are powers of two, from `1 << SMALLEST_LOG2` to 1 MiB. Few messages are larger.
 const SMALLEST_LOG2: usize = 8;
 const CLASSES: usize = 13;
 

@@ -56,7 +56,7 @@ fn announcements_that_no_data_follows() {
 
 #[test]
 fn a_round_trip_that_is_claimed_in_order_to_keep_grants_for_longer() {
-    for size in [5000, LARGEST] {
+    for size in [5000, 1 << 20, LARGEST] {
         let (mut world, mut rogue) = world();
         rogue.round_trip_us = u16::MAX;
         assert_others_are_served(&mut world, |world| {
@@ -69,14 +69,15 @@ fn a_round_trip_that_is_claimed_in_order_to_keep_grants_for_longer() {
 
 #[test]
 fn deferred_requests_that_never_come_when_they_are_called() {
-    for size in [5000, LARGEST] {
+    for size in [5000, 1 << 20, LARGEST] {
         let (mut world, mut rogue) = world();
         world.host.workers.set_cost_us(20);
         assert_others_are_served(&mut world, |world| {
             (0..8).for_each(|_| _ = rogue.announce(size, 0));
             rogue.send(world);
         });
-        assert!(world.counters().deferred > 0);
+        // Too few of the largest fit in a peer's share of memory for any to have to wait.
+        assert!(world.counters().deferred > 0 || size == LARGEST);
         assert_recovers(&mut world);
     }
 }

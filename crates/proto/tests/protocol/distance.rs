@@ -54,7 +54,10 @@ fn at_a_round_trip_of_2_ms_nothing_is_refused_or_probed() {
 
 #[test]
 fn at_a_round_trip_of_2_ms_the_largest_message_fills_the_link() {
-    for sizes in [(MESSAGE_BYTES_MAX, 8), (8, MESSAGE_BYTES_MAX)] {
+    // A round trip for the call, one for the grant, and 0.9 ms on the link for each MiB.
+    let limits = [(1 << 20, 5100), (MESSAGE_BYTES_MAX, 7900)];
+    for (sizes, limit_us) in limits.into_iter().flat_map(|(it, us)| [((it, 8), us), ((8, it), us)])
+    {
         let mut world = far_world();
         // A link learns its peers' round trip from its first grants.
         let calls = [(); 3].map(|()| {
@@ -63,9 +66,8 @@ fn at_a_round_trip_of_2_ms_the_largest_message_fills_the_link() {
             call
         });
         assert!(calls.iter().all(|&call| world.is_answered(call)));
-        // A round trip for the call, one for the grant, and 0.9 ms on the link.
         let latencies = calls.map(|call| world.latency(call));
-        assert!(latencies[2] < micros(5100), "{latencies:?}");
+        assert!(latencies[2] < micros(limit_us), "{latencies:?}");
         assert_eq!(world.counters().probes, 0);
     }
 }

@@ -136,8 +136,7 @@ fn a_server_that_says_busy_is_not_asked_again() {
 #[test]
 fn granted_bytes_stay_within_the_budget_in_both_directions() {
     let mut world = world(Grants::Cpu, 3);
-    let calls: Vec<_> =
-        (0..9).map(|at| world.call(at % 3, READ, (300_000, MESSAGE_BYTES_MAX))).collect();
+    let calls: Vec<_> = (0..9).map(|at| world.call(at % 3, READ, (300_000, 1 << 20))).collect();
     for _ in 0..2000 {
         world.run_for(micros(5));
         assert!(world.host.link.granted_bytes() <= 384 << 10);

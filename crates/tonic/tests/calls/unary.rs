@@ -63,6 +63,25 @@ async fn a_status_keeps_its_message_details_and_metadata() {
 }
 
 #[tokio::test]
+async fn messages_of_4_mib_pass_beside_their_metadata() {
+    let (server, caller) = (serve(echo), caller());
+    // The field's number and length take the other five bytes.
+    let largest = note(Vec::from_iter((0..(4 << 20) - 5).map(|at: u32| (at ^ at >> 11) as u8)));
+    let mut request = Request::new(largest.clone());
+    request.metadata_mut().insert("padding", "x".repeat(60_000).parse().unwrap());
+    let mut notes = connect(&caller, &server);
+    assert!(notes.put(request).await.unwrap().into_inner() == largest);
+    assert!(oncue_tonic::page(notes.get(largest.clone())).await.unwrap().into_inner() == largest);
+
+    let inflating = serve(|_| async { Ok(Response::new(note(vec![0; 5 << 20]))) });
+    let too_large = notes.put(note(vec![0; 5 << 20])).await;
+    for outcome in [too_large, connect(&caller, &inflating).put(note("")).await] {
+        let status = outcome.map(drop).unwrap_err();
+        assert!(status.code() == Code::ResourceExhausted && status.message().contains("in parts"));
+    }
+}
+
+#[tokio::test]
 async fn a_call_has_the_shortest_timeout_that_was_set() {
     let server = serve(|request: Request<Note>| async move {
         let left = request.extensions().get::<Context>().unwrap().deadline() - oncue::now();
