@@ -1,7 +1,8 @@
-//! The project's own checks: `cargo xtask test`, `swarm`, `fuzz` and `interleavings`.
+//! The project's own checks: `cargo xtask test`, `swarm`, `fuzz`, `interleavings` and `interop`.
 
 mod fuzz;
 mod interleavings;
+mod interop;
 mod packages;
 
 use std::process::Command;
@@ -31,6 +32,8 @@ enum Task {
         #[arg(long)]
         planted: bool,
     },
+    /// Runs gRPC's unary interoperability cases from tonic and from Python, as `test` also does.
+    Interop,
 }
 
 /// Cargo's arguments for each step, and what to do when it fails.
@@ -40,6 +43,12 @@ const STEPS: &[(&str, &str)] = &[
     ("doc --workspace --no-deps --document-private-items", "mend the warnings above"),
     ("test --workspace --no-fail-fast", "the failed tests are named above"),
     ("xtask interleavings", "the failed tests are named above"),
+    ("fmt --manifest-path interop/Cargo.toml --check", "run that without `--check`"),
+    (
+        "clippy --manifest-path interop/Cargo.toml --target-dir target -- --deny warnings",
+        "mend the warnings above",
+    ),
+    ("xtask interop", "the failed cases are named above"),
 ];
 
 fn main() -> Result<()> {
@@ -49,6 +58,7 @@ fn main() -> Result<()> {
         Task::Fuzz(arguments) => fuzz::run(arguments),
         Task::Interleavings { planted: false } => interleavings::run(),
         Task::Interleavings { planted: true } => interleavings::plant_bugs(),
+        Task::Interop => interop::run(),
     }
 }
 

@@ -145,7 +145,7 @@ const COLUMNS_MAX: usize = 100;
 #[test]
 fn comments_stay_within_the_margin() {
     let mut report = String::new();
-    for folder in ["crates", "examples", "fuzz", "peers", "xtask"] {
+    for folder in ["crates", "examples", "fuzz", "interop", "peers", "xtask"] {
         for file in files(&root().join(folder), "rs") {
             for (number, line) in (1..).zip(fs::read_to_string(&file).unwrap().lines()) {
                 if line.trim_start().starts_with("//") && line.chars().count() > COLUMNS_MAX {

@@ -11,8 +11,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    bench, call, cluster, compare, config, demo, doctor, gateway, host, keys, secret, serve, shard,
-    top, up, verify,
+    bench, call, cluster, compare, config, demo, doctor, gateway, grpc_gateway, host, keys, secret,
+    serve, shard, top, up, verify,
 };
 
 /// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are
@@ -60,6 +60,8 @@ enum Command {
     Secret(secret::Command),
     /// Runs a gateway that speaks the memcached text protocol.
     Gateway(gateway::Arguments),
+    /// Runs a gateway through which any gRPC client can call tonic services on oncue.
+    GrpcGateway(grpc_gateway::Arguments),
     /// Prints a key's value.
     Get(keys::GetArguments),
     /// Saves a value under a key.
@@ -93,6 +95,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Config(command) => config::run(command),
         Command::Secret(command) => secret::run(command),
         Command::Gateway(arguments) => gateway::run(arguments),
+        Command::GrpcGateway(arguments) => grpc_gateway::run(arguments),
         Command::Get(arguments) => keys::get(arguments),
         Command::Set(arguments) => keys::set(arguments),
         Command::Cluster(command) => cluster::run(command),

@@ -53,6 +53,10 @@ const MEMCACHED_TOOLS: Package =
 const PYMEMCACHE: Package =
     Package { name: "python3-pymemcache", probe: &[PYTHON, "-c", "import pymemcache"] };
 const PIP: Package = Package { name: "python3-pip", probe: &[PYTHON, "-m", "pip", "--version"] };
+const GRPCIO: Package = Package { name: "python3-grpcio", probe: &[PYTHON, "-c", "import grpc"] };
+const PROTOBUF: Package =
+    Package { name: "python3-protobuf", probe: &[PYTHON, "-c", "import google.protobuf"] };
+const REDIS: Package = Package { name: "redis-server", probe: &["redis-server", "--version"] };
 const PROMETHEUS: Package = Package { name: "prometheus", probe: &["promtool", "--version"] };
 const COMPILERS: Package = Package { name: "g++", probe: &["g++", "--version"] };
 const EXT4_TOOLS: Package = Package { name: "e2fsprogs", probe: &["mkfs.ext4", "-V"] };
@@ -65,6 +69,9 @@ pub const PACKAGES: &[Package] = &[
     MEMCACHED_TOOLS,
     PYMEMCACHE,
     PIP,
+    GRPCIO,
+    PROTOBUF,
+    REDIS,
     COMPILERS,
     ETCD,
     ETCDCTL,
@@ -105,6 +112,10 @@ pub enum Need {
     Pymemcache,
     /// [`META_MEMCACHE`], for [`PYTHON`] with [`PYTHON_PATH`].
     MetaMemcache,
+    /// The `grpc` and `google.protobuf` modules, for [`PYTHON`].
+    Grpcio,
+    /// The `redis-server` program.
+    Redis,
     /// `gcc` and `g++`.
     Compilers,
     /// Starting a process as another user.
@@ -157,6 +168,8 @@ impl Need {
                 let can = succeeds(&["sh", "-c", probe, &cpu_cgroup_root().to_string_lossy()]);
                 return (!can).then_some("root, with the right to make cgroups");
             }
+            Need::Grpcio => &[GRPCIO, PROTOBUF],
+            Need::Redis => &[REDIS],
             Need::Promtool => &[PROMETHEUS],
             Need::MetaMemcache => return (!has_meta_memcache()).then_some(META_MEMCACHE),
             Need::Pymemcache => &[PYMEMCACHE],

@@ -19,8 +19,10 @@ pub(crate) type BoxError = Box<dyn std::error::Error + Send + Sync>;
 /// A body that has all arrived.
 #[derive(Debug, Default)]
 pub struct WholeBody {
-    pub(crate) data: Bytes,
-    pub(crate) trailers: HeaderMap,
+    /// Its messages, as gRPC frames them.
+    pub data: Bytes,
+    /// What follows them.
+    pub trailers: HeaderMap,
 }
 
 impl Body for WholeBody {

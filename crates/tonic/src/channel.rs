@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Request, Response};
+use http::{HeaderMap, Request, Response};
 use http_body::Body;
 use oncue::{Client, RawMethod};
 use tonic::Status;
@@ -45,6 +45,11 @@ impl Channel {
     pub fn new(client: &Client, schema: &Schema, hosts: impl Locate) -> Self {
         let (client, schema) = (client.clone(), schema.clone());
         Self(Arc::new(Inner { client, schema, hosts: Box::new(hosts) }))
+    }
+
+    /// How long a call with these headers is given.
+    pub fn timeout_of(&self, headers: &HeaderMap) -> Result<Duration, Status> {
+        Ok(self.0.client(timeout::of_request(headers)?).timeout())
     }
 }
 

@@ -1,8 +1,9 @@
 //! Which hosts a call goes to.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
-use oncue::Shard;
+use oncue::{Pool, Shard};
 use oncue_names::Hosts;
 use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::{Request, Status};
@@ -11,7 +12,8 @@ use tonic::{Request, Status};
 const TEXT_KEY: &str = "oncue-key";
 const BINARY_KEY: &str = "oncue-key-bin";
 
-/// Finds the hosts that can answer a call. A [`Shard`] is the simplest: every call goes to it.
+/// Finds the hosts that can answer a call: a fixed [`Shard`] or [`Pool`], the [`Hosts`] of a
+/// service that was found by name, or a function.
 pub trait Locate: Send + Sync + 'static {
     /// The shard of `service` that has `key`, or any if there is no key. It must be made by the
     /// channel's client. This is asked for every call, so it must not block.
@@ -24,12 +26,22 @@ impl Locate for Shard {
     }
 }
 
-/// A service that was [found by name](oncue_names::Names::find). A sharded one needs a key.
+impl Locate for Pool {
+    fn locate(&self, _: &str, _: Option<&[u8]>) -> Result<Shard, Status> {
+        Ok(self.draw())
+    }
+}
+
+/// A call with a [key](keyed) goes to that key's shard. One without needs a stateless service.
 impl Locate for Hosts {
     fn locate(&self, _: &str, key: Option<&[u8]>) -> Result<Shard, Status> {
-        key.map_or_else(|| self.any(), |key| self.for_key(key)).map_err(|error| match error {
-            oncue_names::Error::NoHost(text) => Status::unavailable(text),
-            _ => Status::invalid_argument(format!("{error}, with the metadata {TEXT_KEY}")),
+        key.map_or_else(|| self.any(), |key| self.for_key(key)).map_err(|error| {
+            let mut status = match error {
+                oncue_names::Error::NoHost(_) => Status::unavailable(error.to_string()),
+                _ => Status::invalid_argument(format!("{error}, in the metadata {TEXT_KEY}")),
+            };
+            status.set_source(Arc::new(error));
+            status
         })
     }
 }

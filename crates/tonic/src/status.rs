@@ -25,10 +25,11 @@ pub fn busy() -> Status {
 /// A nested call's status, in a handler that **has changed nothing**. If that call was refused,
 /// this one is [`busy`] too. Any other status stays as it is.
 pub fn unchanged(status: Status) -> Status {
-    match status.source().and_then(|source| source.downcast_ref()) {
-        Some(Unanswered::Busy(_)) => busy(),
-        _ => status,
-    }
+    let was_refused = |source: &(dyn Error + 'static)| {
+        matches!(source.downcast_ref(), Some(Unanswered::Busy(_)))
+            || matches!(source.downcast_ref(), Some(oncue_names::Error::NoHost(_)))
+    };
+    if status.source().is_some_and(was_refused) { busy() } else { status }
 }
 
 pub(crate) fn is_busy(status: &Status) -> bool {

@@ -57,7 +57,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
 /// Raises the limit on open files as far as it may, and returns how many of `wanted` fit in it.
 /// A client over that is then told so, instead of waiting to be accepted.
-fn room_for_connections(wanted: u64) -> Result<u64> {
+pub(super) fn room_for_connections(wanted: u64) -> Result<u64> {
     let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, files, files).context("cannot raise `ulimit -n`")?;
     let room = files.saturating_sub(OTHER_FILES);

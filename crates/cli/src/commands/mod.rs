@@ -9,6 +9,7 @@ pub(crate) mod demo;
 pub(crate) mod doctor;
 mod export;
 pub(crate) mod gateway;
+pub(crate) mod grpc_gateway;
 pub(crate) mod host;
 pub(crate) mod keys;
 pub(crate) mod secret;

@@ -26,8 +26,9 @@ pub(crate) struct LogFlags {
 
 impl LogFlags {
     pub(crate) fn start(&self) {
-        // The log store warns of the unused end of its last file at every start.
-        let ours = || format!("{},raft_engine=error", self.log_level).into();
+        // The log store warns of the unused end of its last file at every start, and rustls of
+        // each client that knows the gateway by its address.
+        let ours = || format!("{},raft_engine=error,rustls=error", self.log_level).into();
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| ours());
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
         match self.log_format {

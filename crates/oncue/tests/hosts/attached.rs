@@ -93,6 +93,13 @@ async fn every_size_and_every_error_comes_through() {
 }
 
 #[tokio::test]
+async fn its_handlers_use_tokio() {
+    let site = Site::new(config());
+    let _serving = site.attach(Service::new("test").handle_async(ASK, crate::waiting::use_tokio));
+    assert_eq!(site.ask().await, said("oncue-tokio"));
+}
+
+#[tokio::test]
 async fn it_builds_a_page_whose_time_the_host_keeps() {
     const BUILD: Method<(), ()> = Method::write("test", "build");
     let (site, (service, _server)) = (Site::new(config()), crate::pages::building_service(BUILD));

@@ -13,6 +13,7 @@ mod runtime;
 mod secrets;
 mod silences;
 mod timers;
+mod waiting;
 
 use std::time::Duration;
 

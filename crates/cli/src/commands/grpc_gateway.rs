@@ -1,0 +1,150 @@
+//! `oncue grpc-gateway`: unary gRPC over HTTP/2, in front of tonic services on oncue.
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use oncue::{Client, Config, Host};
+use oncue_grpc_gateway::{Limits, Tls};
+use oncue_names::Names;
+use oncue_tonic::{Channel, Locate, Schema};
+use tokio::signal::unix::{SignalKind, signal};
+use tonic::Status;
+
+use super::gateway::room_for_connections;
+use crate::flags::{DaemonFlags, SecretFlag};
+use crate::node;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// A service to forward, by its full gRPC name. Alone, that name is looked up. After `=` give
+    /// another name to look up, or its hosts' addresses. Clients can reach no other service.
+    #[arg(long = "service", value_name = "SERVICE[=NAME|=IP:PORT,..]", required = true)]
+    services: Vec<String>,
+    /// Where names are looked up: a file of them, or one that leads to etcd, as a shard map does.
+    #[arg(long, value_name = "FILE")]
+    names: Option<PathBuf>,
+    /// Looks them up in DNS instead, as in `{service}.shop.svc:7400`.
+    #[arg(long, value_name = "NAME:PORT", conflicts_with = "names")]
+    dns: Option<String>,
+    /// The services' descriptors, which say what is a read. Without them every call is a write.
+    #[arg(long, value_name = "FILE")]
+    descriptors: Option<PathBuf>,
+    /// One more read, beside those that the descriptors mark NO_SIDE_EFFECTS.
+    #[arg(long = "read", value_name = "SERVICE/METHOD", requires = "descriptors")]
+    reads: Vec<String>,
+    /// Where gRPC clients connect.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:50051")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    tls: TlsFlags,
+    /// Further connections are turned away.
+    #[arg(long, value_name = "N", default_value_t = Limits::default().connections as u32)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    connections_max: u32,
+    /// The memory for requests. Responses that wait for their clients may take as much again.
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(16..))]
+    #[arg(default_value_t = (Limits::default().buffer_bytes >> 20) as u32)]
+    buffers_mib: u32,
+    /// How many threads serve the connections.
+    #[arg(long, value_name = "N", default_value = "2")]
+    connection_threads: NonZero<usize>,
+    #[command(flatten)]
+    secret: SecretFlag,
+    #[command(flatten)]
+    daemon: DaemonFlags,
+}
+
+#[derive(clap::Args)]
+struct TlsFlags {
+    /// Speaks TLS, with this chain of certificates, as PEM.
+    #[arg(long, value_name = "FILE", requires = "tls_private_key_file")]
+    tls_certificate_file: Option<PathBuf>,
+    /// That certificate's key, as PEM.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate_file")]
+    tls_private_key_file: Option<PathBuf>,
+    /// Lets in only clients whose certificates this authority has signed.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate_file")]
+    tls_client_ca_file: Option<PathBuf>,
+}
+
+/// Runs until it is told to stop, and its calls have ended.
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    arguments.daemon.log.start();
+    let (tls, schema) = (arguments.tls.load()?, arguments.schema()?);
+    let config = arguments.daemon.host.config(any_address());
+    let host = Host::bind(Config { secret: arguments.secret.secret()?, ..config })?.start()?;
+    let channel = Channel::new(&host.client(), &schema, arguments.routes(&host.client())?);
+    let limits = Limits {
+        connections: room_for_connections(arguments.connections_max.into())? as usize,
+        buffer_bytes: (arguments.buffers_mib as usize) << 20,
+        ..Limits::default()
+    };
+    node::runtime(arguments.connection_threads.get())?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let stop = async {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        };
+        let listener = node::listen(arguments.listen, "--listen").await?;
+        println!("listening on {}", listener.local_addr()?);
+        oncue_grpc_gateway::serve(listener, channel, (tls, limits), stop).await;
+        Ok(())
+    })
+}
+
+/// Hosts come and go, so no one interface or IP version is known to lead to them all.
+fn any_address() -> SocketAddr {
+    let both_versions = SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0));
+    let has_ipv6 = std::net::UdpSocket::bind(both_versions).is_ok();
+    if has_ipv6 { both_versions } else { (Ipv4Addr::UNSPECIFIED, 0).into() }
+}
+
+impl Arguments {
+    fn schema(&self) -> Result<Schema> {
+        let Some(path) = &self.descriptors else { return Ok(Schema::default()) };
+        let bytes = std::fs::read(path)
+            .with_context(|| format!("cannot read {}; change --descriptors", path.display()))?;
+        Schema::new(&bytes)?.with_reads(&self.reads).context("change --read")
+    }
+
+    fn routes(&self, client: &Client) -> Result<impl Locate + use<>> {
+        let names = self.names.as_ref().map(Names::open).transpose().context("change --names")?;
+        let names = names.or(self.dns.as_ref().map(Names::dns));
+        let mut routes = HashMap::new();
+        for flag in &self.services {
+            let (service, target) = flag.split_once('=').unwrap_or((flag, flag));
+            let hosts = hosts(target, names.as_ref(), client);
+            let hosts = hosts.with_context(|| format!("change --service {flag}"))?;
+            let is_new = routes.insert(service.to_string(), hosts).is_none();
+            ensure!(is_new, "--service {service} is given twice; keep one");
+        }
+        Ok(move |service: &str, key: Option<&[u8]>| match routes.get(service) {
+            Some(hosts) => hosts.locate(service, key),
+            None => Err(Status::unimplemented(format!(
+                "the gateway does not forward {service}; check the name, or add it with --service"
+            ))),
+        })
+    }
+}
+
+fn hosts(target: &str, names: Option<&Names>, client: &Client) -> Result<Box<dyn Locate>> {
+    if target.contains(':') {
+        let addresses = target.split(',').map(str::parse).collect::<Result<Vec<_>, _>>();
+        let addresses =
+            addresses.context("give addresses as IP:PORT, and host names with --dns")?;
+        return Ok(Box::new(client.pool(&addresses)?));
+    }
+    let names = names.context("give its hosts after `=`, or give --names or --dns")?;
+    Ok(Box::new(names.find(target, client)?))
+}
+
+impl TlsFlags {
+    fn load(&self) -> Result<Option<Tls>> {
+        let files = self.tls_certificate_file.as_ref().zip(self.tls_private_key_file.as_ref());
+        let authority = self.tls_client_ca_file.as_deref();
+        Ok(files.map(|(certificate, key)| Tls::load(certificate, key, authority)).transpose()?)
+    }
+}

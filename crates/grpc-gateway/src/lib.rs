@@ -1,0 +1,94 @@
+//! Takes unary gRPC over HTTP/2, from a client in any language, and forwards it to services that
+//! run on oncue. It never decodes a message, so it needs no `.proto` file.
+//!
+//! `oncue grpc-gateway` runs it, and `docs/grpc.md` says how.
+
+mod connection;
+mod forward;
+mod memory;
+mod tls;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use oncue_tonic::Channel;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use self::memory::Memory;
+pub use self::tls::Tls;
+
+/// A failure to accept is usually a want of files, which trying again at once would not mend.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// What a gateway's clients may take between them.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Further connections are closed at once.
+    pub connections: usize,
+    /// The memory for calls, from a request's first byte until its response has left.
+    pub buffer_bytes: usize,
+    /// How long a client has for its TLS handshake, to answer a ping, and to take a response.
+    pub patience: Duration,
+    /// How long open calls have to end, once the gateway is told to stop.
+    pub drain: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let (patience, drain) = (Duration::from_secs(20), Duration::from_secs(20));
+        Self { connections: 10_000, buffer_bytes: 256 << 20, patience, drain }
+    }
+}
+
+/// What all connections share.
+struct Gateway {
+    channel: Channel,
+    tls: Option<Tls>,
+    limits: Limits,
+    memory: Arc<Memory>,
+}
+
+/// Forwards the calls of `listener`'s clients through `channel`. Once `stop` comes it tells them to
+/// go elsewhere, and returns when their calls have ended.
+///
+/// Clients can call whatever `channel` can locate.
+pub async fn serve(
+    listener: TcpListener,
+    channel: Channel,
+    (tls, limits): (Option<Tls>, Limits),
+    stop: impl Future<Output = ()>,
+) {
+    let memory = Arc::new(Memory::new(limits.buffer_bytes));
+    let gateway = Arc::new(Gateway { channel, tls, limits, memory });
+    let (mut connections, mut stop) = (JoinSet::new(), pin!(stop));
+    let (leave, leaving) = watch::channel(());
+    let mut was_full = false;
+    loop {
+        let accepted = tokio::select! {
+            biased;
+            () = &mut stop => break,
+            Some(_) = connections.join_next() => continue,
+            accepted = listener.accept() => accepted,
+        };
+        let is_full = connections.len() >= limits.connections;
+        if is_full && !was_full {
+            tracing::warn!("turning connections away; raise --connections-max, or add gateways");
+        }
+        was_full = is_full;
+        match accepted {
+            Ok(_) if is_full => {}
+            Ok((stream, peer)) => {
+                connections.spawn(connection::run(gateway.clone(), stream, peer, leaving.clone()));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection; check `ulimit -n`");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+    drop((listener, leave));
+    let _ = tokio::time::timeout(limits.drain, connections.join_all()).await;
+}
