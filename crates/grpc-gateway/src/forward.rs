@@ -64,14 +64,16 @@ impl Client {
     }
 
     async fn call(&self, mut request: Request<Incoming>) -> Result<Response<WholeBody>, Status> {
-        let mut charge = Charge::new(&self.account);
+        // This outlives the body, whose bytes are held until the call ends.
+        let charge = Arc::new(Charge::new(&self.account));
         if !charge.add_to_request(CALL_BYTES + bytes_of(request.headers())) {
             return Err(no_room());
         }
         request.headers_mut().append("x-forwarded-for", self.address.clone());
         // The channel's clock starts only once the request is whole, which may be never.
         let timeout = self.channel.timeout_of(request.headers())?;
-        let call = self.channel.clone().call(request.map(|body| Counted { body, charge }));
+        let request = request.map(|body| Counted { body, charge: Arc::clone(&charge) });
+        let call = self.channel.clone().call(request);
         let outcome = tokio::time::timeout(timeout, call).await.map_err(|_| {
             Status::deadline_exceeded(format!("no answer came within {timeout:?}; it may have run"))
         })?;
@@ -82,7 +84,7 @@ impl Client {
         self: &Arc<Self>,
         mut response: Response<WholeBody>,
     ) -> Result<Response<WholeBody>, Status> {
-        let (mut charge, body) = (Charge::new(&self.account), response.body());
+        let (charge, body) = (Charge::new(&self.account), response.body());
         let metadata_bytes = bytes_of(response.headers()) + bytes_of(&body.trailers);
         if !charge.add_to_response(CALL_BYTES + metadata_bytes + body.data.len()) {
             return Err(Status::internal(
@@ -122,7 +124,7 @@ fn without_catalogue(status: Status) -> Status {
 /// A request's body, which is charged for as it comes.
 struct Counted {
     body: Incoming,
-    charge: Charge,
+    charge: Arc<Charge>,
 }
 
 impl Body for Counted {

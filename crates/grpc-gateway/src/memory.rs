@@ -19,7 +19,7 @@ pub(crate) struct Account {
 /// What one call holds. It is given back when this is dropped.
 pub(crate) struct Charge {
     account: Arc<Account>,
-    bytes: usize,
+    bytes: AtomicUsize,
 }
 
 impl Memory {
@@ -36,22 +36,22 @@ impl Account {
 
 impl Charge {
     pub(crate) fn new(account: &Arc<Account>) -> Self {
-        Self { account: Arc::clone(account), bytes: 0 }
+        Self { account: Arc::clone(account), bytes: AtomicUsize::new(0) }
     }
 
     /// Says whether a request has room. A connection may hold as much as is still free: half at
     /// most, and less as others fill the memory.
-    pub(crate) fn add_to_request(&mut self, bytes: usize) -> bool {
+    pub(crate) fn add_to_request(&self, bytes: usize) -> bool {
         self.add(bytes, self.account.memory.limit_bytes)
     }
 
     /// A response has twice the room, since its call has run and nothing told its size beforehand.
-    pub(crate) fn add_to_response(&mut self, bytes: usize) -> bool {
+    pub(crate) fn add_to_response(&self, bytes: usize) -> bool {
         self.add(bytes, 2 * self.account.memory.limit_bytes)
     }
 
-    fn add(&mut self, bytes: usize, limit_bytes: usize) -> bool {
-        self.bytes += bytes;
+    fn add(&self, bytes: usize, limit_bytes: usize) -> bool {
+        self.bytes.fetch_add(bytes, Relaxed);
         let held_bytes = self.account.held_bytes.fetch_add(bytes, Relaxed) + bytes;
         let used_bytes = self.account.memory.used_bytes.fetch_add(bytes, Relaxed) + bytes;
         held_bytes + used_bytes <= limit_bytes
@@ -60,7 +60,8 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.account.held_bytes.fetch_sub(self.bytes, Relaxed);
-        self.account.memory.used_bytes.fetch_sub(self.bytes, Relaxed);
+        let bytes = *self.bytes.get_mut();
+        self.account.held_bytes.fetch_sub(bytes, Relaxed);
+        self.account.memory.used_bytes.fetch_sub(bytes, Relaxed);
     }
 }

@@ -15,8 +15,9 @@ use tonic::metadata::MetadataMap;
 
 use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
+use crate::page::Started;
 use crate::schema::{Kind, split_path};
-use crate::{Locate, Schema, WholeBody, locate, page, server, status, timeout};
+use crate::{Locate, Schema, WholeBody, locate, server, status, timeout};
 
 /// Code that was written for gRPC expects a call without a deadline to be waited for, so oncue's
 /// own 20 ms would break it. This is what Envoy gives such calls.
@@ -54,7 +55,9 @@ impl Channel {
 }
 
 impl Inner {
-    async fn call<Source>(&self, request: Request<Source>) -> Result<Response<WholeBody>, Status>
+    /// Starts a call, and keeps nothing of its request: tonic's buffer is 8 KiB however short the
+    /// message, and a page has hundreds.
+    async fn start<Source>(&self, request: Request<Source>) -> Result<Started, Status>
     where
         Source: Body<Data = Bytes, Error: Into<BoxError>>,
     {
@@ -63,18 +66,9 @@ impl Inner {
         let client = self.client(timeout::of_request(&head.headers)?);
         let metadata = MetadataMap::from_headers(head.headers);
         let shard = self.hosts.locate(service, locate::key_of(&metadata)?.as_deref())?;
-        let mut body = pin!(body);
-        let data = WholeBody::read(body.as_mut(), Until::FirstMessage).await?.data;
-        let request =
-            Envelope { headers: metadata.into_headers(), body: data, ..Envelope::default() };
-        let answering = page::start(&client, (&shard, method), request.encode());
-        // tonic's buffer is 8 KiB however short the message, and a page has hundreds.
-        drop(request);
-
-        let Envelope { headers, trailers, body: data } = Envelope::decode(answering.await?)?;
-        let mut response = Response::new(WholeBody { data, trailers });
-        *response.headers_mut() = headers;
-        Ok(response)
+        let body = WholeBody::read(pin!(body), Until::FirstMessage).await?.data;
+        let request = Envelope { headers: metadata.into_headers(), body, ..Envelope::default() };
+        Ok(Started::new(&client, (&shard, method), request.encode()))
     }
 
     fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod), Status> {
@@ -114,7 +108,13 @@ where
 
     fn call(&mut self, request: Request<Source>) -> Self::Future {
         let inner = Arc::clone(&self.0);
-        Box::pin(async move { inner.call(request).await })
+        Box::pin(async move {
+            let started = inner.start(request).await?;
+            let Envelope { headers, trailers, body } = Envelope::decode(started.response().await?)?;
+            let mut response = Response::new(WholeBody { data: body, trailers });
+            *response.headers_mut() = headers;
+            Ok(response)
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Schema`] says which methods there are and which of them are reads. It turns a generated
 //! server into an [`oncue::Service`]. A [`Channel`] takes the place of tonic's own, and [`page()`]
-//! sends many calls as one [`oncue::Page`]. Only unary methods can be called.
+//! and [`fan_out`] send many calls as one [`oncue::Page`]. Only unary methods can be called.
 //!
 //! ```
 //! # use oncue_tonic_fixture::{DESCRIPTORS, Note, notes_client::NotesClient, notes_server::*};
@@ -34,7 +34,7 @@ mod timeout;
 pub use body::WholeBody;
 pub use channel::Channel;
 pub use locate::{Locate, keyed};
-pub use page::page;
+pub use page::{fan_out, page};
 pub use schema::Schema;
 pub use server::Server;
 pub use status::{busy, unchanged};

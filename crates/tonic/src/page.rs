@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll};
 
+use futures_util::future::join_all;
 use oncue::{Buffer, Client, Handle, Outcome, Page, Pending, RawMethod, Shard, TIMEOUT_MAX};
 use tokio::sync::oneshot;
 use tonic::Status;
@@ -21,6 +22,14 @@ tokio::task_local! {
 /// The calls that it starts before it next waits leave together, for few servers, and all have one
 /// rank. Each keeps its own timeout, and its caller sees it end as soon as it does. Those that are
 /// open when `calls` ends are given up. A task that it spawns is not part of the page.
+pub async fn page<Calls: Future>(calls: Calls) -> Calls::Output {
+    gather(calls, Wake::ForEach).await
+}
+
+/// Runs all of `calls` as one [`page`], and gives their outputs in order.
+///
+/// It costs less than a `page` of their `join_all`, since the task is woken only when all the open
+/// calls have ended. So where one of them makes a second call, that waits for all the first ones.
 ///
 /// ```
 /// # use oncue_tonic_fixture::{Note, notes_client::NotesClient};
@@ -29,15 +38,25 @@ tokio::task_local! {
 ///     let mut notes = notes.clone();
 ///     async move { notes.get(oncue_tonic::keyed(key.to_be_bytes(), Note::default())).await }
 /// });
-/// let answers = oncue_tonic::page(futures_util::future::join_all(calls)).await;
+/// let answers = oncue_tonic::fan_out(calls).await;
 /// # }
 /// ```
-pub async fn page<Calls: Future>(calls: Calls) -> Calls::Output {
+pub async fn fan_out<Call: Future>(calls: impl IntoIterator<Item = Call>) -> Vec<Call::Output> {
+    gather(join_all(calls), Wake::ForAll).await
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wake {
+    ForEach,
+    ForAll,
+}
+
+async fn gather<Calls: Future>(calls: Calls, wake: Wake) -> Calls::Output {
     let mut calls = pin!(calls);
     let turns = poll_fn(|context| {
-        GATHERING.with(|it| it.borrow_mut().send_and_deliver(context));
+        GATHERING.with(|it| it.borrow_mut().send_and_deliver(context, wake));
         let output = calls.as_mut().poll(context);
-        GATHERING.with(|it| it.borrow_mut().send_and_deliver(context));
+        GATHERING.with(|it| it.borrow_mut().send_and_deliver(context, wake));
         output
     });
     GATHERING.scope(RefCell::default(), turns).await
@@ -68,36 +87,49 @@ impl Gathering {
         Ok(Started::InPage(receiver))
     }
 
-    fn send_and_deliver(&mut self, context: &mut Context<'_>) {
+    fn send_and_deliver(&mut self, context: &mut Context<'_>, wake: Wake) {
         let Some(page) = &mut self.page else { return };
-        while let Poll::Ready(Some(number)) = { pin!(page.next_ended()).poll(context) } {
-            let (handle, sender) = self.open[number].take().expect("a page names a call once");
-            // Its caller may have stopped waiting.
-            let _ = sender.send(page.take(handle).outcome);
+        loop {
+            let next = pin!(page.next_ended()).poll(context);
+            match next {
+                Poll::Ready(Some(number)) => {
+                    let (handle, sender) = self.open[number].take().expect("a call is named once");
+                    // Its caller may have stopped waiting.
+                    let _ = sender.send(page.take(handle).outcome);
+                }
+                // A page wakes its task for what it was last asked.
+                Poll::Pending
+                    if wake == Wake::ForAll && pin!(page.all()).poll(context).is_ready() => {}
+                Poll::Pending | Poll::Ready(None) => return,
+            }
         }
     }
 }
 
-enum Started {
+/// A call that is on its way. Dropping it gives it up, unless it is part of a page.
+pub(crate) enum Started {
     Alone(Pending<Buffer>),
     InPage(oneshot::Receiver<Outcome<Buffer>>),
 }
 
-/// Adds a call to this task's page, or starts it alone if there is none.
-pub(crate) fn start(
-    client: &Client,
-    (shard, method): (&Shard, RawMethod),
-    request: Buffer,
-) -> impl Future<Output = Result<Buffer, Status>> + use<> {
-    let added = match GATHERING.try_with(|_| ()) {
-        Ok(()) => GATHERING.with(|it| it.borrow_mut().add(client, (shard, method), request)),
-        Err(_) => Err(request),
-    };
-    let started = added.unwrap_or_else(|it| Started::Alone(client.call(shard, method, it)));
-    async move {
-        let outcome = match started {
-            Started::Alone(pending) => pending.await,
-            Started::InPage(receiver) => receiver.await.map_err(|_| {
+impl Started {
+    /// Adds a call to this task's page, or starts it alone if there is none.
+    pub(crate) fn new(
+        client: &Client,
+        (shard, method): (&Shard, RawMethod),
+        request: Buffer,
+    ) -> Self {
+        let added = match GATHERING.try_with(|_| ()) {
+            Ok(()) => GATHERING.with(|it| it.borrow_mut().add(client, (shard, method), request)),
+            Err(_) => Err(request),
+        };
+        added.unwrap_or_else(|request| Self::Alone(client.call(shard, method, request)))
+    }
+
+    pub(crate) async fn response(self) -> Result<Buffer, Status> {
+        let outcome = match self {
+            Self::Alone(pending) => pending.await,
+            Self::InPage(receiver) => receiver.await.map_err(|_| {
                 Status::cancelled("the call's page ended before it did; await it in its page")
             })?,
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_lite::FutureExt;
 use futures_util::future::join_all;
 use oncue::Context;
-use oncue_tonic::page;
+use oncue_tonic::{fan_out, page};
 use oncue_tonic_fixture::Note;
 use tonic::{Code, Request, Response};
 
@@ -37,6 +37,7 @@ async fn all_rounds_through_all_channels_have_one_rank() {
     };
     let count = |ranks: Vec<[u8; 2]>| HashSet::<u8>::from_iter(ranks.concat()).len();
     assert_eq!(count(page(join_all((0..200).map(two_rounds))).await), 1);
+    assert_eq!(count(fan_out((0..200).map(two_rounds)).await), 1);
     assert!(count(join_all((0..200).map(two_rounds)).await) > 1);
 }
 

@@ -107,10 +107,10 @@ async fn load(
     Ok(join_all(tasks).await.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
 }
 
-/// `page` does nothing for calls over HTTP/2.
+/// For calls over HTTP/2, `fan_out` is only a `join_all`.
 async fn build(channels: &[impl AnyChannel], due_at: Instant) -> Built {
     let calls = (0..CALLS_A_PAGE).map(|number| search(channels[number % channels.len()].clone()));
-    let answers = oncue_tonic::page(join_all(Vec::from_iter(calls))).await;
+    let answers = oncue_tonic::fan_out(Vec::from_iter(calls)).await;
     (due_at.elapsed(), answers.into_iter().all(|is_answered| is_answered))
 }
 
