@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use oncue::{Config, Host};
+use oncue::{Config, Host, Secret};
 use oncue_tonic::{Schema, busy};
 use oncue_tonic_fixture::notes_client::NotesClient;
 use oncue_tonic_fixture::notes_server::{Notes, NotesServer};
@@ -81,6 +81,8 @@ async fn call_until_over(mut notes: NotesClient<Channel>, load: Arc<Load>) -> Ve
 async fn grpc_reads_go_on_and_writes_run_at_most_once_while_hosts_die() {
     let (ledger, schema) = (Ledger::default(), Schema::new(DESCRIPTORS).unwrap());
     let config = Config { core_wait_max: PATIENCE, ..Config::new(([127, 0, 0, 1], 0).into()) };
+    // Another test's host may get a dead one's port, and must not answer in its place.
+    let config = Config { secret: Secret::generate(), ..config };
     let start = || {
         let service = schema.service(NotesServer::new(ledger.clone())).unwrap();
         Host::bind(config.clone()).unwrap().service(service).start().unwrap()
