@@ -39,6 +39,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
+- [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.

@@ -20,11 +20,21 @@ read and an earlier write to *another* key. Across shards that had to go in any 
 ## How much to read
 
 Without a look there is no knowing what a read will bring, and the worst is one key that is written and read in turn: a flush for every 12 bytes. So a read takes 128 bytes
-beyond the value in progress, and the next follows only while nothing waits. A `get` of 300 keys takes 17 system calls in this way, which with `recv`'s own work
-did not show among the first 45 entries of the profile. The first 32 requests after a pause are read whatever is in flight, which keeps the bound that clients could check before.
+beyond the value in progress, and the next follows only while nothing waits. A `get` of 300 keys takes 17 system calls in this way, yet no part of `recv`
+took more than about 1% of [the profile](gateway-speed.md). The first 32 requests after a pause are read whatever is in flight, which keeps the bound that clients could check before.
 
 A dead shard would now cost a long pipeline 40 ms for every 128 bytes. So once it has left a call unanswered, what was waiting in the socket for it is refused at once, for 32 KiB.
 That is the old rule for a silent store, made for each shard, and for reads and writes apart, since a shard without a leader can still be read.
+
+With nine servers, the three of one shard killed, and pipelines in which half of the requests were for that shard, one run each:
+
+| requests | healthy ones that failed, before | after | the last reply, before | after |
+|---|---|---|---|---|
+| 32 | 16 of 16 | 0 | 40 ms | 40 ms |
+| 400 | 200 of 200 | 0 | 46 ms | 90 ms |
+| 8,000 | 3,998 of 4,000 | 0 | 127 ms | 451 ms |
+
+The black box's `times`, with seed 1 for 30 s, found nothing: no outcome of 315,000 was later than 50 ms.
 
 ## `gat` and the meta commands
 

@@ -10,17 +10,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use oncue::Time;
-use oncue_cache::shard_of;
+use oncue_cache::{VALUE_BYTES_MAX, shard_of};
 
 use crate::Shared;
 use crate::calls::{Calls, Ended};
 use crate::memory::{Account, Charge};
 use crate::order::Order;
 use crate::parser::{Command, Rejection, Request};
-use crate::queue::Queue;
+use crate::queue::{Load, Queue};
 use crate::reply::Form;
 use crate::stats::Counter;
-use crate::step::{Action, Failure, Place, Step};
+use crate::step::{Action, Answer, Failure, Place, Step};
 use crate::store::Store;
 
 /// A pipeline this short is read whatever is in flight, so its client can count on all the replies
@@ -34,6 +34,9 @@ const STEPS_MAX: usize = 1024;
 const WRITES_MAX: usize = 128;
 const WRITE_BYTES_MAX: usize = 1 << 20;
 
+/// The same for the values that reads are expected to bring: a few milliseconds of a 10 Gbit link.
+const READ_BYTES_MAX: usize = 4 << 20;
+
 /// A step with less time than this would turn a `busy` into a `timeout`.
 const STEP_TIME_MIN: Duration = Duration::from_millis(2);
 
@@ -46,6 +49,8 @@ pub(crate) struct Pipeline<'a, Session> {
     calls: Calls<Session>,
     order: Order,
     queue: Queue,
+    /// A moving average over the connection's reads, once one has been answered.
+    value_bytes_mean: Option<usize>,
     /// Since the connection was last idle.
     requests_read: usize,
     bytes_read: usize,
@@ -58,12 +63,23 @@ pub(crate) struct Pipeline<'a, Session> {
 impl<'a, Session: Store> Pipeline<'a, Session> {
     pub(crate) fn new(session: Session, shared: &'a Shared, account: &Arc<Account>) -> Self {
         let (account, calls) = (Arc::clone(account), Calls::new(session, account));
-        let (order, queue, requests_read, bytes_read, silent_until) = Default::default();
-        Self { shared, account, calls, order, queue, requests_read, bytes_read, silent_until }
+        let (order, queue, value_bytes_mean, requests_read, bytes_read, silent_until) =
+            Default::default();
+        Self {
+            shared,
+            account,
+            calls,
+            order,
+            queue,
+            value_bytes_mean,
+            requests_read,
+            bytes_read,
+            silent_until,
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.queue.oldest_deadline().is_none()
+        self.queue.requests() == 0
     }
 
     /// Whether a little more input can be read, and be done in time.
@@ -72,11 +88,13 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let is_short = self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
             && self.bytes_read < SHORT_PIPELINE_BYTES_MAX;
         let load = self.queue.load;
+        let value_bytes = self.value_bytes_mean.unwrap_or(VALUE_BYTES_MAX);
         let keeps_up = !self.order.has_waiting()
             && oldest_deadline - now > self.shared.timeout / 2
-            && load.steps < STEPS_MAX
+            && load.steps.max(self.queue.requests()) < STEPS_MAX
             && load.writes < WRITES_MAX
-            && load.write_bytes < WRITE_BYTES_MAX;
+            && load.write_bytes < WRITE_BYTES_MAX
+            && load.reads * value_bytes < READ_BYTES_MAX;
         (is_short || keeps_up) && !self.account.must_save()
     }
 
@@ -94,23 +112,17 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Starts as much as may start of a request that has just been read.
     pub(crate) fn add(&mut self, Request { command, noreply }: Request, now: Time) {
-        let (mut charge, bytes) = (Charge::new(&self.account), command.value_bytes());
-        let command = match self.steps_in(&command) {
-            steps if charge.set(steps.max(1) * STEP_COST_BYTES + bytes) || steps == 0 => command,
-            _ => {
-                charge.set(STEP_COST_BYTES);
-                self.shared.stats.add(Counter::OutOfMemory, 1);
-                let why =
-                    if bytes > 0 { Rejection::NoRoomForValue } else { Rejection::NoRoomForKeys };
-                Command::Rejected(why)
-            }
-        };
+        let (command, charge) = self.pay_for(command);
         self.count(&command);
-        let steps = self.steps_in(&command);
+        let (steps, write_bytes) = (self.steps_in(&command), command.value_bytes());
         let (form, work) = Form::split(command);
-        let (deadline, writes) =
-            (now + self.shared.timeout, work.as_ref().is_some_and(|it| it.1.writes()));
-        let request = self.queue.push((form, noreply), (steps, writes, bytes), deadline, charge);
+        let count_if = |is_wanted: fn(&Action) -> bool| {
+            work.as_ref().filter(|(_, action)| is_wanted(action)).map_or(0, |_| steps)
+        };
+        let (reads, writes) = (count_if(Action::reads), count_if(Action::writes));
+        let (load, deadline) =
+            (Load { steps, reads, writes, write_bytes }, now + self.shared.timeout);
+        let request = self.queue.push(form, noreply, load, deadline, charge);
         let Some((keys, action)) = work else { return };
         self.order.reserve(keys.len());
         let (shards, is_flush) = (self.calls.session.shards(), matches!(action, Action::Flush(_)));
@@ -124,6 +136,19 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             };
             blocked.into_iter().for_each(|step| self.order.wait_last(step));
         }
+    }
+
+    /// Charges for a command, or for its rejection if there is no memory for it.
+    fn pay_for(&self, command: Command) -> (Command, Charge) {
+        let (steps, bytes) = (self.steps_in(&command), command.value_bytes());
+        let mut charge = Charge::new(&self.account);
+        if charge.set(steps.max(1) * STEP_COST_BYTES + bytes) || steps == 0 {
+            return (command, charge);
+        }
+        charge.set(STEP_COST_BYTES);
+        self.shared.stats.add(Counter::OutOfMemory, 1);
+        let why = if bytes > 0 { Rejection::NoRoomForValue } else { Rejection::NoRoomForKeys };
+        (Command::Rejected(why), charge)
     }
 
     fn steps_in(&self, command: &Command) -> usize {
@@ -180,6 +205,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         {
             let until = self.bytes_read + SHORT_PIPELINE_BYTES_MAX;
             self.silent_until.insert((shard, step.action.writes()), until);
+        }
+        if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
+            self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);
         }
         self.queue.record(step.place, result);
         self.order.end(step);

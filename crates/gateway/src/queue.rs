@@ -22,8 +22,9 @@ pub(crate) struct Queue {
 /// How much work some requests are.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
-    /// A request without any counts as one.
     pub(crate) steps: usize,
+    /// A step can count as both.
+    pub(crate) reads: usize,
     pub(crate) writes: usize,
     pub(crate) write_bytes: usize,
 }
@@ -43,6 +44,10 @@ struct Slot {
 }
 
 impl Queue {
+    pub(crate) fn requests(&self) -> usize {
+        self.slots.len()
+    }
+
     pub(crate) fn oldest_deadline(&self) -> Option<Time> {
         self.slots.front().map(|slot| slot.deadline)
     }
@@ -50,14 +55,14 @@ impl Queue {
     /// Returns the request's number.
     pub(crate) fn push(
         &mut self,
-        (form, noreply): (Form, bool),
-        (steps, writes, write_bytes): (usize, bool, usize),
+        form: Form,
+        noreply: bool,
+        load: Load,
         deadline: Time,
         charge: Charge,
     ) -> usize {
-        let load =
-            Load { steps: steps.max(1), writes: if writes { steps } else { 0 }, write_bytes };
         self.load.steps += load.steps;
+        self.load.reads += load.reads;
         self.load.writes += load.writes;
         self.load.write_bytes += load.write_bytes;
         self.slots.push_back(Slot {
@@ -65,8 +70,8 @@ impl Queue {
             noreply,
             deadline,
             load,
-            answers: vec![Answer::Missing; steps],
-            open_steps: steps,
+            answers: vec![Answer::Missing; load.steps],
+            open_steps: load.steps,
             failed_steps: 0,
             failure: None,
             answers_put: 0,
@@ -103,6 +108,7 @@ impl Queue {
             has_put = true;
             if slot.put(output, bytes_max, shared) {
                 self.load.steps -= slot.load.steps;
+                self.load.reads -= slot.load.reads;
                 self.load.writes -= slot.load.writes;
                 self.load.write_bytes -= slot.load.write_bytes;
                 self.slots.pop_front();

@@ -40,6 +40,10 @@ pub(crate) enum Action {
 }
 
 impl Action {
+    pub(crate) fn reads(&self) -> bool {
+        matches!(self, Self::Read | Self::Look(_))
+    }
+
     /// Whether it certainly needs the shard's leader.
     pub(crate) fn writes(&self) -> bool {
         match self {
@@ -57,6 +61,17 @@ pub(crate) enum Answer {
     Missing,
     Found(Hit),
     Written(Reply),
+}
+
+impl Answer {
+    /// How much a read has brought.
+    pub(crate) fn value_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Missing => Some(0),
+            Self::Found(hit) => Some(hit.entry.value.len()),
+            Self::Written(_) => None,
+        }
+    }
 }
 
 /// A value, as it was before the step changed anything.

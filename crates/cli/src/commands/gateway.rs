@@ -29,8 +29,8 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "MIB")]
     #[arg(default_value_t = (Limits::default().buffer_bytes >> 20) as u32)]
     buffers_mib: u32,
-    /// How many threads serve the connections.
-    #[arg(long, value_name = "N", default_value = "2")]
+    /// How many threads serve the connections. It takes two to keep each of --threads busy.
+    #[arg(long, value_name = "N", default_value = "4")]
     connection_threads: NonZero<usize>,
     /// How long a request may take once read. The default leaves some room under the promised 50.
     #[arg(long, value_name = "MS", value_parser = flags::milliseconds())]

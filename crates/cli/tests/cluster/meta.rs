@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::net::TcpListener;
 use std::thread;
 
-use oncue_rig::{Launch, Scratch};
-use oncue_testing::{Need, require};
+use nix::sys::signal::Signal;
+use oncue_rig::{Launch, Scratch, ServerEntry};
+use oncue_testing::{Need, require, wait_until};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::support::{Cluster, Memcached};
+use crate::support::{Cluster, Memcached, is_gone, respawn, signal};
 
 /// Each is a command, the flags that it may get, and the line after it. `KEY` is one of a few
 /// keys, and `CAS` its latest version. Counters have keys of their own, since memcached pads one
@@ -153,6 +154,35 @@ fn of_rival_clients_exactly_one_wins_a_lease_or_a_stale_value() {
         let replies = race(&cluster, &format!("mg k{key} T3600\r\n"));
         assert_eq!([count(&replies, "HD X W\r\n"), count(&replies, "HD Z X\r\n")], [1, 7]);
     }
+}
+
+#[test]
+fn no_lease_is_won_twice_or_forgotten_while_each_server_dies_in_turn() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let kill_each = || {
+        let kill = |(index, server): (usize, &ServerEntry)| {
+            signal(server.pid, Signal::SIGKILL);
+            wait_until("it is dead", || is_gone(server.pid));
+            let process = respawn(&server.command);
+            wait_until("it is back", || cluster.http(index, "/ready").starts_with("HTTP/1.0 200"));
+            process
+        };
+        Vec::from_iter(cluster.nodes.servers.iter().enumerate().map(kill))
+    };
+    thread::scope(|scope| {
+        let (killer, mut won) = (scope.spawn(kill_each), Vec::new());
+        for key in (0..).take_while(|_| !killer.is_finished()) {
+            let replies = race(&cluster, &format!("mg k{key} N3600\r\n"));
+            let count = |line| replies.iter().filter(|reply| reply.trim() == line).count();
+            let (wins, unknown) = (count("HD W"), count("SERVER_ERROR timeout"));
+            assert!(wins <= 1 && (wins + unknown > 0 || count("HD Z") == 0), "{replies:?}");
+            won.extend((wins == 1).then_some(key));
+        }
+        let (_servers, mut client) = (killer.join().unwrap(), cluster.connect(0));
+        won.iter().for_each(|key| client.expect(&format!("mg k{key} N3600\r\n"), "HD Z\r\n"));
+        assert!(!won.is_empty());
+    });
 }
 
 /// A `gat` that touched one value and returned another would leave the one returned immortal.

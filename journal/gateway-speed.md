@@ -1,0 +1,73 @@
+# The gateway's speed
+
+**Problem.** Eight clients that each got 300 keys of 400 bytes at a time were served 1,494 gets a second, with a p99 of 26 ms, and 10 of them failed in 2 s.
+twemproxy 0.5.0 in front of three memcached served 2,900 to 4,900. The aim was 1.5 times that, with no worse a p99 and no failure.
+
+Every key was a call of its own: 450,000 a second, each with its own record, grant and outcome. They were bursts for the servers, so the
+gateway also made large gets take turns, and asked again for what was refused. twemproxy makes one request for each server.
+
+**What we tried.** All on loopback, on a virtual machine of 32 cores, with `oncue up` and Python clients. Each figure is one run of 2 s.
+The machine is noisy: twemproxy's p99 in the same minutes went from 2.4 to 7.3 ms.
+
+| | gets a second, 3 shards | p99 | 30 shards | p99 |
+|---|---|---|---|---|
+| a call for each key | 1,494 | 26 ms | | |
+| a call for each shard | 8,390 | 1.4 ms | 7,712; 6,191; 5,690 | 1.9 to 3.2 ms |
+| **and 4 threads for the connections, not 2** | 8,466; 8,347; 8,654 | 1.3 to 1.4 ms | 7,674; 8,100 | 1.8 to 2.0 ms |
+| 8 of them | | | 7,488 | 2.1 ms |
+| 4 of them, and 3 threads for the calls | | | 8,136 | 1.9 ms |
+| 4 of them, and `--link-gbit 40` | 9,928 | 1.1 ms | 6,512 | 2.7 ms |
+
+With two connection threads, both were full. Their profile was flat but for the kernel's zeroing of pages for TCP's sends, at 22%. The table of keys in flight
+took 5%, reading the responses 9%, and the counts of shared buffers 11%. So we gave them more threads instead of tuning that. With four, 8,400 gets a second are 8.5 Gbit/s, and
+the limit is the 10 Gbit link that a host assumes unless told otherwise. This is no fair fight for CPU: the gateway then uses about 4.5 cores, and twemproxy has one thread.
+
+A call for each *server* would make 3 calls of the 30. We did not build it. Ten times the shards cost under a tenth, and a call that spans shards
+can be hedged, or sent elsewhere, only if all of them have the same replicas.
+
+**How a batch travels.** The answers are sent as if they were the value of one key. So a replica that is behind, a shard that has moved and a value that takes two
+messages all go through the code that single reads use, at the price of one more copy on the server. A response stops at 64 KiB, and the keys that are left go in parallel calls of as many as did fit.
+The turns that large gets took are gone, with their flag: the transport now defers a burst by itself.
+
+**Against twemproxy**, with the defaults, in three pairs of runs of 4 s. Nothing failed.
+
+| | gets a second | p99 in ms |
+|---|---|---|
+| the gateway | 7,797; 7,020; 7,394 | 1.5; 1.6; 1.5 |
+| twemproxy | 3,125; 3,603; 3,868 | 7.2; 6.5; 6.3 |
+
+With more clients it stays at what the link carries, and refuses the rest. twemproxy has no deadline, so it queues.
+
+| clients | gets a second | p99 in ms | failed in 2 s | twemproxy's gets | its p99 |
+|---|---|---|---|---|---|
+| 32 | 9,253 | 5.0 | 0 | 2,950 | 24 |
+| 64 | 9,227 | 13 | 0 | | |
+| 128 | 10,088; 10,020 | 30; 20 | 4,074; 9 | 2,990 | 70 |
+| 256 | 10,248 | 46 | 10,111 | | |
+
+**`memcaslap -T 4 -c 64 -t 2s`**, which sends single keys, one in ten of them a `set`:
+
+| | operations a second | errors |
+|---|---|---|
+| the gateway before | 70,600 | 397 |
+| the gateway | 146,000; 131,800; 117,100; 131,200 | 0; 0; 14; 588 |
+| twemproxy | 58,700 to 64,400 | 0 |
+| straight to one memcached | 563,000 to 703,000 | 0 |
+
+Each `set` through the gateway waits for two flushes, and holds up its connection meanwhile. The errors came in some runs and not in others, while other work shared the disk.
+We did not trace them. The run with 588 followed the overload of 128 clients at once.
+
+**Pipelines**, on one connection, one run each:
+
+| | before | after |
+|---|---|---|
+| 50,000 `set`s of one key | 836 ms | 546 ms |
+| 1,000 pairs of `set` and `get` of one key | 970 ms | 844 ms |
+| the same, of different keys | 1,159 ms | 12 ms |
+| 20,000 `get`s | 113 ms | 25 ms |
+| one `get` of 20,000 keys | `timeout` | 12 ms |
+| 64 `get`s of 1 MiB | all failed | 56 failed |
+
+A second run of the new code took 573, 915, 30 and 58 ms, and its large `get` timed out, with the reply 94 ms after the first byte was sent.
+The last row fails because the first 32 requests of a pipeline are read at once, and 32 MiB are too much for 40 ms. Beyond those, a connection reads ahead only as many keys
+as should bring 4 MiB, going by its recent values.
