@@ -24,15 +24,22 @@ beyond the value in progress, and the next follows only while nothing waits. A `
 took more than about 1% of [the profile](gateway-speed.md). The first 32 requests after a pause are read whatever is in flight, which keeps the bound that clients could check before.
 
 A dead shard would now cost a long pipeline 40 ms for every 128 bytes. So once it has left a call unanswered, what was waiting in the socket for it is refused at once, for 32 KiB.
-That is the old rule for a silent store, made for each shard, and for reads and writes apart, since a shard without a leader can still be read.
+That is the old rule for a silent store, made for each shard. At first we kept it for reads and writes apart, since a shard without a leader can still be read. But 500 pairs of `set` and `get` to frozen
+servers then took 80 ms, a timeout for each kind.
 
-With nine servers, the three of one shard killed, and pipelines in which half of the requests were for that shard, one run each:
+A `get` is now started whole, where it used to go 1,024 keys at a time. We missed at first that this takes the connection's thread half a microsecond a key, and more in memory that it has not touched before:
+500,000 keys had their `timeout` after 943 ms. No such `get` can succeed, so one with more than 250 keys for each millisecond of the timeout is refused at once.
+The first `get` of 10,000 keys on a new gateway still took 34 to 108 ms, nearly all in the kernel: on this virtual machine the first touch of a huge page took 4 ms at the median, and 27 at worst.
 
-| requests | healthy ones that failed, before | after | the last reply, before | after |
+With nine servers, the three of one shard killed, and pipelines in which half of the requests were for that shard:
+
+| requests | healthy ones that failed, before | in eight runs after | the last reply, before | after |
 |---|---|---|---|---|
-| 32 | 16 of 16 | 0 | 40 ms | 40 ms |
-| 400 | 200 of 200 | 0 | 46 ms | 90 ms |
-| 8,000 | 3,998 of 4,000 | 0 | 127 ms | 451 ms |
+| 32 | 16 of 16 | 0 | 40 ms | 39 to 40 ms |
+| 400 | 200 of 200 | 0 | 46 ms | 46 to 79 ms |
+| 8,000 | 3,998 of 4,000 | 0 in seven, and 93 in one | 127 ms | 235 to 448 ms |
+
+In that one run a write to a live shard timed out, and the rule above refused the 92 behind it. We did not find out why. Lone writes also time out on this machine now and then, with either design.
 
 The black box's `times`, with seed 1 for 30 s, found nothing: no outcome of 315,000 was later than 50 ms.
 

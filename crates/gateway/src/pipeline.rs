@@ -40,6 +40,10 @@ const READ_BYTES_MAX: usize = 4 << 20;
 /// A step with less time than this would turn a `busy` into a `timeout`.
 const STEP_TIME_MIN: Duration = Duration::from_millis(2);
 
+/// The connection's thread works on a key for about a sixth of this. A request with more
+/// keys than fit in a timeout would end late, and so would those of the thread's other clients.
+const KEY_TIME: Duration = Duration::from_micros(4);
+
 /// About what a step takes beside its key and value: its places in the lists, and its answer.
 const STEP_COST_BYTES: usize = 384;
 
@@ -54,10 +58,10 @@ pub(crate) struct Pipeline<'a, Session> {
     /// Since the connection was last idle.
     requests_read: usize,
     bytes_read: usize,
-    /// The shards that have left a read, or a write, unanswered. Each request that was behind it
+    /// The shards that have left a call unanswered. Each of their requests that was behind it
     /// in the socket would be read only to wait as long again, so those are refused at once. The
     /// value is the `bytes_read` at which the shard gets another chance.
-    silent_until: HashMap<(usize, bool), usize>,
+    silent_until: HashMap<usize, usize>,
 }
 
 impl<'a, Session: Store> Pipeline<'a, Session> {
@@ -112,6 +116,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Starts as much as may start of a request that has just been read.
     pub(crate) fn add(&mut self, Request { command, noreply }: Request, now: Time) {
+        let command = match command {
+            Command::Get { keys, .. } if KEY_TIME * keys.len() as u32 > self.shared.timeout => {
+                Command::Rejected(Rejection::TooManyKeys)
+            }
+            command => command,
+        };
         let (command, charge) = self.pay_for(command);
         self.count(&command);
         let (steps, write_bytes) = (self.steps_in(&command), command.value_bytes());
@@ -174,7 +184,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Starts the step or refuses it, or gives it back if it has to wait.
     fn try_start(&mut self, step: Step, now: Time) -> Result<(), Step> {
-        let silent_until = self.silent_until.get(&(step.shard, step.action.writes()));
+        let silent_until = self.silent_until.get(&step.shard);
         if step.deadline - now < STEP_TIME_MIN
             || silent_until.is_some_and(|&bytes| self.bytes_read < bytes)
         {
@@ -204,7 +214,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             && now - started_at > self.shared.timeout / 2
         {
             let until = self.bytes_read + SHORT_PIPELINE_BYTES_MAX;
-            self.silent_until.insert((shard, step.action.writes()), until);
+            self.silent_until.insert(shard, until);
         }
         if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
             self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);

@@ -70,6 +70,7 @@ fn a_whole_pipeline_fails_within_one_timeout_when_no_server_answers() {
         let mut all_replies = Vec::new();
         for requests in [
             "incr n 1\r\nget missing\r\n".repeat(500),
+            "incr n 1\r\nget n\r\n".repeat(500),
             "incr n 1\r\n".repeat(1000),
             "get missing\r\n".repeat(1000),
             format!("get{}\r\n", " missing".repeat(3000)),
@@ -141,6 +142,15 @@ fn a_client_that_is_slow_to_read_its_replies_loses_no_request() {
         thread::sleep(2 * TIMEOUT);
         let reply = format!("VALUE big 0 {length}\r\n{value}\r\nEND\r\n");
         client.expect("", &(reply.repeat(16) + "1\r\n"));
+    });
+}
+
+#[test]
+fn a_get_that_could_not_end_in_time_is_refused_whole() {
+    with_client(|_, client| {
+        let requests = format!("get{}\r\nget m\r\n", " n".repeat(250_001));
+        let refusal = "SERVER_ERROR too many keys; split them, or raise --timeout-ms";
+        client.expect(&requests, &format!("{refusal}\r\nEND\r\n"));
     });
 }
 

@@ -119,6 +119,8 @@ pub enum Rejection {
     NoRoomForValue,
     /// The request is whole, but there is no memory to work on its keys.
     NoRoomForKeys,
+    /// The request has more keys than can be read in one timeout.
+    TooManyKeys,
     /// A key that is said to be in base 64 is not.
     BadBase64,
     /// No meta command has this flag.

@@ -93,6 +93,7 @@ fn rejection(rejection: Rejection) -> &'static str {
         Rejection::NoRoomForLine => "SERVER_ERROR out of memory reading request",
         Rejection::NoRoomForValue => "SERVER_ERROR out of memory storing object",
         Rejection::NoRoomForKeys => "SERVER_ERROR out of memory writing get response",
+        Rejection::TooManyKeys => "SERVER_ERROR too many keys; split them, or raise --timeout-ms",
         Rejection::BadBase64 => "CLIENT_ERROR error decoding key",
         Rejection::UnknownFlag => "CLIENT_ERROR invalid flag",
         Rejection::RepeatedFlag => "CLIENT_ERROR duplicate flag",
