@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use oncue_proto::{
     Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Refusal, Settings, Time,
@@ -17,6 +18,11 @@ use crate::sleep::Sleep;
 
 /// Bounds how long a lane's lock is held to start one piece. A larger part of a page is cut up.
 const PIECE_CALLS_MAX: usize = 256;
+
+/// A call needs this much of its timeout for each call ahead of it in a lane's mail. That is what
+/// one takes on a core that has a third of a CPU, as it may when the host's own threads flood it.
+const TIMEOUT_A_WAITING_CALL: Duration = Duration::from_micros(4);
+
 const IDS_A_BLOCK: u64 = 1 << 20;
 
 /// Names a call, or a page's calls on one lane, for [`Dialer::cancel`].
@@ -80,10 +86,14 @@ impl Dialer {
         cancel_id: Option<u64>,
     ) -> usize {
         let (lane, bytes) = (self.lane_of(&call), call.payload.len());
+        let is_flooded = self.is_flooded(lane, &call);
         let mut piece = Piece::new(sink, cancel_id, 1);
         piece.push(call, token);
         if bytes > MESSAGE_BYTES_MAX {
             piece.refuse(|| Ending::too_large(bytes));
+        } else if is_flooded {
+            self.note_shed(1);
+            piece.refuse(|| Ending::Busy(Refusal::CallerOverloaded));
         } else {
             self.post(lane, piece);
         }
@@ -105,6 +115,12 @@ impl Dialer {
     ) {
         let mut calls_left = vec![0; self.lanes()];
         calls.iter().for_each(|(call, _)| calls_left[self.lane_of(call)] += 1);
+        let mut lanes = (0..self.lanes()).filter(|&lane| calls_left[lane] > 0);
+        if lanes.any(|lane| self.is_flooded(lane, &calls[0].0)) {
+            self.note_shed(calls.len());
+            let refuse = |(_, token)| (token, Ending::Busy(Refusal::CallerOverloaded).into());
+            return sink.finish_many(&mut calls.into_iter().map(refuse).collect());
+        }
         let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
         for (call, token) in calls {
             let lane = self.lane_of(&call);
@@ -125,6 +141,13 @@ impl Dialer {
                 self.post(lane, piece);
             }
         }
+    }
+
+    /// This bounds how long after its deadline a flood can make an outcome. The highest priority is
+    /// never shed, so a flood of that has only the bound on the mail's length.
+    fn is_flooded(&self, lane: usize, call: &Call) -> bool {
+        let wait = TIMEOUT_A_WAITING_CALL * self.callers[lane].mail_weight() as u32;
+        call.priority < u8::MAX && call.started_at + wait > call.deadline
     }
 
     fn lane_of(&self, call: &Call) -> usize {

@@ -42,6 +42,7 @@ fn request(payload_bytes: usize) -> Transmit {
         replicas: Arc::new(Replicas::new(origin, [route])),
         first_replica: 0,
         stripe: 0,
+        siblings: 0,
         started_at: Time::ZERO,
         method: MethodId::new("service", "method"),
         is_write: false,

@@ -23,9 +23,6 @@ pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;
 /// A lane with no time to spare sends one refusal for this many answers.
 pub(crate) const ANSWERS_A_REFUSAL: u8 = 4;
 
-/// A late request's answer may wait for others for one part in this many of the request's own wait.
-pub(crate) const ANSWER_DELAY_PARTS: u32 = 20;
-
 /// How soon a lane looks again at what waits for a core or for room on a link, since other lanes
 /// free those without a word. It is about two sends.
 pub(crate) const RECONSIDER_AFTER: Duration = Duration::from_micros(20);
@@ -50,6 +47,10 @@ pub(crate) const LOAD_SAMPLE_MAX: Duration = Duration::from_millis(5);
 /// that never empties reaches it in 46 ms.
 pub(crate) const LOAD_LASTING: f32 = 0.9;
 
+/// Above this load a request is refused on a forecast. A queue that never empties reaches it in
+/// 10 ms, which is half of the default deadline.
+pub(crate) const LOAD_FORECAST: f32 = 0.4;
+
 /// The load that a cutoff aims for. Above it too many calls are deferred to be prompt, and below it
 /// the cores idle between one page's burst and the next.
 pub(crate) const LOAD_TARGET: f32 = 0.55;
@@ -70,6 +71,13 @@ pub(crate) const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
 
 /// Until then it outlasts the last missed deadline by this many times the overload's length so far.
 pub(crate) const OVERLOAD_BACKOFF: u32 = 8;
+
+/// The cutoff that a page's later round is expected to meet is the mean of about this many.
+pub(crate) const MEAN_ROUNDS: f32 = 8.0;
+
+/// Beside an overloaded service, one whose use of the cores has grown by more than this factor is
+/// part of the same surge.
+pub(crate) const GROWTH_MAX: f32 = 1.25;
 
 // Choosing a replica.
 
@@ -123,10 +131,6 @@ pub(crate) const PING_EVERY: Duration = Duration::from_millis(5);
 /// A response's first grant is this many times its method's mean, which covers over 99% of a
 /// cache's values.
 pub(crate) const FIRST_GRANT_MEANS: u32 = 32;
-
-/// Nothing paces those bytes once their calls have left, and slow handlers can send them all at
-/// once. So the rest of a large response waits for a grant.
-pub(crate) const FIRST_GRANT_BYTES_MAX: u32 = 16 << 10;
 
 /// The queue that keeps the outgoing link busy until some core looks again. Small messages may join
 /// a queue that is a few times as long.

@@ -238,6 +238,10 @@ impl Workers for Scheduler {
         self.cost(target).div_f32(self.cores[target.service].get())
     }
 
+    fn used(&self, target: Target) -> Duration {
+        Duration::from_nanos(self.ledger.used_ns(target.service))
+    }
+
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);

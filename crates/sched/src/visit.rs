@@ -42,6 +42,13 @@ impl Visit {
         Self { lane, is_home: lane == home, began_at: now, reads: 0 }
     }
 
+    /// The most sends for a lane's caller after a read that `received` this many. While more is
+    /// waiting it mostly reads, since what it then has to say to each server fits fewer sends.
+    #[inline]
+    pub fn caller_sends(received: usize) -> usize {
+        if received < RECEIVES_A_READ { SENDS_A_VISIT } else { 1 }
+    }
+
     /// Takes how many sends a read `received`. It asks when the lane's machines are next due, and
     /// for the time, only if it needs to, since neither is free.
     #[inline]

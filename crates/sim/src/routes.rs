@@ -68,6 +68,7 @@ pub(crate) fn plain_call(
         replicas,
         first_replica: 0,
         stripe: 0,
+        siblings: 0,
         started_at,
         method,
         is_write: false,

@@ -18,7 +18,7 @@ fn the_bursts_that_once_had_holes_on_idle_hosts_are_whole() {
 #[test]
 fn of_the_first_seeds_the_easy_bursts_are_whole_and_so_are_most_hard_ones() {
     let trials: Vec<_> = (TRIGGERS..200).into_par_iter().map(Trial::run).collect();
-    let (easy, hard): (Vec<_>, Vec<_>) = trials.iter().partition(|it| it.oracle_share <= 0.35);
+    let (easy, hard): (Vec<_>, Vec<_>) = trials.iter().partition(|it| it.oracle_share <= 0.5);
     let at_the_line = hard.iter().filter(|it| it.oracle_share > SERVABLE_SHARE - 0.05).count();
     assert!(easy.len() > 30 && at_the_line > 90, "{} easy, {at_the_line} at the line", easy.len());
     for trial in easy {
@@ -26,7 +26,7 @@ fn of_the_first_seeds_the_easy_bursts_are_whole_and_so_are_most_hard_ones() {
     }
     let rounds = || hard.iter().flat_map(|trial| &trial.rounds);
     let (with_holes, all) = (rounds().filter(|it| !it.is_whole()).count(), rounds().count());
-    assert!(with_holes * 4 <= all, "{with_holes} of {all} rounds had holes");
+    assert!(with_holes * 10 <= all, "{with_holes} of {all} rounds had holes");
 }
 
 #[test]

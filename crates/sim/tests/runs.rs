@@ -160,18 +160,13 @@ fn assert_a_hot_key_is_contained(compute_replicas: ComputeReplicas) {
                [[event]]\nkind = 'hot_key'\nat = 0\nservice = 'hot'\nshare = 1";
     let check = |seed, seconds| {
         let workload = Workload { seed, ..workload_with("peak", hot, 0.7, seconds) };
-        let mut report = run(&workload, &options);
-        if (seed, seconds, compute_replicas) == (3, 0.02, ComputeReplicas::Scattered) {
-            // A known miss: see `docs/promises.md`. With its stalls this run loses a page's worth.
-            let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
-            assert!(others.all(|(_, service)| service.within_slo >= 0.998), "{report}");
-            let mut options = options.clone();
-            options.hardware.stalls_per_second = 0.0;
-            report = run(&workload, &options);
-        }
+        let report = run(&workload, &options);
         assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
         let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
-        assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");
+        // A page whose own core stalls while making it is late before the transport has seen it.
+        let stalled = report.servers.builder_counters["stalled_in_making"];
+        let in_reach = 1.0 - stalled as f64 / report.calls.offered as f64;
+        assert!(others.all(|(_, service)| service.within_slo >= 0.999 * in_reach), "{report}");
     };
     std::thread::scope(|scope| {
         for seed in [1, 3, 6, 7] {

@@ -45,6 +45,10 @@ impl Workers for Service {
         self.cost(target)
     }
 
+    fn used(&self, _: Target) -> Duration {
+        Duration::ZERO
+    }
+
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         self.claims.fetch_add(1, Relaxed);
         Claim { lane, target, commitment, cost_ns: 0 }

@@ -93,6 +93,7 @@ impl Tenancy {
         let call = Call {
             first_replica: replicas.choose(now, service, rand::random()),
             stripe: 0,
+            siblings: 0,
             started_at: now,
             replicas,
             method: MethodId { service, method },

@@ -62,7 +62,7 @@ impl Core<'_> {
             let (count, addressed_lanes) = self.read(lane);
             had_work |= count > 0;
             for lane in lanes_in(addressed_lanes | 1 << lane) {
-                had_work |= self.drive(lane);
+                had_work |= self.drive(lane, Visit::caller_sends(count));
             }
             match visit.after_read(count, || shared.lane_due_at(lane), os::now) {
                 AfterRead::Stay => {}
@@ -122,10 +122,11 @@ impl Core<'_> {
         (batch.received.len(), addressed_lanes)
     }
 
-    fn drive(&mut self, lane: usize) -> bool {
+    fn drive(&mut self, lane: usize, caller_sends: usize) -> bool {
         let (shared, now) = (self.shared, self.meter.now());
         let served = shared.lanes[lane].server.due_at() <= now && self.drive_server(lane);
-        let called = shared.dialer.callers[lane].due_at() <= now && self.drive_caller(lane);
+        let called =
+            shared.dialer.callers[lane].due_at() <= now && self.drive_caller(lane, caller_sends);
         served || called
     }
 
@@ -141,7 +142,8 @@ impl Core<'_> {
                 }
             }
         };
-        let had_work = self.drive_station(lane, &shared.lanes[lane].server, &mut jobs, queue);
+        let had_work =
+            self.drive_station((lane, SENDS_A_VISIT), &shared.lanes[lane].server, &mut jobs, queue);
         self.network.jobs = jobs;
         if !self.network.abandoned.is_empty() {
             shared.scheduler.drop_abandoned(lane, &mut self.network.abandoned, &mut &**shared);
@@ -149,14 +151,15 @@ impl Core<'_> {
         had_work
     }
 
-    fn drive_caller(&mut self, lane: usize) -> bool {
+    fn drive_caller(&mut self, lane: usize, sends_max: usize) -> bool {
         let shared = self.shared;
         let mut endings = std::mem::take(&mut self.network.endings);
         let end = |core: &mut Self, ended: &mut Vec<_>| {
             shared.presences[core.index].calls.add(ended.len() as u64);
             deliver(ended, &mut core.network.outcomes);
         };
-        let had_work = self.drive_station(lane, &shared.dialer.callers[lane], &mut endings, end);
+        let had_work =
+            self.drive_station((lane, sends_max), &shared.dialer.callers[lane], &mut endings, end);
         self.network.endings = endings;
         had_work
     }
@@ -164,13 +167,13 @@ impl Core<'_> {
     /// Steps a machine while it is due. Its outputs go first, so that others can start on them.
     fn drive_station<M: Half>(
         &mut self,
-        lane: usize,
+        (lane, sends_max): (usize, usize),
         station: &Station<M>,
         outputs: &mut Vec<M::Output>,
         mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
     ) -> bool {
         let mut had_work = false;
-        for _ in 0..SENDS_A_VISIT {
+        for _ in 0..sends_max {
             let now = os::now();
             self.keep_home(now);
             let Some(is_sending) = station.step(now, outputs, &mut self.transmit) else { break };

@@ -1,7 +1,6 @@
 //! The calling half of a lane: the protocol's caller, and the timers that its users have set.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use oncue_proto::{Arrival, Caller, Counters, Ending, Machine, Time, Transmit};
 use rustc_hash::FxHashMap;
@@ -11,10 +10,6 @@ use super::{Completion, Ended, Half, Piece};
 
 /// With more than this, the earliest ends before its time.
 const TIMERS_MAX: usize = 1 << 16;
-
-/// A call needs this much of its timeout for each call ahead of it in a lane's mail. It is a few
-/// times what it takes to end one that is out of date.
-const TIMEOUT_A_WAITING_CALL: Duration = Duration::from_micros(1);
 
 pub(crate) enum Command {
     Start(Piece),
@@ -112,15 +107,6 @@ impl Half for HostCaller {
 
     fn weight(command: &Command) -> usize {
         if let Command::Start(piece) = command { piece.len() } else { 1 }
-    }
-
-    /// This bounds how long after its deadline a flood can make an outcome. The highest priority is
-    /// never shed, so a flood of that has only the bound on the mail's length.
-    fn weight_ahead_max(command: &Command) -> usize {
-        let Command::Start(Piece { calls, .. }) = command else { return usize::MAX };
-        let timeout =
-            calls.first().filter(|it| it.priority < u8::MAX).map(|it| it.deadline - it.started_at);
-        timeout.map_or(usize::MAX, |it| it.div_duration_f32(TIMEOUT_A_WAITING_CALL) as usize)
     }
 
     fn poll_output(&mut self) -> Option<Ended> {

@@ -30,11 +30,6 @@ pub(crate) trait Half: Machine {
         1
     }
 
-    /// The most weight of mail that the input would rather wait behind than be turned away.
-    fn weight_ahead_max(_: &Self::Input) -> usize {
-        usize::MAX
-    }
-
     fn poll_output(&mut self) -> Option<Self::Output>;
 }
 
@@ -87,12 +82,14 @@ impl<M: Half> Station<M> {
         lock_briefly(&self.machine, LOCK_SPINS)
     }
 
+    /// The [weight](Half::weight) of the mail that is waiting.
+    pub(crate) fn mail_weight(&self) -> usize {
+        self.mail_weight.load(Relaxed)
+    }
+
     /// Leaves an input, to be taken after the next [`kick`](Self::kick) at the latest.
     pub(crate) fn post(&self, stripe: usize, input: M::Input) -> Result<(), M::Input> {
         let weight = M::weight(&input);
-        if self.mail_weight.load(Relaxed) > M::weight_ahead_max(&input) {
-            return Err(input);
-        }
         self.mail_weight.fetch_add(weight, Relaxed);
         self.mail
             .push(stripe, input)

@@ -255,6 +255,7 @@ impl Client {
             replicas: Arc::clone(&shard.0),
             first_replica: 0,
             stripe: 0,
+            siblings: 0,
             started_at: Time::ZERO,
             method: method.id,
             is_write: method.is_write,

@@ -24,6 +24,8 @@ pub(super) struct Attempt {
     pub(super) request: Outbound,
     pub(super) clearance: Clearance,
     pub(super) first_grant_bytes: u32,
+    /// What it has set aside in the port, until its response begins.
+    pub(super) reserved_bytes: u32,
     pub(super) response: Option<(Status, Inbound)>,
     /// When that began to come.
     pub(super) replied_at: Time,
@@ -77,11 +79,19 @@ impl<T> Caller<T> {
 
         let prefix_bytes = prefix_bytes(&self.settings, now, call, session);
         let (first_grant_bytes, expected_bytes) = first_grant(&self.settings, call, session);
+        let estimate = origin.estimate(call.method);
+        let packet_bytes = self.settings.packet_prefix_bytes();
+        let (first_grant_bytes, reserved_bytes) = match expected_bytes {
+            bytes if bytes <= packet_bytes => (first_grant_bytes, 0),
+            bytes if bytes <= first_grant_bytes && estimate.reserve(bytes, &self.settings) => {
+                (first_grant_bytes, bytes)
+            }
+            _ => (packet_bytes, 0),
+        };
         // A call gets one response, however many replicas send it on.
         if open.attempts_made == 0 {
             origin.expect_response(now, expected_bytes);
         }
-        let estimate = origin.estimate(call.method);
         let timeout = path + estimate.quiet_max(time_left);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
         // In a large fleet a caller knows nothing recent of any one server, so it is the server
@@ -103,6 +113,7 @@ impl<T> Caller<T> {
             request: Outbound::new(call.payload.len() as u32, prefix_bytes),
             clearance: Clearance::Unasked,
             first_grant_bytes,
+            reserved_bytes,
             response: None,
             replied_at: Time::NEVER,
             owes_announce: true,
@@ -131,6 +142,7 @@ impl<T> Caller<T> {
         let mut attempt = self.attempts.remove(key);
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);
+        open.call.replicas.origin.estimate(open.call.method).release(&mut attempt.reserved_bytes);
         self.sessions[attempt.session].attempts.remove(attempt.number);
         if let Some((_, inbound)) = &mut attempt.response {
             inbound.release(&open.call.replicas.origin.link);

@@ -72,9 +72,10 @@ impl<T> Caller<T> {
     /// Starts a call. `token` comes back exactly once, from [`poll_ending`](Self::poll_ending).
     pub fn start(&mut self, now: Time, call: Call, token: T) {
         assert!(call.payload.len() <= MESSAGE_BYTES_MAX);
-        if call.deadline <= now {
+        if call.deadline - call.margin() <= now {
             call.note_own_wait(now, Duration::ZERO, &self.settings);
-            return self.endings.push_back((token, Ending::Timeout));
+            self.counters.shed += 1;
+            return self.endings.push_back((token, Ending::Busy(Refusal::CallerOverloaded)));
         }
         if self.calls.len() >= CALLS_MAX {
             self.counters.turned_away += 1;
@@ -194,7 +195,8 @@ impl<T> Caller<T> {
         if self.has_reason_to_wait(now, attempt) {
             // Tens of thousands may be waiting, so the gaps between looks grow.
             let this = &mut self.attempts[attempt];
-            return this.probe_at = now + this.timeout.max(now - this.progress_at) / 2;
+            let waited = this.timeout.max(now - this.progress_at);
+            return this.probe_at = now + if this.is_throttled { 2 * waited } else { waited / 2 };
         }
         let rounds = self.note_overdue(now, attempt);
         let open = &self.calls[key];

@@ -6,6 +6,11 @@
 
 use super::{Call, Refusal};
 use crate::Time;
+use crate::credit::Cutoff;
+use crate::tuning::MEAN_ROUNDS;
+
+/// The mean cutoffs that the second to fourth rounds have met, of the pages that began alike.
+pub(super) type LaterRounds = [Cutoff; 3];
 
 impl Call {
     /// What a cutoff is held against: its service and its priority.
@@ -15,17 +20,18 @@ impl Call {
 
     /// Whether its priority is under the cutoff of all its replicas, or under this host's own.
     pub fn is_cut_off(&self, now: Time) -> Option<Refusal> {
-        if Some(self.priority) < self.replicas.cutoff(now, self.method.service) {
-            return Some(Refusal::Overloaded);
-        }
-        let own = self.replicas.origin.estimate(self.method).overload.cutoff.get(now);
-        (Some(self.priority) < own).then_some(Refusal::CallerOverloaded)
+        self.cutoff(now).filter(|&(cutoff, _)| self.priority < cutoff).map(|(_, why)| why)
     }
 
-    /// Whether it has a cutoff to pass at all, however low.
-    fn meets_an_overload(&self, now: Time) -> bool {
-        self.replicas.cutoff(now, self.method.service).is_some()
-            || self.replicas.origin.estimate(self.method).overload.is_present()
+    /// The higher of those two, if it has one to pass at all, however low.
+    fn cutoff(&self, now: Time) -> Option<(u8, Refusal)> {
+        let theirs = self.replicas.cutoff(now, self.method.service);
+        let overload = &self.replicas.origin.estimate(self.method).overload;
+        let own = overload.cutoff.get(now).filter(|_| overload.is_present());
+        match own > theirs {
+            true => own.map(|cutoff| (cutoff, Refusal::CallerOverloaded)),
+            false => theirs.map(|cutoff| (cutoff, Refusal::Overloaded)),
+        }
     }
 }
 
@@ -37,6 +43,9 @@ pub struct PageCutoffs {
     meets_another_overload: bool,
     /// That call's deadline. A round after this is judged afresh.
     until: Time,
+    /// A bit for each method of its first round, by a hash.
+    opening: u32,
+    rounds: usize,
 }
 
 impl PageCutoffs {
@@ -45,19 +54,47 @@ impl PageCutoffs {
     /// While only one of its services is overloaded, a page loses its calls to that one and no
     /// others, so a flood costs its neighbours nothing. Once a second is overloaded too, they are
     /// competing for the same hosts, and a page that would have a hole only takes time from those
-    /// that could be whole.
+    /// that could be whole. That includes a hole that pages like it find in a later round.
     pub fn refuse<T>(&mut self, now: Time, round: &[(Call, T)]) -> Option<Refusal> {
+        let (first, _) = round.first()?;
         let calls = || round.iter().map(|(call, _)| call);
-        let cut = calls().find_map(|it| Some((it, it.is_cut_off(now)?)));
+        if self.rounds == 0 {
+            self.opening =
+                calls().fold(0, |bits, call| bits | 1 << (call.method.method % u32::BITS));
+        }
+        let cutoffs = || calls().filter_map(|call| Some((call.method.service, call.cutoff(now)?)));
+        let highest = cutoffs().max_by_key(|&(_, (cutoff, _))| cutoff);
+        let later = self.pass_round(now, first, highest.map(|(_, (cutoff, _))| cutoff));
+        let cut = highest.filter(|&(_, (cutoff, _))| first.priority < cutoff);
         if now >= self.until {
-            *self = Self::default();
-            let (call, why) = cut?;
-            (self.hole, self.until) = (Some((call.method.service, why)), call.deadline);
+            self.hole = cut.map(|(service, (_, why))| (service, why));
+            self.meets_another_overload = first.priority < later;
+            if self.meets_another_overload {
+                self.hole = highest.map(|(service, (_, why))| (service, why));
+            }
+            self.until = if self.hole.is_some() { first.deadline } else { Time::ZERO };
         }
         let (service, why) = self.hole?;
-        self.meets_another_overload |=
-            calls().any(|it| it.method.service != service && it.meets_an_overload(now));
-        let has_nothing_else = || cut.is_some() && calls().all(|it| it.meets_an_overload(now));
+        self.meets_another_overload |= cutoffs().any(|(other, _)| other != service);
+        let has_nothing_else = || cut.is_some() && cutoffs().count() == round.len();
         (self.meets_another_overload || has_nothing_else()).then_some(why)
+    }
+
+    /// Records the `highest` cutoff of a later round. For a first round that meets one, it returns
+    /// the highest that the later rounds are expected to meet.
+    fn pass_round(&mut self, now: Time, call: &Call, highest: Option<u8>) -> u8 {
+        let (opening, round) = (self.opening, self.rounds);
+        self.rounds += 1;
+        let later_rounds = &call.replicas.origin.later_rounds;
+        let Some(place) = round.checked_sub(1) else {
+            let later = highest.and_then(|_| later_rounds.find(opening)).into_iter().flatten();
+            return later.filter_map(|cutoff| cutoff.get(now)).max().unwrap_or(0);
+        };
+        let later =
+            highest.map_or_else(|| later_rounds.find(opening), |_| Some(later_rounds.get(opening)));
+        if let Some(cutoff) = later.and_then(|rounds| rounds.get(place)) {
+            cutoff.blend(now, highest.unwrap_or(0).into(), 1.0 / MEAN_ROUNDS);
+        }
+        0
     }
 }

@@ -10,7 +10,7 @@ impl<T> Caller<T> {
     /// Makes a call's first attempt, now or once there is room.
     pub(super) fn open_or_hold(&mut self, now: Time, key: usize) {
         let call = &self.calls[key].call;
-        if call.replicas.origin.has_room_for(now, call.method) {
+        if call.replicas.origin.has_room_for(now, call) {
             return self.open_first_attempt(now, key);
         }
         self.counters.held += 1;
@@ -22,7 +22,7 @@ impl<T> Caller<T> {
     pub(super) fn open_held(&mut self, now: Time) {
         while let Some(&key) = self.line.held.front() {
             let call = &self.calls[key].call;
-            if !call.replicas.origin.has_room_for(now, call.method) {
+            if !call.replicas.origin.has_room_for(now, call) {
                 return;
             }
             self.line.held.pop_front();

@@ -58,6 +58,8 @@ pub struct Call {
     pub first_replica: usize,
     /// How many lanes beyond that replica's usual one it leaves from. Zero but for [`plan_page`].
     pub stripe: u8,
+    /// Its page's other calls to the same service of that replica. Zero but for [`plan_page`].
+    pub siblings: u8,
     /// What to run.
     pub method: MethodId,
     /// Whether it must run at most once.

@@ -2,15 +2,17 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use super::Call;
+use super::cutoffs::LaterRounds;
 use crate::credit::{Overload, book};
 use crate::support::{Gauge, Table};
 use crate::tuning::{
-    CREDIT_MAX, FIRST_GRANT_BYTES_MAX, FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN,
-    MOVED_SHARE_MAX, RESPONSES_A_LATE_ONE, RETRANSMISSION_MARGIN,
+    CREDIT_MAX, FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX,
+    RESPONSES_A_LATE_ONE, RETRANSMISSION_MARGIN,
 };
 use crate::{Downlink, MethodId, Settings, Time};
 
@@ -22,6 +24,8 @@ const OWED_MAX: f32 = RESPONSES_A_LATE_ONE * CREDIT_MAX as f32;
 pub(super) struct Estimate {
     /// The mean response. Zero until one has come.
     response_bytes: Gauge,
+    /// The responses that may come at any moment without a grant of their own, by that mean.
+    reserved_bytes: AtomicU32,
     /// The mean wait for a core, in seconds.
     wait: Gauge,
     /// How long a healthy server can stay quiet about a call, beyond the round trip, in seconds.
@@ -42,6 +46,8 @@ pub struct Origin {
     /// When the link would have carried the responses to all calls so far.
     expected_until_ns: AtomicU64,
     estimates: Table<Estimate, 32>,
+    /// By the methods that a page's first round calls.
+    pub(super) later_rounds: Table<LaterRounds, 16>,
 }
 
 impl Origin {
@@ -53,6 +59,7 @@ impl Origin {
             link,
             settings: *settings,
             expected_until_ns: 0.into(),
+            later_rounds: Table::default(),
             estimates: Table::default(),
         }
     }
@@ -68,9 +75,13 @@ impl Origin {
 
     /// Whether the port has room for the response to one more call. Calls may run ahead of the link
     /// as far as grants may; the rest of the buffer is for responses that are larger than the mean.
-    pub(super) fn has_room_for(&self, now: Time, method: MethodId) -> bool {
+    ///
+    /// A request that is as large as its response is paced enough by the outgoing link. It has a
+    /// grant to wait for too, so it must not wait behind the small calls of earlier pages.
+    pub(super) fn has_room_for(&self, now: Time, call: &Call) -> bool {
         let ahead = Time::from_nanos(self.expected_until_ns.load(Relaxed)) - now;
-        self.first_grant(method).1 as usize <= self.settings.tiny_bytes()
+        self.first_grant(call.method).1 as usize
+            <= self.settings.tiny_bytes().max(call.payload.len())
             || ahead <= self.settings.transfer_time(self.settings.granted_burst_bytes())
             || !self.settings.grants.is_scheduled()
     }
@@ -86,7 +97,7 @@ impl Origin {
         match self.estimate(method).response_bytes.get() as u32 {
             0 => (packet, packet),
             mean => (
-                FIRST_GRANT_MEANS.saturating_mul(mean).min(FIRST_GRANT_BYTES_MAX).max(packet),
+                FIRST_GRANT_MEANS.saturating_mul(mean).min(self.link.window_bytes()).max(packet),
                 mean,
             ),
         }
@@ -94,6 +105,20 @@ impl Origin {
 }
 
 impl Estimate {
+    /// Sets room aside in the port for a response, if the method has any left. Pacing the calls is
+    /// not enough, since slow handlers can send all their responses at once.
+    pub(super) fn reserve(&self, bytes: u32, settings: &Settings) -> bool {
+        let room = settings.unscheduled_bytes_max() - settings.granted_burst_bytes();
+        let add = |held: u32| Some(held + bytes).filter(|&it| it <= room);
+        self.reserved_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
+    }
+
+    pub(super) fn release(&self, reserved_bytes: &mut u32) {
+        if *reserved_bytes > 0 {
+            self.reserved_bytes.fetch_sub(std::mem::take(reserved_bytes), Relaxed);
+        }
+    }
+
     /// How long an attempt may make no progress, beyond the round trip, before its caller probes or
     /// hedges. However slow the method is, a call with `time_left` has time to ask again.
     pub(super) fn quiet_max(&self, time_left: Duration) -> Duration {

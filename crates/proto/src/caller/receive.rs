@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::{Caller, Ending};
-use crate::message::{Inbound, Piece};
+use crate::message::{Inbound, Piece, unscheduled_bytes};
 use crate::wire::{self, Direction, Frame, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
 
@@ -163,10 +163,12 @@ impl<T> Caller<T> {
             let quiet = (now - attempt.progress_at).saturating_sub(attempt.path);
             estimate.learn_quiet(quiet, attempt.timeout - attempt.path);
         }
-        if size as usize > self.settings.mtu {
-            link.book(now, size.min(attempt.first_grant_bytes).min(link.window_bytes()));
+        estimate.release(&mut attempt.reserved_bytes);
+        let first = unscheduled_bytes(size, attempt.first_grant_bytes);
+        if first as usize > self.settings.mtu {
+            link.book(now, first.min(link.window_bytes()));
         }
-        let (first, window) = (attempt.first_grant_bytes, link.window_bytes_at(round_trip));
+        let window = link.window_bytes_at(round_trip);
         attempt.replied_at = now;
         attempt.response = Some((status, Inbound::new(size, (first, first), window)));
         self.on_response_progress(now, key);

@@ -141,6 +141,7 @@ fn pack_attempt(
             timeout: call.deadline - now,
             sent_at: now.stamp(),
             round_trip_us: short_micros(round_trip),
+            siblings: call.siblings,
             moves_after_us: attempt.moves_after.map_or(u16::MAX, short_micros),
         };
         let frame = match call.is_traced {

@@ -10,7 +10,7 @@ use super::service::ServiceState;
 use super::uplink::Uplink;
 use super::{Overload, Rank};
 use crate::support::Gauge;
-use crate::tuning::{LEASE_MARGIN, MEAN_RESPONSES};
+use crate::tuning::{LEASE_MARGIN, LOAD_MEMORY, MEAN_RESPONSES};
 use crate::{Settings, Target, Time};
 
 /// The cap, in bursts. If all of it came at once it would fit the port's buffer, though not beside
@@ -108,9 +108,31 @@ impl Downlink {
     /// Says that a call to the service that callers know as `id` has missed its deadline, or
     /// nearly.
     pub(crate) fn note_danger(&self, now: Time, target: Target, id: u32) {
-        let (service, bit) = (self.service(target), 1 << (target.service % self.services.len()));
-        if service.overload.note_danger(now) && self.overloaded.load(Relaxed) & bit == 0 {
-            service.id.store(id, Relaxed);
+        if self.service(target).overload.note_danger(now) {
+            self.list(target, id);
+        }
+    }
+
+    /// Lists a service beside those that are overloaded if it is taking the cores that they lack.
+    /// That sheds none of its calls, but callers then refuse whole any page that would have a hole.
+    pub(crate) fn watch_growth(
+        &self,
+        now: Time,
+        target: Target,
+        id: u32,
+        used: impl FnOnce() -> Duration,
+    ) {
+        let is_beside_overload = || self.overloaded.load(Relaxed) != 0;
+        let excess = self.service(target).growth.excess(now, used, is_beside_overload);
+        if excess > LOAD_MEMORY * self.lanes() as u32 {
+            self.list(target, id);
+        }
+    }
+
+    fn list(&self, target: Target, id: u32) {
+        let bit = 1 << (target.service % self.services.len());
+        if self.overloaded.load(Relaxed) & bit == 0 {
+            self.service(target).id.store(id, Relaxed);
             self.overloaded.fetch_or(bit, Relaxed);
         }
     }

@@ -44,6 +44,10 @@ impl Load {
         self.share.get()
     }
 
+    pub(super) fn quiet_for(&self, now: Time) -> Duration {
+        now - Time::from_nanos(self.sampled_at_ns.load(Relaxed))
+    }
+
     /// Takes the wait of a call that has just come, unless the last sample is too recent.
     pub(super) fn sample(
         &self,
@@ -57,10 +61,13 @@ impl Load {
         let gap =
             now - Time::from_nanos(self.sampled_at_ns.fetch_update(Relaxed, Relaxed, claim).ok()?);
         let wait = Some(wait()).filter(|&wait| wait > least).unwrap_or_default();
-        // A queue is known to have stood only for as long as the samples at each end waited.
-        let known = Duration::from_secs_f32(self.last_wait.get()) + wait;
-        let queued = gap.min(known).min(LOAD_SAMPLE_MAX);
-        self.share.set(1.0 - (1.0 - self.get() * decay(gap - queued)) * decay(queued));
+        // A queue is known to have stood only at each end of the gap, for as long as the sample
+        // there waited. One that the last sample found has faded since.
+        let known = gap.min(LOAD_SAMPLE_MAX);
+        let first = Duration::from_secs_f32(self.last_wait.get()).min(known);
+        let last = wait.min(known - first);
+        let with_queue = |share: f32, time| 1.0 - (1.0 - share) * decay(time);
+        self.share.set(with_queue(with_queue(self.get(), first) * decay(gap - first - last), last));
         self.last_wait.set(wait.as_secs_f32());
         if self.get() > LOAD_TARGET {
             self.loaded_at_ns.store(now.as_nanos(), Relaxed);

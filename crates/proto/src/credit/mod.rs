@@ -1,6 +1,7 @@
 //! Who may send what, and when: the link's budget, the prefix and the grant policies.
 
 mod downlink;
+mod growth;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod load;

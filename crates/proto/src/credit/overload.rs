@@ -30,6 +30,12 @@ impl Cutoff {
         self.0.set(now, priority);
     }
 
+    /// Moves `weight` of the way to `priority`, or all of it if it had expired.
+    pub(crate) fn blend(&self, now: Time, priority: f32, weight: f32) {
+        let before = self.get(now).map_or(priority, |_| self.0.get(now).0);
+        self.set(now, before + weight * (priority - before));
+    }
+
     /// `None` if it has expired, or was never set. It hardly moves at first, so that it holds from
     /// one word of a server's to the next.
     pub(crate) fn get(&self, now: Time) -> Option<u8> {
@@ -63,6 +69,11 @@ pub(crate) struct Overload {
 impl Overload {
     pub(crate) fn load(&self) -> f32 {
         self.load.get()
+    }
+
+    /// About how long ago a call last came.
+    pub(crate) fn quiet_for(&self, now: Time) -> Duration {
+        self.load.quiet_for(now)
     }
 
     pub(crate) fn is_present(&self) -> bool {

@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use super::Overload;
+use super::growth::Growth;
 use crate::Time;
 use crate::tuning::LEASE_MARGIN;
 
 #[derive(Default)]
 pub(crate) struct ServiceState {
     pub(crate) overload: Overload,
+    pub(super) growth: Growth,
     /// Its name on the wire, once it has been overloaded.
     pub(super) id: AtomicU32,
     /// When the service's cores would have started all that was granted, had it come at once.

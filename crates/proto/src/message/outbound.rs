@@ -24,10 +24,6 @@ impl Outbound {
         self.sent > 0
     }
 
-    pub(crate) fn unsent_bytes(&self) -> u32 {
-        self.size - self.sent
-    }
-
     /// What [`Outbound::pack`] would send now.
     pub(crate) fn ready_bytes(&self) -> u32 {
         self.granted - self.sent + self.resends.iter().map(|it| it.end - it.start).sum::<u32>()

@@ -84,6 +84,7 @@ impl Server {
         if overload.sample(now, &self.settings, wait).is_some_and(|it| 2 * it > announce.timeout) {
             self.link.note_danger(now, target, announce.method.service);
         }
+        self.link.watch_growth(now, target, announce.method.service, || self.workers.used(target));
         if at + announce.timeout <= now {
             self.counters.expired += 1;
             return true;
@@ -139,9 +140,10 @@ impl Server {
         let limit =
             if was_granted { limit } else { limit.mul_f32(ADMISSION_SHARE).saturating_sub(margin) };
         let should_move = !was_granted && self.should_move(now, key, wait);
+        let start_by =
+            if was_granted { self.latest_start(key) } else { self.requests[key].deadline() };
         let request = &mut self.requests[key];
-        let is_late = wait > limit || arrived_at + wait > request.deadline();
-        if is_late {
+        if wait > limit || arrived_at + wait > start_by {
             return self.defer(now, key);
         }
         // A lane that is behind spends its sends on answers.
@@ -255,21 +257,15 @@ impl Server {
             return self.turn_away(session_key, attempt, Reason::Busy);
         }
         let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);
-        // The other replicas have their part of this caller's burst too, so only a queue beyond
-        // that is a reason to move.
-        let own_queue = match (target, session.requests.len() as u32) {
-            (Some(target), open @ 1..) => open * self.workers.interval(target),
-            _ => Duration::ZERO,
-        };
-        let moves_after_us = announce.moves_after_us.saturating_add(short_micros(own_queue));
         self.next_serial += 1;
         let key = self.requests.insert(Request {
             session: session_key,
             serial: self.next_serial,
-            announce: Announce { moves_after_us, ..*announce },
+            announce: *announce,
             announced_at: at,
             is_traced,
             target,
+            load: target.map_or(0, |it| (self.link.service(it).overload.load() * 255.0) as u8),
             was_granted: false,
             wait: Duration::ZERO,
             is_timed: false,

@@ -13,8 +13,7 @@ use crate::Time;
 use crate::credit::{Class, Clearance};
 use crate::message::Inbound;
 use crate::tuning::{
-    ANSWER_DELAY_PARTS, ANSWERS_A_REFUSAL, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS,
-    RETRANSMISSION_MARGIN,
+    ANSWERS_A_REFUSAL, LOAD_FORECAST, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN,
 };
 use crate::wire::Reason;
 
@@ -85,8 +84,7 @@ impl Server {
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
             Reason::Deflected
-        } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
-        {
+        } else if self.is_hopeless(now, key, soonest_start) {
             self.link.note_danger(now, target, announce.method.service);
             Reason::Busy
         } else {
@@ -96,6 +94,15 @@ impl Server {
         self.tell(now, key);
         self.timers.set(key, self.latest_start(key));
         true
+    }
+
+    /// Whether a request cannot start in time. A forecast rests on a mean cost, which says little
+    /// of a method that has two, so it is believed only once the queue has lasted.
+    fn is_hopeless(&self, now: Time, key: usize, soonest_start: Time) -> bool {
+        let overload = &self.link.service(self.requests[key].target()).overload;
+        let is_believed = overload.is_present() || overload.load() > LOAD_FORECAST;
+        let start_at = if is_believed { soonest_start } else { now };
+        start_at >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
     }
 
     /// A refusal that no other send has taken along is about to become a timeout. A few of those
@@ -118,7 +125,9 @@ impl Server {
     /// that.
     pub(super) fn should_move(&self, now: Time, key: usize, wait: Duration) -> bool {
         let request = &self.requests[key];
-        let Some(moves_after) = request.moves_after(&self.settings) else { return false };
+        let Some(moves_after) = request.moves_after(&self.settings, &*self.workers) else {
+            return false;
+        };
         let is_answered = matches!(request.stage, Stage::Answered(_));
         let wait = if self.is_brief(key) && !is_answered { Duration::ZERO } else { wait };
         wait + self.uplink_wait(now, request.target()) > moves_after
@@ -137,7 +146,7 @@ impl Server {
 
     /// A later start would leave no time for the answer, or for a refusal, to reach the caller. The
     /// margin is for the queues that a refusal may meet, so an idle host keeps next to none.
-    fn latest_start(&self, key: usize) -> Time {
+    pub(super) fn latest_start(&self, key: usize) -> Time {
         let request = &self.requests[key];
         let overload = &self.link.service(request.target()).overload;
         let load = if overload.is_present() { 1.0 } else { overload.load() };
@@ -192,17 +201,20 @@ impl Server {
         }
     }
 
-    /// The answer to a request that is late already waits a little for its caller's others. In a
-    /// burst a send for each would take a good part of the cores, and it is the last that counts.
-    /// In an overload the cutoff is steered by the rate of calls, which this would make uneven.
+    /// The answer to a request that met a queue waits about as long again for its caller's others.
+    /// In a burst a send for each would take a good part of the cores, and it is the last that
+    /// counts. In an overload the cutoff is steered by the rate of calls, which this would make
+    /// uneven.
     pub(super) fn send_response(&mut self, now: Time, key: usize) {
         let request = &self.requests[key];
         let has_company = self.sessions[request.session].running > 0;
-        let is_overloaded = || self.link.service(request.target()).overload.is_present();
-        if request.wait <= self.settings.core_wait_max || !has_company || is_overloaded() {
+        if !has_company || self.link.service(request.target()).overload.is_present() {
             return self.send(key);
         }
-        self.timers.set(key, now + request.wait.min(request.deadline() - now) / ANSWER_DELAY_PARTS);
+        let longest = self.settings.queue_target();
+        let delay =
+            request.wait.min(longest).min((request.deadline() - now) / REFUSAL_MARGIN_PARTS);
+        self.timers.set(key, now + delay);
         self.send_with_next(key);
     }
 

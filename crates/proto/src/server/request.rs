@@ -9,9 +9,9 @@
 
 use std::time::Duration;
 
-use super::{Claim, RequestHandle, Server, Target};
+use super::{Claim, RequestHandle, Server, Target, Workers};
 use crate::credit::{Class, Clearance, Rank};
-use crate::message::{Inbound, Outbound};
+use crate::message::{Inbound, Outbound, unscheduled_bytes};
 use crate::wire::{Announce, Reason};
 use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
 
@@ -29,6 +29,9 @@ pub(super) struct Request {
     pub(super) is_traced: bool,
     /// `None` if the host has no such method.
     pub(super) target: Option<Target>,
+    /// Its service's load when it came, in 255ths. A later one would include its own burst, and
+    /// steer its caller's next away from a server that is as idle as the others.
+    pub(super) load: u8,
     pub(super) was_granted: bool,
     /// Its wait for a grant, and the wait for a core that was predicted for it. Its response
     /// reports that, which saves a second look at what all cores share.
@@ -120,10 +123,18 @@ impl Request {
     }
 
     /// How long it would rather wait here than go to another replica, if it has one.
-    pub(super) fn moves_after(&self, settings: &Settings) -> Option<Duration> {
-        let micros = self.announce.moves_after_us;
-        let is_invited = micros != u16::MAX && settings.grants.admits_early();
-        is_invited.then(|| Duration::from_micros(micros.into()))
+    /// The others have their part of its page too, so only a queue beyond that is a reason to move.
+    pub(super) fn moves_after(
+        &self,
+        settings: &Settings,
+        workers: &dyn Workers,
+    ) -> Option<Duration> {
+        let Announce { moves_after_us, siblings, .. } = self.announce;
+        let is_invited = moves_after_us != u16::MAX && siblings != u8::MAX;
+        (is_invited && settings.grants.admits_early()).then(|| {
+            let own_queue = u32::from(siblings) * workers.interval(self.target());
+            Duration::from_micros(moves_after_us.into()) + own_queue
+        })
     }
 
     pub(super) fn arriving(&mut self) -> &mut Arriving {
@@ -153,7 +164,8 @@ impl Server {
             Status::Ok => tally.answered += 1,
             _ => tally.failed += 1,
         });
-        let outbound = Outbound::new(body.len() as u32, self.requests[key].announce.response_grant);
+        let (size, grant) = (body.len() as u32, self.requests[key].announce.response_grant);
+        let outbound = Outbound::new(size, unscheduled_bytes(size, grant));
         self.hold_bytes(key, body.len());
         let clearance = Clearance::Unasked;
         let answered = Answered { status, body, outbound, owes_reply: true, clearance };

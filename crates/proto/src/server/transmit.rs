@@ -21,12 +21,11 @@ impl Reporter<'_> {
         let Self { settings, link, now } = *self;
         let wait = request.wait.max(link.uplink.wait_to_report(now));
         let pressure = if link.is_dropping(now) { settings.core_wait_max } else { request.wait };
-        let load = request.target.map_or(0.0, |target| link.service(target).overload.load());
         let held = Time::ZERO + (now - request.announced_at);
         Report {
             wait_us: short_micros(wait),
             prefix_bytes: prefix_budget(settings, pressure) as u16,
-            load: (load * 255.0) as u8,
+            load: request.load,
             echo: request.announce.sent_at.wrapping_add(held.stamp()),
         }
     }
@@ -81,7 +80,7 @@ impl Server {
                 let message = Message {
                     key,
                     service,
-                    bytes: answered.outbound.unsent_bytes(),
+                    bytes: answered.outbound.ready_bytes(),
                     ahead_bytes: 0,
                 };
                 let was_waiting = answered.clearance == Clearance::Waiting;

@@ -67,6 +67,9 @@ pub trait Workers: Send + Sync {
     /// The time from one start to the next, when the service has all the cores that it can get.
     fn interval(&self, target: Target) -> Duration;
 
+    /// All the core time that the service has had.
+    fn used(&self, target: Target) -> Duration;
+
     /// Sets aside the time that a request is expected to take.
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim;
 

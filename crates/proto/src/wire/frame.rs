@@ -71,6 +71,8 @@ record! {
         round_trip_us: u16,
         /// A longer wait is worth the trip to another replica. The maximum means that it has none.
         moves_after_us: u16,
+        /// Its page's other calls to this service here, or 255 if there are more.
+        siblings: u8,
     }
 }
 

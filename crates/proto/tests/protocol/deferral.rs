@@ -86,7 +86,7 @@ fn a_deferred_call_that_is_dropped_leaves_the_line() {
 }
 
 #[test]
-fn what_a_burst_has_beyond_its_deadline_is_refused_at_once() {
+fn what_a_burst_has_beyond_its_deadline_is_refused_in_time() {
     let mut world = world();
     // Until its caller knows that the responses are small, a part of the burst would be held there.
     burst(&mut world, 2, WRITE, 50);
@@ -96,8 +96,18 @@ fn what_a_burst_has_beyond_its_deadline_is_refused_at_once() {
     let (answered, rest): (Vec<_>, Vec<_>) = calls.iter().partition(|&&it| world.is_answered(it));
     assert!(answered.len() >= 170, "{}", answered.len());
     assert!(rest.iter().all(|&it| world.is_refused(it) && world.records[it].runs.is_empty()));
-    let late = rest.iter().filter(|&&call| world.latency(call) > micros(100)).count();
-    assert!(late <= 2, "{late} refusals were late");
+    assert!(rest.iter().all(|&call| world.latency(call) < micros(20_000)));
+}
+
+#[test]
+fn an_idle_host_refuses_nothing_on_a_forecast_that_proves_wrong() {
+    let mut world = world();
+    world.host.workers.set_start_us(READ, 1_000_000);
+    let calls = burst(&mut world, 20, READ, 50);
+    world.run_for(micros(5000));
+    world.host.workers.set_start_us(READ, 0);
+    world.assert_drains();
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
 }
 
 #[test]

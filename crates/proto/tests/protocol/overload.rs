@@ -149,7 +149,7 @@ fn a_cold_caller_starts_thousands_of_calls_and_sends_them_as_answers_come() {
 
 /// Where a datagram's first announcement begins, after the header and the floor.
 const ANNOUNCE_AT: usize = 53;
-const ANNOUNCE_BYTES: usize = 41;
+const ANNOUNCE_BYTES: usize = 42;
 
 /// The mean latency of a caller that tampers, over that of an honest one in the same queue.
 fn latency_ratio(lanes: [u8; 2], tamper: fn(&mut Vec<u8>), request_bytes: usize) -> f64 {
@@ -228,6 +228,50 @@ fn a_page_is_refused_whole_once_two_of_its_services_are_overloaded() {
     assert_eq!(refusal_with(&[]), [None, None]);
     assert_eq!(refusal_with(&[READ]), [None, None]);
     assert_eq!(refusal_with(&[READ, OTHER_READ]), [Some(Refusal::Overloaded), None]);
+}
+
+/// Overloads the first service, beside a second whose use of a core goes from 30% to `percent`.
+fn overload_beside_a_neighbour_at(percent: u64) -> World {
+    let mut world = World::new(1, Settings::default(), 1);
+    for (start_us, used_us) in [(0, 30), (25_000, percent)] {
+        world.host.workers.set_start_us(READ, start_us);
+        for _ in 0..3000 {
+            _ = [READ, OTHER_READ].map(|method| world.call(0, method, (8, 8)));
+            world.host.workers.add_used_us(OTHER_READ, used_us);
+            world.run_for(micros(100));
+        }
+    }
+    world
+}
+
+/// Whether each round of a page of this priority is refused whole.
+fn refused_rounds(world: &World, priority: u8, rounds: &[&[MethodId]]) -> Vec<bool> {
+    let mut cutoffs = PageCutoffs::default();
+    let call = |&method: &MethodId| (Call { priority, ..world.plain_call(0, method) }, ());
+    let is_refused = |methods: &&[MethodId]| {
+        cutoffs.refuse(world.now, &methods.iter().map(call).collect::<Vec<_>>()).is_some()
+    };
+    rounds.iter().map(is_refused).collect()
+}
+
+#[test]
+fn a_surge_sheds_whole_pages_and_a_flood_sheds_only_its_own_calls() {
+    for (percent, is_surge) in [(33, false), (60, true)] {
+        let world = overload_beside_a_neighbour_at(percent);
+        assert_eq!(refused_rounds(&world, 0, &[&[READ, OTHER_READ]]), [is_surge]);
+        assert_eq!(refused_rounds(&world, 0, &[&[OTHER_READ]]), [false]);
+    }
+}
+
+#[test]
+fn in_a_surge_a_page_that_would_lose_its_second_round_is_refused_before_its_first() {
+    for (percent, is_surge) in [(33, false), (60, true)] {
+        let world = overload_beside_a_neighbour_at(percent);
+        let page = |priority| refused_rounds(&world, priority, &[&[OTHER_READ], &[READ]]);
+        assert_eq!(page(0), [false, true], "no page has shown where it leads yet");
+        assert_eq!(page(0), [is_surge, true]);
+        assert_eq!(page(u8::MAX), [false, false]);
+    }
 }
 
 #[test]

@@ -8,9 +8,8 @@ use rand::Rng;
 use crate::workers::{READ, WRITE};
 use crate::world::{TIMEOUT, Weather, World, micros};
 
-/// A header, a `Reply`, the head of a `Data` and a trailer.
-const REPLY_OVERHEAD_BYTES: usize = 44 + 21 + 15 + 16;
-const PREFIX_BYTES: usize = 616;
+/// A header, a `Reply` and a trailer.
+const REPLY_BYTES: usize = 44 + 21 + 16;
 
 /// A first-contact read, and then large and small calls of both kinds.
 fn recorded() -> World {
@@ -50,7 +49,7 @@ fn a_replay_within_its_session_draws_nothing() {
 }
 
 #[test]
-fn after_a_restart_only_a_first_contact_read_runs_and_it_draws_one_prefix() {
+fn after_a_restart_only_a_first_contact_read_runs_and_it_draws_only_its_size() {
     let mut world = recorded();
     let recording = world.recording.replace(Vec::new()).unwrap();
     world.restart_server();
@@ -60,7 +59,7 @@ fn after_a_restart_only_a_first_contact_read_runs_and_it_draws_one_prefix() {
     let answers = world.recording.take().unwrap();
     let is_reset = |datagram: &&Vec<u8>| datagram.len() == 61 && datagram[44] == 11;
     let replies: Vec<_> = answers.iter().filter(|it| !is_reset(it)).map(Vec::len).collect();
-    assert_eq!(replies, [REPLY_OVERHEAD_BYTES + PREFIX_BYTES]);
+    assert_eq!(replies, [REPLY_BYTES]);
 }
 
 #[test]

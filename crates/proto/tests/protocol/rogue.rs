@@ -49,6 +49,7 @@ impl Rogue {
         self.frames.extend([0, u8::MAX]);
         self.frames.extend([size, prefix, 0, TIMEOUT_US].map(u32::to_le_bytes).as_flattened());
         self.frames.extend([0, self.round_trip_us, u16::MAX].map(u16::to_le_bytes).as_flattened());
+        self.frames.push(0);
     }
 
     pub(crate) fn data(&mut self, attempt: u64, offset: u32, bytes: &[u8]) {

@@ -14,6 +14,7 @@ pub(crate) const OTHER_READ: MethodId = MethodId::new("second", "read");
 pub(crate) struct FakeWorkers {
     start_in_us: [AtomicU64; 2],
     claims: AtomicI64,
+    used_us: [AtomicU64; 2],
     /// Zero stands for any number of cores.
     cost_ns: AtomicU64,
     /// By commitment.
@@ -28,6 +29,10 @@ impl FakeWorkers {
     /// Leaves one core, which each request holds for this long.
     pub(crate) fn set_cost_us(&self, micros: u64) {
         self.cost_ns.store(1000 * micros, Relaxed);
+    }
+
+    pub(crate) fn add_used_us(&self, method: MethodId, micros: u64) {
+        self.used_us[self.find(method, false).unwrap().service].fetch_add(micros, Relaxed);
     }
 
     pub(crate) fn open_claims(&self) -> i64 {
@@ -65,6 +70,10 @@ impl Workers for FakeWorkers {
 
     fn interval(&self, target: Target) -> Duration {
         self.cost(target)
+    }
+
+    fn used(&self, target: Target) -> Duration {
+        Duration::from_micros(self.used_us[target.service].load(Relaxed))
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

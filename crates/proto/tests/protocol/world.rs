@@ -218,6 +218,7 @@ impl World {
             replicas: self.clients[client].replicas.clone(),
             first_replica: 0,
             stripe: 0,
+            siblings: 0,
             started_at: self.now,
             method,
             is_write: method == WRITE,

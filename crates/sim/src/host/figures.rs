@@ -17,6 +17,8 @@ pub(crate) struct Figures {
     pub(super) core_wait_max_ns: u64,
     pub(super) refused_after_admission: u64,
     pub(super) socket_drops: u64,
+    /// Calls whose core stalled for the whole of the SLO while the application was making them.
+    pub(super) stalled_in_making: u64,
     /// The protocol's counters in its earlier lives.
     pub(super) retired: Counters,
 }
@@ -52,6 +54,7 @@ impl Host {
             ("takeovers", figures.takeovers),
             ("refused_after_admission", figures.refused_after_admission),
             ("socket_drops", figures.socket_drops),
+            ("stalled_in_making", figures.stalled_in_making),
             ("port_drops", self.port.drops),
             ("bytes_in", self.port.bytes_in),
             ("bytes_out", self.port.bytes_out),

@@ -184,8 +184,10 @@ impl Host {
         }
         process.refresh(index);
         let state = &mut process.cores[core];
-        state.agenda.push(Step::Linger(visit, count));
-        state.agenda.extend([Direction::ToCaller, Direction::ToServer].map(|it| drive(index, it)));
+        state.had_work |= count > 0;
+        let sends_left = Visit::caller_sends(count);
+        let calls = Step::Drive { lane: index, half: Direction::ToCaller, sends_left };
+        state.agenda.extend([Step::Linger(visit, count), calls, drive(index, Direction::ToServer)]);
         if count == 0 { Spent::Nothing } else { Spent::Transport(work_ns) }
     }
 
@@ -220,6 +222,8 @@ impl Host {
             self.process.cores[core].agenda.push(again);
         }
         self.process.refresh(index);
+        let state = &mut self.process.cores[core];
+        state.had_work |= is_sending && !state.is_serving;
         let step_ns = surroundings.world.options.hardware.step_ns;
         Spent::Transport(if is_sending { self.send(core, surroundings) } else { step_ns })
     }

@@ -10,6 +10,9 @@ use super::work::{Ticket, Work};
 use super::{Host, Surroundings, Token};
 use crate::builder::Builder;
 
+/// The SLO's limit for a call.
+const CALL_GOAL: Duration = Duration::from_millis(2);
+
 /// One thing that a core does, which costs simulated time.
 pub(super) enum Step {
     /// Makes the calls of a page that is due.
@@ -54,7 +57,7 @@ pub(super) struct Core {
     pub(super) agenda: Vec<Step>,
     pub(super) planner: Planner,
     pub(super) presence: Presence,
-    /// Whether this turn has found anything to do at the lanes.
+    /// Whether this turn has read or sent anything at the lanes. A step that only looks is no work.
     pub(super) had_work: bool,
     /// Whether it is in a request's turn, which the request is charged for.
     pub(super) is_serving: bool,
@@ -110,7 +113,6 @@ impl Host {
                     self.figures.transport_ns += work_ns;
                     let state = &mut self.process.cores[core];
                     state.presence.expect_back_at(self.clock.read(self.now_ns));
-                    state.had_work |= !state.is_serving;
                     work_ns
                 }
                 Spent::Handler(work_ns) => {
@@ -163,7 +165,11 @@ impl Host {
                 return Spent::Transport(batch.len() as u64 * generate_ns);
             }
             Step::Submit => {
-                self.calls.append(&mut self.process.cores[core].batch);
+                let state = &mut self.process.cores[core];
+                if self.clock.read(self.now_ns) - state.attending_from > CALL_GOAL {
+                    self.figures.stalled_in_making += state.batch.len() as u64;
+                }
+                self.calls.append(&mut state.batch);
                 self.post_calls();
             }
             Step::Attend(lane) => self.attend(core, lane),

@@ -39,6 +39,7 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     let calls_max = if calls.len() < servers.len() { servers.len().ilog2() / 2 } else { 0 };
     let first_stripe = if calls_max == 0 { random.random::<bool>().into() } else { 0 };
     let (mut rest, mut services) = (&candidates[..], Vec::new());
+    let mut places = Vec::with_capacity(calls.len());
     // From the last, so that the few large calls choose among the servers of the many small ones.
     for (call, _) in calls.iter_mut().rev() {
         call.started_at = now;
@@ -52,6 +53,10 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         call.stripe = ((first_stripe + server.calls / STRIPE_CALLS) % u32::from(lanes)) as u8;
         server.calls += 1;
         server.calls_of_service[service] += 1.0;
+        places.push((own[call.first_replica].server as usize, service));
+    }
+    for ((call, _), (server, service)) in calls.iter_mut().rev().zip(places) {
+        call.siblings = (servers[server].calls_of_service[service] - 1.0) as u8;
     }
 }
 

@@ -41,6 +41,7 @@ impl Fleet {
             replicas: Arc::new(Replicas::new(Arc::clone(&self.origin), routes)),
             first_replica: 0,
             stripe: 0,
+            siblings: 0,
             started_at: NOW,
             method,
             is_write: false,
