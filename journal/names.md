@@ -17,7 +17,9 @@ A call keeps the replicas that it has tried in one byte, and weighs all of them,
 | **draw eight that answer, for each call** | One allocation for each call, and only for shards of more than eight. It needs no thread to regroup, and is less code. |
 
 **What the test found.** It kills 150 of 200 hosts, five at a time, under load, and a read timed out after 30 s. Besides the thin groups, a read
-could have three attempts open, and never gave one up. With three replicas that had never mattered. Now the eldest gives way if its server is silent.
+could have three attempts open, and never gave one up. With three replicas that had never mattered. The first cure had the eldest give way if its server was silent. That failed on a
+busy machine, where the one live server was only late. So now every attempt stays open. That still failed one run in twenty on two busy cores: the live server
+sent the read on, and five dead ones used up its six attempts. Those at silent servers no longer count.
 
 With two replicas, one run in 24 on busy cores also left a read to time out. The replica that lived had been late a moment before the other was killed, so it counted as
 silent, and only *new* calls pinged silent servers. A caller that makes one page at a time makes none. Now an overdue call pings them too.

@@ -58,7 +58,7 @@ fn calls_reach_all_of_two_hundred_replicas_and_outlast_three_quarters_of_them() 
 
     let load = Load::start(&client, &hosts);
     wait_until("all are called", || leaves.iter().all(|it| it.stats().calls_answered > 0));
-    // A call has six attempts, so fewer than that die at once.
+    // Fewer die at once than a call draws.
     while leaves.len() > 50 {
         leaves.truncate(leaves.len() - 5);
         load.wait_for_more_pages();

@@ -3,27 +3,28 @@
 //! A write has one attempt open at a time, and gets another only after a definite refusal. That,
 //! and a server running each attempt at most once, is all there is to at-most-once.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use rand::Rng;
 
 use super::attempt::Attempt;
-use super::{Call, Caller, Ending, Refusal};
+use super::{Call, Caller, Ending, Refusal, Route};
 use crate::credit::{Clearance, Overload};
 use crate::tuning::{LOAD_TARGET, REFUSAL_MARGIN_PARTS};
 use crate::wire::{Reason, Report};
-use crate::{MESSAGE_BYTES_MAX, Settings, Time};
+use crate::{MESSAGE_BYTES_MAX, REPLICAS_MAX, Settings, Time};
 
 const CALLS_MAX: usize = 1 << 16;
-const OPEN_ATTEMPTS_MAX: usize = 3;
 const ATTEMPTS_MAX: u32 = 6;
 
 /// A call that has not ended, and its attempts that are open.
 pub(super) struct OpenCall<T> {
     pub(super) call: Call,
     pub(super) token: T,
-    pub(super) attempts: ArrayVec<usize, OPEN_ATTEMPTS_MAX>,
+    /// The eldest first, and each at another replica. A silent one may only be late, so it stays.
+    pub(super) attempts: ArrayVec<usize, REPLICAS_MAX>,
     pub(super) attempts_made: u32,
     /// One bit for each replica.
     pub(super) tried: u8,
@@ -161,6 +162,11 @@ impl<T> Caller<T> {
         self.set_timer(key);
     }
 
+    /// A server that has let a call time out since this was last asked, and has never answered.
+    pub fn take_unheard(&mut self) -> Option<Arc<Route>> {
+        self.unheard.take()
+    }
+
     fn time_out(&mut self, now: Time, key: usize) {
         let open = &self.calls[key];
         let is_silent = |&it: &usize| self.sessions[self.attempts[it].session].route.is_silent();
@@ -182,6 +188,11 @@ impl<T> Caller<T> {
             open.call.note_own_wait(now, Duration::ZERO, &self.settings);
         }
         self.counters.shed += u64::from(!open.was_sent);
+        // The top rank is for replication and health checks, which expect servers to be absent.
+        let route = &open.call.replicas.routes[open.call.first_replica];
+        if open.was_sent && open.call.priority < u8::MAX && !route.has_answered() {
+            self.unheard = Some(Arc::clone(route));
+        }
         while let Some(&attempt) = self.calls[key].attempts.last() {
             self.abandon_attempt(attempt, true);
         }
@@ -200,11 +211,12 @@ impl<T> Caller<T> {
         }
         let rounds = self.note_overdue(now, attempt);
         let open = &self.calls[key];
-        let is_heard = |&other: &usize| {
-            other != attempt && !open.call.replicas.routes[self.attempts[other].replica].is_silent()
-        };
-        // Leaving a dead server moves load and adds none, so that needs no spare capacity.
-        self.attempts[attempt].is_hedge &= open.attempts.iter().any(is_heard);
+        let is_heard =
+            |&other: &usize| !open.call.replicas.routes[self.attempts[other].replica].is_silent();
+        // Leaving a dead server moves load and adds none, so that needs no spare capacity. Only
+        // elders count, or two hedges would keep each other hedges for ever.
+        let mut elders = open.attempts.iter().take_while(|&&other| other != attempt);
+        self.attempts[attempt].is_hedge &= elders.any(is_heard);
         let is_in_line = |&other: &usize| self.attempts[other].delayed_until.is_some();
         if self.attempts[attempt].is_hedge && open.attempts.iter().any(is_in_line) {
             // The call is not stuck after all, so its hedge is not pressed.
@@ -247,29 +259,13 @@ impl<T> Caller<T> {
             && call.may_hedge
             && attempts.last() == Some(&slow)
             && (is_urgent || rounds > 1);
-        let has_hedged = is_useful && self.make_room(now, key) && self.try_elsewhere(now, key);
+        let has_hedged = is_useful && self.try_elsewhere(now, key);
         if has_hedged {
             let call = &self.calls[key].call;
             call.replicas.origin.estimate(call.method).owe();
             self.counters.hedges += 1;
         }
         has_hedged
-    }
-
-    /// Says whether the read can have one more attempt open. Its eldest gives way if that server is
-    /// silent, or a read that met three dead replicas would never reach a fourth.
-    fn make_room(&mut self, now: Time, key: usize) -> bool {
-        let OpenCall { call, attempts, attempts_made, tried, .. } = &self.calls[key];
-        if attempts.is_full()
-            && *attempts_made < ATTEMPTS_MAX
-            && call.replicas.routes[self.attempts[attempts[0]].replica].is_silent()
-            && call.replicas.has_untried(now, call.rank(), *tried)
-        {
-            self.abandon_attempt(attempts[0], false);
-            // A hedge's silence says nothing of its server, so the next must stop being one.
-            self.attempts[self.calls[key].attempts[0]].is_hedge = false;
-        }
-        !self.calls[key].attempts.is_full()
     }
 
     /// Opens an attempt at a replica that has not been tried, or else at one that only sent the
@@ -279,7 +275,10 @@ impl<T> Caller<T> {
         let spent = attempts.iter().fold(*refused, |all, &it| all | 1 << self.attempts[it].replica);
         let leaves_one = |&left_out: &u8| call.replicas.has_untried(now, call.rank(), left_out);
         let left_out = [*tried, spent].into_iter().find(leaves_one);
-        let Some(left_out) = left_out.filter(|_| *attempts_made < ATTEMPTS_MAX) else {
+        // The limit spares live servers. Dead ones must not use up the way back to one of those.
+        let is_silent = |&&it: &&usize| call.replicas.routes[self.attempts[it].replica].is_silent();
+        let counted = *attempts_made - attempts.iter().filter(is_silent).count() as u32;
+        let Some(left_out) = left_out.filter(|_| counted < ATTEMPTS_MAX) else {
             return false;
         };
         let replica =

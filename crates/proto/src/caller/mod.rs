@@ -140,6 +140,7 @@ pub struct Caller<T> {
     send_queue: SendQueue,
     unbooked_sent: Unbooked,
     endings: VecDeque<(T, Ending)>,
+    unheard: Option<Arc<Route>>,
     counters: Counters,
 }
 
@@ -160,6 +161,7 @@ impl<T> Caller<T> {
             send_queue: SendQueue::default(),
             unbooked_sent: Unbooked::default(),
             endings: VecDeque::new(),
+            unheard: None,
             counters: Counters::default(),
         }
     }

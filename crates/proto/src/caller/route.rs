@@ -78,6 +78,10 @@ impl Route {
         self.ping_at_ns.load(Relaxed) != 0
     }
 
+    pub(super) fn has_answered(&self) -> bool {
+        self.lanes.load(Relaxed) != u8::MAX
+    }
+
     /// A silence of two deadlines is more than a late answer or a stall.
     pub(super) fn is_away(&self, now: Time) -> bool {
         self.is_silent() && self.silent_for(now) >= 2 * LOAD_MEMORY
