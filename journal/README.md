@@ -46,6 +46,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
 - [names](names.md): finding services, hundreds of replicas, and when to believe that a host is gone.
+- [mistakes](mistakes.md): a wrong secret, a long deadline and a debug build, and how each says what it is.
 - [etcd-client](etcd-client.md): TLS and logins, and building without `protoc`.
 
 ## Measuring and checking

@@ -6,6 +6,7 @@ mod node;
 mod output;
 mod probe;
 mod program;
+mod silences;
 
 use std::process::ExitCode;
 

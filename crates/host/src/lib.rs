@@ -9,6 +9,7 @@
 //!
 //! Users want the `oncue` crate, which puts types and futures on top of this one.
 
+mod advice;
 mod config;
 mod core;
 mod dialer;
@@ -27,6 +28,7 @@ mod runtime;
 mod sealed_socket;
 mod secret;
 mod service_stats;
+mod silence;
 mod sleep;
 mod stats;
 mod stripes;
@@ -45,4 +47,5 @@ pub use runtime::Runtime;
 pub use sealed_socket::{SealedSocket, Sealer};
 pub use secret::{Rotation, Secret};
 pub use service_stats::{MethodStats, ServiceStats, Times};
+pub use silence::Silence;
 pub use stats::Stats;

@@ -107,7 +107,7 @@ pub enum Unanswered {
     #[error("the call was refused: {}", explain(*.0))]
     Busy(Refusal),
     /// As [`Outcome::Timeout`].
-    #[error("no answer came in time; check that the shard's hosts are up and can be reached")]
+    #[error("no answer came in time; check that its servers are up and have this host's secret")]
     Timeout,
 }
 
@@ -116,7 +116,9 @@ fn explain(why: Refusal) -> &'static str {
         Refusal::Overloaded => "its service is overloaded; try again later, or add capacity",
         Refusal::Deadline => "it could not have started in time; give it longer, or add capacity",
         Refusal::Declined => "its servers would not run it; try again later, or see their logs",
-        Refusal::Unreachable => "its servers are silent; check that they are up and can be reached",
+        Refusal::Unreachable => {
+            "its servers are silent; check that they are up and share our secret"
+        }
         Refusal::CallerOverloaded => "this host is overloaded; make fewer calls, or give it cores",
         Refusal::Stopped => "this client's host is not running; start it, and keep it alive",
     }

@@ -92,6 +92,10 @@ impl Secret {
         self.0.load().fingerprints().map(|fingerprint| format!("{fingerprint:08x}")).collect()
     }
 
+    pub(crate) fn is_of_this_process(&self) -> bool {
+        Arc::ptr_eq(&self.0, &Self::of_this_process().0)
+    }
+
     pub(crate) fn view(&self) -> KeysView {
         Cache::new(Arc::clone(&self.0))
     }

@@ -43,7 +43,7 @@ pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable};
 pub use oncue_host::{
     CallError, Config, Cores, Datapath, Error, ErrorKind, MethodStats, Outcome, Poller, Rotation,
-    Secret, ServiceStats, Sink, Stats, Times, Unanswered, machine_generation, now,
+    Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation, now,
 };
 pub use oncue_proto::{
     Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, TIMEOUT_MAX, Time, UnknownChoice,

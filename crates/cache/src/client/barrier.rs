@@ -30,7 +30,7 @@ pub(super) struct Barrier {
 impl Barrier {
     pub(super) fn start(routes: Arc<Routes>, key: &[u8], deadline: Time, sink: Arc<dyn ReadSink>) {
         let shard = routes.cache.shard_of(key);
-        let deadline = deadline.min(oncue::now() + routes.cache.write_timeout);
+        let (_, deadline) = routes.cache.deadlines(deadline);
         let leader = routes.place(shard).leader_hint.load(Relaxed);
         Self { routes, shard, key: key.into(), sink, deadline, attempts: 0, silences: 0 }
             .ask(leader);

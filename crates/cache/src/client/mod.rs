@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use batch::{Batch, Entry, Portion};
+use oncue::{TIMEOUT_MAX, Time};
 pub use page::Found;
 pub use position::Position;
 pub use read::{Item, ReadSink, Reader};
@@ -34,8 +35,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_millis(22);
 pub struct Cache {
     methods: Methods,
     shards: Arc<[ShardPlace]>,
-    read_timeout: Duration,
-    write_timeout: Duration,
+    /// For reads and for writes, if they were chosen.
+    timeouts: Option<(Duration, Duration)>,
 }
 
 impl Cache {
@@ -64,8 +65,7 @@ impl Cache {
         Ok(Self {
             methods: Methods::of(name),
             shards: (0..cache.shards.len()).map(place).collect(),
-            read_timeout: READ_TIMEOUT,
-            write_timeout: WRITE_TIMEOUT,
+            timeouts: None,
         })
     }
 
@@ -92,12 +92,22 @@ impl Cache {
     /// writes.
     #[must_use]
     pub fn with_timeouts(self, read: Duration, write: Duration) -> Self {
-        Self { read_timeout: read, write_timeout: write, ..self }
+        Self { timeouts: Some((read, write)), ..self }
     }
 
     /// How long each write is given.
     pub fn write_timeout(&self) -> Duration {
-        self.write_timeout
+        self.timeouts.map_or(WRITE_TIMEOUT, |(_, write)| write)
+    }
+
+    /// When a read and a write that start now must end, in a session that has this `deadline`.
+    fn deadlines(&self, deadline: Time) -> (Time, Time) {
+        let (read, write) = self.timeouts.unwrap_or(match deadline {
+            Time::NEVER => (READ_TIMEOUT, WRITE_TIMEOUT),
+            _ => (TIMEOUT_MAX, TIMEOUT_MAX),
+        });
+        let now = oncue::now();
+        (deadline.min(now + read), deadline.min(now + write))
     }
 
     /// How many shards it has.

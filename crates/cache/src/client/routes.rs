@@ -44,7 +44,7 @@ impl Routes {
     pub(super) fn new(cache: Cache, client: Client) -> Arc<Self> {
         let shards = cache.shards.iter().map(|_| ShardRoutes::default()).collect();
         // Deadlines are what limit a call; the timeout only has to allow the longest.
-        let client = client.with_timeout(cache.read_timeout.max(cache.write_timeout));
+        let client = client.with_timeout(oncue::TIMEOUT_MAX);
         Arc::new(Self { cache, client, writes_turned_away: AtomicU64::new(0), shards })
     }
 

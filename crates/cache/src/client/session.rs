@@ -36,8 +36,9 @@ impl Session {
         Self { routes, page_reader, writers, deadline: Time::NEVER }
     }
 
-    /// The same session, but calls through the result end by `deadline` if that comes before their
-    /// usual timeout. A write that has too little time left to be sent is `Busy`.
+    /// The same session, but calls through the result end by `deadline`. It takes the place of the
+    /// default timeouts, but not of [chosen ones](super::Cache::with_timeouts). A write that has
+    /// too little time left to be sent is `Busy`.
     ///
     /// A write waits for the session's earlier writes to its shard, so it can keep its deadline
     /// only if theirs are no later.
@@ -106,8 +107,8 @@ impl Session {
     }
 
     fn read_client(&self) -> oncue::Client {
-        let deadline = oncue::now() + self.routes.cache.read_timeout;
-        self.routes.client.with_deadline(self.deadline.min(deadline))
+        let (deadline, _) = self.routes.cache.deadlines(self.deadline);
+        self.routes.client.with_deadline(deadline)
     }
 
     /// How many shards its cache has.

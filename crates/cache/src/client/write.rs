@@ -90,8 +90,8 @@ impl ShardWriter {
                     self.routes.writes_turned_away.fetch_add(1, Relaxed);
                     self.last_refusal.store(oncue::Refusal::CallerOverloaded);
                 }
-                let deadline = oncue_store::Time::from_nanos(deadline.as_nanos());
-                writer.push(write, deadline.min(now + self.routes.cache.write_timeout), done);
+                let (_, deadline) = self.routes.cache.deadlines(deadline);
+                writer.push(write, oncue_store::Time::from_nanos(deadline.as_nanos()), done);
             }
             Input::Answer(answer) => {
                 self.last_refusal.store(refusal_of(&answer));

@@ -7,7 +7,10 @@ use std::os::unix::ffi::OsStringExt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use oncue::{Client, Config, Host, MESSAGE_BYTES_MAX, Method, Outcome, RawMethod, Shard, Trace};
+use oncue::{
+    Client, Config, Host, MESSAGE_BYTES_MAX, Method, Outcome, RawMethod, Refusal, Shard, Silence,
+    Trace,
+};
 
 use crate::flags::{self, SecretFlag};
 use crate::{node, output};
@@ -64,8 +67,8 @@ impl Target {
 }
 
 pub(crate) fn services(target: Target) -> Result<()> {
-    let (_host, client, shard) = target.connect()?;
-    let list = answer(client.call(&shard, SERVICES, Default::default()))?;
+    let (host, client, shard) = target.connect()?;
+    let list = answer(host, &target, client.call(&shard, SERVICES, Default::default()))?;
     Ok(writeln!(std::io::stdout(), "{}", String::from_utf8_lossy(&list))?)
 }
 
@@ -77,25 +80,31 @@ pub(crate) fn call(arguments: Arguments) -> Result<()> {
         request.clear();
         std::io::stdin().take(MESSAGE_BYTES_MAX as u64 + 1).read_to_end(&mut request)?;
     }
-    let (_host, client, shard) = target.connect()?;
+    let (host, client, shard) = target.connect()?;
     let client = traceparent.map_or(client.clone(), |trace| client.with_trace(trace));
     let response = if string {
         let method = if write { Method::write } else { Method::<Vec<u8>, Vec<u8>>::read };
-        answer(client.call(&shard, method(service, name), request))?
+        answer(host, &target, client.call(&shard, method(service, name), request))?
     } else {
         let method = if write { Method::raw_write } else { Method::raw_read };
-        answer(client.call(&shard, method(service, name), request.into()))?.to_vec()
+        answer(host, &target, client.call(&shard, method(service, name), request.into()))?.to_vec()
     };
     output::print_exactly(&response)
 }
 
-fn answer<T>(call: impl Future<Output = Outcome<T>>) -> Result<T> {
-    match node::runtime(1)?.block_on(call) {
+fn answer<T>(host: Host, target: &Target, call: impl Future<Output = Outcome<T>>) -> Result<T> {
+    let outcome = node::runtime(1)?.block_on(call);
+    drop(host);
+    match outcome {
         Outcome::Response(result) => Ok(result?),
+        Outcome::Busy(Refusal::Unreachable) => {
+            bail!("nothing was done at {}: {}", target.host, Silence::of(target.host))
+        }
         Outcome::Busy(_) => bail!("busy, so nothing was done; try again, or see `oncue services`"),
         Outcome::Timeout => bail!(
-            "no answer in time, and a write may have run; check --host, and that --secret-file is \
-             the host's"
+            "no answer in time from {}, and a write may have run. Unless it is only slow, {}",
+            target.host,
+            Silence::of(target.host)
         ),
     }
 }

@@ -10,7 +10,7 @@ use oncue::{Config, Host, Outcome};
 use oncue_cache::{Change, Position, Reply, Session, VALUE_BYTES_MAX, Value, Write};
 
 use crate::flags::{self, CacheFlags};
-use crate::{node, output};
+use crate::{node, output, silences};
 
 #[derive(clap::Args)]
 struct Target {
@@ -51,7 +51,7 @@ pub(crate) struct SetArguments {
 }
 
 pub(crate) fn get(GetArguments { target, after }: GetArguments) -> Result<()> {
-    let (_host, session) = target.connect()?;
+    let (host, session) = target.connect()?;
     let (runtime, key) = (node::runtime(1)?, target.key.as_bytes());
     let outcome = match after {
         Some(position) => {
@@ -60,7 +60,7 @@ pub(crate) fn get(GetArguments { target, after }: GetArguments) -> Result<()> {
         }
         None => runtime.block_on(session.get_linearizable(key)),
     };
-    let item = answer(outcome, "no answer in time")?;
+    let item = answer(outcome, host, &target, "no answer in time")?;
     let item = item.with_context(|| format!("{} has no value", target.key.display()))?;
     output::print_exactly(&item.value)
 }
@@ -68,11 +68,14 @@ pub(crate) fn get(GetArguments { target, after }: GetArguments) -> Result<()> {
 pub(crate) fn set(SetArguments { target, value, ttl_seconds }: SetArguments) -> Result<()> {
     let bytes = value.map_or_else(read_input, |value| Ok(value.into_vec()))?;
     let ttl = ttl_seconds.map(|seconds| Duration::from_secs(seconds.into()));
-    let (_host, session) = target.connect()?;
-    let write =
-        Write { key: target.key.into_vec(), change: Change::Set(Value { bytes, flags: 0, ttl }) };
+    let (host, session) = target.connect()?;
+    let write = Write {
+        key: target.key.as_bytes().into(),
+        change: Change::Set(Value { bytes, flags: 0, ttl }),
+    };
     let outcome = node::runtime(1)?.block_on(session.write(write));
-    let reply = answer(outcome, "no answer in time, so the value may or may not be saved")?;
+    let reply =
+        answer(outcome, host, &target, "no answer in time, so the value may or may not be saved")?;
     ensure!(matches!(reply, Reply::Stored { .. }), "the value was not saved: {reply:?}");
     Ok(writeln!(std::io::stdout(), "{}", session.position())?)
 }
@@ -87,13 +90,14 @@ fn read_input() -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn answer<T>(outcome: Outcome<T>, on_timeout: &str) -> Result<T> {
-    const ADVICE: &str = "check that the servers are up, and what `/ready` says on each; their \
-        logs say if this is another release, or has another secret";
-    match outcome {
-        Outcome::Response(Ok(value)) => Ok(value),
+fn answer<T>(outcome: Outcome<T>, host: Host, target: &Target, on_timeout: &str) -> Result<T> {
+    let what = match outcome {
+        Outcome::Response(Ok(value)) => return Ok(value),
         Outcome::Response(Err(error)) => bail!("{}", error.message),
-        Outcome::Busy(_) => bail!("busy, so nothing was done; try again, or {ADVICE}"),
-        Outcome::Timeout => bail!("{on_timeout}; {ADVICE}"),
-    }
+        Outcome::Busy(_) => "busy, so nothing was done and it may be tried again",
+        Outcome::Timeout => on_timeout,
+    };
+    drop(host);
+    let usual = "check that the servers are up, and see `oncue cluster status`";
+    bail!("{what}; {}", silences::find_deaf(&target.cache.map).as_deref().unwrap_or(usual))
 }

@@ -5,17 +5,19 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use oncue::{Client, Config, Host, Outcome};
+use oncue::{Client, Config, Host, Outcome, Refusal, Unanswered};
 use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
 use oncue_fleet::steward::Survey;
 use oncue_fleet::{MapSource, epochs};
 use tokio::task::JoinSet;
 
 use crate::flags::{self, MapFlag};
-use crate::node;
+use crate::{node, silences};
 
 /// A busy server refuses at once, so a call is repeated this often until its time is up.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+type Failure = (ServerEntry, Unanswered);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -65,8 +67,10 @@ pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Status(cluster) => {
             let (source, host, timeout) = cluster.reach()?;
-            let caller = Caller::new(host.client(), timeout);
-            node::runtime(1)?.block_on(status(&source.latest(), &caller))
+            let (caller, map) = (Caller::new(host.client(), timeout), source.latest());
+            let (replicas, failures) = node::runtime(1)?.block_on(survey(&map, &caller));
+            drop(host);
+            status(&replicas, &failures)
         }
         Command::Trust { shard: (cache, shard), server, force, cluster } => {
             let (source, host, timeout) = cluster.reach()?;
@@ -123,43 +127,45 @@ impl Caller {
     }
 }
 
-/// Every replica's status, and the name of each server that did not answer, with a line about it.
-async fn survey(map: &ShardMap, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<(String, String)>) {
+/// Every replica's status, and each server that did not give its own.
+async fn survey(map: &ShardMap, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<Failure>) {
     let mut calls = JoinSet::new();
-    for ServerEntry { name, address, .. } in map.servers.clone() {
+    for server in map.servers.clone() {
         let caller = caller.clone();
         calls.spawn(async move {
-            let outcome = caller.insist(|| admin::status(&caller.client, address)).await;
-            outcome
-                .into_result()
-                .map_err(|error| (name.clone(), format!("{name} at {address}: {error}")))
+            let outcome = caller.insist(|| admin::status(&caller.client, server.address)).await;
+            outcome.into_result().map_err(|error| (server, error))
         });
     }
-    let (mut replicas, mut silent) = (Vec::<ReplicaStatus>::new(), Vec::new());
+    let (mut replicas, mut failures) = (Vec::<ReplicaStatus>::new(), Vec::<Failure>::new());
     for result in calls.join_all().await {
         match result {
             Ok(statuses) => replicas.extend(statuses),
-            Err(server) => silent.push(server),
+            Err(failure) => failures.push(failure),
         }
     }
     replicas.sort_by_key(|replica| (replica.cache.clone(), replica.shard, replica.server.clone()));
-    silent.sort();
-    (replicas, silent)
+    failures.sort_by_key(|(server, _)| server.name.clone());
+    (replicas, failures)
 }
 
-async fn status(map: &ShardMap, caller: &Caller) -> Result<()> {
-    let (replicas, silent) = survey(map, caller).await;
-    let mut output = std::io::stdout().lock();
-    for line in replicas.iter().map(ToString::to_string).chain(silent.iter().map(|it| it.1.clone()))
-    {
-        writeln!(output, "{line}")?;
+fn status(replicas: &[ReplicaStatus], failures: &[Failure]) -> Result<()> {
+    let (mut lines, mut silent) =
+        (Vec::from_iter(replicas.iter().map(ToString::to_string)), vec![]);
+    for (server, error) in failures {
+        match error {
+            Unanswered::Timeout | Unanswered::Busy(Refusal::Unreachable) => silent.push(server),
+            _ => lines.push(format!("{} at {}: {error}", server.name, server.address)),
+        }
     }
+    lines.extend(silences::examine(&silent).iter().map(silences::describe));
+    writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     let troubled =
         replicas.iter().filter(|replica| !replica.ready || replica.problem.is_some()).count();
     ensure!(
-        troubled + silent.len() == 0,
+        troubled + failures.len() == 0,
         "replicas with a problem: {troubled}; silent servers: {}",
-        silent.len()
+        failures.len()
     );
     Ok(())
 }

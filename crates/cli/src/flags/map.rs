@@ -48,7 +48,7 @@ impl MapFlag {
 #[derive(clap::Args)]
 pub(crate) struct CacheFlags {
     #[command(flatten)]
-    map: MapFlag,
+    pub(crate) map: MapFlag,
     /// The cache, of those in the map.
     #[arg(long, value_name = "NAME", default_value = DEFAULT_CACHE)]
     cache: String,

@@ -1,5 +1,6 @@
 //! The `oncue` command, run as a user runs it.
 
+mod clean_start;
 mod config;
 mod damage;
 mod epochs;

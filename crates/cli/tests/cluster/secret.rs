@@ -50,6 +50,44 @@ fn a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out() {
 }
 
 #[test]
+fn a_wrong_secret_is_told_from_a_dead_server_and_draws_no_advice_to_drain() {
+    let folder = Scratch::new().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &[]);
+    let wrong = folder.path().join("wrong").display().to_string();
+    printed(oncue(&["secret", "new", &wrong]));
+    let map = format!("--map {}", cluster.map);
+    let commands = [
+        format!("cluster status {map}"),
+        format!("shard status {map}"),
+        format!("get key {map}"),
+        format!("set key value {map}"),
+        format!("services --host {}", cluster.nodes.servers[0].udp),
+    ];
+    let complaint = |command: &String| {
+        let flags = ["--timeout-ms=300", "--secret-file", &wrong];
+        let output = oncue(&Vec::from_iter(command.split(' ').chain(flags)));
+        assert!(!output.status.success(), "{command}");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    for text in commands.iter().map(complaint) {
+        assert!(
+            text.contains("most likely has another secret") && !text.contains("drain"),
+            "{text}"
+        );
+    }
+
+    // One dead server among them does not make the others' silence mean more.
+    signal(cluster.nodes.servers[2].pid, Signal::SIGKILL);
+    wait_until("it is dead", || is_gone(cluster.nodes.servers[2].pid));
+    assert!(!complaint(&commands[0]).contains("drain"));
+    cluster.stop(Signal::SIGTERM);
+    for text in commands.iter().map(complaint) {
+        assert!(!text.contains("another secret"), "{text}");
+    }
+    assert!(complaint(&commands[0]).contains("nothing is listening"));
+}
+
+#[test]
 fn a_secret_that_is_open_missing_or_damaged_is_refused() {
     let folder = Scratch::new().unwrap();
     let file = folder.path().join("secret").display().to_string();

@@ -8,7 +8,7 @@ use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
 use crate::lane::{Ended, Half, JobNews, Station, deliver};
-use crate::{Outcome, os};
+use crate::{Outcome, advice, os};
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -154,8 +154,16 @@ impl Core<'_> {
     fn drive_caller(&mut self, lane: usize, sends_max: usize) -> bool {
         let shared = self.shared;
         let mut endings = std::mem::take(&mut self.network.endings);
-        let end = |core: &mut Self, ended: &mut Vec<_>| {
+        let end = |core: &mut Self, ended: &mut Vec<Ended>| {
             shared.presences[core.index].calls.add(ended.len() as u64);
+            // Before the outcome, since a program may exit on that.
+            if let Some(server) = ended.iter().find_map(|it| it.unheard.as_ref()) {
+                advice::on_unheard_server(
+                    core.meter.now(),
+                    server.address(),
+                    &shared.config.secret,
+                );
+            }
             deliver(ended, &mut core.network.outcomes);
         };
         let had_work =

@@ -12,6 +12,7 @@ use oncue_sched::{Reviewer, Scheduler};
 use parking_lot::Mutex;
 
 use super::Core;
+use crate::advice;
 use crate::stats::Figure;
 
 /// A host polls from 5,000 calls a second, which is above a quiet fleet's heartbeats, and goes on
@@ -70,6 +71,10 @@ impl Core<'_> {
             let presences = shared.presences.iter().map(|presence| &presence.time);
             desk.reviewer.review(now, &shared.scheduler, presences);
             self.count_load(now, desk);
+        }
+        if advice::IS_UNOPTIMISED && shared.lanes.iter().any(|it| it.server.counters().refused > 0)
+        {
+            advice::on_failed_call();
         }
         if self.should_poll() {
             shared.dialer.sleep.wake_one();

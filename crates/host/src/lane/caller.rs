@@ -115,7 +115,13 @@ impl Half for HostCaller {
             return self.timers.pop_first().map(|(_, mut it)| it.end(0, Ending::Timeout, false));
         }
         let (Place { piece, position }, ending) = self.calls.poll_ending()?;
-        let ended = self.pieces[piece].end(position, ending, last_piece == Some(piece));
+        let mut ended = self.pieces[piece].end(position, ending, last_piece == Some(piece));
+        if !matches!(ended.ending, Ending::Response(..)) {
+            ended.unheard = self.calls.take_unheard();
+            if ended.unheard.is_none() {
+                crate::advice::on_failed_call();
+            }
+        }
         if !self.pieces[piece].is_over() {
             self.last_piece = Some(piece);
         } else if let Some(cancel_id) = self.pieces.remove(piece).cancel_id {

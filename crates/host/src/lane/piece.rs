@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use oncue_proto::{Buffer, Call, CallKey, Ending};
+use oncue_proto::{Buffer, Call, CallKey, Ending, Route};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{Outcome, Sink};
@@ -32,6 +32,8 @@ pub(crate) struct Ended {
     pub(super) sink: Option<Arc<dyn Sink>>,
     pub(super) token: u64,
     pub(super) ending: Ending,
+    /// Its server, if the call has timed out and that has never answered.
+    pub(crate) unheard: Option<Arc<Route>>,
 }
 
 impl Piece {
@@ -78,7 +80,7 @@ impl Completion {
         self.open_calls -= 1;
         let last = self.sink.take_if(|_| self.open_calls == 0);
         let sink = if follows_own { None } else { last.or_else(|| self.sink.clone()) };
-        Ended { sink, token, ending }
+        Ended { sink, token, ending, unheard: None }
     }
 
     fn end_all(&mut self, ending: impl Fn() -> Ending) {
@@ -98,7 +100,7 @@ impl Drop for Completion {
 /// Gives each run of `ended` calls to its sink at once. `run` is only room to work in.
 pub(crate) fn deliver(ended: &mut Vec<Ended>, run: &mut Vec<(u64, Outcome<Buffer>)>) {
     let mut ended = ended.drain(..).peekable();
-    while let Some(Ended { sink, token, ending }) = ended.next() {
+    while let Some(Ended { sink, token, ending, .. }) = ended.next() {
         run.push((token, ending.into()));
         while let Some(Ended { token, ending, .. }) = ended.next_if(|next| next.sink.is_none()) {
             run.push((token, ending.into()));

@@ -87,9 +87,10 @@ impl Client {
         Self { timeout: Some(timeout.min(TIMEOUT_MAX)), ..self.clone() }
     }
 
-    /// How long each call is given.
+    /// How long each call is given, unless its deadline comes first.
     pub fn timeout(&self) -> Duration {
-        self.timeout.unwrap_or(DEFAULT_TIMEOUT)
+        let has_deadline = self.deadline != Time::NEVER;
+        self.timeout.unwrap_or(if has_deadline { TIMEOUT_MAX } else { DEFAULT_TIMEOUT })
     }
 
     /// Its timeout, if it was given one. It is for libraries that have a default of their own.
@@ -97,7 +98,10 @@ impl Client {
         self.timeout
     }
 
-    /// Also ends each call by `deadline`, if that comes before its timeout or an earlier deadline.
+    /// Ends each call by `deadline`, which takes the place of the default timeout, however far off
+    /// it is within a minute. A timeout that was [chosen](Self::with_timeout) still holds, and so
+    /// does an earlier deadline.
+    ///
     /// A call whose deadline has already passed is not sent, and ends at once as a timeout.
     #[must_use]
     pub fn with_deadline(&self, deadline: Time) -> Self {
@@ -138,7 +142,7 @@ impl Client {
     }
 
     /// Whether a refused call is tried again. It is, on that same credit, up to six attempts in
-    /// all.
+    /// all. Those at servers that have gone silent do not count.
     #[must_use]
     pub fn with_retries(&self, may_retry: bool) -> Self {
         Self { may_retry, ..self.clone() }

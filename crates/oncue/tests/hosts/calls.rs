@@ -161,3 +161,25 @@ async fn a_read_gets_past_five_dead_replicas() {
         assert_eq!(call.await.into_result().unwrap(), pattern(10));
     }
 }
+
+#[tokio::test]
+async fn a_deadline_takes_the_place_of_the_default_timeout_but_not_of_a_chosen_one() {
+    let pair = Pair::new(Service::new("test").handle_async(ECHO, |_, request| async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        Ok(request)
+    }));
+    let (client, deadline) = (pair.caller.client(), oncue::now() + crate::PATIENCE);
+    let is_answered = |outcome: Outcome<_>| outcome.into_result().is_ok();
+    let call = |client: oncue::Client| client.call(&pair.shard, ECHO, pattern(1));
+    assert!(!is_answered(call(client.clone()).await));
+    assert!(is_answered(call(client.with_deadline(deadline)).await));
+    let hurried = client.with_timeout(client.timeout());
+    assert!(!is_answered(call(hurried.with_deadline(deadline)).await));
+
+    for (client, is_honoured) in [(client, true), (hurried, false)] {
+        let mut page = client.page();
+        let handle = page.call(&pair.shard, ECHO, pattern(1));
+        page.until(deadline).await;
+        assert_eq!(is_answered(page.take(handle).outcome), is_honoured);
+    }
+}

@@ -3,13 +3,13 @@
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use oncue::Config;
-use oncue_cache::{CacheEntry, ServerState, ShardMap};
+use anyhow::{Result, bail, ensure};
+use oncue::{Config, Silence};
+use oncue_cache::{CacheEntry, ServerEntry, ServerState, ShardMap};
 use oncue_fleet::steward::{self, Survey};
 
 use crate::flags::{self, MapFlag};
-use crate::node;
+use crate::{node, silences};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -26,6 +26,19 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let time = Duration::from_millis(arguments.timeout_ms);
     let survey = Survey::take_within(&host.client(), &map, time);
+    drop(host);
+    let is_silent = |server: &&ServerEntry| !survey.servers.contains_key(&server.name);
+    let silences = silences::examine(&Vec::from_iter(map.servers.iter().filter(is_silent)));
+    // With the wrong secret every server is silent, and nothing can be said of any.
+    let may_be_secret = |(_, why): &&(_, Silence)| match why {
+        Silence::NotListening => false,
+        Silence::Deaf => true,
+        Silence::Unreachable => survey.servers.is_empty(),
+    };
+    let doubt = silences.iter().find(may_be_secret);
+    if let Some(doubt) = doubt.filter(|_| survey.servers.is_empty()) {
+        bail!("no server answered, so their state is not known. {}", silences::describe(doubt));
+    }
 
     let lag = source.etcd_lag();
     let home = match &map.etcd {
@@ -36,12 +49,13 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
     lines.extend(lag);
     lines.extend(freshness.err().map(|error| format!("shards cannot move: {error}")));
-    if map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
-        let advice = "if some are gone for good, drain them";
+    if doubt.is_none() && map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
+        let advice = "drain those whose machines are gone for good";
         lines
             .push(format!("too many servers are silent or unready, so none is given up; {advice}"));
     }
     lines.extend(server_table(&map, &survey));
+    lines.extend(silences.iter().map(silences::describe));
     lines.extend(steward::replicas_without_room(&map, &survey));
     let (mut count, mut short) = (0, 0);
     for cache in &map.caches {

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use oncue::Stats;
-use oncue_cache::ReplicaStatus;
+use oncue_cache::{Epoch, ReplicaStatus};
 
 use super::{Snapshot, http};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Overload lasts, and a line for each second of it would bury the rest.
 const LOOKS_A_SUMMARY: u64 = 10;
+/// A replica that starts waits up to five seconds for its peers, and then catches up.
+const LOOKS_A_START: u64 = 10;
 
 pub(super) async fn log_changes(running: http::Shared) {
     let Some(running) = running.get() else { return };
@@ -17,7 +19,13 @@ pub(super) async fn log_changes(running: http::Shared) {
     for look in 1.. {
         tokio::time::sleep(LOOK_EVERY).await;
         let before = std::mem::replace(&mut replicas, running.server.status());
-        replicas.iter().filter(|it| !before.iter().any(|old| is_alike(it, old))).for_each(log_role);
+        let is_starting = look < LOOKS_A_START;
+        for replica in &replicas {
+            let is_overdue = look == LOOKS_A_START && replica.problem.is_some();
+            if is_overdue || !before.iter().any(|old| is_alike(replica, old)) {
+                log_role(replica, is_starting);
+            }
+        }
         if look % LOOKS_A_SUMMARY == 0 {
             let before = std::mem::replace(&mut summarised, running.snapshot());
             log_trouble(&before.report.host, &summarised.report.host);
@@ -30,10 +38,14 @@ fn is_alike(one: &ReplicaStatus, other: &ReplicaStatus) -> bool {
         == (&other.cache, other.shard, other.leads, &other.problem)
 }
 
-fn log_role(replica: &ReplicaStatus) {
+fn log_role(replica: &ReplicaStatus, is_starting: bool) {
     let ReplicaStatus { cache, shard, leads, log_end, problem, .. } = replica;
     match problem {
         Some(news) if !replica.is_member => tracing::info!(cache, shard, news, "a replica moves"),
+        // Neither its log nor its map has an epoch, so its cluster has yet to be founded.
+        Some(news) if is_starting || replica.latest_epoch == Epoch::default() => {
+            tracing::info!(cache, shard, news, "a replica is starting");
+        }
         Some(problem) => tracing::warn!(cache, shard, problem, "a replica has a problem"),
         None => tracing::info!(cache, shard, leads, term = log_end.0, "a replica is ready"),
     }

@@ -35,7 +35,11 @@ impl Page {
     /// Waits until every call has ended or `deadline` has come, and says whether they all have. The
     /// others go on, so the page may be awaited again. The host's cores keep the time, and if they
     /// have no room for a timer this does not wait.
+    ///
+    /// Calls that have not been sent yet get until `deadline`, if they had only the default timeout
+    /// and that is sooner.
     pub async fn until(&mut self, deadline: Time) -> bool {
+        self.extend_round(deadline);
         self.send();
         if deadline >= self.ends_by {
             self.all().await;
@@ -51,6 +55,16 @@ impl Page {
         }
         self.collect();
         self.ended_calls == self.stages.len()
+    }
+
+    fn extend_round(&mut self, deadline: Time) {
+        let Some(usual) = self.unsent.deadline else { return };
+        let allowed = self.client.with_deadline(deadline).deadline_from(crate::now());
+        if self.client.chosen_timeout().is_none() && allowed > usual {
+            let calls = self.unsent.calls.iter_mut().filter(|(call, _)| call.deadline == usual);
+            calls.for_each(|(call, _)| call.deadline = allowed);
+            self.unsent.deadline = Some(allowed);
+        }
     }
 
     fn poll_ended(&mut self, wanted: usize, context: &Context<'_>) -> Poll<()> {
