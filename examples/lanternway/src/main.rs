@@ -1,0 +1,63 @@
+//! Lanternway, a small social network: `cargo run --release -p lanternway`.
+//!
+//! ```text
+//!              ┌─ 140 profiles ──► the store, on three servers
+//!   frontend ──┼─ 140 lists of posts, by key ─┐
+//!              └─ then 20 rankings, anywhere ─┴─► four leaves
+//! ```
+//!
+//! Each is a process of its own. The services are stock tonic code, from `lanternway.proto`, and
+//! nothing is tuned. Read `leaf.rs` and `frontend.rs` first. `show` only plays the part of
+//! Kubernetes: it starts the processes, kills a leaf, adds another and drains a third.
+
+mod content;
+mod frontend;
+mod latencies;
+mod leaf;
+mod place;
+mod show;
+mod store;
+
+use std::io::stderr;
+
+use clap::{Parser, Subcommand};
+use tracing_subscriber::filter::{EnvFilter, LevelFilter};
+
+#[allow(unreachable_pub, reason = "tonic generates this")]
+mod proto {
+    tonic::include_proto!("lanternway");
+
+    pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("lanternway");
+}
+
+/// Starts a frontend, four leaves and the store, and builds pages while leaves come and go.
+#[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
+struct CommandLine {
+    #[command(flatten)]
+    show: show::Arguments,
+    #[command(subcommand)]
+    role: Option<Role>,
+}
+
+#[derive(Subcommand)]
+enum Role {
+    /// Runs only the frontend.
+    Frontend(frontend::Arguments),
+    /// Runs only one leaf.
+    Leaf(leaf::Arguments),
+    /// Runs only one server of the store.
+    Store(store::Arguments),
+}
+
+fn main() -> anyhow::Result<()> {
+    let CommandLine { show, role } = CommandLine::parse();
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::WARN.into());
+    tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(stderr).init();
+    match role {
+        None => show::run(&show),
+        Some(Role::Frontend(arguments)) => frontend::run(arguments),
+        Some(Role::Leaf(arguments)) => leaf::run(arguments),
+        Some(Role::Store(arguments)) => store::run(arguments),
+    }
+}
