@@ -34,3 +34,16 @@ For the same reason an empty answer from DNS, or an empty list in a file, change
 
 **The system's resolver** is asked once a second, in place of a DNS library that would honour lifetimes. It already knows the
 machine's search domains and `/etc/hosts`, and retries over TCP when 100 addresses do not fit in a datagram.
+
+## The proof
+
+[Lanternway](../examples/lanternway/src/main.rs) builds 10,000 pages one at a time, each in two rounds and within 50 ms, while a leaf is killed, another added and a third drained.
+These are all the runs that were made, on a 32-vCPU guest with nothing else running. With a file, the dead leaf stays listed.
+
+    cargo run --release -p lanternway                           # add `-- --etcd` for names in etcd
+    taskset -c 0,1 cargo run --release -p lanternway
+
+| cores | calls a page | runs with a file, and with etcd | median | p99 | longest | pages with a hole |
+|---|---|---|---|---|---|---|
+| 32 | 300 | 2 and 1 | 1.3 to 1.6 ms | 1.9 to 2.6 ms | 6.4 ms | 0 |
+| 2 | 30 | 3 and 2 | 0.65 to 0.72 ms | 1.2 to 2.4 ms | 5.0 ms | 0 |
