@@ -1,8 +1,8 @@
 //! Tells a flood of one service from a surge of whole pages.
 //!
 //! Both first overload the costliest service. In a flood its neighbours carry on as they were, and
-//! must lose nothing. In a surge their calls grow too, and take its cores for pages that will have a
-//! hole. So each service's use of the cores is compared with what it was before the overload.
+//! must lose nothing. In a surge their calls grow too, and take its cores for pages that will have
+//! a hole. So each service's use of the cores is compared with what it was before the overload.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
