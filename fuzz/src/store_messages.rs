@@ -33,7 +33,7 @@ pub(crate) fn run(input: &[u8]) {
         step(&mut replica, &mut now);
     }
     for request in requests.into_iter().take(REQUESTS_MAX) {
-        replica.handle_write(0, request, now);
+        replica.handle_write(0, request, Time::MAX, now);
         let answers: usize = (0..3).map(|_| step(&mut replica, &mut now)).sum();
         assert_eq!(answers, 1);
     }

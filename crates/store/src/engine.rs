@@ -1,6 +1,7 @@
 //! All of one server's replicas: which of them acts when, and where its outputs go.
 
 use std::collections::BTreeMap;
+use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::link::{Delivery, Link, receive};
@@ -26,8 +27,8 @@ pub trait Surroundings {
     /// Starts to save a snapshot, whose end goes to [`Engine::handle_snapshot_saved`].
     fn save_snapshot(&mut self, slot: usize, snapshot: Box<Snapshot>);
 
-    /// Gives a waiter its answer.
-    fn answer(&mut self, waiter: Self::Waiter, answer: Answer);
+    /// Gives each waiter its answer.
+    fn answer(&mut self, answers: impl Iterator<Item = (Self::Waiter, Answer)>);
 
     /// Takes a table that is no longer needed, and may be slow to free.
     fn retire(&mut self, _: Table) {}
@@ -58,6 +59,7 @@ struct Resident<Waiter> {
     is_leaving: bool,
     /// By ticket.
     waiting: BTreeMap<u64, Waiter>,
+    answers: Vec<(Waiter, Answer)>,
     last_ticket: u64,
     /// The number of its last save, until that is flushed.
     unflushed: Option<u64>,
@@ -82,8 +84,15 @@ impl<Waiter> Resident<Waiter> {
     }
 
     fn carry_out(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>) {
+        self.pass_on(slot, server);
+        server.answer(self.answers.drain(..));
+        let garbage = self.replica.iter_mut().flat_map(Replica::take_garbage);
+        garbage.for_each(|table| server.retire(table));
+    }
+
+    /// Acts on the replica's outputs, but keeps its answers until it has been published.
+    fn pass_on(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>) {
         let Some(replica) = &mut self.replica else { return };
-        replica.take_garbage().into_iter().for_each(|table| server.retire(table));
         while let Some(output) = replica.poll_output() {
             match output {
                 Output::Send(to, envelope) => {
@@ -100,9 +109,7 @@ impl<Waiter> Resident<Waiter> {
                     server.save_snapshot(slot, snapshot);
                 }
                 Output::Answer(ticket, answer) => {
-                    if let Some(waiter) = self.waiting.remove(&ticket) {
-                        server.answer(waiter, answer);
-                    }
+                    self.answers.extend(self.waiting.remove(&ticket).map(|it| (it, answer)));
                 }
             }
         }
@@ -131,6 +138,7 @@ impl<Waiter> Engine<Waiter> {
             is_stirred: true,
             is_leaving: false,
             waiting: BTreeMap::new(),
+            answers: Vec::new(),
             last_ticket: 0,
             unflushed: None,
             is_saving_snapshot: false,
@@ -164,7 +172,7 @@ impl<Waiter> Engine<Waiter> {
         question: impl FnOnce(&mut Replica, u64),
     ) {
         let Some(resident) = self.residents.get_mut(&slot).filter(|it| !it.is_leaving) else {
-            return server.answer(waiter, Answer::Refused(Refusal::NotLeader(None)));
+            return server.answer(once((waiter, Answer::Refused(Refusal::NotLeader(None)))));
         };
         resident.last_ticket += 1;
         let ticket = resident.last_ticket;
@@ -202,6 +210,18 @@ impl<Waiter> Engine<Waiter> {
                     replica.handle_envelope(from, envelope, arrived_at, now)
                 });
             }
+        }
+    }
+
+    /// Starts the saves and messages that the inputs so far call for. A server that sends those on
+    /// their way before [`advance`](Self::advance) has them travel while it applies entries.
+    pub fn replicate(&mut self, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
+        for (&slot, resident) in self.residents.iter_mut().filter(|(_, it)| it.is_stirred) {
+            resident.run(|replica| replica.replicate(now));
+            resident.pass_on(slot, server);
+            server.answer(
+                resident.answers.extract_if(.., |(_, it)| matches!(it, Answer::Refused(_))),
+            );
         }
     }
 

@@ -62,4 +62,8 @@ pub enum Refusal {
     NoRoom,
     /// The request breaks a limit, or a later one of the same client has run.
     Invalid,
+    /// It could not have been saved before this attempt's deadline. One with more time may be.
+    Late,
+    /// The shard has long had more writes than it can save. Stay away for a while.
+    Shed,
 }

@@ -42,7 +42,7 @@ impl Shard {
     fn takes(&mut self, client: u128, life_ms: u64, writes: Vec<Write>) -> bool {
         let expires_ms = self.replica.progress().time_ms.saturating_add(life_ms);
         let request = WriteRequest { client, sequence: 1, expires_ms, writes };
-        self.replica.handle_write(0, request, self.now);
+        self.replica.handle_write(0, request, Time::MAX, self.now);
         matches!(self.run_for_ms(10).expect("it is answered"), Answer::Done(..))
     }
 }

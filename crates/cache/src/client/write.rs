@@ -167,7 +167,10 @@ impl ShardWriter {
 /// Why a write is `Busy` if it is given up after this answer.
 fn refusal_of(answer: &Answer) -> oncue::Refusal {
     match answer {
-        Answer::Refused(Refusal::Overloaded | Refusal::TooHeavy(_)) => oncue::Refusal::Overloaded,
+        Answer::Refused(Refusal::Overloaded | Refusal::TooHeavy(_) | Refusal::Shed) => {
+            oncue::Refusal::Overloaded
+        }
+        Answer::Refused(Refusal::Late) => oncue::Refusal::Deadline,
         Answer::Refused(_) => oncue::Refusal::Declined,
         Answer::Unknown => oncue::Refusal::Unreachable,
         // It waited behind the writes that ran.

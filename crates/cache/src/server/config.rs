@@ -40,6 +40,10 @@ pub struct ServerConfig {
     /// the others whether its shards have moved and the stewards may call. It waits for silent
     /// servers two and a half times as long. Zero is safe only where shards never move.
     pub steward_wait: Duration,
+    /// Whether the process may go on taking transparent huge pages once its keys are loaded. A
+    /// thread that first touches one waits while 2 MiB are cleared, on a virtual machine for tens
+    /// of milliseconds, and every write waits with it. `false` turns them off for the whole process.
+    pub allows_huge_pages: bool,
     /// Extra work for each read.
     pub read_hook: Option<ReadHook>,
 }
@@ -60,6 +64,7 @@ impl ServerConfig {
             background_cpus: Vec::new(),
             memory_dir: "/dev/shm".into(),
             steward_wait: Duration::from_secs(2),
+            allows_huge_pages: false,
             read_hook: None,
         }
     }

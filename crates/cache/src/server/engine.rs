@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures_channel::oneshot;
 use oncue::Buffer;
 use oncue_store::wire::{Addressed, NO_RANK};
 use oncue_store::{
@@ -14,6 +13,7 @@ use oncue_store::{
 use zerocopy::FromBytes;
 
 use super::ServerConfig;
+use super::answers::Waiter;
 use super::driver::Driven;
 use super::holdings::{Holding, Order};
 use super::links::Links;
@@ -22,14 +22,12 @@ use super::shared::{Input, Shared};
 use super::turned_away::Bound;
 use super::workers::{Finished, Retired};
 
-/// So that timers and answers do not wait behind an endless stream of inputs.
-const INPUTS_A_TURN_MAX: usize = 256;
 const STAGED_MAX: usize = 256;
 
 /// Each turn hands the replicas their inputs, lets them act, and carries out what they ask.
 pub(super) struct Engine {
     shared: Arc<Shared>,
-    replicas: oncue_store::Engine<oneshot::Sender<Answer>>,
+    replicas: oncue_store::Engine<Waiter>,
     outlets: Outlets,
     memory_limit_bytes: u64,
     /// Until the roll call is over, the replicas hold no recovery election.
@@ -40,9 +38,13 @@ pub(super) struct Engine {
 
 impl Driven for Engine {
     fn turn(&mut self) -> Time {
-        let more = self.take_inputs(crate::now());
+        self.take_inputs(crate::now());
+        self.replicas.replicate(&mut self.outlets, crate::now());
+        self.outlets.send_saves();
+        self.outlets.links.pump(crate::now());
         let wake_at = self.advance(crate::now()).min(self.outlets.links.pump(crate::now()));
-        if more { Time::ZERO } else { wake_at }
+        self.outlets.free_outgrown_views();
+        wake_at
     }
 }
 
@@ -101,8 +103,9 @@ impl Engine {
         }
     }
 
-    /// Returns whether there may be more.
-    fn take_inputs(&mut self, now: Time) -> bool {
+    /// Takes all that has come, so that a backlog forms in the replicas' lines, where it is seen and
+    /// refused, and no heartbeat waits behind it.
+    fn take_inputs(&mut self, now: Time) {
         self.take_orders(now);
         while let Ok(finished) = self.outlets.queues.finished.try_recv() {
             match finished {
@@ -112,12 +115,13 @@ impl Engine {
                 }
             }
         }
-        (0..INPUTS_A_TURN_MAX)
-            .all(|_| self.shared.take_input().map(|input| self.handle(input, now)).is_some())
+        for _ in 0..self.shared.inputs_waiting() {
+            let Some(input) = self.shared.take_input() else { break };
+            self.handle(input, now);
+        }
     }
 
     fn handle(&mut self, input: Input, now: Time) {
-        // A send fails only if the caller has stopped waiting.
         match input {
             Input::Frame { payload, arrived_at } => {
                 self.replicas.handle_frame(&payload, arrived_at, &mut self.outlets, now)
@@ -127,17 +131,19 @@ impl Engine {
                 self.staged.push_front(payload);
             }
             Input::Write { slot, answer, .. } if self.shared.slots[slot].awaits_founded_map() => {
-                drop(answer.send(Answer::Refused(Refusal::Overloaded)))
+                answer.answer(Answer::Refused(Refusal::Overloaded))
             }
-            Input::Write { slot, epoch, payload, answer } => match self.read_request(&payload) {
-                Ok(request) => {
-                    self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
-                        replica.hear_of_epoch(epoch);
-                        replica.handle_write(ticket, request, now)
-                    })
+            Input::Write { slot, epoch, payload, deadline, answer } => {
+                match self.read_request(&payload) {
+                    Ok(request) => {
+                        self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
+                            replica.hear_of_epoch(epoch);
+                            replica.handle_write(ticket, request, deadline, now)
+                        })
+                    }
+                    Err(refusal) => answer.answer(Answer::Refused(refusal)),
                 }
-                Err(refusal) => drop(answer.send(Answer::Refused(refusal))),
-            },
+            }
             Input::Barrier { slot, epoch, answer } => {
                 self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                     replica.hear_of_epoch(epoch);

@@ -19,6 +19,7 @@
 //! | `shared`, `slot` | the engine's inbox, and what it publishes of each shard |
 //! | `driver` | which thread takes the engine's next turn |
 //! | `engine`, `resident` | one turn of all the replicas, and of each |
+//! | `answers` | waking the handlers that wait for the engine |
 //! | `links` | replication, as calls to other servers |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
 //! | `scrubber` | finding and mending damage on the disk, and pruning what was set aside |
@@ -27,6 +28,7 @@
 //! | `witness` | learning from other servers, and telling them, that a shard has moved on |
 //! | `status`, `turned_away` | what an operator is told |
 
+mod answers;
 #[cfg(test)]
 mod children;
 mod config;
@@ -57,6 +59,7 @@ use std::time::Duration;
 pub use config::{ReadHook, ServerConfig};
 pub use fatal::exit_on_panic;
 use nix::sched::{CpuSet, sched_setaffinity};
+use nix::sys::prctl::set_thp_disable;
 use nix::unistd::Pid;
 use oncue::{Client, Service};
 use parking_lot::Mutex;
@@ -121,6 +124,13 @@ impl Server {
                 loaded.map(|join| drop(order.send(join)))
             })
         })?;
+        if !config.allows_huge_pages
+            && let Err(error) = set_thp_disable(true)
+        {
+            tracing::warn!(
+                "cannot turn huge pages off, so writes may stall as memory grows: {error}"
+            );
+        }
 
         let (saves, save_queue) = mpsc::channel();
         let (snapshots, snapshot_queue) = mpsc::channel();

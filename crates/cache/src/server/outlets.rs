@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::Duration;
 
-use futures_channel::oneshot;
 use oncue_store::link::Link;
 use oncue_store::wire::NO_RANK;
-use oncue_store::{Answer, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time};
+use oncue_store::{Answer, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time, View};
 
+use super::answers::{self, Waiter};
 use super::holdings::Order;
 use super::links::Links;
 use super::shared::Shared;
@@ -18,6 +18,7 @@ use super::turned_away::Bound;
 use super::workers::{Finished, Retired};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+const OUTGROWN_MAX: usize = 16;
 
 /// The engine's ends of the queues to and from its workers. Each replica bounds what it puts in.
 pub(super) struct Queues {
@@ -42,20 +43,32 @@ pub(super) struct Outlets {
     /// For each replica that is leaving, what to drop once the disk has finished its work.
     pub(super) farewells: BTreeMap<usize, Sender<()>>,
     published: BTreeMap<usize, Published>,
+    /// Views that later writes have replaced.
+    outgrown: Vec<Arc<View>>,
     /// The saves of one turn go to the disk together.
     saves: Vec<(usize, Save)>,
 }
 
 impl Outlets {
     pub(super) fn new(shared: Arc<Shared>, links: Links, queues: Queues) -> Self {
-        let (farewells, published, saves) = Default::default();
-        Self { shared, links, queues, farewells, published, saves }
+        let (farewells, outgrown, published, saves) = Default::default();
+        Self { shared, links, queues, farewells, outgrown, published, saves }
     }
 
     /// Has another thread free this memory, if that thread has room.
     pub(super) fn free(&self, memory: Option<Retired>) {
         if memory.is_some_and(|memory| self.queues.retired.try_send(memory).is_err()) {
             self.shared.turned_away.add(Bound::Retired, 1);
+        }
+    }
+
+    /// Frees what this turn's writes replaced, which costs little while it is in this core's cache.
+    /// A view that a reader still holds waits for a later turn.
+    pub(super) fn free_outgrown_views(&mut self) {
+        self.outgrown.retain(|view| Arc::strong_count(view) > 1);
+        while self.outgrown.len() > OUTGROWN_MAX {
+            let oldest = self.outgrown.remove(0);
+            self.free(Some(Retired::View(oldest)));
         }
     }
 
@@ -67,7 +80,7 @@ impl Outlets {
 }
 
 impl Surroundings for Outlets {
-    type Waiter = oneshot::Sender<Answer>;
+    type Waiter = Waiter;
 
     fn slot_of(&self, shard_id: u64) -> Option<usize> {
         self.shared.find(shard_id)
@@ -79,6 +92,10 @@ impl Surroundings for Outlets {
 
     fn publish(&mut self, index: usize, replica: Option<&Replica>, now: Time) {
         let slot = &self.shared.slots[index];
+        let room_bytes = replica.and_then(Replica::room_in_line_bytes).unwrap_or(usize::MAX);
+        if slot.room_in_line_bytes.load(Ordering::Relaxed) != room_bytes {
+            slot.room_in_line_bytes.store(room_bytes, Ordering::Relaxed);
+        }
         let Some(replica) = replica else {
             slot.readable_until_ns.store(0, Ordering::Release);
             slot.leader.store(NO_RANK, Ordering::Relaxed);
@@ -90,7 +107,9 @@ impl Surroundings for Outlets {
             && let Some(view) = replica.view()
         {
             published.position = Some(view.position());
-            retired = slot.view.swap(Some(Arc::new(view)));
+            let view = Arc::new(view);
+            retired = slot.view.swap(Some(Arc::clone(&view)));
+            self.outgrown.extend(retired.take_if(|old| view.follows(old)));
         }
         slot.leader.store(replica.leader().map_or(NO_RANK, |rank| rank as u8), Ordering::Relaxed);
         let is_outdated = |status: &Arc<oncue_store::Status>| {
@@ -113,14 +132,17 @@ impl Surroundings for Outlets {
         drop(self.queues.snapshots.send((slot, snapshot)));
     }
 
-    fn answer(&mut self, waiter: Self::Waiter, answer: Answer) {
-        match answer {
-            Answer::Refused(Refusal::Overloaded) => self.shared.turned_away.add(Bound::Waiting, 1),
-            Answer::Refused(Refusal::NoRoom) => self.shared.turned_away.add(Bound::Room, 1),
-            _ => {}
-        }
-        // This fails only if the caller has stopped waiting.
-        drop(waiter.send(answer));
+    fn answer(&mut self, answers: impl Iterator<Item = (Waiter, Answer)>) {
+        answers::send_all(answers.inspect(|(_, answer)| {
+            let bound = match answer {
+                Answer::Refused(Refusal::Overloaded) => Bound::Waiting,
+                Answer::Refused(Refusal::NoRoom) => Bound::Room,
+                Answer::Refused(Refusal::Late) => Bound::Late,
+                Answer::Refused(Refusal::Shed) => Bound::Shed,
+                _ => return,
+            };
+            self.shared.turned_away.add(bound, 1);
+        }));
     }
 
     fn retire(&mut self, table: Table) {

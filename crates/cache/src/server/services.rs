@@ -9,8 +9,10 @@ use oncue_store::wire::{Addressed, Get};
 use oncue_store::{Answer, Epoch, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
 use zerocopy::FromBytes;
 
+use super::answers::{self, Waiter};
 use super::shared::{Input, Shared};
 use super::slot::Slot;
+use super::turned_away::Bound;
 use super::{ReadHook, status, witness};
 use crate::wire::{BEGIN_EPOCH, COMPARE, Methods, REPLICATE, STATUS, STORE_SERVICE, join};
 
@@ -30,12 +32,14 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         .handle(methods.get_batch, move |context, request| {
             get_batch(&for_batch, first_slot, batch_hook.as_ref(), context, &request)
         })
-        .handle_async(methods.write, move |_, payload| {
-            ask_engine(&for_write, payload, |slot, epoch, payload, answer| Input::Write {
-                slot,
-                epoch,
-                payload,
-                answer,
+        .handle_async(methods.write, move |context, payload| {
+            let deadline = Time::from_nanos(context.deadline().as_nanos());
+            ask_engine(&for_write, payload, &|slot, epoch, payload, answer| {
+                if !for_write.slots[slot].admits(payload.len()) {
+                    for_write.turned_away.add(Bound::Shed, 1);
+                    return Err(Refusal::Shed);
+                }
+                Ok(Input::Write { slot, epoch, payload, deadline, answer })
             })
         })
         .handle(methods.stage, move |_, payload| match payload.len() {
@@ -43,10 +47,8 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             _ => Err(malformed(())),
         })
         .handle_async(methods.barrier, move |_, payload| {
-            ask_engine(&for_barrier, payload, |slot, epoch, _, answer| Input::Barrier {
-                slot,
-                epoch,
-                answer,
+            ask_engine(&for_barrier, payload, &|slot, epoch, _, answer| {
+                Ok(Input::Barrier { slot, epoch, answer })
             })
         })
 }
@@ -134,28 +136,34 @@ fn whereabouts(shared: &Shared, slot: &Slot) -> Vec<u8> {
     slot.whereabouts(&shared.directory).as_ref().map(encode).unwrap_or_default()
 }
 
-/// It fails only before the engine has the input, so a failure means that nothing was done.
+/// Hands a write or a barrier to the engine, unless `input` refuses it. It fails only before the
+/// engine has the input, so a failure means that nothing was done.
 fn ask_engine(
     shared: &Arc<Shared>,
     payload: Buffer,
-    input: fn(usize, Epoch, Buffer, oneshot::Sender<Answer>) -> Input,
+    input: &dyn Fn(usize, Epoch, Buffer, Waiter) -> Result<Input, Refusal>,
 ) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
-    let (sender, receiver) = oneshot::channel();
+    let (waiter, answer) = answers::wait();
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
     let submitted = header.and_then(|header| {
         let slot = shared.find(header.shard_id.get());
         let slot =
             slot.filter(|&slot| !shared.slots[slot].was_never_here()).ok_or_else(not_here)?;
         let epoch = Epoch { number: header.epoch.get(), nonce: 0 };
-        shared.submit(input(slot, epoch, payload, sender)).map(|()| slot)
+        match input(slot, epoch, payload, waiter) {
+            Ok(input) => shared.submit(input).map(|()| (slot, None)),
+            Err(refusal) => Ok((slot, Some(refusal))),
+        }
     });
     let shared = Arc::clone(shared);
     async move {
-        let slot = &shared.slots[submitted?];
-        let answer = receiver.await.unwrap_or(Answer::Unknown);
+        let (slot, answer) = match submitted? {
+            (slot, None) => (slot, answer.await),
+            (slot, Some(refusal)) => (slot, Answer::Refused(refusal)),
+        };
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
-            response.extend(whereabouts(&shared, slot));
+            response.extend(whereabouts(&shared, &shared.slots[slot]));
         }
         Ok(response.into())
     }

@@ -9,10 +9,11 @@ use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
-use oncue_store::{Answer, Epoch, Latest, NewEpoch, ReplicaChanged, Time};
+use oncue_store::{Epoch, Latest, NewEpoch, ReplicaChanged, Time};
 use parking_lot::Mutex;
 
 use super::ScrubStats;
+use super::answers::Waiter;
 use super::driver::Driver;
 use super::engine::Engine;
 use super::slot::{Directory, Slot, directory};
@@ -36,12 +37,13 @@ pub(super) enum Input {
         slot: usize,
         epoch: Epoch,
         payload: Buffer,
-        answer: oneshot::Sender<Answer>,
+        deadline: Time,
+        answer: Waiter,
     },
     Barrier {
         slot: usize,
         epoch: Epoch,
-        answer: oneshot::Sender<Answer>,
+        answer: Waiter,
     },
     Latest {
         slot: usize,
@@ -148,6 +150,10 @@ impl Shared {
         }
         self.wake_engine();
         Ok(())
+    }
+
+    pub(super) fn inputs_waiting(&self) -> usize {
+        self.inbox.len()
     }
 
     pub(super) fn take_input(&self) -> Option<Input> {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use crossbeam_utils::CachePadded;
 use oncue_store::wire::NO_RANK;
-use oncue_store::{Epoch, Latest, Roster, Status, View};
+use oncue_store::{Epoch, Latest, Roster, Status, View, WRITE_WEIGHT_BYTES};
 
 use crate::wire::{Methods, Whereabouts};
 use crate::{CacheEntry, ServerEntry, ShardMap};
@@ -31,6 +32,8 @@ pub(super) struct Slot {
     pub(super) view: ArcSwapOption<View>,
     pub(super) readable_until_ns: AtomicU64,
     pub(super) leader: AtomicU8,
+    /// What its line of writes can take before the engine next says. See [`Slot::admits`].
+    pub(super) room_in_line_bytes: CachePadded<AtomicUsize>,
     /// Of the snapshot that is being written, if any.
     pub(super) chunks_written: AtomicU64,
     /// `None` if there is no replica here, or it has stopped.
@@ -51,6 +54,7 @@ impl Slot {
             view: ArcSwapOption::empty(),
             readable_until_ns: AtomicU64::new(0),
             leader: AtomicU8::new(NO_RANK),
+            room_in_line_bytes: AtomicUsize::new(usize::MAX).into(),
             chunks_written: AtomicU64::new(0),
             status: ArcSwapOption::empty(),
         }
@@ -62,6 +66,16 @@ impl Slot {
 
     pub(super) fn is_readable(&self) -> bool {
         oncue::now().as_nanos() < self.readable_until_ns.load(Ordering::Acquire)
+    }
+
+    /// Whether a request of this size may go to the engine. In a lasting overload the cores refuse
+    /// the excess themselves, so that the engine's time goes to the writes that it can save.
+    pub(super) fn admits(&self, request_bytes: usize) -> bool {
+        let take = |room_bytes: usize| match room_bytes {
+            0 | usize::MAX => None,
+            _ => Some(room_bytes.saturating_sub(request_bytes + WRITE_WEIGHT_BYTES)),
+        };
+        self.room_in_line_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take) != Err(0)
     }
 
     /// Whether an operator has founded the shard, and this server's map is a copy from before that.

@@ -18,9 +18,13 @@ pub(super) enum Bound {
     Link,
     /// Old views that the engine had to free itself.
     Retired,
+    /// Attempts that could not have been saved before their deadline.
+    Late,
+    /// Attempts for which a lasting overload left no room in a round.
+    Shed,
 }
 
-const NAMES: [&str; 6] = ["inbox", "staged", "waiting", "room", "link", "retired"];
+const NAMES: [&str; 8] = ["inbox", "staged", "waiting", "room", "link", "retired", "late", "shed"];
 
 #[derive(Default)]
 pub(super) struct TurnedAway([AtomicU64; NAMES.len()]);

@@ -102,6 +102,7 @@ impl Worker {
 
     /// Writes snapshots, and between them deletes the log files that those have made useless.
     pub(super) fn write_snapshots(self, queue: &Receiver<(usize, Box<Snapshot>)>) {
+        give_way();
         loop {
             match queue.recv_timeout(PURGE_INTERVAL) {
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -129,6 +130,7 @@ impl Worker {
     /// Watches the free space, keeps the stamp, and frees old views: the last reader of one could
     /// otherwise be left to free a whole table, on a polling core.
     pub(super) fn tidy(self, queue: &Receiver<Retired>) {
+        give_way();
         let (mut retired, mut stamped) = (Vec::new(), 0);
         while !self.shared.is_stopping() {
             self.shared.disk_has_room.store(self.disk.has_room(), Ordering::Relaxed);
@@ -144,4 +146,11 @@ impl Worker {
             self.disk.stamp(&mut stamped);
         }
     }
+}
+
+/// Lets the engine and the log's thread take this thread's CPU as soon as they wake. It keeps a
+/// tenth of a contended CPU, so its work is still done on a machine that is always busy.
+fn give_way() {
+    // On Linux this is a setting of the thread. It only saves time, so a failure does not matter.
+    let _ = rustix::process::nice(10);
 }

@@ -1,6 +1,6 @@
 //! A core's steps at the handlers: queue, pick, run, answer.
 
-use oncue_proto::{Answer, Commitment, RequestHandle, Target, Workers};
+use oncue_proto::{Answer, Commitment, RequestHandle, Target, Time, Workers};
 use oncue_sched::Lanes;
 
 use super::turns::{Spent, Step};
@@ -12,6 +12,7 @@ pub(crate) struct Ticket {
     lane: usize,
     handle: RequestHandle,
     pub(crate) target: Target,
+    pub(crate) deadline: Time,
 }
 
 /// A handler that was waiting for the store, with the store's answer.
@@ -73,8 +74,10 @@ impl Host {
                 (ticket, claim, true, (0, Some(answer)))
             }
             Work::Start { lane, job } => {
-                let (ticket, waited) =
-                    (Ticket { lane, handle: job.handle, target }, now - job.arrived_at);
+                let (ticket, waited) = (
+                    Ticket { lane, handle: job.handle, target, deadline: job.deadline },
+                    now - job.arrived_at,
+                );
                 if state.planner.start_by(now, &job, scheduler).is_none() {
                     self.figures.refused_after_admission += 1;
                     (ticket, job.claim, false, (0, Some(Answer::Busy)))

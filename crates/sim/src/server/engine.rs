@@ -191,8 +191,10 @@ impl Outlets<'_> {
                 let (header, body) = Addressed::ref_from_prefix(&payload).expect("it was checked");
                 let slot = slot_of(self.shard_ids, header.shard_id.get());
                 let request = decode(body).expect("the transport delivers what was sent");
-                replicas
-                    .ask((slot, ticket), self, |it, ticket| it.handle_write(ticket, request, now));
+                let deadline = oncue_store::Time::from_nanos(ticket.deadline.as_nanos());
+                replicas.ask((slot, ticket), self, |it, ticket| {
+                    it.handle_write(ticket, request, deadline, now)
+                });
             }
         }
     }
@@ -227,8 +229,9 @@ impl Surroundings for Outlets<'_> {
         self.disk.write_snapshot(self.context.now_ns + flush_ns, slot, snapshot);
     }
 
-    fn answer(&mut self, ticket: Ticket, answer: oncue_store::Answer) {
-        self.answers.push((ticket, Answer::Response(Status::Ok, encode(&answer).into())));
+    fn answer(&mut self, answers: impl Iterator<Item = (Ticket, oncue_store::Answer)>) {
+        let response = |answer| Answer::Response(Status::Ok, encode(&answer).into());
+        self.answers.extend(answers.map(|(ticket, answer)| (ticket, response(answer))));
     }
 }
 

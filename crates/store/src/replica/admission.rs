@@ -116,9 +116,7 @@ impl Replica {
             return;
         }
         let admissions = std::array::from_fn(|rank| self.incarnation_to_admit(rank));
-        if admissions.iter().any(Option::is_some)
-            && self.propose(Action::Admit(admissions)).is_some()
-        {
+        if admissions.iter().any(Option::is_some) && self.propose(Action::Admit(admissions)) {
             self.logged_admissions.add(self.log_end().index, admissions);
             for rank in (0..REPLICAS_MAX).filter(|&rank| admissions[rank].is_some()) {
                 self.peers[rank].admission_term = Some(self.term());

@@ -11,6 +11,7 @@
 //! | `learner` | filling the newcomer before that |
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `serving` | writes, read barriers, log time and applying |
+//! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
 //! | `saving` | flushes, what waits for them, and compaction |
 //! | `transfer` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
@@ -29,11 +30,13 @@ mod moving;
 mod peer;
 mod recovery;
 mod recovery_election;
+mod rounds;
 mod saving;
 mod serving;
 mod settings;
 mod status;
 mod transfer;
+mod window;
 
 use std::collections::VecDeque;
 
@@ -44,6 +47,7 @@ use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};
 pub use settings::{Limits, Room, Settings};
 pub use status::{Problem, Status};
+pub use window::WRITE_WEIGHT_BYTES;
 
 use self::admission::{Incarnation, Life};
 use self::log::Log;
@@ -55,6 +59,8 @@ use crate::state::{Action, Command, State};
 use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View, decode};
 
 const GARBAGE_MAX: usize = 4;
+/// An append holds more only if it is a single entry.
+const MESSAGE_BYTES_MAX: usize = 48 << 10;
 
 /// What a [`Replica`] asks of its host.
 pub enum Output {
@@ -97,6 +103,7 @@ pub struct Replica {
     moving: moving::Moving,
     leading: leading::Leading,
     serving: serving::Serving,
+    rounds: rounds::Rounds,
     saving: saving::Saving,
     transfers: transfer::Transfers,
     outputs: VecDeque<Output>,
@@ -134,6 +141,7 @@ impl Replica {
             is_epoch_saved: true,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
+            rounds: rounds::Rounds::default(),
             saving,
             transfers: transfer::Transfers::default(),
             outputs,
@@ -151,6 +159,15 @@ impl Replica {
         self.stopping = true;
     }
 
+    /// Does only the part of [`Replica::advance`] that other replicas and the disk wait for. A host
+    /// that acts on those outputs first lets them work while this one applies what is committed.
+    pub fn replicate(&mut self, now: Time) {
+        self.now = now;
+        self.notice_role();
+        self.tend_rounds();
+        self.pass_on_decisions();
+    }
+
     /// Acts on the inputs so far, and on the time.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
@@ -161,6 +178,7 @@ impl Replica {
         }
         self.campaign_if_due();
         self.admit_newcomers();
+        self.tend_rounds();
         self.drain_library();
         self.refresh();
     }
@@ -199,7 +217,8 @@ impl Replica {
 
     /// When to call [`Replica::advance`] if there is no input before.
     pub fn wake_at(&self) -> Time {
-        self.election_due_at().map_or(self.next_beat, |due_at| due_at.min(self.next_beat))
+        let timers = [self.election_due_at(), self.rounds.review_at()];
+        timers.into_iter().flatten().fold(self.next_beat, Time::min)
     }
 
     /// The keys as of the last applied entry, once the replica has caught up.
@@ -271,7 +290,7 @@ fn start_library(settings: &Settings, log: Log) -> RawNode<Log> {
         id: raft_id(settings.rank),
         applied: log.applied.index,
         pre_vote: true,
-        max_size_per_msg: 48 << 10,
+        max_size_per_msg: MESSAGE_BYTES_MAX as u64,
         max_inflight_msgs: 16,
         ..raft::Config::default()
     };

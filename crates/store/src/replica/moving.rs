@@ -163,7 +163,7 @@ impl Replica {
         if self.leads()
             && settled
             && (wish.is_called_off || self.can_spare(wish.rank))
-            && self.propose(Action::Seat(next)).is_some()
+            && self.propose(Action::Seat(next))
         {
             self.moving.proposed = Some(next);
         }

@@ -15,6 +15,8 @@ use crate::{Epoch, Snapshot, Time};
 /// disk.
 const FLUSH_BACKLOG_MAX: Duration = Duration::from_secs(1);
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(1);
+/// The paths to this many entries' keys fit in a core's cache together.
+const APPLIED_TOGETHER_MAX: usize = 32;
 
 /// Something that must wait until everything before it is on disk.
 pub(super) enum AfterFlush {
@@ -50,6 +52,8 @@ pub(super) struct Saving {
     pub(super) clear: bool,
     compact_before: Option<u64>,
     then: Vec<AfterFlush>,
+    /// The last entry that the library has named as both committed and flushed here.
+    flushed_commit: u64,
     pub(super) bytes_since_snapshot: u64,
     pub(super) snapshot_job: Option<SnapshotJob>,
     snapshot_after: Time,
@@ -79,7 +83,7 @@ impl Replica {
     pub fn handle_saved(&mut self, number: u64, now: Time) {
         self.now = now;
         // What the library did since must be handed over before it hears of the flush.
-        self.drain_library();
+        self.pass_on_decisions();
         while let Some(flush) = self.saving.flushes.pop_front_if(|flush| flush.number <= number) {
             flush.then.into_iter().for_each(|step| self.after_flush(step));
         }
@@ -127,6 +131,15 @@ impl Replica {
 
     /// Carries out everything that the library has decided.
     pub(super) fn drain_library(&mut self) {
+        self.pass_on_decisions();
+        while self.apply_committed() {
+            self.pass_on_decisions();
+        }
+    }
+
+    /// The same, but a trusted replica applies nothing yet: that takes long, and others wait for
+    /// its messages and saves.
+    pub(super) fn pass_on_decisions(&mut self) {
         self.notice_role();
         self.mark_progress();
         while self.node.has_ready() || self.saving.needed {
@@ -150,7 +163,12 @@ impl Replica {
                 self.save(ready.take_entries());
             }
             self.node.advance_append_async(ready);
-            self.apply_committed(&committed);
+            if let Some(last) = committed.last() {
+                self.saving.flushed_commit = last.index;
+            }
+            if !self.life.trusted {
+                self.apply_committed();
+            }
             self.pass_barriers(barriers);
             match self.saving.flushes.back_mut() {
                 Some(flush) => flush.wait_for(then),
@@ -200,14 +218,18 @@ impl Replica {
 
     /// The library hands over only what this replica has flushed. But what is committed is on two
     /// disks, so a trusted replica does not wait for its own: any two make a write's time.
-    fn apply_committed(&mut self, flushed: &[Entry]) {
-        let applied = self.state.summary.index;
-        self.apply(&flushed[flushed.partition_point(|entry| entry.index <= applied)..]);
-        if self.life.trusted {
-            let unflushed = self.state.summary.index + 1..=self.node.raft.raft_log.committed;
-            let entries: Vec<_> = unflushed.map(|index| self.node.store().entry(index)).collect();
+    /// Returns whether there was anything to apply.
+    fn apply_committed(&mut self) -> bool {
+        let committed = self.node.raft.raft_log.committed;
+        let last = if self.life.trusted { committed } else { self.saving.flushed_commit };
+        let had_work = self.state.summary.index < last;
+        while self.state.summary.index < last {
+            let indices = (self.state.summary.index + 1..=last).take(APPLIED_TOGETHER_MAX);
+            let entries: Vec<_> = indices.map(|index| self.node.store().entry(index)).collect();
             self.apply(&entries);
         }
+        self.report_applied();
+        had_work
     }
 
     fn report_applied(&mut self) {

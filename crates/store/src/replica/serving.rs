@@ -6,7 +6,9 @@ use raft::ReadState;
 use raft::eraftpb::Entry;
 
 use super::recovery::applied_end;
+use super::rounds::Queued;
 use super::settings::PRESENCE;
+use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command};
@@ -22,14 +24,17 @@ const TICK_INTERVAL_MS: u64 = 500;
 const REQUEST_LIFE_MIN_MS: u64 = 500;
 const _: () = assert!(IDLE_ADVANCE_MAX_MS + REQUEST_LIFE_MIN_MS < REQUEST_LIFE_MS);
 
+/// A client, and the sequence number of its request.
+pub(super) type RequestId = (u128, u64);
+
 /// The writes and barriers that wait for an answer, and the clock that log time follows.
 pub(super) struct Serving {
     /// A log time, and our clock's reading at that time.
     anchor: (u64, Time),
     readable_until: Time,
-    /// The tickets of the attempts at each request that this leader proposed, and the request's
+    /// The tickets of the attempts at each request that this leader has taken, and the request's
     /// size.
-    writes: BTreeMap<(u128, u64), (Vec<u64>, usize)>,
+    writes: BTreeMap<RequestId, (Vec<u64>, usize)>,
     write_tickets: usize,
     write_bytes: usize,
     barriers: BTreeMap<u64, u64>,
@@ -65,8 +70,9 @@ impl Replica {
         self.serving.readable_until
     }
 
-    /// Takes one attempt at a request. `ticket` comes back in exactly one [`Output::Answer`].
-    pub fn handle_write(&mut self, ticket: u64, request: WriteRequest, now: Time) {
+    /// Takes one attempt at a request, whose caller waits until `deadline`. `ticket` comes back in
+    /// exactly one [`Output::Answer`].
+    pub fn handle_write(&mut self, ticket: u64, request: WriteRequest, deadline: Time, now: Time) {
         self.now = now;
         self.notice_role();
         let id = (request.client, request.sequence);
@@ -76,20 +82,19 @@ impl Replica {
         if let Err(refusal) = self.check_leading() {
             return self.answer(ticket, Err(refusal));
         }
-        if !self.serving.writes.contains_key(&id) {
-            let proposed = self.check_write(&request);
-            match proposed
-                .and_then(|()| self.propose(Action::Write(request)).ok_or(Refusal::Overloaded))
-            {
-                Ok(bytes) => {
-                    self.serving.write_bytes += bytes;
-                    self.serving.writes.insert(id, (Vec::new(), bytes));
-                }
-                Err(refusal) => return self.answer(ticket, Err(refusal)),
-            }
+        if let Some((tickets, _)) = self.serving.writes.get_mut(&id) {
+            tickets.push(ticket);
+        } else if let Err(refusal) = self.check_write(&request) {
+            return self.answer(ticket, Err(refusal));
+        } else {
+            let writes = request.writes.len();
+            let data = self.encode_entry(Action::Write(request));
+            self.serving.write_bytes += data.len();
+            self.serving.writes.insert(id, (vec![ticket], data.len()));
+            let weight_bytes = data.len() + writes * WRITE_WEIGHT_BYTES;
+            self.rounds.push(Queued { id, data, weight_bytes }, deadline, now);
         }
         self.serving.write_tickets += 1;
-        self.serving.writes.entry(id).or_default().0.push(ticket);
     }
 
     /// Asks for a position that covers every write saved so far. A read at that position is
@@ -185,12 +190,15 @@ impl Replica {
                 .all(|peer| peer.room.memory)
     }
 
-    /// Appends to the log as leader. Returns the entry's size, or `None` if it was not appended.
-    pub(super) fn propose(&mut self, action: Action) -> Option<usize> {
+    /// Appends to the log as leader, at once. Returns whether it was appended.
+    pub(super) fn propose(&mut self, action: Action) -> bool {
         assert!(self.leads(), "a follower would forward it");
-        let data = encode(&Command { time_ms: self.log_time_ms(), action });
-        let bytes = data.len();
-        self.node.propose(Vec::new(), data).ok().map(|()| bytes)
+        let data = self.encode_entry(action);
+        self.node.propose(Vec::new(), data).is_ok()
+    }
+
+    fn encode_entry(&mut self, action: Action) -> Vec<u8> {
+        encode(&Command { time_ms: self.log_time_ms(), action })
     }
 
     /// The log time now: it runs at the rate of the leader's monotonic clock.
@@ -216,23 +224,30 @@ impl Replica {
     }
 
     pub(super) fn apply(&mut self, entries: &[Entry]) {
-        for entry in entries {
+        let commands = entries.iter().map(Command::of).collect::<Result<Vec<_>, _>>();
+        let commands = commands.expect("a committed entry was encoded by a leader");
+        self.state.table.prefetch(commands.iter().flatten().flat_map(Command::keys));
+        for (entry, command) in entries.iter().zip(commands) {
             let time_before_ms = self.state.summary.time_ms;
-            let applied =
-                self.state.apply(entry).expect("a committed entry was encoded by a leader");
+            let applied = self.state.run_command(entry, command);
             self.node.mut_store().applied = applied_end(&self.state);
             self.count_applied(entry);
             self.notice_admission();
             if !self.leads() && self.state.summary.time_ms > time_before_ms {
                 self.serving.anchor = (self.state.summary.time_ms, self.now);
             }
-            if let Some(Applied { client, sequence, result }) = applied
-                && let Some((tickets, bytes)) = self.serving.writes.remove(&(client, sequence))
-            {
-                self.serving.write_tickets -= tickets.len();
-                self.serving.write_bytes -= bytes;
-                tickets.into_iter().for_each(|ticket| self.answer(ticket, result.clone()));
+            if let Some(Applied { client, sequence, result }) = applied {
+                self.end_request((client, sequence), result);
             }
+        }
+    }
+
+    /// Answers the attempts that wait for a request, if there are any.
+    pub(super) fn end_request(&mut self, id: RequestId, result: Result<Vec<Reply>, Refusal>) {
+        if let Some((tickets, bytes)) = self.serving.writes.remove(&id) {
+            self.serving.write_tickets -= tickets.len();
+            self.serving.write_bytes -= bytes;
+            tickets.into_iter().for_each(|ticket| self.answer(ticket, result.clone()));
         }
     }
 
@@ -254,6 +269,9 @@ impl Replica {
     /// Answers everything that waits, since a replica that no longer leads may never learn how it
     /// ended.
     pub(super) fn abandon_waiting(&mut self) {
+        for id in std::mem::take(&mut self.rounds).into_line() {
+            self.end_request(id, Err(Refusal::NotLeader(self.leader())));
+        }
         let serving = &mut self.serving;
         let writes =
             std::mem::take(&mut serving.writes).into_values().flat_map(|(tickets, _)| tickets);

@@ -30,6 +30,18 @@ pub(crate) struct Command {
     pub(crate) action: Action,
 }
 
+impl Command {
+    pub(crate) fn of(entry: &Entry) -> Result<Option<Self>, Malformed> {
+        (!entry.data.is_empty()).then(|| decode(&entry.data)).transpose()
+    }
+
+    /// The keys that it writes to.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let writes = if let Action::Write(request) = &self.action { &*request.writes } else { &[] };
+        writes.iter().map(|write| &*write.key)
+    }
+}
+
 /// What an entry does.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Action {
@@ -93,6 +105,12 @@ impl View {
         Some(EntryRef { item: item.as_ref(), ttl_s, marks })
     }
 
+    /// Whether it is `earlier` with some writes. Then dropping that one frees only what those
+    /// writes replaced, and not a whole table.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.table.has_origin_of(&earlier.table)
+    }
+
     /// It may answer clients that have seen no more than this.
     pub fn position(&self) -> u64 {
         self.position
@@ -126,11 +144,18 @@ impl State {
 
     /// Applies the next committed entry.
     pub(crate) fn apply(&mut self, entry: &Entry) -> Result<Option<Applied>, Malformed> {
+        Ok(self.run_command(entry, Command::of(entry)?))
+    }
+
+    /// The same, for one whose `command` has been decoded.
+    pub(crate) fn run_command(
+        &mut self,
+        entry: &Entry,
+        command: Option<Command>,
+    ) -> Option<Applied> {
         assert_eq!(entry.index, self.summary.index + 1, "entries are applied in order");
-        let command =
-            (!entry.data.is_empty()).then(|| decode::<Command>(&entry.data)).transpose()?;
         (self.summary.index, self.summary.term) = (entry.index, entry.term);
-        let Some(Command { time_ms, action }) = command else { return Ok(None) };
+        let Command { time_ms, action } = command?;
         self.summary.time_ms = self.summary.time_ms.max(time_ms);
         self.flush_if_due();
         self.results.forget_expired(self.summary.time_ms);
@@ -147,14 +172,14 @@ impl State {
             Action::Write(request) => {
                 let result =
                     self.settled(&request).unwrap_or_else(|| Ok(self.run_request(&request)));
-                return Ok(Some(Applied {
+                return Some(Applied {
                     client: request.client,
                     sequence: request.sequence,
                     result,
-                }));
+                });
             }
         }
-        Ok(None)
+        None
     }
 
     /// The result of a request that must not run (again), or `None` if it may.

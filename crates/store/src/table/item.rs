@@ -114,6 +114,10 @@ impl Item {
         }
     }
 
+    pub(super) fn references(&self) -> usize {
+        ThinArc::strong_count(&self.0)
+    }
+
     pub(crate) fn memory_bytes(&self) -> u64 {
         self.body().len() as u64 + OVERHEAD_BYTES
     }

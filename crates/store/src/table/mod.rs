@@ -3,6 +3,8 @@
 mod item;
 mod trie;
 
+use std::sync::Arc;
+
 pub use item::ItemRef;
 pub(crate) use item::{Header, Item, NEVER_MS};
 pub(crate) use trie::Items;
@@ -18,13 +20,15 @@ pub const FIRST_CAS: u64 = 1;
 pub struct Table {
     trie: Trie,
     keys: u64,
+    /// Shared by all that were cloned from one new table.
+    origin: Arc<()>,
 }
 
 impl Table {
     /// An empty one. `seed` should be random, so that clients cannot choose keys that collide.
     /// Replicas need not agree on it.
     pub fn new(seed: u64) -> Self {
-        Self { trie: Trie::new(seed), keys: 0 }
+        Self { trie: Trie::new(seed), keys: 0, origin: Arc::default() }
     }
 
     /// What it was made with.
@@ -45,6 +49,15 @@ impl Table {
     /// The item under `key`, unless it has expired by `time_ms`.
     pub(crate) fn get(&self, key: &[u8], time_ms: u64) -> Option<&Item> {
         self.trie.get(key).filter(|item| item.header().expires_ms > time_ms)
+    }
+
+    pub(crate) fn has_origin_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.origin, &other.origin)
+    }
+
+    /// Brings into the processor's cache what writing to these keys will touch.
+    pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        self.trie.prefetch(keys);
     }
 
     pub(crate) fn put(&mut self, item: &Item) {

@@ -99,6 +99,29 @@ impl Trie {
         }
     }
 
+    /// A copy of a node counts a reference to each child. Those counts are atomic, so the
+    /// processor waits for each one's memory in turn. Plain reads of many paths, a level at a time,
+    /// wait together.
+    pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let Some(root) = self.root.as_deref() else { return };
+        let mut walks: Vec<_> = keys.map(|key| (root, Path::new(key, self.seed))).collect();
+        let (mut leaves, mut sum) = (Vec::with_capacity(walks.len()), 0);
+        while !walks.is_empty() {
+            walks.retain_mut(|(node, path)| match &node.kind {
+                Kind::Branch(children) => {
+                    sum += children.iter().flatten().map(Arc::strong_count).sum::<usize>();
+                    children[path.descend()].as_deref().map(|child| *node = child).is_some()
+                }
+                Kind::Leaf(leaf) => {
+                    leaves.push(&leaf.items);
+                    false
+                }
+            });
+        }
+        sum += leaves.into_iter().flatten().map(Item::references).sum::<usize>();
+        std::hint::black_box(sum);
+    }
+
     /// Puts `item` under `key`, or removes the key if there is none. Returns what was there.
     pub(crate) fn set(&mut self, key: &[u8], item: Option<Item>) -> Option<Item> {
         self.memory_bytes += item.as_ref().map_or(0, Item::memory_bytes);

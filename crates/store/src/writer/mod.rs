@@ -89,8 +89,12 @@ struct Flight<Tag> {
     attempts: u32,
     /// Attempts that were not definitely refused, and so may have run.
     unknown: u32,
-    /// Attempts and probes that got no clear answer.
-    silences: u32,
+    /// Attempts and probes that got no clear answer, or that had too little time.
+    extensions: u32,
+    /// The last attempt had all the time that was left.
+    is_last_attempt: bool,
+    /// It was shed, and stays here until then.
+    held_until: Time,
     /// Sent in place of the request until it brings the log time. It has expired, so it never runs.
     /// Otherwise a dead leader and then a refusal as expired would make a needless `Timeout`.
     probe: Option<WriteRequest>,
@@ -194,7 +198,8 @@ impl<Tag> Writer<Tag> {
         if self.flight.as_ref().is_some_and(|flight| flight.deadline < now + ATTEMPT_TIME_MIN) {
             self.give_up();
         }
-        if self.phase == Phase::MustPause {
+        let is_held = self.flight.as_ref().is_some_and(|flight| now < flight.held_until);
+        if self.phase == Phase::MustPause || is_held {
             self.phase = Phase::Paused;
             return Step::Pause;
         }
@@ -211,7 +216,8 @@ impl<Tag> Writer<Tag> {
                 (&flight.request, ATTEMPT_TIME + ATTEMPT_TIME_PER_KIB * (flight.bytes >> 10) as u32)
             }
         };
-        let deadline = flight.deadline.min(now + time * (1 + flight.silences));
+        let deadline = flight.deadline.min(now + time * (1 + flight.extensions));
+        flight.is_last_attempt = deadline == flight.deadline;
         Step::Send(Attempt { replica: self.leader, request, deadline })
     }
 
@@ -243,7 +249,7 @@ impl<Tag> Writer<Tag> {
             }
             Answer::Done(..) | Answer::Unknown => {
                 flight.unknown += u32::from(flight.probe.is_none());
-                flight.silences += 1;
+                flight.extensions += 1;
                 self.leader = after(self.leader);
             }
             Answer::Refused(Refusal::NotLeader(hint)) => {
@@ -271,6 +277,19 @@ impl<Tag> Writer<Tag> {
             }
             Answer::Refused(Refusal::Overloaded | Refusal::TooHeavy(_)) => {
                 self.phase = Phase::MustPause
+            }
+            Answer::Refused(Refusal::Late) if flight.is_last_attempt => self.give_up(),
+            Answer::Refused(Refusal::Late) => flight.extensions += 1,
+            Answer::Refused(Refusal::Shed) if flight.unknown > 0 => {
+                // If an earlier attempt ran, a follower can tell.
+                (self.leader, self.phase) = (after(self.leader), Phase::MustPause);
+            }
+            Answer::Refused(Refusal::Shed) => {
+                // Prompt retries would only take the place of writes that can still be prompt.
+                flight.held_until = flight.sent_at + ATTEMPT_TIME;
+                if flight.deadline < flight.held_until + ATTEMPT_TIME {
+                    self.give_up();
+                }
             }
             Answer::Refused(Refusal::NoRoom) => self.give_up(),
             Answer::Refused(Refusal::Invalid) => {
@@ -330,7 +349,9 @@ impl<Tag> Writer<Tag> {
             deadline,
             attempts: 0,
             unknown: 0,
-            silences: 0,
+            extensions: 0,
+            is_last_attempt: false,
+            held_until: now,
             probe,
             sent_at: now,
         };

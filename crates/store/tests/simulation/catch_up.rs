@@ -39,7 +39,8 @@ impl Load {
         let writes = vec![value, Write::new("count", count)];
         let request =
             WriteRequest { client: 1, sequence: self.sent, expires_ms: u64::MAX / 2, writes };
-        world.servers[leader].deliver(Packet::Write { ticket: 0, request }, world.now);
+        let time = Duration::from_secs(3600);
+        world.servers[leader].deliver(Packet::Write { ticket: 0, request, time }, world.now);
     }
 
     pub(crate) fn run_ms(&mut self, world: &mut World, milliseconds: u64) {

@@ -148,8 +148,8 @@ impl Clients {
             Step::Send(attempt) => {
                 self.last_ticket += 1;
                 client.attempt = Some((self.last_ticket, attempt.deadline));
-                let packet =
-                    Packet::Write { ticket: self.last_ticket, request: attempt.request.clone() };
+                let (request, time) = (attempt.request.clone(), attempt.deadline - now);
+                let packet = Packet::Write { ticket: self.last_ticket, request, time };
                 network.send(CLIENTS, attempt.replica, packet, now, random);
             }
             Step::Pause => client.paused = true,

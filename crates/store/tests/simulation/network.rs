@@ -17,6 +17,8 @@ pub(crate) enum Packet {
     Write {
         ticket: u64,
         request: WriteRequest,
+        /// How long its caller waits.
+        time: Time,
     },
     Barrier {
         ticket: u64,

@@ -143,7 +143,10 @@ impl Server {
                     let arrived_at = arrived_at + self.clock_offset;
                     replica.handle_envelope(from, decode(&bytes).unwrap(), arrived_at, clock)
                 }
-                Packet::Write { ticket, request } => replica.handle_write(ticket, request, clock),
+                Packet::Write { ticket, request, time } => {
+                    let deadline = arrived_at + self.clock_offset + time;
+                    replica.handle_write(ticket, request, deadline, clock)
+                }
                 Packet::Barrier { ticket } => replica.handle_barrier(ticket, clock),
                 Packet::Answer { .. } => unreachable!("answers go to clients"),
             }
@@ -168,6 +171,7 @@ impl Server {
             stirred = true;
         }
         if stirred || clock >= replica.wake_at() {
+            replica.replicate(clock);
             replica.advance(clock);
             assert!(replica.wake_at() > clock, "the host would spin");
         }

@@ -1,0 +1,194 @@
+//! The line of writes before the log, and the rounds in which a leader takes them from it.
+//!
+//! Nothing can be taken back from a log, so a write waits here until the shard is ready to save it,
+//! and is refused if that would come too late. All that waited go together, so the busier a shard
+//! is, the less each write costs it in messages and flushes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::eraftpb::{Entry, Message, MessageType};
+
+use super::serving::RequestId;
+use super::window::{BYTES_MIN, Fill, Window};
+use super::{MESSAGE_BYTES_MAX, Replica};
+use crate::{Refusal, Time};
+
+/// Unless they are small even together, as on a long path with few writes.
+const ROUNDS_UNDER_WAY_MAX: usize = 2;
+/// As in the transport, this part of a request's time is kept for its answer to arrive in.
+const ANSWER_TIME_DIVISOR: u32 = 8;
+/// Looking for requests that are late means reading the whole line, so it is not done more often.
+const REVIEW_INTERVAL: Duration = Duration::from_micros(500);
+/// An overload is lasting once rounds have been full for this long, and over once they have not.
+const OVERLOAD_TIME: Duration = Duration::from_millis(50);
+
+/// A request that is not in the log yet.
+pub(super) struct Queued {
+    pub(super) id: RequestId,
+    /// Its entry.
+    pub(super) data: Vec<u8>,
+    pub(super) weight_bytes: usize,
+}
+
+struct Round {
+    last_index: u64,
+    started_at: Time,
+    fill: Fill,
+}
+
+/// A time of full rounds.
+#[derive(Clone, Copy)]
+struct Backlog {
+    since: Time,
+    last_full_at: Time,
+    /// Clients that wait for their answers can keep rounds full, and never miss a deadline.
+    has_made_late: bool,
+}
+
+/// A leader's line, and its rounds that are not committed yet.
+#[derive(Default)]
+pub(super) struct Rounds {
+    /// Each with the time by which it must be in a round.
+    line: VecDeque<(Time, Queued)>,
+    review_at: Option<Time>,
+    under_way: VecDeque<Round>,
+    window: Window,
+    backlog: Option<Backlog>,
+}
+
+impl Rounds {
+    /// Puts a request in line. Its caller waits until `deadline`.
+    pub(super) fn push(&mut self, request: Queued, deadline: Time, now: Time) {
+        // An idle shard always tries, or it would never learn that its rounds are short again.
+        let is_idle = self.line.is_empty() && self.under_way.is_empty();
+        let saving = if is_idle { Duration::ZERO } else { self.window.time_to_answer() };
+        let answering = deadline.saturating_sub(now) / ANSWER_TIME_DIVISOR;
+        let start_by = deadline.saturating_sub(saving + answering);
+        self.review_at = Some(self.review_at.map_or(start_by, |at| at.min(start_by)));
+        self.line.push_back((start_by, request));
+    }
+
+    /// When a request may next have to be refused.
+    pub(super) fn review_at(&self) -> Option<Time> {
+        self.review_at.filter(|_| !self.line.is_empty())
+    }
+
+    /// The requests that never reached the log.
+    pub(super) fn into_line(self) -> impl Iterator<Item = RequestId> {
+        self.line.into_iter().map(|(_, request)| request.id)
+    }
+
+    fn finish(&mut self, committed: u64, now: Time) {
+        while let Some(round) = self.under_way.pop_front_if(|it| it.last_index <= committed) {
+            self.window.learn(round.fill, now.saturating_sub(round.started_at), now);
+        }
+        let patience = OVERLOAD_TIME + self.window.time_to_answer();
+        self.backlog.take_if(|backlog| backlog.last_full_at + patience < now);
+    }
+
+    fn is_overloaded(&self, now: Time) -> bool {
+        self.backlog.is_some_and(|it| it.has_made_late && it.since + OVERLOAD_TIME <= now)
+    }
+
+    fn take_late(&mut self, now: Time) -> Vec<RequestId> {
+        let mut late = Vec::new();
+        if self.review_at.is_some_and(|review_at| review_at <= now) {
+            self.line.retain(|(start_by, request)| {
+                late.extend((*start_by <= now).then_some(request.id));
+                *start_by > now
+            });
+            let first = self.line.iter().map(|(start_by, _)| *start_by).min();
+            self.review_at = first.map(|start_by| start_by.max(now + REVIEW_INTERVAL));
+        }
+        if let Some(backlog) = &mut self.backlog {
+            backlog.has_made_late |= !late.is_empty();
+        }
+        late
+    }
+
+    /// Takes the next round from the line. Also returns those that a lasting overload sheds.
+    fn begin(&mut self, last_index: u64, now: Time) -> (Vec<Queued>, Vec<RequestId>) {
+        let is_overloaded = self.is_overloaded(now);
+        if is_overloaded {
+            // Some must be refused, so the round takes those that have waited least.
+            self.line.make_contiguous().reverse();
+        }
+        let (mut requests, mut weight_bytes) = (Vec::new(), 0);
+        while let Some((_, request)) = self.line.pop_front_if(|(_, next)| {
+            requests.is_empty() || weight_bytes + next.weight_bytes <= self.window.bytes()
+        }) {
+            weight_bytes += request.weight_bytes;
+            requests.push(request);
+        }
+        let fill = self.window.begin(requests.len(), weight_bytes, !self.line.is_empty());
+        let last_index = last_index + requests.len() as u64;
+        self.under_way.push_back(Round { last_index, started_at: now, fill });
+        if fill.is_full {
+            let new = Backlog { since: now, last_full_at: now, has_made_late: false };
+            self.backlog.get_or_insert(new).last_full_at = now;
+        }
+        let shed = self.line.drain(..if is_overloaded { self.line.len() } else { 0 });
+        (requests, shed.map(|(_, request)| request.id).collect())
+    }
+}
+
+impl Replica {
+    /// In a lasting overload, the weight of the further requests that its next round may take. A
+    /// host can refuse the rest as [`Refusal::Shed`] itself, where that costs the replica nothing.
+    /// A request weighs its size and [`WRITE_WEIGHT_BYTES`](crate::WRITE_WEIGHT_BYTES).
+    pub fn room_in_line_bytes(&self) -> Option<usize> {
+        let Rounds { line, window, .. } = &self.rounds;
+        self.rounds.is_overloaded(self.now).then(|| {
+            let waiting_bytes: usize = line.iter().map(|(_, request)| request.weight_bytes).sum();
+            // A little more than fits, or no round would be full and the overload would seem over.
+            (window.bytes() + window.bytes() / 4).saturating_sub(waiting_bytes)
+        })
+    }
+
+    /// Refuses what can no longer be saved in time, and starts a round if one is due.
+    pub(super) fn tend_rounds(&mut self) {
+        self.rounds.finish(self.node.raft.raft_log.committed, self.now);
+        for id in self.rounds.take_late(self.now) {
+            self.end_request(id, Err(Refusal::Late));
+        }
+        if self.is_round_due() {
+            let (requests, shed) = self.rounds.begin(self.log_end().index, self.now);
+            self.append(requests);
+            shed.into_iter().for_each(|id| self.end_request(id, Err(Refusal::Shed)));
+        }
+    }
+
+    /// A round goes when the last is committed, or flushed here: so the disk does not idle while
+    /// answers travel, and a slow disk of the leader's own holds nothing up.
+    fn is_round_due(&self) -> bool {
+        let under_way = &self.rounds.under_way;
+        let has_room = || {
+            under_way.len() < ROUNDS_UNDER_WAY_MAX
+                || under_way.iter().map(|round| round.fill.weight_bytes).sum::<usize>() < BYTES_MIN
+        };
+        !self.rounds.line.is_empty()
+            && self.leads()
+            && self.node.raft.lead_transferee.is_none()
+            && (under_way.is_empty() || self.is_flushed() && has_room())
+    }
+
+    /// The library sends one message for each proposal, so each holds what fits in one.
+    fn append(&mut self, requests: Vec<Queued>) {
+        let mut requests = requests.into_iter().peekable();
+        while requests.peek().is_some() {
+            let (mut entries, mut bytes) = (Vec::new(), 0);
+            while let Some(Queued { data, .. }) = requests
+                .next_if(|next| entries.is_empty() || bytes + next.data.len() <= MESSAGE_BYTES_MAX)
+            {
+                // The library counts each entry's index and term too.
+                bytes += data.len() + 32;
+                entries.push(Entry { data: data.into(), ..Entry::default() });
+            }
+            let (msg_type, from) = (MessageType::MsgPropose, self.node.raft.id);
+            let proposal =
+                Message { msg_type, from, entries: entries.into(), ..Message::default() };
+            self.node.raft.step(proposal).expect("a leader that is not handing over takes it");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! How much a leader puts in one round of writes.
+//!
+//! A round takes a time that no size changes, for its flush and its trip, and more for each write.
+//! Larger rounds save more writes a second, but past what the slowest part can do they only make
+//! every write late. So the window grows while full rounds take little longer than a small one,
+//! and shrinks when they take more. A slow disk delays small rounds too, and so shrinks nothing.
+
+use std::time::Duration;
+
+use super::settings::next_multiple;
+use crate::Time;
+
+/// What a write weighs beyond its bytes: handling one takes as long as moving this many.
+pub const WRITE_WEIGHT_BYTES: usize = 1 << 10;
+pub(super) const BYTES_MIN: usize = 16 * WRITE_WEIGHT_BYTES;
+const BYTES_FIRST: usize = 256 * WRITE_WEIGHT_BYTES;
+const BYTES_MAX: usize = 8 << 20;
+/// Added at each full round, so that shards which share a bottleneck tend to equal windows.
+const GROWTH_BYTES: usize = 2 * WRITE_WEIGHT_BYTES;
+/// A full round may take this much longer than a small one, or half as long again if that is more.
+const DELAY_ALLOWED: Duration = Duration::from_millis(1);
+/// Probes fall on multiples of this, so that a server's shards do not measure each other's rounds.
+const PROBE_INTERVAL: Duration = Duration::from_millis(240);
+/// A probe's first round waits while earlier ones are applied, and its second does not.
+const PROBE_ROUNDS: u32 = 2;
+
+/// How a round compares with the window.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Fill {
+    pub(super) weight_bytes: usize,
+    /// Its time is that of the disks and the network alone.
+    is_small: bool,
+    /// The whole window was open to it, and it left requests waiting.
+    pub(super) is_full: bool,
+}
+
+/// The most that the next round may weigh, and how long it will take.
+pub(super) struct Window {
+    bytes: usize,
+    /// What a small round takes.
+    base: Duration,
+    latest_times: [Duration; 3],
+    probe_rounds_left: u32,
+    next_probe_at: Time,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let (base, latest_times, probe_rounds_left, next_probe_at) = Default::default();
+        Self { bytes: BYTES_FIRST, base, latest_times, probe_rounds_left, next_probe_at }
+    }
+}
+
+impl Window {
+    /// The limit for a round that starts now. A first request goes whatever it weighs.
+    pub(super) fn bytes(&self) -> usize {
+        if self.probe_rounds_left > 0 { BYTES_MIN } else { self.bytes }
+    }
+
+    /// Notes the start of a round, and returns what [`Window::learn`] needs to know of it.
+    pub(super) fn begin(&mut self, requests: usize, weight_bytes: usize, has_rest: bool) -> Fill {
+        let is_full = has_rest && self.probe_rounds_left == 0;
+        self.probe_rounds_left = self.probe_rounds_left.saturating_sub(1);
+        Fill { weight_bytes, is_small: requests == 1 || weight_bytes <= BYTES_MIN, is_full }
+    }
+
+    /// How long from the start of the next round until its answers leave.
+    pub(super) fn time_to_answer(&self) -> Duration {
+        // Applying a round takes about as long as its size added to committing it.
+        self.round_time() + self.round_time().saturating_sub(self.base)
+    }
+
+    /// One stall delays the two rounds that are under way, so only three make a trend.
+    fn round_time(&self) -> Duration {
+        self.latest_times.into_iter().min().unwrap_or_default()
+    }
+
+    /// Learns from a round that has just been committed.
+    pub(super) fn learn(&mut self, fill: Fill, took: Duration, now: Time) {
+        self.latest_times.rotate_right(1);
+        self.latest_times[0] = took;
+        self.base = if fill.is_small { took } else { self.base.min(took) };
+        let target = self.base + DELAY_ALLOWED.max(self.base / 2);
+        let resize = |bytes: usize| {
+            let factor = target.div_duration_f64(took).clamp(0.7, 1.5);
+            ((bytes as f64 * factor) as usize + GROWTH_BYTES).clamp(BYTES_MIN, BYTES_MAX)
+        };
+        if self.round_time() <= target {
+            if fill.is_full {
+                self.bytes = resize(self.bytes);
+            }
+        } else if now < self.next_probe_at {
+            self.bytes = resize(self.bytes.min(fill.weight_bytes));
+        } else {
+            // Before it shrinks, small rounds tell whether size is to blame.
+            self.probe_rounds_left = PROBE_ROUNDS;
+            self.next_probe_at = next_multiple(now, PROBE_INTERVAL);
+        }
+    }
+}
