@@ -6,7 +6,6 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use crossbeam_queue::SegQueue;
 use oncue_history::{Ending, Event, Record};
 use parking_lot::Mutex;
 
@@ -24,7 +23,7 @@ pub(super) struct Recorder {
     /// One read in this many is kept.
     stride: u64,
     /// Each write is here as it started, and again once it has ended.
-    writes: SegQueue<Record>,
+    writes: Lanes<Mutex<Vec<[u8; Record::BYTES]>>>,
     /// Builder processes take turns at IDs, so that no two clients or writes have the same.
     next_id: AtomicU32,
     processes: u32,
@@ -45,16 +44,12 @@ impl Recorder {
         let reads = pages * calls_per_page.sum::<f64>();
         let stride = (reads * f64::from(spec.processes) / READS_MAX).ceil().max(1.0);
         let room = 10_000 + (reads / stride * LANE_SLACK) as usize / cores;
-        let lane = || {
-            // Written once now, so that no page fault falls in the measured time.
-            let mut kept = vec![[u8::MAX; Record::BYTES]; room];
-            std::hint::black_box(&mut kept).clear();
-            Mutex::new(Reads { seen: 0, kept })
-        };
+        let writes = pages * plan.workload.calls_per_page() * plan.workload.write_share();
+        let write_room = 1_000 + (2.0 * writes * LANE_SLACK) as usize / cores;
         Self {
-            reads: Lanes::new(cores, lane),
+            reads: Lanes::new(cores, || Mutex::new(Reads { seen: 0, kept: touched(room) })),
             stride: stride as u64,
-            writes: SegQueue::new(),
+            writes: Lanes::new(cores, || Mutex::new(touched(write_room))),
             next_id: AtomicU32::new(1 + spec.number),
             processes: spec.processes,
             path: file_in(&node.folder),
@@ -75,18 +70,19 @@ impl Recorder {
     }
 
     pub(super) fn add_write(&self, record: Record) {
-        self.writes.push(record);
+        self.writes.own().lock().push(record.to_bytes());
     }
 
     pub(super) fn save(&self) -> io::Result<()> {
         let mut file = BufWriter::new(File::create(&self.path)?);
-        // Reads first, so that every write that one of them saw is in the queue by now.
+        // Reads first, so that every write that one of them saw is recorded by now.
         for reads in self.reads.iter() {
             let kept = std::mem::take(&mut reads.lock().kept);
             file.write_all(kept.as_flattened())?;
         }
         let mut writes = BTreeMap::new();
-        while let Some(record) = self.writes.pop() {
+        let lanes = self.writes.iter().flat_map(|lane| std::mem::take(&mut *lane.lock()));
+        for record in lanes.filter_map(|bytes| Record::from_bytes(&bytes)) {
             if let Event::Write { id, ending } = record.event
                 && (!matches!(ending, Ending::Never) || !writes.contains_key(&id))
             {
@@ -96,6 +92,13 @@ impl Recorder {
         writes.values().try_for_each(|record| file.write_all(&record.to_bytes()))?;
         file.flush()
     }
+}
+
+/// Room that is written once now, so that no page fault falls in the measured time.
+fn touched(records: usize) -> Vec<[u8; Record::BYTES]> {
+    let mut room = vec![[u8::MAX; Record::BYTES]; records];
+    std::hint::black_box(&mut room).clear();
+    room
 }
 
 fn file_in(folder: &Path) -> PathBuf {

@@ -12,6 +12,10 @@ const BUILDER_CORES: usize = 6;
 const VISITOR_CORES: usize = 3;
 /// A slice cannot play more builders than fit its one block of addresses, beside an incast.
 const SLICE_BUILDERS_MAX: usize = 15_000;
+/// A second, with three replicas, at which a core is half busy.
+const WRITES_A_SPARE_CORE: f64 = 14_000.0;
+/// A second, at which a slice's builders are still on time.
+const CALLS_A_BUILDER_CORE: f64 = 55_000.0;
 
 /// The processes of a run. Hosts of replicas come first.
 #[derive(Debug)]
@@ -88,11 +92,13 @@ impl Layout {
         }
         let server = Seat { holds_replicas: true, ..allotter.seat(cores) };
         let stand_in = Seat { holds_replicas: true, ..Allotter(None).seat(2) };
+        let left = usable.len().saturating_sub(cores + (usable.len() / 10).max(1));
+        let for_writes = cores_for_writes(workload, cores, left);
         let crowd = Seat {
             page_weight: 1,
             builders: builders.min(SLICE_BUILDERS_MAX),
             incast_senders: workload.incast_senders(),
-            ..allotter.seat(usable.len().saturating_sub(cores + (usable.len() / 10).max(1)).max(1))
+            ..allotter.seat((left - for_writes).max(1))
         };
         let seats = vec![server, stand_in.clone(), stand_in, crowd];
         Self::new(
@@ -233,6 +239,16 @@ usable.len()
         let spare_cores = allotter.0.unwrap_or_else(|| usable.to_vec());
         Self { rig, size, seats, page_share: 1.0, skipped_events: Vec::new(), spare_cores, notes }
     }
+}
+
+/// How many of a slice's `left` cores go from the builders to the spare ones. Those stand for two
+/// more servers, which save every write too. The builders keep what they need to make the load.
+fn cores_for_writes(workload: &Workload, server_cores: usize, left: usize) -> usize {
+    let pages =
+        workload.pages_per_server_per_second * server_cores as f64 / workload.fleet.cores as f64;
+    let calls = pages * workload.calls_per_page();
+    let wanted = calls * workload.write_share() / WRITES_A_SPARE_CORE;
+    (wanted as usize).min(left.saturating_sub((calls / CALLS_A_BUILDER_CORE).ceil() as usize))
 }
 
 #[cfg(test)]

@@ -129,6 +129,14 @@ impl Workload {
         self.services.iter().map(|service| service.calls_per_page).sum()
     }
 
+    /// The share of its calls that write.
+    pub fn write_share(&self) -> f64 {
+        let writes = self
+            .caches()
+            .map(|(index, cache)| self.services[index].calls_per_page * cache.write_fraction);
+        writes.sum::<f64>() / self.calls_per_page()
+    }
+
     /// Each cache, with its index among the services.
     pub fn caches(&self) -> impl Iterator<Item = (usize, &Cache)> {
         self.services.iter().enumerate().filter_map(|(index, service)| match &service.kind {
