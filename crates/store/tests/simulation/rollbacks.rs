@@ -33,6 +33,11 @@ fn put_back(world: &mut World, disks: [Disk; 2]) {
     }
 }
 
+/// A last word of the third's that reached the pair would rightly stop it before it had run.
+fn outlast_packets(world: &mut World) {
+    world.run_ms(1);
+}
+
 fn expect_standstill(world: &mut World, seed: u64) {
     let log = world.status(2).unwrap().log_end();
     world.run_ms(2_000);
@@ -72,6 +77,7 @@ fn a_rolled_back_pair_that_has_run_by_itself_stops_when_the_third_returns() {
         let left = go_on_from_copies(&mut world, false);
         let true_index = world.status(2).unwrap().last_index;
         (0..3).for_each(|rank| world.kill(rank));
+        outlast_packets(&mut world);
         let true_disk = world.servers[1].disk.clone();
         put_back(&mut world, left);
         let clients = std::mem::replace(&mut world.clients, Clients::new(3, &mut world.random));
@@ -103,6 +109,7 @@ fn an_old_disk_with_the_latest_term_does_not_win_a_recovery_election() {
         let left = go_on_from_copies(&mut world, false);
         let true_term = world.status(2).unwrap().last_term;
         (0..3).for_each(|rank| world.crash(rank));
+        outlast_packets(&mut world);
         let true_disks = PAIR.map(|rank| world.servers[rank].disk.clone());
         put_back(&mut world, left);
         let clients = std::mem::replace(&mut world.clients, Clients::new(3, &mut world.random));
