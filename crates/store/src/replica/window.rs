@@ -12,11 +12,11 @@ use crate::Time;
 
 /// What a write weighs beyond its bytes: handling one takes as long as moving this many.
 pub const WRITE_WEIGHT_BYTES: usize = 1 << 10;
-pub(super) const BYTES_MIN: usize = 16 * WRITE_WEIGHT_BYTES;
+const BYTES_MIN: usize = 4 * WRITE_WEIGHT_BYTES;
 const BYTES_FIRST: usize = 256 * WRITE_WEIGHT_BYTES;
 const BYTES_MAX: usize = 8 << 20;
 /// Added at each full round, so that shards which share a bottleneck tend to equal windows.
-const GROWTH_BYTES: usize = 2 * WRITE_WEIGHT_BYTES;
+const GROWTH_BYTES: usize = WRITE_WEIGHT_BYTES;
 /// A full round may take this much longer than a small one, or half as long again if that is more.
 const DELAY_ALLOWED: Duration = Duration::from_millis(1);
 /// Probes fall on multiples of this, so that a server's shards do not measure each other's rounds.
