@@ -2,7 +2,7 @@
 //!
 //! Sending a snapshot takes time in proportion to its size, so the leader keeps log in that
 //! proportion until the follower is in step. If writes outrun the follower even so, the leader
-//! slows them, but never below half of their rate. That is enough for any follower that could keep
+//! slows them, but never by more than a sixth. That is enough for any follower that could keep
 //! up with them, and a failing one cannot stop the shard.
 
 use std::time::Duration;
@@ -19,7 +19,7 @@ pub(super) struct CatchUp {
     /// Where the log after the snapshot begins; see `Log::offset_after`.
     offset: u64,
     began_at: Time,
-    /// How much may be written before writes are slowed. At most twice this much log is kept.
+    /// How much may be written before writes are slowed. At most three times this much log is kept.
     allowance_bytes: u64,
     /// How long the writers took to use up the allowance.
     allowance_lasted: Option<Duration>,
@@ -34,9 +34,9 @@ impl CatchUp {
         };
         let elapsed = now.saturating_sub(self.began_at);
         let lasted = *self.allowance_lasted.get_or_insert(elapsed);
-        let is_over_half_rate = 2 * u128::from(excess_bytes) * lasted.as_micros()
-            >= u128::from(self.allowance_bytes) * (elapsed - lasted).as_micros();
-        is_over_half_rate && 2 * excess_bytes > delivered_bytes
+        let is_over_least_rate = 6 * u128::from(excess_bytes) * lasted.as_micros()
+            >= 5 * u128::from(self.allowance_bytes) * (elapsed - lasted).as_micros();
+        is_over_least_rate && 2 * excess_bytes > delivered_bytes
     }
 }
 
@@ -77,7 +77,7 @@ impl Replica {
         peer.has_caught_up = finished.is_some_and(|(_, began_at)| now <= began_at + PRESENCE);
         let is_over = peer.has_caught_up || peer.heard_at + GIVE_UP_AFTER < now;
         peer.catch_up.take_if(|catch_up| {
-            is_over || backlog_bytes.is_none_or(|bytes| bytes > 2 * catch_up.allowance_bytes)
+            is_over || backlog_bytes.is_none_or(|bytes| bytes > 3 * catch_up.allowance_bytes)
         });
     }
 

@@ -114,7 +114,7 @@ fn a_busy_shard_catches_up_with_one_snapshot_and_refuses_no_write() {
 fn writes_that_outrun_a_snapshot_are_slowed_until_it_has_caught_up() {
     for (seed, bytes_per_ms) in (0..).zip([1_100, 1_300, 1_500]) {
         let share = share_saved_during_catch_up(seed, bytes_per_ms);
-        assert!((0.5..0.95).contains(&share), "{share} at {bytes_per_ms}");
+        assert!((0.8..0.95).contains(&share), "{share} at {bytes_per_ms}");
     }
 }
 
@@ -128,14 +128,14 @@ fn a_pause_of_a_second_does_not_begin_the_catch_up_again() {
 }
 
 #[test]
-fn a_follower_that_never_saves_its_snapshot_costs_half_of_the_writes_for_a_while_at_most() {
+fn a_follower_that_never_saves_its_snapshot_costs_a_fifth_of_the_writes_for_a_while_at_most() {
     let (mut world, mut load) = returned(1, 1_000);
     load.run_ms(&mut world, 500);
     world.servers[2].disk_hangs_until = world.now + Duration::from_secs(12);
     for second in 0..12 {
         let end = world.now + Duration::from_secs(1);
         let share = load.run_until(&mut world, "", |world| world.now >= end);
-        assert!(share > if second < 8 { 0.45 } else { 0.98 }, "{share} in second {second}");
+        assert!(share > if second < 8 { 0.8 } else { 0.98 }, "{share} in second {second}");
     }
     load.run_until(&mut world, "it is ready", is_back);
     world.check();
