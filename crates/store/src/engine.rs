@@ -57,6 +57,10 @@ struct Resident<Waiter> {
     /// It has had an input since it last advanced.
     is_stirred: bool,
     is_leaving: bool,
+    /// As of when it last advanced, so that a turn does not read the memory of idle replicas.
+    wake_at: Time,
+    memory_bytes: u64,
+    snapshot_recipients: Vec<u32>,
     /// By ticket.
     waiting: BTreeMap<u64, Waiter>,
     answers: Vec<(Waiter, Answer)>,
@@ -79,8 +83,13 @@ impl<Waiter> Resident<Waiter> {
         result
     }
 
-    fn wake_at(&self) -> Time {
-        self.replica.as_ref().map_or(Time::MAX, Replica::wake_at)
+    fn note_advanced(&mut self) {
+        let replica = self.replica.as_ref();
+        self.is_stirred = false;
+        self.wake_at = replica.map_or(Time::MAX, Replica::wake_at);
+        self.memory_bytes = replica.map_or(0, Replica::memory_bytes);
+        self.snapshot_recipients =
+            replica.into_iter().flat_map(Replica::snapshot_recipients).collect();
     }
 
     fn carry_out(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>) {
@@ -131,12 +140,16 @@ impl<Waiter> Default for Engine<Waiter> {
 impl<Waiter> Engine<Waiter> {
     /// Adds the replica of this `rank` in a shard.
     pub fn join(&mut self, slot: usize, (shard_id, rank): (u64, usize), replica: Replica) {
+        let memory_bytes = replica.memory_bytes();
         let resident = Resident {
             replica: Some(replica),
             shard_id,
             rank,
             is_stirred: true,
             is_leaving: false,
+            wake_at: Time::ZERO,
+            memory_bytes,
+            snapshot_recipients: Vec::new(),
             waiting: BTreeMap::new(),
             answers: Vec::new(),
             last_ticket: 0,
@@ -232,15 +245,15 @@ impl<Waiter> Engine<Waiter> {
         server: &mut impl Surroundings<Waiter = Waiter>,
         now: Time,
     ) -> Time {
-        let replicas = self.residents.values().filter_map(|resident| resident.replica.as_ref());
+        let residents = self.residents.values();
         let mut recipients: Vec<_> =
-            replicas.clone().flat_map(Replica::snapshot_recipients).collect();
-        let memory_bytes: u64 = replicas.map(Replica::memory_bytes).sum();
+            residents.clone().flat_map(|it| &it.snapshot_recipients).copied().collect();
+        let memory_bytes: u64 = residents.map(|resident| resident.memory_bytes).sum();
         let memory = memory_bytes < conditions.memory_limit_bytes;
         let room = Room { disk: conditions.disk_has_room, memory };
         let mut wake_at = Time::MAX;
         self.residents.retain(|&slot, resident| {
-            if resident.is_stirred || resident.wake_at() <= now {
+            if resident.is_stirred || resident.wake_at <= now {
                 resident.run(|replica| {
                     replica.set_room(room);
                     if conditions.is_handing_over {
@@ -248,14 +261,14 @@ impl<Waiter> Engine<Waiter> {
                     }
                     replica.defer_snapshots_to(&recipients);
                     replica.advance(now);
-                    recipients.extend(replica.snapshot_recipients());
                 });
-                resident.is_stirred = false;
+                resident.note_advanced();
+                recipients.extend(&resident.snapshot_recipients);
                 // Before any answer, so that a client finds its own write on the leader.
                 server.publish(slot, resident.replica.as_ref(), now);
                 resident.carry_out(slot, server);
             }
-            wake_at = wake_at.min(resident.wake_at());
+            wake_at = wake_at.min(resident.wake_at);
             let has_disk_work = resident.unflushed.is_some() || resident.is_saving_snapshot;
             let is_gone = resident.is_leaving && !has_disk_work;
             if is_gone {

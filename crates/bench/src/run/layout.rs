@@ -14,7 +14,7 @@ const VISITOR_CORES: usize = 3;
 const SLICE_BUILDERS_MAX: usize = 15_000;
 /// A second, with three replicas, at which a core is half busy.
 const WRITES_A_SPARE_CORE: f64 = 14_000.0;
-/// A second, at which a slice's builders are still on time.
+/// A second, at which the builders are still on time.
 const CALLS_A_BUILDER_CORE: f64 = 55_000.0;
 
 /// The processes of a run. Hosts of replicas come first.
@@ -138,6 +138,8 @@ impl Layout {
             None => (1, 2),
         };
 
+        left -= cores_for_writes(workload, servers * cores, left - 1);
+
         let has_faults = workload.has_faults();
         let is_colocated = workload.fleet.builders == 0 && !has_faults;
         if workload.fleet.builders == 0 && has_faults {
@@ -241,12 +243,11 @@ usable.len()
     }
 }
 
-/// How many of a slice's `left` cores go from the builders to the spare ones. Those stand for two
-/// more servers, which save every write too. The builders keep what they need to make the load.
+/// How many of the `left` cores go from the builders to the spare ones, where the stores' threads
+/// save the writes that `server_cores` take. The builders keep what they need to make the load.
 fn cores_for_writes(workload: &Workload, server_cores: usize, left: usize) -> usize {
-    let pages =
-        workload.pages_per_server_per_second * server_cores as f64 / workload.fleet.cores as f64;
-    let calls = pages * workload.calls_per_page();
+    let full_servers = server_cores as f64 / workload.fleet.cores as f64;
+    let calls = workload.pages_per_server_per_second * full_servers * workload.calls_per_page();
     let wanted = calls * workload.write_share() / WRITES_A_SPARE_CORE;
     (wanted as usize).min(left.saturating_sub((calls / CALLS_A_BUILDER_CORE).ceil() as usize))
 }

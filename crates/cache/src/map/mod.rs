@@ -64,6 +64,10 @@ pub struct CacheEntry {
 }
 
 impl ShardMap {
+    /// How many shards a new cache has for each server, unless its operator says. Shards cannot
+    /// split, so this is how many times the cluster can grow before a server has none to lead.
+    pub const SHARDS_A_SERVER: usize = 10;
+
     /// A new cluster's map.
     ///
     /// It puts shard *s* of every cache on servers *s*, *s* + 1 and *s* + 2, in a ring. So a server

@@ -18,6 +18,7 @@ pub(super) struct Holding {
     pub(super) rank: usize,
     pub(super) member: Member,
     replicas: usize,
+    limits: Limits,
     pub(super) roster: Roster,
     pub(super) wish: Option<Move>,
     pub(super) epoch: Epoch,
@@ -70,16 +71,18 @@ pub(super) fn holdings(map: &ShardMap, server: &str, shared: &Shared) -> Vec<Hol
             let (roster, wish) = (map.roster(cache, shard), map.wish(cache, shard));
             let member = wish.filter(|_| held.is_none()).map_or(roster.members[rank], |it| it.to);
             let (replicas, epoch) = (servers.len(), cache.epoch(shard));
-            holdings.push(Holding { slot, rank, member, replicas, roster, wish, epoch });
+            let limits = Limits::default();
+            holdings.push(Holding { slot, rank, member, replicas, limits, roster, wish, epoch });
         }
     }
-    holdings
+    let limits = Limits::shared_by(holdings.len());
+    holdings.into_iter().map(|holding| Holding { limits, ..holding }).collect()
 }
 
 /// Reads a replica from the disk, which may have nothing of it.
 pub(super) fn load(disk: &Disk, slot: &Slot, holding: Holding) -> Result<Order, Error> {
-    let Holding { rank, replicas, member, roster, .. } = holding;
-    let (initial, limits) = (Table::new(rand::random()), Limits::default());
+    let Holding { rank, replicas, member, roster, limits, .. } = holding;
+    let initial = Table::new(rand::random());
     let settings = Settings { rank, replicas, member, roster, initial, limits };
     let replica = Replica::new(disk.recover(slot.id, settings)?, rand::random(), crate::now());
     Ok(Order::Join(holding, Box::new(replica)))

@@ -19,7 +19,7 @@ pub(crate) enum Command {
         /// The file that `oncue serve --config` takes.
         file: PathBuf,
     },
-    /// Writes a new cluster's shard map. Each server leads one shard, and the next two in the
+    /// Writes a new cluster's shard map. The servers take turns to lead a shard, and the next two in the
     /// list that are in other failure domains hold the copies.
     Map {
         /// Where to write it.
@@ -28,7 +28,7 @@ pub(crate) enum Command {
         #[arg(value_name = SERVER_SYNTAX, required = true, value_parser = parse_server)]
         servers: Vec<ServerEntry>,
         /// How many shards, for good. Give one for each server that the cluster may grow to
-        /// [default: one for each server].
+        /// [default: ten for each server].
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
         shards: Option<u16>,
     },
@@ -43,7 +43,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 "{} exists, and data may depend on it; name another",
                 file.display()
             );
-            let shards = shards.map_or(servers.len(), usize::from);
+            let shards = shards.map_or(servers.len() * ShardMap::SHARDS_A_SERVER, usize::from);
             ShardMap::spread(servers, &[DEFAULT_CACHE], shards).save(&file)?;
             let found = format!("oncue cluster found --map {}", file.display());
             Ok(writeln!(

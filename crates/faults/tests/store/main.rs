@@ -14,6 +14,7 @@ mod faults {
     mod catch_up;
     mod disks;
     mod etcd;
+    mod floods;
     mod ghosts;
     mod limits;
     mod moves;

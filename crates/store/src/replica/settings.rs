@@ -72,6 +72,15 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// The defaults, for a server that holds this many replicas. Beyond three they share the log
+    /// that three keep whatever their size, so that many small shards cost no more than a few.
+    pub fn shared_by(replicas: usize) -> Self {
+        let (usual, parts) = (Self::default(), (replicas as u64).div_ceil(3).clamp(1, 16));
+        let (log_tail_bytes, log_on_disk_bytes) =
+            (usual.log_tail_bytes / parts, usual.log_on_disk_bytes / parts);
+        Self { log_tail_bytes, log_on_disk_bytes, ..usual }
+    }
+
     pub(super) fn log_for_present_bytes(&self) -> u64 {
         self.log_for_absent_bytes * 8
     }

@@ -71,7 +71,8 @@ impl Folder {
         } else {
             let entry = |(index, node)| ServerEntry::new(server_name(index), server_address(node));
             let servers = nodes.iter().enumerate().map(entry).collect();
-            let map = ShardMap::spread(servers, &[DEFAULT_CACHE], shards.unwrap_or(nodes.len()));
+            let shards = shards.unwrap_or(nodes.len() * ShardMap::SHARDS_A_SERVER);
+            let map = ShardMap::spread(servers, &[DEFAULT_CACHE], shards);
             ShardMap { repair_after_seconds: Some(REPAIR_AFTER_SECONDS), ..map }
         };
         let folder = self.path.display();

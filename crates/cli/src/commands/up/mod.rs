@@ -29,7 +29,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=250))]
     servers: u8,
-    /// How many shards a new cluster has. They cannot split later [default: one for each server].
+    /// How many shards a new cluster has. They cannot split later [default: ten for each server].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     shards: Option<u16>,
     /// Holds each server's data, the secret, map.toml and cluster.json. Use it again to get the
