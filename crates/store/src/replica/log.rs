@@ -7,7 +7,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 
 use super::learner::LEARNER;
 use super::message::LogEnd;
-use super::raft_id;
+use super::{WRITE_WEIGHT_BYTES, raft_id};
 
 /// Roughly what an entry costs beyond its data, in memory or in the log store's index.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
@@ -136,7 +136,9 @@ impl raft::Storage for Log {
         let mut bytes = 0;
         let wanted = self.entries.range(self.slot(low)?..).take((high - low) as usize);
         let fitting = wanted.map(|(_, entry)| entry).take_while(|entry| {
-            bytes += entry.data.len() as u64;
+            // By bytes alone, a follower that catches up could be sent so many small entries at
+            // once that applying them would hold up its server's other shards.
+            bytes += (entry.data.len() + WRITE_WEIGHT_BYTES) as u64;
             entry.index == low || bytes <= bytes_max
         });
         Ok(fitting.cloned().collect())
