@@ -1,10 +1,12 @@
 //! The threads that may block: one flushes the log, one writes snapshots, and one tidies up.
 
+use std::cell::Cell;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use oncue_store::{Replica, Save, Snapshot, Table, View};
 
@@ -17,6 +19,8 @@ const WRITE_RETRY: Duration = Duration::from_millis(100);
 /// A write that takes longer counts as blocked. By then the replicas have stopped taking entries.
 const WRITE_TIME_MAX: Duration = Duration::from_secs(1);
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+/// Less work is not worth a sleep. More means that the thread was held up, and has rested already.
+const SNAPSHOT_STINTS: Range<Duration> = Duration::from_micros(500)..Duration::from_millis(20);
 const TIDY_INTERVAL: Duration = Duration::from_millis(200);
 /// More than the views that one interval of the fastest writes retires.
 pub(super) const RETIRED_MAX: usize = 1 << 14;
@@ -109,7 +113,9 @@ impl Worker {
                 Err(RecvTimeoutError::Timeout) => {}
                 Ok((slot, snapshot)) => {
                     let Slot { id, chunks_written, .. } = &self.shared.slots[slot];
+                    let working_since = Cell::new(Instant::now());
                     let result = self.disk.save_snapshot(*id, *snapshot, || {
+                        rest_if_due(&working_since);
                         chunks_written.fetch_add(1, Ordering::Relaxed);
                         self.shared.is_stopping()
                     });
@@ -145,6 +151,17 @@ impl Worker {
             thread::park_timeout(TIDY_INTERVAL);
             self.disk.stamp(&mut stamped);
         }
+    }
+}
+
+/// Rests for as long as it has worked, so that a snapshot leaves half of the disk's time to the log.
+fn rest_if_due(working_since: &Cell<Instant>) {
+    let worked = working_since.get().elapsed();
+    if SNAPSHOT_STINTS.contains(&worked) {
+        thread::sleep(worked);
+    }
+    if worked >= SNAPSHOT_STINTS.start {
+        working_since.set(Instant::now());
     }
 }
 

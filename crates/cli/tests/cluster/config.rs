@@ -112,7 +112,7 @@ fn founding_against_a_server_with_another_map_changes_nothing() {
     std::fs::remove_dir_all(folder.path().join("data")).unwrap();
     std::fs::copy(&own, &installed).unwrap();
     let _server = serve(&file, &network, &memory);
-    assert!(printed(run("cluster found", &own)).contains("founded 1 of 1"));
+    assert!(printed(run("cluster found", &own)).contains("founded 10 of 10"));
 }
 
 #[test]

@@ -10,13 +10,12 @@ use std::time::Duration;
 use raft::eraftpb::{Entry, Message, MessageType};
 
 use super::serving::RequestId;
-use super::window::{Fill, WRITE_WEIGHT_BYTES, Window};
+use super::window::{BYTES_MIN, Fill, Window};
 use super::{MESSAGE_BYTES_MAX, Replica};
 use crate::{Refusal, Time};
 
+/// Unless they are small even together, as on a long path with few writes.
 const ROUNDS_UNDER_WAY_MAX: usize = 2;
-/// Any number may be under way while together they weigh less, as on a long path with few writes.
-const LIGHT_BYTES: usize = 16 * WRITE_WEIGHT_BYTES;
 /// As in the transport, this part of a request's time is kept for its answer to arrive in.
 const ANSWER_TIME_DIVISOR: u32 = 8;
 /// Looking for requests that are late means reading the whole line, so it is not done more often.
@@ -166,8 +165,7 @@ impl Replica {
         let under_way = &self.rounds.under_way;
         let has_room = || {
             under_way.len() < ROUNDS_UNDER_WAY_MAX
-                || under_way.iter().map(|round| round.fill.weight_bytes).sum::<usize>()
-                    < LIGHT_BYTES
+                || under_way.iter().map(|round| round.fill.weight_bytes).sum::<usize>() < BYTES_MIN
         };
         !self.rounds.line.is_empty()
             && self.leads()

@@ -12,13 +12,13 @@ use crate::Time;
 
 /// What a write weighs beyond its bytes: handling one takes as long as moving this many.
 pub const WRITE_WEIGHT_BYTES: usize = 1 << 10;
-const BYTES_MIN: usize = 4 * WRITE_WEIGHT_BYTES;
+/// An ordinary round of a busy shard fits, so that neither a probe nor a slow moment holds it back.
+pub(super) const BYTES_MIN: usize = 16 * WRITE_WEIGHT_BYTES;
 const BYTES_FIRST: usize = 256 * WRITE_WEIGHT_BYTES;
 const BYTES_MAX: usize = 8 << 20;
 /// Added at each full round, so that shards which share a bottleneck tend to equal windows.
-const GROWTH_BYTES: usize = WRITE_WEIGHT_BYTES;
-/// A full round may take this much longer than a small one, or twice as long if that is more: with
-/// two rounds under way, that is what keeps the slowest part busy.
+const GROWTH_BYTES: usize = 2 * WRITE_WEIGHT_BYTES;
+/// A full round may take this much longer than a small one, or half as long again if that is more.
 const DELAY_ALLOWED: Duration = Duration::from_millis(1);
 /// Probes fall on multiples of this, so that a server's shards do not measure each other's rounds.
 const PROBE_INTERVAL: Duration = Duration::from_millis(240);
@@ -81,7 +81,7 @@ impl Window {
         self.latest_times.rotate_right(1);
         self.latest_times[0] = took;
         self.base = if fill.is_small { took } else { self.base.min(took) };
-        let target = self.base + DELAY_ALLOWED.max(self.base);
+        let target = self.base + DELAY_ALLOWED.max(self.base / 2);
         let resize = |bytes: usize| {
             let factor = target.div_duration_f64(took).clamp(0.7, 1.5);
             ((bytes as f64 * factor) as usize + GROWTH_BYTES).clamp(BYTES_MIN, BYTES_MAX)

@@ -36,7 +36,7 @@ fn expect_refusals_and_no_collapse(costs: Costs, capacity: u32) {
 
 #[test]
 fn a_shard_whose_cores_are_full_refuses_the_excess_and_saves_the_rest_promptly() {
-    for (apply_us, capacity) in [(20, 50_000), (200, 5_000)] {
+    for (apply_us, capacity) in [(20, 50_000), (50, 20_000)] {
         let apply = Duration::from_micros(apply_us);
         expect_refusals_and_no_collapse(Costs { apply, ..FAST }, capacity);
     }

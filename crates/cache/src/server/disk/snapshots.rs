@@ -10,10 +10,11 @@ use std::path::Path;
 
 use oncue_store::{Snapshot, SnapshotReader};
 
+use super::headers::drop_from_page_cache;
 use super::stamp::{FORMAT, other_format};
 
 /// Flushing this often keeps the log's flushes from waiting behind a long one of ours.
-const UNFLUSHED_BYTES_MAX: usize = 1 << 20;
+const UNFLUSHED_BYTES_MAX: usize = 256 << 10;
 /// A chunk is small, plus at most one value.
 const CHUNK_BYTES_MAX: u32 = 2 << 20;
 
@@ -37,6 +38,8 @@ pub fn write(
             unflushed_bytes += chunk.len();
             if unflushed_bytes >= UNFLUSHED_BYTES_MAX {
                 file.sync_data()?;
+                // Nobody reads it before the next start, and the same pages can serve again.
+                drop_from_page_cache(file)?;
                 unflushed_bytes = 0;
             }
         }
