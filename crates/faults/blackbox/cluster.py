@@ -113,7 +113,7 @@ class Cluster:
 
     def start(self, server_count, flags_of):
         folder = self.folder
-        command = f"{self.program} up --shaped --etcd --servers {server_count} --dir {folder}"
+        command = f"{self.program} up --shaped --etcd --servers {server_count} --shards {server_count} --dir {folder}"
         with open(f"{folder}/up.log", "w") as log:
             self.up = subprocess.Popen(command.split(), stdout=subprocess.PIPE, stderr=log, text=True)
         assert "ready\n" in self.up.stdout, f"see {folder}/up.log"

@@ -36,7 +36,9 @@ impl Disk {
     ) -> io::Result<Option<u64>> {
         let (path, inode) = (self.snapshot_path(shard_id), self.snapshot_inode(shard_id));
         let check = || snapshots::check(DeviceReader::open(&path, pace)?, shard_id);
-        if !is_damaged(&path, check())? || inode != self.snapshot_inode(shard_id) {
+        let checked = check();
+        // One that was replaced meanwhile may have been cut short.
+        if inode != self.snapshot_inode(shard_id) || !is_damaged(&path, checked)? {
             return Ok(None);
         }
         match fs::hard_link(&path, self.place_aside(&path)?) {

@@ -6,7 +6,9 @@
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::iter::once;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
 use oncue_store::{Snapshot, SnapshotReader};
 
@@ -15,6 +17,8 @@ use super::stamp::{FORMAT, other_format};
 
 /// Flushing this often keeps the log's flushes from waiting behind a long one of ours.
 const UNFLUSHED_BYTES_MAX: usize = 256 << 10;
+const FREED_BYTES_MAX: u64 = 8 << 20;
+const FREEING_PAUSE: Duration = Duration::from_millis(4);
 /// A chunk is small, plus at most one value.
 const CHUNK_BYTES_MAX: u32 = 2 << 20;
 
@@ -25,6 +29,7 @@ pub fn write(
     snapshot: Snapshot,
     is_called_off: impl Fn() -> bool,
 ) -> io::Result<()> {
+    let old = File::options().write(true).open(path);
     oncue_files::replace(path, |file| {
         let mut unflushed_bytes = 0;
         let mut checksum = crc32fast::hash(&shard_id.to_le_bytes());
@@ -44,7 +49,23 @@ pub fn write(
             }
         }
         Ok(())
-    })
+    })?;
+    // This only saves time. Whatever is left goes when the file is closed.
+    let _ = old.and_then(|old| free_gradually(&old, is_called_off));
+    Ok(())
+}
+
+/// A file system that frees a large file at once can hold up every flush meanwhile: for 15 ms, with
+/// 150 MB on a disk that discards. A file that still has a name, as in `set-aside/`, is left alone.
+fn free_gradually(file: &File, is_called_off: impl Fn() -> bool) -> io::Result<()> {
+    let status = file.metadata()?;
+    let mut bytes = if status.nlink() == 0 { status.len() } else { 0 };
+    while bytes > FREED_BYTES_MAX && !is_called_off() {
+        bytes -= FREED_BYTES_MAX;
+        file.set_len(bytes)?;
+        std::thread::sleep(FREEING_PAUSE);
+    }
+    Ok(())
 }
 
 /// Returns `None` if there is no file. One of another format is `Unsupported`, and not corrupt.
@@ -96,4 +117,23 @@ fn extend(checksum: u32, chunk: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
     hasher.update(chunk);
     hasher.finalize()
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue_store::{Epoch, Table};
+
+    use super::*;
+
+    #[test]
+    fn a_replaced_snapshot_that_has_another_name_stays_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, aside] = ["snapshot", "aside"].map(|name| folder.path().join(name));
+        let mut table = Table::new(1);
+        (0..20).for_each(|key| table.insert(&[key], &vec![key; 1 << 20]).unwrap());
+        write(&path, 7, Snapshot::first(table, Epoch::FIRST), || false).unwrap();
+        std::fs::hard_link(&path, &aside).unwrap();
+        write(&path, 7, Snapshot::first(Table::new(1), Epoch::FIRST), || false).unwrap();
+        assert!(read(&aside, 7, 1).unwrap().unwrap().size_bytes() > 20 << 20);
+    }
 }
