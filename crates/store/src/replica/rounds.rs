@@ -101,8 +101,9 @@ impl Rounds {
             let first = self.line.iter().map(|(start_by, _)| *start_by).min();
             self.review_at = first.map(|start_by| start_by.max(now + REVIEW_INTERVAL));
         }
-        if let Some(backlog) = &mut self.backlog {
-            backlog.has_made_late |= !late.is_empty();
+        if !late.is_empty() {
+            self.window.note_refusal(now);
+            self.backlog.iter_mut().for_each(|backlog| backlog.has_made_late = true);
         }
         late
     }
@@ -111,6 +112,7 @@ impl Rounds {
     fn begin(&mut self, last_index: u64, now: Time) -> (Vec<Queued>, Vec<RequestId>) {
         let is_overloaded = self.is_overloaded(now);
         if is_overloaded {
+            self.window.note_refusal(now);
             // Some must be refused, so the round takes those that have waited least.
             self.line.make_contiguous().reverse();
         }

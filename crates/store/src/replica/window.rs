@@ -3,7 +3,8 @@
 //! A round takes a time that no size changes, for its flush and its trip, and more for each write.
 //! Larger rounds save more writes a second, but past what the slowest part can do they only make
 //! every write late. So the window grows while full rounds take little longer than a small one,
-//! and shrinks when they take more. A slow disk delays small rounds too, and so shrinks nothing.
+//! and shrinks when they take more and writes are being refused. A slow disk delays small rounds
+//! too, and so shrinks nothing.
 
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ const GROWTH_BYTES: usize = 2 * WRITE_WEIGHT_BYTES;
 const DELAY_ALLOWED: Duration = Duration::from_millis(1);
 /// Probes fall on multiples of this, so that a server's shards do not measure each other's rounds.
 const PROBE_INTERVAL: Duration = Duration::from_millis(240);
+/// The window is held down for this long after a refusal.
+const REFUSAL_MEMORY: Duration = Duration::from_millis(200);
 /// A probe's first round waits while earlier ones are applied, and its second does not.
 const PROBE_ROUNDS: u32 = 2;
 
@@ -43,12 +46,21 @@ pub(super) struct Window {
     latest_times: [Duration; 3],
     probe_rounds_left: u32,
     next_probe_at: Time,
+    may_shrink_until: Time,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        let (base, latest_times, probe_rounds_left, next_probe_at) = Default::default();
-        Self { bytes: BYTES_FIRST, base, latest_times, probe_rounds_left, next_probe_at }
+        let (base, latest_times, probe_rounds_left, next_probe_at, may_shrink_until) =
+            Default::default();
+        Self {
+            bytes: BYTES_FIRST,
+            base,
+            latest_times,
+            probe_rounds_left,
+            next_probe_at,
+            may_shrink_until,
+        }
     }
 }
 
@@ -76,6 +88,11 @@ impl Window {
         self.latest_times.into_iter().min().unwrap_or_default()
     }
 
+    /// Notes that a write was refused for want of time or room.
+    pub(super) fn note_refusal(&mut self, now: Time) {
+        self.may_shrink_until = now + REFUSAL_MEMORY;
+    }
+
     /// Learns from a round that has just been committed.
     pub(super) fn learn(&mut self, fill: Fill, took: Duration, now: Time) {
         self.latest_times.rotate_right(1);
@@ -86,13 +103,17 @@ impl Window {
             let factor = target.div_duration_f64(took).clamp(0.7, 1.5);
             ((bytes as f64 * factor) as usize + GROWTH_BYTES).clamp(BYTES_MIN, BYTES_MAX)
         };
+        if now >= self.may_shrink_until {
+            // Slow rounds that make nobody late are no reason to hold writes back.
+            self.bytes = self.bytes.max(BYTES_FIRST);
+        }
         if self.round_time() <= target {
             if fill.is_full {
                 self.bytes = resize(self.bytes);
             }
-        } else if now < self.next_probe_at {
+        } else if now < self.next_probe_at.min(self.may_shrink_until) {
             self.bytes = resize(self.bytes.min(fill.weight_bytes));
-        } else {
+        } else if now < self.may_shrink_until {
             // Before it shrinks, small rounds tell whether size is to blame.
             self.probe_rounds_left = PROBE_ROUNDS;
             self.next_probe_at = next_multiple(now, PROBE_INTERVAL);
