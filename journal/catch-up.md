@@ -24,4 +24,6 @@ Large snapshots go to a server one at a time. Side by side they share one pace, 
 **A wrong guess.** At first a catch-up ended when the follower lacked less than a fixed number of bytes. In the simulation a follower that kept up well always had
 more than that in flight, and its writers stayed slowed for good. Now it ends when the follower reaches, within 220 ms, the place where the log ended before.
 
+**Later** the slowing was cut to a sixth, so that a slow follower never costs a fifth of the writes. By the same sum that takes three times the snapshot in log.
+
 **Still open.** A change of leader begins a transfer again. Log that is kept for a follower does not count towards the memory limit.

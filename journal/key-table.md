@@ -15,7 +15,7 @@ snapshot copies no keys. Each node keeps the earliest expiry beneath it, which g
 freed on a thread of their own, or a reader could be left to free a whole table.
 
 **The price** is in writes, which copy a path. One server took 500,000 small writes in 12 s, with the applying thread about 60%
-busy, much of it in `malloc`. The target is 1,200 a second.
+busy, much of it in `malloc`. The target was then 1,200 a second; [write-rate](write-rate.md) has what came later.
 
 **Memory.** `cargo run --release -p oncue-cache --example key_overhead` writes keys of 16 + 30 bytes to a real server and reads
 the growth of the process. That includes the log, the buffers and the allocator's waste.
