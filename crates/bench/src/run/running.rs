@@ -53,10 +53,11 @@ impl RunningCluster {
         let map = ShardMap::load(map_path)?;
         let is_shaped = file.is_some_and(|file| file.servers.iter().any(|it| it.netns.is_some()));
         let placement = Placement { servers: map.servers.len() };
-        let ring: Vec<_> = (0..placement.servers).map(|shard| placement.replicas(shard)).collect();
+        let ring: Vec<_> =
+            (0..placement.servers).map(|shard| placement.replicas(shard).to_vec()).collect();
         ensure!(
             placement.servers >= REPLICAS
-                && map.caches.first().is_some_and(|cache| cache.shards == ring),
+                && map.caches.first().is_some_and(|cache| cache.shards.starts_with(&ring)),
             "--cluster needs {REPLICAS} or more servers, with shard s of the first cache on \
              servers s, s + 1 and s + 2, as `oncue up` and `oncue config map` place them"
         );

@@ -42,7 +42,7 @@ pub struct ServerConfig {
     pub steward_wait: Duration,
     /// Whether the process may go on taking transparent huge pages once its keys are loaded. A
     /// thread that first touches one waits while 2 MiB are cleared, on a virtual machine for tens
-    /// of milliseconds, and every write waits with it. `false` turns them off for the whole process.
+    /// of milliseconds, and every write waits with it. `false` turns them off for the process.
     pub allows_huge_pages: bool,
     /// Extra work for each read.
     pub read_hook: Option<ReadHook>,

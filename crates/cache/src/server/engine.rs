@@ -103,8 +103,8 @@ impl Engine {
         }
     }
 
-    /// Takes all that has come, so that a backlog forms in the replicas' lines, where it is seen and
-    /// refused, and no heartbeat waits behind it.
+    /// Takes all that has come, so that a backlog forms in the replicas' lines, where it is seen
+    /// and refused, and no heartbeat waits behind it.
     fn take_inputs(&mut self, now: Time) {
         self.take_orders(now);
         while let Ok(finished) = self.outlets.queues.finished.try_recv() {

@@ -154,7 +154,7 @@ impl Worker {
     }
 }
 
-/// Rests for as long as it has worked, so that a snapshot leaves half of the disk's time to the log.
+/// Rests for as long as it has worked, which leaves half of the disk's time to the log.
 fn rest_if_due(working_since: &Cell<Instant>) {
     let worked = working_since.get().elapsed();
     if SNAPSHOT_STINTS.contains(&worked) {

@@ -19,8 +19,8 @@ pub(crate) enum Command {
         /// The file that `oncue serve --config` takes.
         file: PathBuf,
     },
-    /// Writes a new cluster's shard map. The servers take turns to lead a shard, and the next two in the
-    /// list that are in other failure domains hold the copies.
+    /// Writes a new cluster's shard map. The servers take turns to lead a shard, and the next two
+    /// in the list that are in other failure domains hold the copies.
     Map {
         /// Where to write it.
         file: PathBuf,
