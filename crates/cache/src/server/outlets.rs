@@ -72,6 +72,16 @@ impl Outlets {
         }
     }
 
+    /// Has another thread free a view that no later one follows. The outgrown ones go along, since
+    /// any of them might be left with the last reference to that whole table.
+    fn free_table_of(&mut self, view: Option<Arc<View>>) {
+        if view.is_some() {
+            for view in std::mem::take(&mut self.outgrown).into_iter().chain(view) {
+                self.free(Some(Retired::View(view)));
+            }
+        }
+    }
+
     pub(super) fn send_saves(&mut self) {
         if !self.saves.is_empty() {
             drop(self.queues.saves.send(std::mem::take(&mut self.saves)));
@@ -100,7 +110,7 @@ impl Surroundings for Outlets {
             slot.readable_until_ns.store(0, Ordering::Release);
             slot.leader.store(NO_RANK, Ordering::Relaxed);
             slot.status.store(None);
-            return self.free(slot.view.swap(None).map(Retired::View));
+            return self.free_table_of(slot.view.swap(None));
         };
         let (published, mut retired) = (self.published.entry(index).or_default(), None);
         if published.position != Some(replica.progress().position)
@@ -121,7 +131,7 @@ impl Surroundings for Outlets {
         }
         let until = if slot.awaits_founded_map() { Time::ZERO } else { replica.readable_until() };
         slot.readable_until_ns.store(until.as_nanos() as u64, Ordering::Release);
-        self.free(retired.map(Retired::View));
+        self.free_table_of(retired);
     }
 
     fn save(&mut self, slot: usize, save: Save) {
