@@ -75,8 +75,8 @@ pub(crate) const OVERLOAD_BACKOFF: u32 = 8;
 /// The cutoff that a page's later round is expected to meet is the mean of about this many.
 pub(crate) const MEAN_ROUNDS: f32 = 8.0;
 
-/// Beside an overloaded service, one whose use of the cores has grown by more than this factor is
-/// part of the same surge.
+/// Beside an overloaded service, a neighbour serves pages that have a hole until its use of the
+/// cores has grown by this factor.
 pub(crate) const GROWTH_MAX: f32 = 1.25;
 
 // Choosing a replica.

@@ -104,8 +104,7 @@ impl<T> Caller<T> {
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
     pub(super) fn open_first_attempt(&mut self, now: Time, key: usize) {
         let call = &self.calls[key].call;
-        let cutoff = call.replicas.routes[call.first_replica].cutoff(now, call.method.service);
-        let replica = if Some(call.priority) < cutoff {
+        let replica = if call.replicas.routes[call.first_replica].is_cut_off(now, call.rank()) {
             self.next_replica(now, key)
         } else {
             call.first_replica

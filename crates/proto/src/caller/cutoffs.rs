@@ -6,7 +6,7 @@
 
 use super::{Call, Refusal};
 use crate::Time;
-use crate::credit::Cutoff;
+use crate::credit::{Cutoff, Cutoffs};
 use crate::tuning::MEAN_ROUNDS;
 
 /// The mean cutoffs that the second to fourth rounds have met, of the pages that began alike.
@@ -20,18 +20,20 @@ impl Call {
 
     /// Whether its priority is under the cutoff of all its replicas, or under this host's own.
     pub fn is_cut_off(&self, now: Time) -> Option<Refusal> {
-        self.cutoff(now).filter(|&(cutoff, _)| self.priority < cutoff).map(|(_, why)| why)
+        self.cutoffs(now).filter(|(it, _)| self.priority < it.calls).map(|(_, why)| why)
     }
 
-    /// The higher of those two, if it has one to pass at all, however low.
-    fn cutoff(&self, now: Time) -> Option<(u8, Refusal)> {
-        let theirs = self.replicas.cutoff(now, self.method.service);
+    /// The higher of those two and whose it is, if it has one to pass at all, however low.
+    fn cutoffs(&self, now: Time) -> Option<(Cutoffs, Refusal)> {
+        let theirs = self.replicas.cutoffs(now, self.method.service);
         let overload = &self.replicas.origin.estimate(self.method).overload;
         let own = overload.cutoff.get(now).filter(|_| overload.is_present());
-        match own > theirs {
-            true => own.map(|cutoff| (cutoff, Refusal::CallerOverloaded)),
-            false => theirs.map(|cutoff| (cutoff, Refusal::Overloaded)),
-        }
+        let Some(calls) = own else { return theirs.map(|it| (it, Refusal::Overloaded)) };
+        let (calls, why) = match theirs {
+            Some(theirs) if theirs.calls >= calls => (theirs.calls, Refusal::Overloaded),
+            _ => (calls, Refusal::CallerOverloaded),
+        };
+        Some((Cutoffs { calls, partial_pages: u8::MAX }, why))
     }
 }
 
@@ -52,31 +54,30 @@ impl PageCutoffs {
     /// Says why the page's next round should be refused whole, if it should.
     ///
     /// While only one of its services is overloaded, a page loses its calls to that one and no
-    /// others, so a flood costs its neighbours nothing. Once a second is overloaded too, they are
-    /// competing for the same hosts, and a page that would have a hole only takes time from those
-    /// that could be whole. That includes a hole that pages like it find in a later round.
+    /// others, so a flood costs its neighbours nothing. Once a second has no time for pages with a
+    /// hole, they are competing for the same hosts, and such a page only takes time from those that
+    /// could be whole. That includes a hole that pages like it find in a later round.
     pub fn refuse<T>(&mut self, now: Time, round: &[(Call, T)]) -> Option<Refusal> {
         let (first, _) = round.first()?;
         let calls = || round.iter().map(|(call, _)| call);
         if self.rounds == 0 {
-            self.opening =
-                calls().fold(0, |bits, call| bits | 1 << (call.method.method % u32::BITS));
+            let bit = |call: &Call| 1 << (call.method.method % u32::BITS);
+            self.opening = calls().fold(0, |bits, call| bits | bit(call));
         }
-        let cutoffs = || calls().filter_map(|call| Some((call.method.service, call.cutoff(now)?)));
-        let highest = cutoffs().max_by_key(|&(_, (cutoff, _))| cutoff);
-        let later = self.pass_round(now, first, highest.map(|(_, (cutoff, _))| cutoff));
-        let cut = highest.filter(|&(_, (cutoff, _))| first.priority < cutoff);
+        let cutoffs = || calls().filter_map(|it| Some((it.method.service, it.cutoffs(now)?)));
+        let highest = cutoffs().max_by_key(|(_, (it, _))| it.calls);
+        let later = self.pass_round(now, first, highest.map(|(_, (it, _))| it.calls));
+        let strict = || cutoffs().filter(|(_, (it, _))| first.priority < it.partial_pages);
+        let cut = highest.filter(|(_, (it, _))| first.priority < it.calls);
         if now >= self.until {
-            self.hole = cut.map(|(service, (_, why))| (service, why));
-            self.meets_another_overload = first.priority < later;
-            if self.meets_another_overload {
-                self.hole = highest.map(|(service, (_, why))| (service, why));
-            }
+            let doomed = if first.priority < later { strict().next() } else { None };
+            self.hole = doomed.or(cut).map(|(service, (_, why))| (service, why));
+            self.meets_another_overload = doomed.is_some();
             self.until = if self.hole.is_some() { first.deadline } else { Time::ZERO };
         }
         let (service, why) = self.hole?;
-        self.meets_another_overload |= cutoffs().any(|(other, _)| other != service);
-        let has_nothing_else = || cut.is_some() && cutoffs().count() == round.len();
+        self.meets_another_overload |= strict().any(|(other, _)| other != service);
+        let has_nothing_else = || cut.is_some() && strict().count() == round.len();
         (self.meets_another_overload || has_nothing_else()).then_some(why)
     }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::{Caller, Ending};
+use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
 use crate::wire::{self, Direction, Frame, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
@@ -56,8 +57,8 @@ impl<T> Caller<T> {
         match frame {
             // It is avoided like a dead server, until it answers a ping without saying this.
             Frame::Leaving {} => session.route.note_silence(now),
-            Frame::Cutoff { service, priority } => {
-                session.route.note_cutoff(now, service, priority)
+            Frame::Cutoff { service, calls, partial_pages } => {
+                session.route.note_cutoffs(now, service, Cutoffs { calls, partial_pages })
             }
             Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),
             // An answer that comes too late is no reason to send more.

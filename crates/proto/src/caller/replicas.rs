@@ -8,6 +8,7 @@ use arrayvec::ArrayVec;
 use super::route::Class;
 use super::{Origin, Route};
 use crate::Time;
+use crate::credit::Cutoffs;
 
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 8;
@@ -44,13 +45,13 @@ impl Replicas {
         self.choose_untried(now, (service, u8::MAX), entropy, 0)
     }
 
-    /// The lowest priority that any replica takes, of those that are not away. `None` if one of
+    /// The lowest priorities that any replica takes, of those that are not away. `None` if one of
     /// them is not overloaded.
-    pub(super) fn cutoff(&self, now: Time, service: u32) -> Option<u8> {
+    pub(super) fn cutoffs(&self, now: Time, service: u32) -> Option<Cutoffs> {
         let present = self.routes.iter().filter(|route| !route.is_away(now));
-        let mut cutoffs = present.map(|route| route.cutoff(now, service));
+        let mut cutoffs = present.map(|route| route.cutoffs(now, service));
         let first = cutoffs.next()??;
-        cutoffs.try_fold(first, |lowest, cutoff| Some(lowest.min(cutoff?)))
+        cutoffs.try_fold(first, |lowest, cutoff| Some(lowest.with(cutoff?, u8::min)))
     }
 
     /// The usual lane for calls to `replica`, modulo however many the host has.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::time::Duration;
 
 use crate::Time;
-use crate::credit::Cutoff;
+use crate::credit::{Cutoff, Cutoffs};
 use crate::support::{Dated, Table};
 use crate::tuning::{LOAD_MEMORY, NEWS_MEMORY, PING_EVERY, STEERING_POWER};
 use crate::wire::Report;
@@ -28,7 +28,7 @@ pub struct Route {
     /// When the last load that any of its services reported will have faded.
     loaded_until_ns: AtomicU64,
     /// Only for the services that have been overloaded.
-    cutoffs: OnceLock<Box<Table<Cutoff, 64>>>,
+    cutoffs: OnceLock<Box<Table<[Cutoff; 2], 64>>>,
     pub(super) address: SocketAddr,
     services: Table<LastReport, 8>,
 }
@@ -87,10 +87,10 @@ impl Route {
         self.is_silent() && self.silent_for(now) >= 2 * LOAD_MEMORY
     }
 
-    pub(super) fn class(&self, now: Time, (service, priority): (u32, u8)) -> Class {
+    pub(super) fn class(&self, now: Time, rank: (u32, u8)) -> Class {
         if self.is_away(now) {
             Class::Away
-        } else if Some(priority) < self.cutoff(now, service) {
+        } else if self.is_cut_off(now, rank) {
             Class::CutOff
         } else if self.is_silent() {
             Class::Silent
@@ -136,16 +136,22 @@ impl Route {
         last.prefix_bytes.set(now, report.prefix_bytes.into());
     }
 
-    pub(super) fn note_cutoff(&self, now: Time, service: u32, priority: u8) {
-        if let Some(cutoff) = self.cutoffs.get_or_init(Box::default).get_own(service) {
-            cutoff.set(now, priority.into());
+    pub(super) fn note_cutoffs(&self, now: Time, service: u32, cutoffs: Cutoffs) {
+        let known = self.cutoffs.get_or_init(Box::default).get_own(service);
+        if let Some([calls, partial_pages]) = known {
+            calls.set(now, cutoffs.calls.into());
+            partial_pages.set(now, cutoffs.partial_pages.into());
         }
     }
 
-    /// The lowest priority that the service takes here, if it is overloaded.
-    pub(super) fn cutoff(&self, now: Time, service: u32) -> Option<u8> {
-        let cutoff = self.cutoffs.get().and_then(|cutoffs| cutoffs.find(service));
-        cutoff?.get(now)
+    /// Those that the service has lately named here, if any.
+    pub(super) fn cutoffs(&self, now: Time, service: u32) -> Option<Cutoffs> {
+        let [calls, partial_pages] = self.cutoffs.get()?.find(service)?;
+        Some(Cutoffs { calls: calls.get(now)?, partial_pages: partial_pages.get(now)? })
+    }
+
+    pub(super) fn is_cut_off(&self, now: Time, (service, priority): (u32, u8)) -> bool {
+        self.cutoffs(now, service).is_some_and(|cutoffs| priority < cutoffs.calls)
     }
 
     /// Its chance of being chosen, over that of a server with no load. It is never zero.

@@ -8,9 +8,9 @@ use oncue_sync::atomic::{AtomicU32, AtomicU64};
 
 use super::service::ServiceState;
 use super::uplink::Uplink;
-use super::{Overload, Rank};
+use super::{Cutoffs, Overload, Rank};
 use crate::support::Gauge;
-use crate::tuning::{LEASE_MARGIN, LOAD_MEMORY, MEAN_RESPONSES};
+use crate::tuning::{LEASE_MARGIN, MEAN_RESPONSES};
 use crate::{Settings, Target, Time};
 
 /// The cap, in bursts. If all of it came at once it would fit the port's buffer, though not beside
@@ -114,7 +114,6 @@ impl Downlink {
     }
 
     /// Lists a service beside those that are overloaded if it is taking the cores that they lack.
-    /// That sheds none of its calls, but callers then refuse whole any page that would have a hole.
     pub(crate) fn watch_growth(
         &self,
         now: Time,
@@ -123,8 +122,8 @@ impl Downlink {
         used: impl FnOnce() -> Duration,
     ) {
         let is_beside_overload = || self.overloaded.load(Relaxed) != 0;
-        let excess = self.service(target).growth.excess(now, used, is_beside_overload);
-        if excess > LOAD_MEMORY * self.lanes() as u32 {
+        let (growth, cores) = (&self.service(target).growth, self.lanes() as u32);
+        if growth.sample(now, || used() / cores, is_beside_overload) && growth.cutoff() > 0 {
             self.list(target, id);
         }
     }
@@ -137,10 +136,8 @@ impl Downlink {
         }
     }
 
-    /// The services that are overloaded, each with the lowest priority that it takes. One that has
-    /// been relieved stays in the list while any other is in it, since the pages that are refused
-    /// for that one's sake are what relieved it.
-    pub(crate) fn cutoffs(&self, now: Time) -> impl Iterator<Item = (u32, u8)> {
+    /// The services that are overloaded or have grown beside one, each with its cutoffs.
+    pub(crate) fn cutoffs(&self, now: Time) -> impl Iterator<Item = (u32, Cutoffs)> {
         let mask = self.overloaded.load(Relaxed);
         let indexes = (0..u64::BITS - mask.leading_zeros()).filter(move |it| mask >> it & 1 == 1);
         let services = indexes.map(|index| &self.services[index as usize]);
@@ -149,7 +146,7 @@ impl Downlink {
         if mask != 0 && !services.clone().any(|it| is_news(&it.overload)) {
             self.overloaded.fetch_and(!mask, Relaxed);
         }
-        services.map(move |it| (it.id.load(Relaxed), it.overload.cutoff.get(now).unwrap_or(0)))
+        services.map(move |it| (it.id.load(Relaxed), it.cutoffs(now)))
     }
 
     /// The most that a message may have on its way: enough to fill the link for a round trip.

@@ -2,12 +2,14 @@
 //!
 //! Both first overload the costliest service. In a flood its neighbours carry on as they were, and
 //! must lose nothing. In a surge their calls grow too, and take its cores for pages that will have
-//! a hole. So each service's use of the cores is compared with what it was before the overload.
+//! a hole. So a neighbour serves such pages only until it uses a little more than it did before the
+//! overload. Pages that can be whole are never refused for this.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use super::overload::PRIORITIES;
 use crate::Time;
 use crate::support::Gauge;
 use crate::tuning::{GROWTH_MAX, LOAD_MEMORY, OVERLOAD_MEMORY};
@@ -17,42 +19,46 @@ use crate::tuning::{GROWTH_MAX, LOAD_MEMORY, OVERLOAD_MEMORY};
 pub(super) struct Growth {
     sampled_at_ns: AtomicU64,
     used_ns: AtomicU64,
-    /// The mean of the cores that it has used while no service was overloaded, and the seconds that
+    /// The share of the host that it has used while no service was overloaded, and the seconds that
     /// this is the mean of.
-    usual_cores: Gauge,
+    usual: Gauge,
     usual_seconds: Gauge,
-    /// In seconds of one core.
+    /// How far it has run ahead of that since, in deadlines' worth of the whole host.
     excess: Gauge,
 }
 
 impl Growth {
-    /// How far the service's use has run ahead of what is usual, since an overload began on its
-    /// host. It asks for all the time that it has `used` only now and then, and is zero in between.
-    pub(super) fn excess(
+    /// The lowest priority at which a page that has a hole elsewhere should still call the service.
+    /// The first deadline's worth of excess is free, since it may be chance.
+    pub(super) fn cutoff(&self) -> u8 {
+        let share = (1.0 - self.excess.get()).exp().min(1.0);
+        (PRIORITIES * (1.0 - share)) as u8
+    }
+
+    /// Asks for all the time that the service has `used`, over the host's cores, unless the last
+    /// sample is too recent. Returns whether it did.
+    pub(super) fn sample(
         &self,
         now: Time,
         used: impl FnOnce() -> Duration,
         is_beside_overload: impl FnOnce() -> bool,
-    ) -> Duration {
+    ) -> bool {
         let claim = |at| (now - Time::from_nanos(at) >= LOAD_MEMORY).then_some(now.as_nanos());
         let Ok(sampled_at_ns) = self.sampled_at_ns.fetch_update(Relaxed, Relaxed, claim) else {
-            return Duration::ZERO;
+            return false;
         };
         let used_ns = used().as_nanos() as u64;
-        let used =
-            Duration::from_nanos(used_ns.saturating_sub(self.used_ns.swap(used_ns, Relaxed)));
-        let gap = now - Time::from_nanos(sampled_at_ns);
+        let used = used_ns.saturating_sub(self.used_ns.swap(used_ns, Relaxed)) as f32 / 1e9;
+        let gap = (now - Time::from_nanos(sampled_at_ns)).as_secs_f32();
         if is_beside_overload() {
-            let allowed = GROWTH_MAX * self.usual_cores.get() * gap.as_secs_f32();
-            self.excess.set((self.excess.get() + used.as_secs_f32() - allowed).max(0.0));
+            let more = (used - GROWTH_MAX * self.usual.get() * gap) / LOAD_MEMORY.as_secs_f32();
+            self.excess.set((self.excess.get() + more).clamp(0.0, 1.0 + PRIORITIES.ln()));
         } else if sampled_at_ns != 0 {
-            let seconds =
-                (self.usual_seconds.get() + gap.as_secs_f32()).min(OVERLOAD_MEMORY.as_secs_f32());
+            let seconds = (self.usual_seconds.get() + gap).min(OVERLOAD_MEMORY.as_secs_f32());
             self.usual_seconds.set(seconds);
-            self.usual_cores
-                .blend(used.div_duration_f32(gap), (gap.as_secs_f32() / seconds).min(1.0));
+            self.usual.blend(used / gap, (gap / seconds).min(1.0));
             self.excess.set(0.0);
         }
-        Duration::from_secs_f32(self.excess.get())
+        true
     }
 }

@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use downlink::Downlink;
-pub(crate) use overload::{Cutoff, Overload};
+pub(crate) use overload::{Cutoff, Cutoffs, Overload};
 pub use policy::Grants;
 pub(crate) use policy::{Class, Rank};
 pub use prefix::{Prefix, prefix_budget};

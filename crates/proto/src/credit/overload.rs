@@ -19,7 +19,7 @@ use crate::tuning::{
 use crate::{Settings, Time};
 
 /// The highest priority is never under a cutoff.
-const PRIORITIES: f32 = u8::MAX as f32;
+pub(super) const PRIORITIES: f32 = u8::MAX as f32;
 
 /// The lowest priority that is taken. It expires, since whoever set it may never be heard again.
 #[derive(Default)]
@@ -41,6 +41,23 @@ impl Cutoff {
     pub(crate) fn get(&self, now: Time) -> Option<u8> {
         let (priority, age) = self.0.get(now);
         (age < NEWS_MEMORY).then(|| (priority * (1.0 - onset(age, NEWS_MEMORY))) as u8)
+    }
+}
+
+/// The lowest priorities that a service takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Cutoffs {
+    /// Of any call.
+    pub(crate) calls: u8,
+    /// Of a page that has a hole in another service.
+    pub(crate) partial_pages: u8,
+}
+
+impl Cutoffs {
+    /// Picks each from these and `other`.
+    pub(crate) fn with(self, other: Self, pick: fn(u8, u8) -> u8) -> Self {
+        let partial_pages = pick(self.partial_pages, other.partial_pages);
+        Self { calls: pick(self.calls, other.calls), partial_pages }
     }
 }
 

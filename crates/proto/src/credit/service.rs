@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use super::Overload;
 use super::growth::Growth;
+use super::{Cutoffs, Overload};
 use crate::Time;
 use crate::tuning::LEASE_MARGIN;
 
@@ -23,6 +23,14 @@ pub(crate) struct ServiceState {
 }
 
 impl ServiceState {
+    /// One that is overloaded itself has no time for any page that has a hole.
+    pub(super) fn cutoffs(&self, now: Time) -> Cutoffs {
+        Cutoffs {
+            calls: self.overload.cutoff.get(now).unwrap_or(0),
+            partial_pages: if self.overload.is_present() { u8::MAX } else { self.growth.cutoff() },
+        }
+    }
+
     /// How far grants have run ahead of the rate at which the service starts requests.
     pub(crate) fn granted_ahead(&self, now: Time) -> Duration {
         Time::from_nanos(self.granted_until_ns.load(Relaxed)) - now

@@ -2,7 +2,7 @@
 
 use super::request::{Request, Stage};
 use super::{Drain, Server};
-use crate::credit::{Clearance, Message, prefix_budget};
+use crate::credit::{Clearance, Cutoffs, Message, prefix_budget};
 use crate::wire::{Frame, Packer, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
 
@@ -124,10 +124,10 @@ impl Server {
 
 /// A caller may hear from one service of a server only now and then, so every send has the news of
 /// all.
-fn pack_cutoffs(packer: &mut Packer<'_>, cutoffs: impl Iterator<Item = (u32, u8)>) {
-    for (service, priority) in cutoffs {
+fn pack_cutoffs(packer: &mut Packer<'_>, cutoffs: impl Iterator<Item = (u32, Cutoffs)>) {
+    for (service, Cutoffs { calls, partial_pages }) in cutoffs {
         if !packer.is_empty() && packer.has_room() {
-            packer.frame(Frame::Cutoff { service, priority });
+            packer.frame(Frame::Cutoff { service, calls, partial_pages });
         }
     }
 }

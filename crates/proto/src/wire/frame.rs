@@ -165,7 +165,7 @@ frames! {
     13 => Leaving {},
     14 => AnnounceTraced { announce: Announce },
     15 => Delayed { attempt: u64, by: Duration },
-    16 => Cutoff { service: u32, priority: u8 },
+    16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
 }
 
 impl Frame {

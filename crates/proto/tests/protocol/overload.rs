@@ -230,18 +230,21 @@ fn a_page_is_refused_whole_once_two_of_its_services_are_overloaded() {
     assert_eq!(refusal_with(&[READ, OTHER_READ]), [Some(Refusal::Overloaded), None]);
 }
 
-/// Overloads the first service, beside a second whose use of a core goes from 30% to `percent`.
+/// Overloads the first service, beside a second whose use of the host goes from 30% to `percent`.
 fn overload_beside_a_neighbour_at(percent: u64) -> World {
     let mut world = World::new(1, Settings::default(), 1);
-    for (start_us, used_us) in [(0, 30), (25_000, percent)] {
-        world.host.workers.set_start_us(READ, start_us);
-        for _ in 0..3000 {
-            _ = [READ, OTHER_READ].map(|method| world.call(0, method, (8, 8)));
-            world.host.workers.add_used_us(OTHER_READ, used_us);
-            world.run_for(micros(100));
-        }
-    }
+    run_beside_a_neighbour_at(&mut world, 30);
+    world.host.workers.set_start_us(READ, 25_000);
+    run_beside_a_neighbour_at(&mut world, percent);
     world
+}
+
+fn run_beside_a_neighbour_at(world: &mut World, percent: u64) {
+    for _ in 0..3000 {
+        _ = [READ, OTHER_READ].map(|method| world.call(0, method, (8, 8)));
+        world.host.workers.add_used_us(OTHER_READ, percent * world.host.lanes.len() as u64);
+        world.run_for(micros(100));
+    }
 }
 
 /// Whether each round of a page of this priority is refused whole.
@@ -257,9 +260,11 @@ fn refused_rounds(world: &World, priority: u8, rounds: &[&[MethodId]]) -> Vec<bo
 #[test]
 fn a_surge_sheds_whole_pages_and_a_flood_sheds_only_its_own_calls() {
     for (percent, is_surge) in [(33, false), (60, true)] {
-        let world = overload_beside_a_neighbour_at(percent);
+        let mut world = overload_beside_a_neighbour_at(percent);
         assert_eq!(refused_rounds(&world, 0, &[&[READ, OTHER_READ]]), [is_surge]);
         assert_eq!(refused_rounds(&world, 0, &[&[OTHER_READ]]), [false]);
+        run_beside_a_neighbour_at(&mut world, 10);
+        assert_eq!(refused_rounds(&world, 0, &[&[READ, OTHER_READ]]), [false], "it has shrunk");
     }
 }
 
