@@ -169,10 +169,17 @@ impl<T> Caller<T> {
     fn time_out(&mut self, now: Time, key: usize) {
         let open = &self.calls[key];
         let is_silent = |&it: &usize| self.sessions[self.attempts[it].session].route.is_silent();
+        // A request whose last byte has never left cannot have run. If its server is answering, the
+        // links were too full for it.
+        let is_unfinished =
+            |it: &usize| !self.attempts[*it].request.is_all_sent() && !is_silent(it);
         let is_with_a_server = open.attempts.iter().any(|&it| self.attempts[it].was_announced);
         let ending = if let Some(why) = open.refusal.filter(|_| !open.call.is_write) {
             // One server's reason says more than the others' silence.
             Ending::Busy(why)
+        } else if is_with_a_server && open.attempts.iter().all(is_unfinished) {
+            let is_ours = self.attempts[open.attempts[0]].clearance == Clearance::Waiting;
+            Ending::Busy(if is_ours { Refusal::CallerOverloaded } else { Refusal::Deadline })
         } else if is_with_a_server {
             Ending::Timeout
         } else if open.was_sent {

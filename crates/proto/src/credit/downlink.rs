@@ -6,11 +6,12 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use oncue_sync::atomic::{AtomicU32, AtomicU64};
 
+use super::growth::HostState;
 use super::service::ServiceState;
 use super::uplink::Uplink;
 use super::{Cutoffs, Overload, Rank};
 use crate::support::Gauge;
-use crate::tuning::{LEASE_MARGIN, MEAN_RESPONSES};
+use crate::tuning::{LEASE_MARGIN, LOAD_FORECAST, LOAD_MEMORY, MEAN_RESPONSES};
 use crate::{Settings, Target, Time};
 
 /// The cap, in bursts. If all of it came at once it would fit the port's buffer, though not beside
@@ -121,10 +122,21 @@ impl Downlink {
         id: u32,
         used: impl FnOnce() -> Duration,
     ) {
-        let is_beside_overload = || self.overloaded.load(Relaxed) != 0;
         let (growth, cores) = (&self.service(target).growth, self.lanes() as u32);
-        if growth.sample(now, || used() / cores, is_beside_overload) && growth.cutoff() > 0 {
+        if growth.sample(now, || used() / cores, || self.state(now)) && growth.cutoff() > 0 {
             self.list(target, id);
+        }
+    }
+
+    fn state(&self, now: Time) -> HostState {
+        let is_loaded =
+            |it: &Overload| it.load() > LOAD_FORECAST && it.quiet_for(now) < LOAD_MEMORY;
+        if self.overloaded.load(Relaxed) != 0 {
+            HostState::Overloaded
+        } else if self.services.iter().any(|it| is_loaded(&it.overload)) {
+            HostState::Loaded
+        } else {
+            HostState::Calm
         }
     }
 

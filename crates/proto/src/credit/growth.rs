@@ -12,15 +12,26 @@ use std::time::Duration;
 use super::overload::PRIORITIES;
 use crate::Time;
 use crate::support::Gauge;
-use crate::tuning::{GROWTH_MAX, LOAD_MEMORY, OVERLOAD_MEMORY};
+use crate::tuning::{GROWTH_MAX, LOAD_MEMORY, NEWS_MEMORY, OVERLOAD_MEMORY};
+
+/// How a host's services stand, taken together.
+#[derive(PartialEq, Eq)]
+pub(super) enum HostState {
+    Calm,
+    /// One has a queue that may be the start of a surge, so nothing that is seen now is usual.
+    Loaded,
+    Overloaded,
+}
 
 /// One service's use of its host's cores. Lanes share it without a lock.
 #[derive(Default)]
 pub(super) struct Growth {
     sampled_at_ns: AtomicU64,
     used_ns: AtomicU64,
-    /// The share of the host that it has used while no service was overloaded, and the seconds that
-    /// this is the mean of.
+    /// When the host was last overloaded, or else when the service was first called.
+    overloaded_at_ns: AtomicU64,
+    /// The share of the host that it has used while that was calm, and the seconds that this is
+    /// the mean of.
     usual: Gauge,
     usual_seconds: Gauge,
     /// How far it has run ahead of that since, in deadlines' worth of the whole host.
@@ -41,7 +52,7 @@ impl Growth {
         &self,
         now: Time,
         used: impl FnOnce() -> Duration,
-        is_beside_overload: impl FnOnce() -> bool,
+        host: impl FnOnce() -> HostState,
     ) -> bool {
         let claim = |at| (now - Time::from_nanos(at) >= LOAD_MEMORY).then_some(now.as_nanos());
         let Ok(sampled_at_ns) = self.sampled_at_ns.fetch_update(Relaxed, Relaxed, claim) else {
@@ -50,15 +61,24 @@ impl Growth {
         let used_ns = used().as_nanos() as u64;
         let used = used_ns.saturating_sub(self.used_ns.swap(used_ns, Relaxed)) as f32 / 1e9;
         let gap = (now - Time::from_nanos(sampled_at_ns)).as_secs_f32();
-        if is_beside_overload() {
+        let host = host();
+        if host == HostState::Overloaded {
             let more = (used - GROWTH_MAX * self.usual.get() * gap) / LOAD_MEMORY.as_secs_f32();
             self.excess.set((self.excess.get() + more).clamp(0.0, 1.0 + PRIORITIES.ln()));
-        } else if sampled_at_ns != 0 {
+            self.overloaded_at_ns.store(now.as_nanos(), Relaxed);
+        } else if sampled_at_ns == 0 {
+            self.overloaded_at_ns.store(now.as_nanos(), Relaxed);
+        } else if host == HostState::Calm && self.has_settled(now) {
             let seconds = (self.usual_seconds.get() + gap).min(OVERLOAD_MEMORY.as_secs_f32());
             self.usual_seconds.set(seconds);
             self.usual.blend(used / gap, (gap / seconds).min(1.0));
             self.excess.set(0.0);
         }
         true
+    }
+
+    /// A surge takes a while to show, at a cold start and when a cutoff has been lifted.
+    fn has_settled(&self, now: Time) -> bool {
+        now - Time::from_nanos(self.overloaded_at_ns.load(Relaxed)) >= NEWS_MEMORY
     }
 }

@@ -137,6 +137,10 @@ impl SendQueue {
         self.waiters.remove(position.expect("a message that is waiting is in the queue"));
     }
 
+    pub(crate) fn longest_wait(&self, now: Time) -> Duration {
+        self.waiters.first().map_or(Duration::ZERO, |it| now - it.since)
+    }
+
     /// How long the eldest of a service's messages has waited, of those that are not yet late.
     pub(crate) fn wait(&self, now: Time, service: u32) -> Duration {
         let eldest = self.waiters.iter().find(|it| it.service == Some(service) && now < it.late_at);

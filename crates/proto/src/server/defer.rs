@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::request::{Arriving, Request, Stage};
-use super::{Commitment, Server};
+use super::{Commitment, Server, Target};
 use crate::Time;
 use crate::credit::{Class, Clearance};
 use crate::message::Inbound;
@@ -31,7 +31,7 @@ impl Server {
         self.enter(key, Stage::Arriving(Arriving::new(inbound)));
         let wait = self.predict_wait(now, key, Commitment::Deferred);
         self.requests[key].wait = wait;
-        let soonest_start = now + self.workers.soonest_start_in(self.requests[key].target());
+        let soonest_start = self.first_forecast(now, self.requests[key].target());
         if self.refuses(now, key, (wait, soonest_start)) {
             return;
         }
@@ -84,7 +84,8 @@ impl Server {
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
             Reason::Deflected
-        } else if self.is_hopeless(now, key, soonest_start) {
+        } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
+        {
             self.link.note_danger(now, target, announce.method.service);
             Reason::Busy
         } else {
@@ -96,13 +97,12 @@ impl Server {
         true
     }
 
-    /// Whether a request cannot start in time. A forecast rests on a mean cost, which says little
-    /// of a method that has two, so it is believed only once the queue has lasted.
-    fn is_hopeless(&self, now: Time, key: usize, soonest_start: Time) -> bool {
-        let overload = &self.link.service(self.requests[key].target()).overload;
+    /// The soonest that a request which is being deferred could start. A forecast rests on a mean
+    /// cost, which says little of a method that has two, so at first it counts only under load.
+    fn first_forecast(&self, now: Time, target: Target) -> Time {
+        let overload = &self.link.service(target).overload;
         let is_believed = overload.is_present() || overload.load() > LOAD_FORECAST;
-        let start_at = if is_believed { soonest_start } else { now };
-        start_at >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
+        if is_believed { now + self.workers.soonest_start_in(target) } else { now }
     }
 
     /// A refusal that no other send has taken along is about to become a timeout. A few of those
@@ -194,10 +194,19 @@ impl Server {
             // Its caller has stopped waiting, and needs no word.
             return self.discard(key, Reason::Forgotten);
         }
-        let waited = now - self.requests[key].announced_at;
-        if !self.refuses(now, key, (waited, now)) {
+        let request = &self.requests[key];
+        let waited = now - request.announced_at;
+        // A forecast counts if the line still bears it out when two margins of the time are left.
+        let believed_at = request.deadline() - 2 * request.announce.timeout / REFUSAL_MARGIN_PARTS;
+        let (until_believed, soonest_start) = if now < believed_at {
+            (believed_at - now, now)
+        } else {
+            let behind_all = now + self.workers.soonest_start_in(request.target());
+            (Duration::MAX, behind_all.min(request.announced_at + request.wait).max(now))
+        };
+        if !self.refuses(now, key, (waited, soonest_start)) {
             // The gaps between reviews double, so that a long line costs little to keep.
-            self.review_in(now, key, waited.max(self.settings.queue_target()));
+            self.review_in(now, key, waited.max(self.settings.queue_target()).min(until_believed));
         }
     }
 

@@ -117,7 +117,7 @@ fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
         assert!(matches!(world.records[call].ending, Some((_, Ending::Busy(_)))));
         assert!(world.records[call].runs.is_empty());
         // An idle host waits to see its forecast come true, which may draw a few probes.
-        assert_eq!(world.sent[0].1 < 5000, is_early, "{grants}");
+        assert_eq!(world.sent[0].1 < 1500, is_early, "{grants}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a host does about its own link, in both directions.
 
 use oncue_proto::{Call, Settings};
+use rand::Rng;
 
 use crate::workers::{OTHER_READ, READ, WRITE};
 use crate::world::{Record, World, micros};
@@ -133,4 +134,21 @@ fn a_small_granted_request_passes_large_ones() {
     world.run_for(micros(400));
     assert!(world.is_answered(calls[3]) && !world.is_answered(calls[2]));
     world.assert_drains();
+}
+
+#[test]
+fn writes_beyond_their_callers_link_are_refused_and_have_not_run() {
+    let mut world = warm_world(1, 8);
+    // Half as much again as the link can carry.
+    let call = |_| {
+        world.run_for(micros(58));
+        let priority = world.random.random_range(..u8::MAX);
+        world.call_with(0, WRITE, (100_000, 8), |call| Call { priority, ..call })
+    };
+    let calls: Vec<_> = (0..5000).map(call).collect();
+    world.assert_drains();
+    let (answered, rest): (Vec<_>, Vec<_>) = calls.iter().partition(|&&it| world.is_answered(it));
+    let is_refused = |&&it: &&usize| world.is_refused(it) && world.records[it].runs.is_empty();
+    let timeouts = rest.len() - rest.iter().filter(is_refused).count();
+    assert!(answered.len() > 2700 && timeouts <= 5, "{} and {timeouts}", answered.len());
 }
