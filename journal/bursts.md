@@ -1,7 +1,7 @@
 # Bursts that can be served
 
 **The aim is not met.** Of the bursts that an ideal scheduler finishes in 70% of their timeout, none should have a hole in simulation,
-and at most 1 in 100 on real cores. We went from 41% to 13% simulated, and from 63% to 41% on real cores, the latter before the fifth and sixth changes.
+and at most 1 in 100 on real cores. Two rounds of work took the simulated share from 41% to 13%, and [then to 6%](#the-second-round). On real cores it went from 63% to 41%, and then to 26%.
 
 ## The problem
 
@@ -72,7 +72,7 @@ They cost nothing that we could measure elsewhere. These are single simulated ru
 | **a first grant of at most 16 KB**, which is one rule and not five | 11.8% | 189,000 |
 
 It has a price on `peak`. For one simulated seed of eight, whole pages on a slice fell from 98.7 to 91.6%, in a comparison that had other changes in it too. We put that down to a hot value of just over 16 KB,
-whose responses have begun and so can no longer be turned down. It should be looked at again.
+whose responses have begun and so can no longer be turned down. The second round removed it.
 
 ## What failed
 
@@ -91,12 +91,40 @@ These are of 400 seeds, on a slightly earlier loop. A point is 1% of the rounds.
 
 We had guessed that a few mechanisms would account for nearly all. After the first two, no single change gained more than about three points.
 
+## The second round
+
+Guessing from counters had stopped paying, so we printed each host's cores and frames for every 2 ms of a dozen failing bursts. Each row below is a mechanism that those showed.
+The figures are of 600 seeds, and the changes were tried in different orders, so the gains are rough.
+
+| what we saw | the change | gain, in points |
+|---|---|---|
+| Sixteen slow calls taught a cost, and 5,000 quick ones were then refused at once | An idle host refuses on a forecast only if it still holds with a quarter of the timeout left | 0.8, and most of the calls lost |
+| A caller of one core made 150 sends in 2 ms with a call or two in each, fell behind with its socket, and lost 70% of the burst | A caller that finds its socket full makes one send for each read, and not eight | 1 |
+| A server sent each answer of 35 µs alone | An answer waits for its caller's others for as long as it has itself waited, up to 250 µs | 0.8 |
+| Equal replicas were dealt unequal shares | Two errors in the load. A queue that the last sample had found was counted as if it stood at the *end* of the gap since, so an idle server greeted each burst with a load of 0.22. And a reply gave the load that its own burst had made. | 2.5 |
+| A quarter to two fifths of a burst moved to another replica and back | A request says how many siblings it has there, and their time is no reason to move | 0.3 |
+| Slow handlers' large responses overflowed the port together | They reserve their room. One that needs a second grant sends only its size. The cap of 16 KiB is gone. | 0.4, and port drops fell from 137,000 to 22,000 |
+| A burst was granted a request at a time | Grants fill a longer queue once nothing new has come for 1 ms | 0.5 |
+| One core of two idled | The simulator's fault: it counted a look at a lane as work, and the real core does not | 0.6 |
+
+These were tried and are not shipped.
+
+| | gain | why not |
+|---|---|---|
+| The queue for a deferred request grows with its age | 1 | Prompt calls no longer passed deferred ones, and a stall made more calls late |
+| Steering by the square of the load | 1.6 | It hid the two errors above, and a loaded server kept twice as many calls |
+| Deferred requests may use all of the link | 0.3 | An incast's own service fell from 98.7 to 94%, and `steady` at 2,700 held for 4 seeds of 6 |
+| One reservation for all methods | none | A hot key used it up, and another service's p99.9 went from 1.5 to 3.9 ms |
+| Calls are held while grants fill the link | lost 2 | |
+| No refusal on a forecast at all, on an idle host | 1 | All of a hopeless burst was refused in its last moment, and one test in 300 saw only timeouts |
+
+We had meant to build a window of calls for each service at the caller. The timelines showed that the cost was in small sends and not in sending twice, so we did not.
+
 ## What is left
 
-- **A method with two very different costs is refused on a wrong prediction.** Sixteen calls of 1 ms teach the cost, and 5,000 of 2 µs then seem to need seconds (seed 486).
-  All five of the easiest bursts with holes that we read were of this kind.
-- **A burst's own queue counts as load.** The next page is dealt unevenly among replicas that are equally idle, so a second replica can still make a burst worse (seed 24).
-- **Responses that wait for cores at several servers come together,** and can still overflow the caller's port.
-- **Near the line the protocol's own costs are the margin.** A deferred request crosses the link twice, and draws probes and grants, for none of which the oracle pays.
-- **On real cores, thousands of small calls to few leaves fail, even at 40%.** All calls between two hosts pass through one lane at each end, where the oracle uses every core.
-  A fifth of one such profile was cores spinning for a lock. The simulator has no locks and no cost for each call's state, and does not show this.
+- **Long handlers beside a service that needs the link.** While every core of a leaf is in a handler of milliseconds, nobody grants, and the link idles. The oracle knows the costs, and starts the link first.
+  Most bursts that still fail are of this kind, and all but a tenth of them are within 5% of the line.
+- **The first round knows no cost and no size,** and it fails more often than later ones.
+- **A deferred request crosses the link twice,** and draws probes and grants, for none of which the oracle pays.
+
+No scheduler that must learn costs as it goes can match one that knows them, so we doubt that the aim can be met exactly at 70%.

@@ -140,11 +140,46 @@ The load's target is a real trade-off. These are single runs of that app, made w
 
 We first answered the failing test of probing by putting both callers on one lane, since two honest callers on different lanes differed by a third. That hid the defect. The test now tries each layout against its own control.
 
+## The designs on real processes
+
+An Intel guest, runs of 3 s in turn, with one part of the loop switched off.
+
+| | `swamped` at 2,500, slice: goodput | timeouts | `steady` at 4,500, cluster of 4: whole pages a second | timeouts |
+|---|---|---|---|---|
+| credit alone | 862, 851 | 0.27, 0.90% | 0 | 2.8% |
+| cutoffs alone | 1,338, 869 | 0.04, 0.77% | 2,103 | 0.006% |
+| **both** | 1,137, 1,450 | 0.02, 0.007% | 2,365 | none |
+
+Credit keeps a server alive, but gives every page a hole. Cutoffs do nearly all the work while they are heard, and credit is for when they are not.
+
+## A surge is not a flood
+
+That app still kept only a third to a half of its best. Only its ranking service was overloaded, so its cache went on serving the first rounds of pages that would lose their second, with the cores that ranking lacked.
+A flood of ranking looks the same at any one moment, and there the cache must lose nothing. What differs is whether the cache's own use has *grown*.
+
+| the app, whose best is about 2,800 whole pages a second | at 4,500 | at 9,000 | started cold into 8,000: first and next second |
+|---|---|---|---|
+| later rounds' cutoffs are learned, by how a page begins | 2,060 | 2,572 | |
+| and a neighbour that has grown by a quarter counts as overloaded | 2,349 | 2,406 | |
+| it has a second cutoff instead, for pages with a hole | 2,276, 2,116 | 2,264, 2,176 | 572, 846 |
+| **and its usual use is learned only after 250 ms of calm; 15% of growth** | 2,302 | 2,216 | 1,777, 2,334 |
+
+The second row was attacked within the hour. Once a neighbour had grown by half, a flood took 80% of its calls, and went on doing so after it had shrunk again: a switch cannot see the load that it has turned away.
+A cutoff holds the neighbour at what it had, so it needs no way back. In the third row a cold host took the start of the surge for usual.
+
+We also tried letting the limit fall only slowly during an overload, for the dip after a step in the load. It was no better.
+
+**A full caller.** Its mail was bounded at 1 µs of the timeout for each call, but a core that shares its CPU with the application needs about four. At 20 times its capacity, on 8 CPUs with 16 busy threads,
+the slowest outcomes were 70 to 117 ms at 1 µs, 43 to 59 at 2, and 37 to 55 at 4. With the bound checked once for a page, and rarer looks at calls that wait for credit, they are 36 to 48 ms.
+
+**A full link.** Writes of 100 KB at 1.35 times their caller's link timed out, a quarter of them. The wait for that link did not reach the caller's cutoff, and a write whose last byte had never left was not known to be `Busy`. Both are mended.
+
+**`verify` beside `peak`.** On separate machines of two cores, 32 of its clients got half of the pages' calls refused. We had reported the servers as half idle. Sampled during the run, they were 14 to 34% idle with about 10% stolen,
+at 8,000 packets a second each, so we now take that for a true overload.
+
 ## What is still wrong
 
-- **That app keeps a third to a half of its best at three times capacity,** and the aim is 80%. It has 1% of timeouts there, and 6% in the first second. While only its ranking service is overloaded, its cache goes on serving the pages that will have a hole.
-  That is the price of a flood never shedding its neighbours. `Page::refusal` lets an application say that they are of no use.
-- When a caller's own cores are what is full, 1 to 3% of its calls time out as the overload begins, and up to 0.3% after that. At ten to twenty times its capacity, outcomes of the first second took up to 66 ms.
-- On four separate machines, 32 clients of `oncue verify` beside `peak` left only 20 to 45% of page calls in time, and up to 60% were refused while the servers were 40% idle. We have not found out why.
+- **That app keeps 78 to 90% of its best,** where the aim is 80%, and 40 to 70% in the second after its load doubles.
+- When a caller's own cores are what is full, up to 0.6% of its calls time out as the overload begins. If its calls then become much cheaper, it goes on shedding for up to a second.
 - A core that stalls, or a burst that takes longer than was predicted, sends admitted calls back: about 1% on servers of two cores near their capacity.
-- `proto` grew, by a sixth. The two `tuning.rs` files name 43 numbers, but about 8 more are named elsewhere and 25 stand beside their formulas. The aim was 50 in all.
+- `proto` grew, from 6,806 lines to 8,400. The two `tuning.rs` files name 50 numbers, and about 9 more are named elsewhere and 25 stand beside their formulas. The aim was 50 in all.

@@ -166,3 +166,40 @@ Bare UDP's whole transport is 26%. Much of our own part is a locked instruction 
 | each core sends on a socket of its own | 0.564, 0.576 against the same | no gain |
 | queues and lanes are shared after 200 and 250 µs, not 50 and 100 | 0.508, 0.508 against 0.527, 0.596 | On the cluster of 8, sharing later sent more calls back. |
 | the system calls are made directly | too small to time | It went round the fault tests' false wall clock, and is gone again. |
+
+## The third round
+
+### Ranking calls waited behind other pages' small calls
+
+We logged each step of every late call in the simulator. Most had not even been announced until 0.7 to 1.5 ms after their page began. Three calls in five are held for their builder's port, in one line,
+so a page's ranking calls stood behind the cache calls of the pages before it, and they have two round trips to make. A request that is larger than its response is now never held.
+`peak` on 1,000 simulated servers had missed the SLO, with 99.89% for its worst service. It holds for three seeds of three, with 99.94 to 99.96%.
+
+### Huge pages
+
+The cluster's slowest calls took 17 to 22 ms with no core missing. The allocator took two to five new huge pages a second, and on a virtual machine the first touch of one can take 27 ms.
+
+| in turn | with huge pages | without |
+|---|---|---|
+| `peak`, cluster of 8 at 1,600: the slowest outcome, ms | 17.7, 22.2 | 7.1, 6.1 |
+| `steady`, slice at 1,900: writes within 10 ms, % | 97.9, 98.5, 99.8 | 100, 100, 100 |
+| the same: the SLO held | in none of three | in two |
+| one builder: the slowest outcome, ms | 9.8, 16.7 | 6.7, 8.8 |
+
+So our first design for a page's time in its task had a price that we had not seen. A process now keeps the huge pages that it has when it is ready, and takes no more. The peers' nodes do the same.
+
+### The direct path stays
+
+| two runs each, in turn | sockets | direct |
+|---|---|---|
+| `peak`, cluster of 8 at 1,600: calls within 2 ms, % | 99.64, 98.78 | 99.44, 99.72 |
+| `steady`, slice at 2,300 | 94.6, 86.1 | 99.87, 99.96 |
+
+It does nothing for pages on a small cluster, where calls share sends. For a full-size server, whose calls do not, it is the difference between holding 2,300 and shedding.
+
+### What gained nothing
+
+On the cluster of 8, answers that wait up to 500 µs, a further lane for every 12 calls, and half as much room again for responses were each within the noise of three runs.
+With one seed the late calls fall in the same tenths of a second whatever is changed, which is what overlapping pages would do.
+
+We did not shrink the headers. A small call has about 130 bytes of ours, and at 3,000 pages a second those are a tenth of the incoming link. But the cores are full at 2,300, so nothing would show.

@@ -128,6 +128,7 @@ pub fn main(peer: &dyn Peer) -> Result<()> {
 /// Says that the node is ready, and follows the run to its end. Returns the last status.
 fn report(site: &Site, stats: &dyn Fn() -> Stats, generator: Option<&Generator>) -> Result<Status> {
     oncue_rig::keep_thread_to(&site.spare_cores)?;
+    oncue_rig::stop_taking_huge_pages()?;
     let clock = site.clock.clone();
     thread::spawn(move || {
         receive().map(|Start { epoch_ns }| clock.start_at(Time::from_nanos(epoch_ns)))

@@ -82,6 +82,9 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    if matches!(command, Command::Gateway(_) | Command::GrpcGateway(_) | Command::Host(_)) {
+        node::stop_taking_huge_pages();
+    }
     match command {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),

@@ -53,6 +53,14 @@ pub(crate) async fn listen(address: SocketAddr, flag: &str) -> Result<TcpListene
     })
 }
 
+/// For a process whose memory grows while requests wait. On a virtual machine the first touch of a
+/// huge page can take longer than their deadline.
+pub(crate) fn stop_taking_huge_pages() {
+    if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
+        eprintln!("warning: cannot turn huge pages off: {error}; set MIMALLOC_ALLOW_THP=0 instead");
+    }
+}
+
 /// A tokio runtime for TCP. Calls have threads of their own.
 pub(crate) fn runtime(threads: usize) -> Result<tokio::runtime::Runtime> {
     let runtime =

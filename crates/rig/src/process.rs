@@ -225,3 +225,9 @@ impl Drop for Process {
         self.kill();
     }
 }
+
+/// For a node that has set itself up. On a virtual machine the first touch of a huge page can take
+/// tens of milliseconds, which would be measured as the latency of whatever was under way.
+pub fn stop_taking_huge_pages() -> Result<()> {
+    nix::sys::prctl::set_thp_disable(true).to("turn huge pages off")
+}

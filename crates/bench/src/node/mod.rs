@@ -53,6 +53,7 @@ pub fn main() -> Result<()> {
     }
     let node = Node::start(&spec)?;
     oncue_rig::keep_thread_to(&spec.spare_cores)?;
+    oncue_rig::stop_taking_huge_pages()?;
     let (plan, clock, client) = (node.plan.clone(), node.clock.clone(), node.host.client());
     let attached = node.attached.clone();
     let prober = std::thread::spawn(move || {

@@ -35,6 +35,7 @@ pub(super) fn serve(spec: &NodeSpec) -> Result<()> {
         thread::Builder::new().name("servers".into()).spawn(move || cores.run(core))?;
     }
     oncue_rig::keep_thread_to(&spec.spare_cores)?;
+    oncue_rig::stop_taking_huge_pages()?;
     let started = clock.clone();
     thread::spawn(move || {
         receive().map(|Start { epoch_ns }| started.start_at(Time::from_nanos(epoch_ns)))
