@@ -60,6 +60,8 @@ async fn speak(
             .timer(TokioTimer::new())
             .auto_date_header(false)
             .max_concurrent_streams(STREAMS_MAX)
+            // All of an honest client's calls can reach their deadlines before any is accepted.
+            .max_pending_accept_reset_streams(STREAMS_MAX as usize)
             .max_header_list_size(METADATA_BYTES_MAX)
             .keep_alive_interval(3 * patience)
             .keep_alive_timeout(patience)

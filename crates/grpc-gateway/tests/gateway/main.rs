@@ -14,7 +14,7 @@ use oncue_tonic_fixture::notes_client::NotesClient;
 use oncue_tonic_fixture::notes_server::{Notes, NotesServer};
 use oncue_tonic_fixture::{DESCRIPTORS, Note};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tonic::codegen::tokio_stream::Stream;
@@ -196,6 +196,36 @@ async fn a_client_that_takes_no_response_is_cut_off() {
     let (_unread, mut body) = raw.0.clone().send_request(request, false).unwrap();
     let _ = body.send_data(EMPTY_NOTE.into(), true);
     tokio::time::timeout(PATIENCE, connection).await.unwrap().unwrap();
+}
+
+/// The test has one thread, so the gateway finds all the calls and their resets waiting together.
+#[tokio::test]
+async fn a_client_that_gives_up_all_its_calls_at_once_keeps_its_connection() {
+    let site = Site::new(None, Limits { patience: PATIENCE, ..Limits::default() }).await;
+    let mut stream = TcpStream::connect(site.address).await.unwrap();
+    let frame = |kind: u8, flags: u8, stream_id: u32, payload: &[u8]| {
+        let length = (payload.len() as u32).to_be_bytes();
+        [&length[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
+    };
+    // A library would not send a call that it has already given up, so the frames are made here.
+    let (headers, reset, settings, go_away, end_of_headers) = (1, 3, 4, 7, 4);
+    let (post_to_root, cancel) = ([0x83, 0x86, 0x84], 8_u32.to_be_bytes());
+    let mut bytes = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &frame(settings, 0, 0, &[])[..]].concat();
+    let (given_up, last_id) = ((1..2048).step_by(2), 2049);
+    bytes.extend(given_up.clone().flat_map(|id| frame(headers, end_of_headers, id, &post_to_root)));
+    bytes.extend(given_up.flat_map(|id| frame(reset, 0, id, &cancel)));
+    bytes.extend(frame(headers, end_of_headers, last_id, &post_to_root));
+    stream.write_all(&bytes).await.unwrap();
+    loop {
+        let mut head = [0; 9];
+        stream.read_exact(&mut head).await.expect("the connection stays open");
+        assert_ne!(head[3], go_away, "the gateway closes the connection");
+        if head[5..] == last_id.to_be_bytes() {
+            return assert_eq!(head[3], headers, "the next call is not answered");
+        }
+        let length = u32::from_be_bytes([0, head[0], head[1], head[2]]);
+        stream.read_exact(&mut vec![0; length as usize]).await.unwrap();
+    }
 }
 
 #[tokio::test]
