@@ -58,12 +58,19 @@ fn converse(pieces: &[&[u8]], seed: u64, limits: Limits) -> Transcript {
     runtime.block_on(serve_one(client, store.clone(), limits)).expect("the client never fails");
     // Statistics tell the time, and so can a time to live that was given as a date.
     let lines = received.split_inclusive(|&byte| byte == b'\n');
-    let timeless = |line: &[u8]| {
-        let words = line.split(|&byte| byte == b' ');
-        words.flat_map(|word| if word.starts_with(b"t") { b"t" } else { word }).copied().collect()
-    };
     let replies = lines.filter(|line| !line.starts_with(b"STAT ")).map(timeless).collect();
     Transcript { replies, contents: store.contents() }
+}
+
+/// Blanks the seconds of each `t` flag in a meta command's reply, and leaves every other byte.
+fn timeless(line: &[u8]) -> Vec<u8> {
+    let is_meta = line.starts_with(b"VA ") || line.starts_with(b"HD ");
+    let words = line.split_inclusive(|&byte| byte == b' ');
+    let blank = |word: &[u8]| {
+        let is_time = is_meta && word.starts_with(b"t");
+        Vec::from_iter(word.iter().copied().filter(|byte| !(is_time && byte.is_ascii_digit())))
+    };
+    words.flat_map(blank).collect()
 }
 
 /// Each piece arrives once the gateway has read all of the one before, and found no more.

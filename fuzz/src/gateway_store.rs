@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use oncue::{Outcome, Time};
-use oncue_cache::{Change, Edit, Entry, Marks, Portion, Reply, Write, shard_of};
+use oncue_cache::{Change, Edit, Entry, Marks, Portion, Reply, Ttl, Value, Write, shard_of};
 use oncue_gateway::{Call, Portions, Store};
 use tokio::task::yield_now;
 
@@ -55,35 +56,53 @@ impl Shard {
 
     fn apply(&mut self, Write { key, change }: Write) -> Reply {
         let (old, cas) = (self.entry(&key), self.version(&key));
-        // A time to live may have been worked out from the clock, so it is left out.
-        let (value, reply) = match &change {
+        let reply = match &change {
             Change::FlushAll(_) => {
-                self.flushes += 1;
+                self.flushes = digest((self.flushes, timeless_digest(change)));
                 return Reply::Flushed;
             }
             Change::Conditional(change) => match (&change.edit, old) {
-                (Edit::Visit { .. }, None) => (&[][..], Reply::NotFound),
+                (Edit::Visit { .. }, None) => Reply::NotFound,
                 (Edit::Visit { .. }, Some(old)) => {
                     assert_eq!(change.cas, Some(cas), "a write came between a read and its touch");
-                    (&[][..], Reply::Visited { was_claimed: old.marks.is_claimed })
+                    Reply::Visited { was_claimed: old.marks.is_claimed }
                 }
                 (Edit::Count { .. }, old) => {
-                    let is_new = old.is_none();
-                    (&[][..], Reply::Counted { number: cas, cas, old_ttl_s: None, is_new })
+                    Reply::Counted { number: cas, cas, old_ttl_s: None, is_new: old.is_none() }
                 }
-                (Edit::Append(bytes) | Edit::Prepend(bytes), _) => (&bytes[..], Reply::Exists),
-                _ => (&[][..], Reply::Stored { cas }),
+                (Edit::Append(_) | Edit::Prepend(_), _) => Reply::Exists,
+                _ => Reply::Stored { cas },
             },
-            Change::Set(value) | Change::Add(value) | Change::Replace(value) => {
-                (&value.bytes[..], Reply::Stored { cas })
-            }
-            Change::Cas(value, _) => (&value.bytes[..], Reply::Number(cas)),
-            Change::Append(bytes) | Change::Prepend(bytes) => (&bytes[..], Reply::Number(cas)),
-            _ => (&[][..], Reply::Number(cas)),
+            Change::Set(_) | Change::Add(_) | Change::Replace(_) => Reply::Stored { cas },
+            _ => Reply::Number(cas),
         };
-        self.digests.insert(key, digest((cas, std::mem::discriminant(&change), value)));
+        self.digests.insert(key, digest((cas, timeless_digest(change))));
         reply
     }
+}
+
+/// Covers every field of a change, also any that is added later. Only the length of a time to live
+/// is left out, since it may have been worked out from the clock.
+fn timeless_digest(mut change: Change) -> u64 {
+    let blank = |ttl: &mut Ttl| *ttl = ttl.map(|_| Duration::ZERO);
+    match &mut change {
+        Change::Set(value) | Change::Add(value) => blank(&mut value.ttl),
+        Change::Replace(value) | Change::Cas(value, _) => blank(&mut value.ttl),
+        Change::Touch(ttl) => blank(ttl),
+        Change::FlushAll(delay) => *delay = Duration::ZERO,
+        Change::Conditional(change) => match &mut change.edit {
+            Edit::Refill(Value { ttl, .. }) | Edit::Lease(ttl) => blank(ttl),
+            Edit::Invalidate { touch } | Edit::Visit { touch, .. } => {
+                touch.iter_mut().for_each(blank);
+            }
+            Edit::Count { touch, initial, .. } => {
+                touch.iter_mut().chain(initial.iter_mut().map(|it| &mut it.1)).for_each(blank);
+            }
+            Edit::Append(_) | Edit::Prepend(_) | Edit::Delete => {}
+        },
+        _ => {}
+    }
+    digest(oncue_store::encode(&change))
 }
 
 impl Model {
@@ -143,5 +162,42 @@ impl Store for Model {
             }
         };
         Box::pin(FuturesUnordered::from_iter(keys.into_iter().enumerate().map(read)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn writes_that_differ_in_one_field_leave_different_contents() {
+        let value = |flags, ttl| Value { bytes: vec![b'x'], flags, ttl };
+        let count = |step, is_down, initial| Edit::Count { step, is_down, touch: None, initial };
+        let changes = [
+            Change::Set(value(0, None)),
+            Change::Set(value(1, None)),
+            Change::Set(value(0, Some(Duration::from_secs(1)))),
+            Change::Cas(value(0, None), 1),
+            Change::Cas(value(0, None), 2),
+            Change::Increment(1),
+            Change::Increment(2),
+            Change::edit(Some(1), Edit::Delete),
+            Change::edit(Some(2), Edit::Delete),
+            Change::edit(Some(1), Edit::Invalidate { touch: None }),
+            Change::edit(None, Edit::Refill(value(0, None))),
+            Change::edit(None, Edit::Refill(value(1, None))),
+            Change::edit(None, count(1, false, None)),
+            Change::edit(None, count(2, false, None)),
+            Change::edit(None, count(1, true, None)),
+            Change::edit(None, count(1, false, Some((7, None)))),
+        ];
+        let contents = changes.clone().map(|change| {
+            let model = Model::new(0);
+            model.0.lock().unwrap().shards[0].apply(Write::new("k", change));
+            model.contents()
+        });
+        assert_eq!(BTreeSet::from(contents).len(), changes.len());
     }
 }
