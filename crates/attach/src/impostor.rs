@@ -123,10 +123,20 @@ impl Impostor {
                 let [is_write, is_traced, may_hedge, may_retry] = self.random.random();
                 let soon = oncue_host::now() + Duration::from_millis(5);
                 let deadline_ns = self.mostly(soon.as_nanos(), &[0, u64::MAX]);
-                let (priority, payload) = (self.random.random(), self.payload());
+                let (priority, payload) = (self.random.random::<u8>(), self.payload());
                 let content = Content { is_write, is_traced, deadline_ns, priority, payload };
-                let outgoing =
-                    Outgoing { call, replicas, service, method, may_hedge, may_retry, content };
+                // Often there is no such replica.
+                let preferred = priority.checked_sub(128).map(|index| index / 8);
+                let outgoing = Outgoing {
+                    call,
+                    replicas,
+                    preferred,
+                    service,
+                    method,
+                    may_hedge,
+                    may_retry,
+                    content,
+                };
                 ToHost::Call(outgoing)
             }
         }
@@ -194,7 +204,16 @@ fn a_service_that_calls_and_never_listens_is_cut_off() {
     let content =
         Content { is_write: false, is_traced: false, deadline_ns: 0, priority: 0, payload: &[] };
     let (replicas, may_hedge, may_retry) = (Default::default(), false, false);
-    let call = Outgoing { call: 0, replicas, service: 0, method: 0, may_hedge, may_retry, content };
+    let call = Outgoing {
+        call: 0,
+        replicas,
+        preferred: None,
+        service: 0,
+        method: 0,
+        may_hedge,
+        may_retry,
+        content,
+    };
     let call = ToHost::Call(call);
     assert!((0..200_000).any(|_| tell(&socket, &call).is_none()));
     let services = host.stats().services;

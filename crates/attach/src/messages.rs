@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::seat::Garbled;
 
 /// Goes up with any change to these messages or to a seat. The first two of each kind never change.
-pub(crate) const VERSION: u32 = 4;
+pub(crate) const VERSION: u32 = 5;
 
 /// Bounds what a core does for one turn, besides its answer. More go by the line.
 pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
@@ -101,6 +101,8 @@ pub(crate) struct Incoming<'a> {
 pub(crate) struct Outgoing<'a> {
     pub(crate) call: u64,
     pub(crate) replicas: Addresses,
+    /// Which of them to try first, if it matters.
+    pub(crate) preferred: Option<u8>,
     pub(crate) service: u32,
     pub(crate) method: u32,
     pub(crate) may_hedge: bool,

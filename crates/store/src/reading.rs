@@ -23,6 +23,8 @@ pub enum Target {
     Any,
     /// This one.
     Only(usize),
+    /// This one first. If it is silent then any other, since it may have died.
+    First(usize),
     /// Any other.
     AllBut(usize),
 }
@@ -36,6 +38,11 @@ impl Target {
             Self::AllBut(rank) if rank < replicas && all > 1 => all ^ (1 << rank),
             _ => all,
         }
+    }
+
+    /// The rank at which the call should start, if that matters.
+    pub fn preferred(self) -> Option<usize> {
+        if let Self::First(rank) = self { Some(rank) } else { None }
     }
 }
 
@@ -92,7 +99,7 @@ impl Reading {
         }
         let (again, rest) = Again::read_from_prefix(rest).ok()?;
         let (key, part) = rest.split_at_checked(again.key_bytes.into())?;
-        let here = Target::Only(again.rank.into());
+        let here = Target::First(again.rank.into());
         let (target, start) = match (header.verdict, &self.start) {
             (ELSEWHERE, _) if has_moved(part) => (Target::Any, None),
             (ELSEWHERE, _) => (self.elsewhere(&again), None),
@@ -113,10 +120,11 @@ impl Reading {
         Some(Heard::Again(NextCall { target, request, key, needs_pause, reading }))
     }
 
-    /// The others are tried first, since the transport knows which of them is alive.
+    /// The others are tried first, since the transport knows which of them is alive. A follower
+    /// goes on naming a dead leader until the election, so no call is tied to the leader.
     fn elsewhere(&self, again: &Again) -> Target {
         if self.earlier_calls > 0 && again.leader != NO_RANK && again.leader != again.rank {
-            Target::Only(again.leader.into())
+            Target::First(again.leader.into())
         } else {
             Target::AllBut(again.rank.into())
         }

@@ -74,8 +74,16 @@ impl Sink for Errand {
 
 impl Tenancy {
     pub(super) fn call(self: &Arc<Self>, outgoing: Outgoing<'_>, visit: Option<&Arc<Visit>>) {
-        let Outgoing { call: id, replicas, service, method, may_hedge, may_retry, content } =
-            outgoing;
+        let Outgoing {
+            call: id,
+            replicas,
+            preferred,
+            service,
+            method,
+            may_hedge,
+            may_retry,
+            content,
+        } = outgoing;
         let Some((errand, is_over_budget)) = self.errand(content.payload.len(), visit) else {
             return;
         };
@@ -89,7 +97,8 @@ impl Tenancy {
                     .end(id, Verdict::Response(Status::Failed, error.to_string().as_bytes()));
             }
         };
-        let now = now();
+        let preferring = preferred.map(|replica| Arc::new(replicas.preferring(replica.into())));
+        let (now, replicas) = (now(), preferring.unwrap_or(replicas));
         let call = Call {
             first_replica: replicas.choose(now, service, rand::random()),
             stripe: 0,

@@ -55,7 +55,17 @@ impl Session {
         let (deadline_ns, payload) = (deadline.as_nanos(), &call.payload[..]);
         let content = Content { is_write, is_traced, deadline_ns, priority, payload };
         let (service, method) = (method.service, method.method);
-        let call = Outgoing { call: id, replicas, service, method, may_hedge, may_retry, content };
+        let preferred = call.replicas.preferred();
+        let call = Outgoing {
+            call: id,
+            replicas,
+            preferred,
+            service,
+            method,
+            may_hedge,
+            may_retry,
+            content,
+        };
         self.send(&ToHost::Call(call), payload.len());
     }
 

@@ -38,6 +38,8 @@ struct Ways {
     usual: OnceLock<Shard>,
     /// By the bit mask of ranks.
     subsets: OnceLock<Box<[OnceLock<Shard>; 8]>>,
+    /// By the rank that a call starts at.
+    preferring: OnceLock<Box<[OnceLock<Shard>; 3]>>,
 }
 
 impl Routes {
@@ -137,8 +139,10 @@ impl Ways {
     ) -> Result<&Shard, CallError> {
         let confined = addresses.iter().position(|&address| Some(address) == only);
         let ranks = confined.map_or(target, Target::Only).ranks(addresses.len());
-        let cell = match target {
-            Target::Any => &self.usual,
+        let preferred = target.preferred().filter(|&it| confined.is_none() && it < addresses.len());
+        let cell = match (target, preferred) {
+            (Target::Any, _) => &self.usual,
+            (_, Some(rank)) => &self.preferring.get_or_init(Box::default)[rank],
             _ => &self.subsets.get_or_init(Box::default)[ranks],
         };
         if let Some(route) = cell.get() {
@@ -147,7 +151,7 @@ impl Ways {
         let chosen = (0..addresses.len()).filter(|rank| ranks >> rank & 1 == 1);
         let chosen: Vec<_> = chosen.map(|rank| addresses[rank]).collect();
         let route = client.shard(&chosen).map_err(|error| call_error(ErrorKind::Service, error))?;
-        Ok(cell.get_or_init(|| route))
+        Ok(cell.get_or_init(|| preferred.map(|rank| route.preferring(rank)).unwrap_or(route)))
     }
 }
 

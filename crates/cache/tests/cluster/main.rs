@@ -5,3 +5,4 @@ mod calls;
 mod disks;
 mod harness;
 mod moves;
+mod reads;

@@ -24,6 +24,13 @@ impl Shard {
         self.0.addresses()
     }
 
+    /// The same hosts, but a call starts at the one with this index unless that is away. A read
+    /// still moves to the others if it is silent. An index out of range prefers none.
+    #[must_use]
+    pub fn preferring(&self, index: usize) -> Self {
+        Self(Arc::new(self.0.preferring(index)))
+    }
+
     /// Whether all its hosts have left this client unanswered for tens of milliseconds. It is only
     /// a hint: the next call may find one back.
     pub fn is_away(&self) -> bool {

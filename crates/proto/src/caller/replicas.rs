@@ -19,6 +19,7 @@ pub const REPLICAS_MAX: usize = 8;
 pub struct Replicas {
     pub(super) origin: Arc<Origin>,
     pub(super) routes: ArrayVec<Arc<Route>, REPLICAS_MAX>,
+    preferred: Option<u8>,
 }
 
 impl Replicas {
@@ -27,7 +28,23 @@ impl Replicas {
     pub fn new(origin: Arc<Origin>, routes: impl IntoIterator<Item = Arc<Route>>) -> Self {
         let routes: ArrayVec<_, REPLICAS_MAX> = routes.into_iter().collect();
         assert!(!routes.is_empty(), "a shard has a replica");
-        Self { origin, routes }
+        Self { origin, routes, preferred: None }
+    }
+
+    /// The same replicas, of which this one has each call's first attempt unless it is away.
+    /// If there is no such replica, none is preferred.
+    pub fn preferring(&self, replica: usize) -> Self {
+        let preferred = (replica < self.routes.len()).then_some(replica as u8);
+        Self { origin: Arc::clone(&self.origin), routes: self.routes.clone(), preferred }
+    }
+
+    /// The replica that [`Self::preferring`] was given.
+    pub fn preferred(&self) -> Option<u8> {
+        self.preferred
+    }
+
+    pub(super) fn preferred_if_present(&self, now: Time) -> Option<usize> {
+        self.preferred.map(usize::from).filter(|&replica| !self.routes[replica].is_away(now))
     }
 
     /// The replicas' addresses.
@@ -42,7 +59,8 @@ impl Replicas {
 
     /// Picks the replica for a call's first attempt.
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
-        self.choose_untried(now, (service, u8::MAX), entropy, 0)
+        self.preferred_if_present(now)
+            .unwrap_or_else(|| self.choose_untried(now, (service, u8::MAX), entropy, 0))
     }
 
     /// The lowest priorities that any replica takes, of those that are not away. `None` if one of

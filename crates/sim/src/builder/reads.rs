@@ -48,6 +48,7 @@ struct Destination {
     service: usize,
     shard: usize,
     ranks: usize,
+    preferred: Option<usize>,
 }
 
 impl Builder {
@@ -58,7 +59,12 @@ impl Builder {
         payload: Buffer,
         context: &mut Context,
     ) {
-        let to = Destination { service: call.service, shard: call.shard, ranks: ALL_RANKS };
+        let to = Destination {
+            service: call.service,
+            shard: call.shard,
+            ranks: ALL_RANKS,
+            preferred: None,
+        };
         self.send(pending, to, (payload, context.now() + TIMEOUT), context);
     }
 
@@ -82,6 +88,7 @@ impl Builder {
             service: key.service(),
             shard: key.shard(),
             ranks: target.ranks(REPLICAS),
+            preferred: target.preferred(),
         };
         self.send(pending, to, (join(&[request.as_bytes(), &key.name()]), read.deadline), context);
     }
@@ -105,9 +112,13 @@ impl Builder {
             let chosen = (0..REPLICAS).filter(|rank| ranks >> rank & 1 == 1);
             routes.to(chosen.map(|rank| servers[rank]), context.random)
         };
+        let preferring = to.preferred.map(|rank| replicas.preferring(rank).into());
+        let replicas = preferring.unwrap_or(replicas);
         let (method, entropy) = (world.method(to.service, false), context.random.random::<u32>());
         let first_replica = match world.options.balance {
-            Balance::LeastLoaded if ranks == ALL_RANKS && !world.is_slice() => {
+            Balance::LeastLoaded
+                if ranks == ALL_RANKS && to.preferred.is_none() && !world.is_slice() =>
+            {
                 let report = |rank: usize| world.reports.queue(servers[rank], to.service);
                 let ranks = (0..REPLICAS).map(|rank| (rank + entropy as usize) % REPLICAS);
                 ranks.min_by_key(|&rank| report(rank)).expect("there are replicas")

@@ -46,7 +46,8 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         let own = rest.split_off(rest.len() - call.replicas.routes.len()..);
         let own = own.expect("each replica is a candidate");
         let service = place_of(&mut services, call.method.service) % SERVICES_MAX;
-        call.first_replica = choose(own, &servers, service, calls_max);
+        let preferred = call.replicas.preferred_if_present(now);
+        call.first_replica = preferred.unwrap_or_else(|| choose(own, &servers, service, calls_max));
         own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= 1);
         let server = &mut servers[own[call.first_replica].server as usize];
         let lanes = call.replicas.routes[call.first_replica].lanes.load(Relaxed);

@@ -126,3 +126,16 @@ fn large_requests_start_first_and_the_rest_keep_their_order() {
     let order: Vec<_> = Fleet::new(8).plan(3, 2).into_iter().map(|(_, number)| number).collect();
     assert_eq!(order, [3, 4, 0, 1, 2]);
 }
+
+#[test]
+fn a_call_starts_at_its_preferred_replica_alone_or_in_a_page() {
+    let mut fleet = Fleet::new(3);
+    let mut calls = Vec::from_iter((0..60).map(|number| (fleet.call(GET), number % 3)));
+    for (call, preferred) in &mut calls {
+        call.replicas = Arc::new(call.replicas.preferring(*preferred));
+        assert_eq!(call.replicas.choose(NOW, GET.service, fleet.random.random()), *preferred);
+    }
+    plan_page(NOW, &mut calls, &mut fleet.random);
+    assert!(calls.iter().all(|(call, preferred)| call.first_replica == *preferred));
+    assert_eq!(calls[0].0.replicas.preferring(3).preferred(), None);
+}
