@@ -98,7 +98,7 @@ The figures are of 600 seeds, and the changes were tried in different orders, so
 
 | what we saw | the change | gain, in points |
 |---|---|---|
-| Sixteen slow calls taught a cost, and 5,000 quick ones were then refused at once | An idle host refuses on a forecast only if it still holds with a quarter of the timeout left | 0.8, and most of the calls lost |
+| Sixteen slow calls taught a cost, and 5,000 quick ones were then refused at once | An idle host refuses on a forecast only if it still holds with an eighth of the timeout left. With a quarter left, the gain is half as much, and with a half there is none. | 1.8, and most of the calls lost |
 | A caller of one core made 150 sends in 2 ms with a call or two in each, fell behind with its socket, and lost 70% of the burst | A caller that finds its socket full makes one send for each read, and not eight | 1 |
 | A server sent each answer of 35 µs alone | An answer waits for its caller's others for as long as it has itself waited, up to 250 µs | 0.8 |
 | Equal replicas were dealt unequal shares | Two errors in the load. A queue that the last sample had found was counted as if it stood at the *end* of the gap since, so an idle server greeted each burst with a load of 0.22. And a reply gave the load that its own burst had made. | 2.5 |

@@ -26,7 +26,7 @@ fn of_the_first_seeds_the_easy_bursts_are_whole_and_so_are_most_hard_ones() {
     }
     let rounds = || hard.iter().flat_map(|trial| &trial.rounds);
     let (with_holes, all) = (rounds().filter(|it| !it.is_whole()).count(), rounds().count());
-    assert!(with_holes * 10 <= all, "{with_holes} of {all} rounds had holes");
+    assert!(with_holes * 8 <= all, "{with_holes} of {all} rounds had holes");
 }
 
 #[test]

@@ -67,6 +67,7 @@ fn assert_counter_agrees(client: &mut Memcached, replies: &[String]) {
 fn a_whole_pipeline_fails_within_one_timeout_when_no_server_answers() {
     with_client(|cluster, client| {
         signal_servers(cluster, Signal::SIGSTOP);
+        wait_until("they stop", || cluster.nodes.servers.iter().all(|it| is_frozen(it.pid)));
         let mut all_replies = Vec::new();
         for requests in [
             "incr n 1\r\nget missing\r\n".repeat(500),

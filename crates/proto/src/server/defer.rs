@@ -196,8 +196,8 @@ impl Server {
         }
         let request = &self.requests[key];
         let waited = now - request.announced_at;
-        // A forecast counts if the line still bears it out when two margins of the time are left.
-        let believed_at = request.deadline() - 2 * request.announce.timeout / REFUSAL_MARGIN_PARTS;
+        // A forecast counts if the line still bears it out when only the margin is left.
+        let believed_at = request.deadline() - request.announce.timeout / REFUSAL_MARGIN_PARTS;
         let (until_believed, soonest_start) = if now < believed_at {
             (believed_at - now, now)
         } else {
