@@ -103,8 +103,7 @@ The figures are of 600 seeds, and the changes were tried in different orders, so
 | A server sent each answer of 35 µs alone | An answer waits for its caller's others for as long as it has itself waited, up to 250 µs | 0.8 |
 | Equal replicas were dealt unequal shares | Two errors in the load. A queue that the last sample had found was counted as if it stood at the *end* of the gap since, so an idle server greeted each burst with a load of 0.22. And a reply gave the load that its own burst had made. | 2.5 |
 | A quarter to two fifths of a burst moved to another replica and back | A request says how many siblings it has there, and their time is no reason to move | 0.3 |
-| Slow handlers' large responses overflowed the port together | They reserve their room. One that needs a second grant sends only its size. The cap of 16 KiB is gone. | 0.4, and port drops fell from 137,000 to 22,000 |
-| A burst was granted a request at a time | Grants fill a longer queue once nothing new has come for 1 ms | 0.5 |
+| Slow handlers' large responses overflowed the port together | They reserve their room. One that needs a second grant sends only its size. The cap of 16 KiB is gone. | 0.4, and port drops fell about tenfold |
 | One core of two idled | The simulator's fault: it counted a look at a lane as work, and the real core does not | 0.6 |
 
 These were tried and are not shipped.
@@ -112,6 +111,7 @@ These were tried and are not shipped.
 | | gain | why not |
 |---|---|---|
 | The queue for a deferred request grows with its age | 1 | Prompt calls no longer passed deferred ones, and a stall made more calls late |
+| Grants fill the queue to 750 µs once nothing new has come for 1 ms | 0.5 | On real cores `narrow` had 4 calls in 10,000 admitted and then sent back, where the SLO allows 1 |
 | Steering by the square of the load | 1.6 | It hid the two errors above, and a loaded server kept twice as many calls |
 | Deferred requests may use all of the link | 0.3 | An incast's own service fell from 98.7 to 94%, and `steady` at 2,700 held for 4 seeds of 6 |
 | One reservation for all methods | none | A hot key used it up, and another service's p99.9 went from 1.5 to 3.9 ms |

@@ -7,7 +7,7 @@ use super::request::{Request, Stage};
 use super::{Commitment, Server};
 use crate::Time;
 use crate::credit::{Class, Rank};
-use crate::tuning::{ADMISSION_SHARE, LEASE_MARGIN, RECONSIDER_AFTER};
+use crate::tuning::{LEASE_MARGIN, RECONSIDER_AFTER};
 use crate::wire::Reason;
 
 /// New bytes renew a grant's lease this often at most, so that a trickle cannot keep its credit.
@@ -137,14 +137,10 @@ impl Server {
                 (Commitment::Granted, self.admissible_queue())
             }
             // Once one is due the queue is filled further, so that grants share a datagram. It must
-            // stay short enough for a prompt request to be admitted behind them, unless none has
-            // come for a while.
+            // stay short enough for a prompt request to be admitted behind them.
             Some((Class::Deferred, _)) if has_granted => {
-                let (target, limit) = (request.target(), self.settings.core_wait_max);
-                let room = match self.link.service(target).overload.quiet_for(now) > limit {
-                    true => limit.mul_f32(ADMISSION_SHARE),
-                    false => prompt_queue.saturating_sub(2 * self.workers.cost(target)),
-                };
+                let cost = self.workers.cost(request.target());
+                let room = prompt_queue.saturating_sub(2 * cost);
                 (Commitment::Announced, room.max(target_queue))
             }
             // Another lane's elder goes first, but no core idles for its sake.
