@@ -1,7 +1,7 @@
 # Bursts that can be served
 
 **The aim is not met.** Of the bursts that an ideal scheduler finishes in 70% of their timeout, none should have a hole in simulation,
-and at most 1 in 100 on real cores. Two rounds of work took the simulated share from 41% to 13%, and [then to 6%](#the-second-round). On real cores it went from 63% to 41%, and then to 26%.
+and at most 1 in 100 on real cores. Two rounds of work took the simulated share from 41% to 13%, and [then to 6%](#the-second-round). On real cores it went from 63% to 41%, and then to 29%, or 70 rounds of 240.
 
 ## The problem
 
@@ -123,7 +123,7 @@ We had meant to build a window of calls for each service at the caller. The time
 ## What is left
 
 - **Long handlers beside a service that needs the link.** While every core of a leaf is in a handler of milliseconds, nobody grants, and the link idles. The oracle knows the costs, and starts the link first.
-  Most bursts that still fail are of this kind, and all but a tenth of them are within 5% of the line.
+  Most bursts that still fail are of this kind, and all but a tenth of them are within 5% of the line. None of 1,044 simulated rounds that need under half of the timeout has a hole, and 1 of 78 real ones had.
 - **The first round knows no cost and no size,** and it fails more often than later ones.
 - **A deferred request crosses the link twice,** and draws probes and grants, for none of which the oracle pays.
 

@@ -181,5 +181,6 @@ at 8,000 packets a second each, so we now take that for a true overload.
 
 - **That app keeps 78 to 90% of its best,** where the aim is 80%, and 40 to 70% in the second after its load doubles.
 - When a caller's own cores are what is full, up to 0.6% of its calls time out as the overload begins. If its calls then become much cheaper, it goes on shedding for up to a second.
+- On a real slice of `contended` the flooding service gets only 36 to 39% of its calls in time, before and after these changes. The simulator gives it 68%, and the aim is 60%.
 - A core that stalls, or a burst that takes longer than was predicted, sends admitted calls back: about 1% on servers of two cores near their capacity.
 - `proto` grew, from 6,806 lines to 8,400. The two `tuning.rs` files name 50 numbers, and about 9 more are named elsewhere and 25 stand beside their formulas. The aim was 50 in all.

@@ -29,7 +29,7 @@ Each row adds to those above it. These runs lasted 2 to 4 s.
 Tried, with no gain: one round at a time (p50 1.42 ms against 1.42), longer turns on the polling cores (1.36), and no zeros ahead in the log (1.72). A pinned core for each follower gave 1.26 ms, and a p99.9 of 17.
 Reusing log files is still off, for [the reason](audit.md) that it was. A bare test put its gain at 70 µs of a flush's mean.
 
-**Where it stands.** Two runs of 10 s saved 99.57% and 99.99% within 10 ms, with medians of 1.50 and 1.34 ms, and all reads within 2 ms. So the median is met narrowly, and **the 99.9% is not met reliably.**
+**Where it stands.** Three runs of `eeb0dad` saved 99.99, 99.77 and 99.98% within 10 ms, with medians of 1.88, 1.81 and 1.59 ms, so **the median of 1.5 ms is missed.** Two earlier runs of 10 s saved 99.57% and 99.99% within 10 ms, with medians of 1.50 and 1.34 ms, and all reads within 2 ms. **The 99.9% is not met reliably.**
 A run of 36 s, before the last change below, saved 98.9% within 10 ms. In it the server's memory went from 584 to 680 MiB and was still creeping up, and its folder from 443 MiB to between 630 and 850. Ten minutes have not been run.
 
 **The profile.** The leader's engine is 61% busy, each follower's 38%, and each log thread 20%. Of the leader's engine:
@@ -67,6 +67,13 @@ So such a server saves about 40,000 of its own and refuses the rest. An engine f
 - A floor of 4 writes, and a round of twice a small one's time. That was better in the simulation, on a core 25 times slower than ours. On the slice it shed 10% of 60,000 writes a second, with the engine a third idle, since every slow moment closed the window.
 - Two rounds under way, always. At a round trip of 2 ms that took `peak`'s writes within 18 ms from 99.97% to 98.8%, in simulation. Four gave 99.91% and eight 99.96%, so now any number may go while they are small.
 - That the generator's lateness at 120,000 came from its record. It recorded writes in memory that it had not touched, and is at times 8 ms late. It now touches that first, which did not cure it. We did not see the reported outcome of 580 ms again: the slowest on a slice was 45 ms.
+
+**A very slow core is not handled.** With the window's floor at 16 writes, a core that needs 0.2 ms for each saves them late, and 16% time out. We first eased that test. It is back as it was, and marked as a known failure.
+A floor of 4 passes it, but slowed writes too much beside a follower that catches up, and floors of 6 and 8 each failed one test or the other. In turn, at 60,000 a second, 16 saved 99.95 and 100% within 10 ms, and 4 saved 99.99 and 99.20%.
+We guess that a probe of so few writes causes the refusals that call for the next probe. The floor should be a time and not a count.
+
+**On small machines it still collapses.** An audit on four servers of two cores, with the default of 40 shards and a floor of 16, saved 1,560 to 1,850 pipelined writes a second with 17 to 25% of timeouts, and no shard ever shed.
+A slightly earlier build fell to 75 a second at 252 connections, with elections. Our guess is that the host was full while no shard's line was, which is the case that the first option above would have seen. No answer was wrong.
 
 ## A replica that catches up
 

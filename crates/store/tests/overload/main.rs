@@ -43,6 +43,12 @@ fn a_shard_whose_cores_are_full_refuses_the_excess_and_saves_the_rest_promptly()
 }
 
 #[test]
+#[ignore = "a known failure: see docs/promises.md and journal/write-rate.md"]
+fn so_does_one_whose_cores_are_very_slow() {
+    expect_refusals_and_no_collapse(Costs { apply: Duration::from_micros(200), ..FAST }, 5_000);
+}
+
+#[test]
 fn so_does_one_whose_disks_are_full_of_work() {
     let flush_per_entry = Duration::from_micros(50);
     expect_refusals_and_no_collapse(Costs { flush_per_entry, ..FAST }, 20_000);
