@@ -261,7 +261,7 @@ mod tests {
                 ready: false,
                 leads: false,
                 disk: if index == 0 { Disk::Empty } else { Disk::Whole },
-                epoch: Epoch { number, nonce: 0 },
+                epoch: Epoch { number, ..Epoch::FIRST },
                 latest_epoch: Epoch::FIRST,
                 needs_operator: true,
                 log_end: (index.min(1), index),

@@ -8,21 +8,31 @@ const INDEX_BITS: u32 = 48;
 /// of different epochs are never compared. The shard map hands epochs out, each later than the
 /// last. The default is no epoch at all, which is what an empty disk has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(from = "(u16, u32)", into = "(u16, u32)")]
+#[serde(from = "(u16, u32, u32)", into = "(u16, u32, u32)")]
 pub struct Epoch {
     /// Counts from 1.
     pub number: u16,
     /// Random, since a map that was restored from a backup can hand out a number twice.
     pub nonce: u32,
+    /// The nonce of the shard's first epoch. It tells a cluster from an earlier one that was
+    /// founded from the same map, and so has the same identity, names and addresses.
+    pub founding: u32,
 }
 
 impl Epoch {
     /// For a shard that is founded without a change to its map.
-    pub const FIRST: Self = Self { number: 1, nonce: 0 };
+    pub const FIRST: Self = Self { number: 1, nonce: 0, founding: 0 };
 
     /// An epoch that is later than this one, unless the numbers are used up.
     pub fn next(self, nonce: u32) -> Option<Self> {
-        Some(Self { number: self.number.checked_add(1)?, nonce })
+        let founding = if self.number == 0 { nonce } else { self.founding };
+        Some(Self { number: self.number.checked_add(1)?, nonce, founding })
+    }
+
+    /// Whether the two are of different foundings. Then neither is the later, and nothing that
+    /// comes with one of them says anything of the other's shard.
+    pub fn is_foreign_to(self, other: Self) -> bool {
+        self.number > 0 && other.number > 0 && self.founding != other.founding
     }
 
     /// Places an index of this epoch's log after every index of the epochs before it. So a client
@@ -33,18 +43,18 @@ impl Epoch {
 
     /// The earliest epoch that a position can be of. Positions have no room for the nonce.
     pub fn of_position(position: u64) -> Self {
-        Self { number: (position >> INDEX_BITS) as u16, nonce: 0 }
+        Self { number: (position >> INDEX_BITS) as u16, ..Self::default() }
     }
 }
 
-impl From<(u16, u32)> for Epoch {
-    fn from((number, nonce): (u16, u32)) -> Self {
-        Self { number, nonce }
+impl From<(u16, u32, u32)> for Epoch {
+    fn from((number, nonce, founding): (u16, u32, u32)) -> Self {
+        Self { number, nonce, founding }
     }
 }
 
-impl From<Epoch> for (u16, u32) {
+impl From<Epoch> for (u16, u32, u32) {
     fn from(epoch: Epoch) -> Self {
-        (epoch.number, epoch.nonce)
+        (epoch.number, epoch.nonce, epoch.founding)
     }
 }

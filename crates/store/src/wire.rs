@@ -3,10 +3,50 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::{ItemRef, Malformed, View};
+use crate::{Epoch, ItemRef, Malformed, View};
 
 /// The most of a value or a request in one message. The largest are a little more, and take two.
 pub const PART_BYTES_MAX: usize = (1 << 20) - 1024;
+
+/// What a caller knows of a shard. A replica that knows less, or otherwise, refuses that caller and
+/// goes on serving the others: a client may be wrong, so its word changes nothing. Zero in any
+/// field is for not known.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Known {
+    /// The version of its roster.
+    pub roster: U32,
+    /// The number of its epoch.
+    pub epoch: U16,
+    /// That epoch's nonce.
+    pub nonce: U32,
+    /// Its founding.
+    pub founding: U32,
+}
+
+impl Known {
+    /// What a caller knows whose map has this epoch, and a roster of this version.
+    pub fn new(Epoch { number, nonce, founding }: Epoch, roster: u32) -> Self {
+        let (epoch, nonce, founding) = (number.into(), nonce.into(), founding.into());
+        Self { roster: roster.into(), epoch, nonce, founding }
+    }
+
+    /// Whether the caller means a shard of another founding than this epoch's.
+    #[inline]
+    pub fn is_foreign_to(&self, epoch: Epoch) -> bool {
+        epoch.number > 0 && ![0, epoch.founding].contains(&self.founding.get())
+    }
+
+    /// Whether a replica of this epoch, with a roster of this version, may answer the caller.
+    #[inline]
+    pub fn is_met_by(&self, epoch: Epoch, roster: u32) -> bool {
+        let is_same =
+            epoch.number == self.epoch.get() && [0, epoch.nonce].contains(&self.nonce.get());
+        (is_same || epoch.number > self.epoch.get())
+            && roster >= self.roster.get()
+            && !self.is_foreign_to(epoch)
+    }
+}
 
 /// The start of a read. The key follows.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -14,6 +54,8 @@ pub const PART_BYTES_MAX: usize = (1 << 20) - 1024;
 pub struct GetRequest {
     /// The shard, by the id that it keeps for life.
     pub shard_id: U64,
+    /// What else the caller knows of it.
+    pub known: Known,
     /// The replica must have come this far.
     pub position: U64,
     /// Comes back in the response, so that the caller need remember nothing.
@@ -76,8 +118,8 @@ pub const NO_RANK: u8 = u8::MAX;
 pub struct Addressed {
     /// The shard, by the id that it keeps for life.
     pub shard_id: U64,
-    /// The number of the latest epoch that the caller knows of. A replica of an earlier one stops.
-    pub epoch: U16,
+    /// What else the caller knows of it.
+    pub known: Known,
     /// Random, and the same in a `stage` and its `write`. Zero if nothing is staged.
     pub staged: U64,
 }
@@ -100,10 +142,11 @@ impl<'a> Get<'a> {
         if key.len() > u8::MAX.into() { Err(Malformed) } else { Ok(Self { request, key }) }
     }
 
-    /// Whether `view` has come as far as the caller has seen.
+    /// Whether `view` is of the shard that the caller means, and has come as far as the caller has seen.
     #[inline]
     pub fn may_read(&self, view: &View) -> bool {
-        view.position() >= self.request.position.get()
+        self.request.known.is_met_by(view.epoch, view.roster_version)
+            && view.position() >= self.request.position.get()
     }
 
     /// The response of a replica that has this `item` at `position`. `ranks` gives its own rank

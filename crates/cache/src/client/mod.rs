@@ -58,7 +58,7 @@ impl Cache {
         let place = |shard| {
             let whereabouts = Whereabouts::of(map, cache, shard);
             let place = ShardPlace::new(map.shard_id(cache, shard), whereabouts, read_server);
-            place.hear_of_epoch(cache.epoch(shard));
+            place.take_epoch_from_map(cache.epoch(shard));
             place
         };
         pause::start();
@@ -81,8 +81,15 @@ impl Cache {
                 "{name} has its cluster and {count} shards; {advice}"
             )));
         }
+        let mut places = self.shards.iter().enumerate();
+        if places.any(|(shard, place)| place.known().is_foreign_to(cache.epoch(shard))) {
+            return Err(Error::Invalid(format!(
+                "this map is of another founding of {name}; if the cluster was wiped and founded \
+                 again, restart this process"
+            )));
+        }
         for (shard, place) in self.shards.iter().enumerate() {
-            place.hear_of_epoch(cache.epoch(shard));
+            place.take_epoch_from_map(cache.epoch(shard));
             place.take_from_map(Whereabouts::of(map, cache, shard));
         }
         Ok(())

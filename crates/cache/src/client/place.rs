@@ -1,14 +1,14 @@
-//! Where a shard is, and what this process has learned of it. All but its epoch are hints: a server
-//! that does not hold the shard says so.
+//! Where a shard is, and what this process has learned of it. Its addresses are hints: a server
+//! that does not hold the shard says so. Its founding, epoch and roster go with every request.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use oncue_store::wire::Addressed;
+use oncue_store::wire::{Addressed, Known};
 use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
 
 use crate::wire::Whereabouts;
@@ -16,9 +16,13 @@ use crate::wire::Whereabouts;
 /// Shared by all the sessions of a [`Cache`](crate::Cache).
 pub(super) struct ShardPlace {
     pub(super) id: u64,
-    /// The number of the latest epoch that a map or a server has named. A token's does not count,
-    /// since this stops replicas, and a token may have passed through anybody's hands.
-    epoch: AtomicU16,
+    /// The number of the latest epoch that a map or a server has named, above its nonce, which only
+    /// a map gives. A token's does not count, since it may have passed through anybody's hands.
+    epoch: AtomicU64,
+    /// Zero until a map has named it.
+    founding: AtomicU32,
+    /// That of `whereabouts`, which a read need not load.
+    roster_version: AtomicU32,
     /// `whereabouts` has changed since the cache was made. Until then a call need not look at it.
     pub(super) has_changed: AtomicBool,
     pub(super) whereabouts: ArcSwap<Whereabouts>,
@@ -35,7 +39,9 @@ impl ShardPlace {
     pub(super) fn new(id: u64, whereabouts: Whereabouts, read_server: Option<SocketAddr>) -> Self {
         Self {
             id,
-            epoch: AtomicU16::new(0),
+            epoch: AtomicU64::new(0),
+            founding: AtomicU32::new(0),
+            roster_version: AtomicU32::new(whereabouts.version),
             has_changed: AtomicBool::new(false),
             replicas: whereabouts.addresses.len(),
             whereabouts: ArcSwap::from_pointee(whereabouts),
@@ -46,22 +52,35 @@ impl ShardPlace {
         }
     }
 
+    /// Takes the epoch that a server has answered from.
     pub(super) fn hear_of_epoch(&self, Epoch { number, .. }: Epoch) {
         // Every read comes here, and a write would take the line from the other cores.
-        if number > self.epoch.load(Relaxed) {
-            self.epoch.fetch_max(number, Relaxed);
+        if number > self.epoch().number {
+            self.epoch.fetch_max(u64::from(number) << 32, Relaxed);
         }
     }
 
-    /// No replica of an earlier epoch than the latest that is known has come this far.
-    pub(super) fn position_min(&self) -> u64 {
-        Epoch { number: self.epoch.load(Relaxed), nonce: 0 }.position(0)
+    /// Of two epochs with one number, that in the later map holds.
+    pub(super) fn take_epoch_from_map(&self, Epoch { number, nonce, founding }: Epoch) {
+        let (number, nonce) = (u64::from(number), u64::from(nonce));
+        let later = |known: u64| (number >= known >> 32).then_some(number << 32 | nonce);
+        _ = self.epoch.fetch_update(Relaxed, Relaxed, later);
+        self.founding.fetch_max(founding, Relaxed);
+    }
+
+    fn epoch(&self) -> Epoch {
+        let (epoch, founding) = (self.epoch.load(Relaxed), self.founding.load(Relaxed));
+        Epoch { number: (epoch >> 32) as u16, nonce: epoch as u32, founding }
+    }
+
+    #[inline]
+    pub(super) fn known(&self) -> Known {
+        Known::new(self.epoch(), self.roster_version.load(Relaxed))
     }
 
     /// The start of a request for the shard's engine.
     pub(super) fn header(&self, staged: u64) -> Addressed {
-        let epoch = self.epoch.load(Relaxed).into();
-        Addressed { shard_id: self.id.into(), epoch, staged: staged.into() }
+        Addressed { shard_id: self.id.into(), known: self.known(), staged: staged.into() }
     }
 
     /// Takes what a map says. Addresses may change though the roster does not.
@@ -82,10 +101,11 @@ impl ShardPlace {
         if news.addresses.len() != self.replicas || !is_better(&news, &self.whereabouts.load()) {
             return false;
         }
-        let news = Arc::new(news);
+        let (version, news) = (news.version, Arc::new(news));
         self.whereabouts
             .rcu(|known| Arc::clone(if is_better(&news, known) { &news } else { known }));
         self.has_changed.store(true, Release);
+        self.roster_version.fetch_max(version, Relaxed);
         true
     }
 

@@ -107,7 +107,8 @@ impl Routes {
     pub(super) fn read_header(&self, shard: usize, deadline: Time) -> GetRequest {
         GetRequest {
             shard_id: self.place(shard).id.into(),
-            position: self.position(shard).max(self.place(shard).position_min()).into(),
+            known: self.place(shard).known(),
+            position: self.position(shard).into(),
             shard: (shard as u32).into(),
             deadline_ns: deadline.as_nanos().into(),
             wants_rest: 0,

@@ -51,8 +51,9 @@ pub struct CacheEntry {
     /// For each shard, its replicas as indices into `servers`. The first leads whenever it is
     /// healthy. With fewer than three, a shard stops when any of them does.
     pub shards: Vec<Vec<usize>>,
-    /// For each shard, the latest epoch that it was given, as a number and a nonce. It is empty
-    /// until the cache is founded. Never write one by hand: servers give up data on its word.
+    /// For each shard, the latest epoch that it was given, as a number, a nonce and a founding. It
+    /// is empty until the cache is founded. Never write one by hand: servers give up data on its
+    /// word.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub epochs: Vec<Epoch>,
     /// For each shard that has ever been asked to move.

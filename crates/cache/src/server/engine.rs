@@ -133,21 +133,23 @@ impl Engine {
             Input::Write { slot, answer, .. } if self.shared.slots[slot].awaits_founded_map() => {
                 answer.answer(Answer::Refused(Refusal::Overloaded))
             }
-            Input::Write { slot, epoch, payload, deadline, answer } => {
+            Input::Write { slot, known, payload, deadline, answer } => {
                 match self.read_request(&payload) {
                     Ok(request) => {
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
-                            replica.hear_of_epoch(epoch);
-                            replica.handle_write(ticket, request, deadline, now)
+                            if !replica.turns_away(ticket, known) {
+                                replica.handle_write(ticket, request, deadline, now)
+                            }
                         })
                     }
                     Err(refusal) => answer.answer(Answer::Refused(refusal)),
                 }
             }
-            Input::Barrier { slot, epoch, answer } => {
+            Input::Barrier { slot, known, answer } => {
                 self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
-                    replica.hear_of_epoch(epoch);
-                    replica.handle_barrier(ticket, now)
+                    if !replica.turns_away(ticket, known) {
+                        replica.handle_barrier(ticket, now)
+                    }
                 });
             }
             Input::Latest { slot, latest } => {

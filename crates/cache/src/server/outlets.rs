@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use oncue_store::link::Link;
 use oncue_store::wire::NO_RANK;
-use oncue_store::{Answer, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time, View};
+use oncue_store::{
+    Answer, Epoch, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time, View,
+};
 
 use super::answers::{self, Waiter};
 use super::holdings::Order;
@@ -32,7 +34,8 @@ pub(super) struct Queues {
 /// What has been published of one replica.
 #[derive(Default)]
 struct Published {
-    position: Option<u64>,
+    /// The position and the lineage of its view.
+    shown: Option<(u64, (Epoch, u32))>,
     status_at: Time,
 }
 
@@ -113,10 +116,11 @@ impl Surroundings for Outlets {
             return self.free_table_of(slot.view.swap(None));
         };
         let (published, mut retired) = (self.published.entry(index).or_default(), None);
-        if published.position != Some(replica.progress().position)
+        let shown = Some((replica.progress().position, replica.lineage()));
+        if published.shown != shown
             && let Some(view) = replica.view()
         {
-            published.position = Some(view.position());
+            published.shown = shown;
             let view = Arc::new(view);
             retired = slot.view.swap(Some(Arc::clone(&view)));
             self.outgrown.extend(retired.take_if(|old| view.follows(old)));

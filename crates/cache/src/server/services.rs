@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
-use oncue_store::wire::{Addressed, Get};
-use oncue_store::{Answer, Epoch, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
+use oncue_store::wire::{Addressed, Get, Known};
+use oncue_store::{Answer, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
 use zerocopy::FromBytes;
 
 use super::answers::{self, Waiter};
@@ -34,12 +34,12 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         })
         .handle_async(methods.write, move |context, payload| {
             let deadline = Time::from_nanos(context.deadline().as_nanos());
-            ask_engine(&for_write, payload, &|slot, epoch, payload, answer| {
+            ask_engine(&for_write, payload, &|slot, known, payload, answer| {
                 if !for_write.slots[slot].admits(payload.len()) {
                     for_write.turned_away.add(Bound::Shed, 1);
                     return Err(Refusal::Shed);
                 }
-                Ok(Input::Write { slot, epoch, payload, deadline, answer })
+                Ok(Input::Write { slot, known, payload, deadline, answer })
             })
         })
         .handle(methods.stage, move |_, payload| match payload.len() {
@@ -47,8 +47,8 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             _ => Err(malformed(())),
         })
         .handle_async(methods.barrier, move |_, payload| {
-            ask_engine(&for_barrier, payload, &|slot, epoch, _, answer| {
-                Ok(Input::Barrier { slot, epoch, answer })
+            ask_engine(&for_barrier, payload, &|slot, known, _, answer| {
+                Ok(Input::Barrier { slot, known, answer })
             })
         })
 }
@@ -123,7 +123,11 @@ fn read(
         if slot.was_never_here() {
             return Err(not_here());
         }
-        return Ok(get.send_elsewhere(&whereabouts(shared, slot), ranks(slot), join));
+        return Ok(get.send_elsewhere(
+            &whereabouts(shared, slot, request.known),
+            ranks(slot),
+            join,
+        ));
     };
     Ok(respond(slot, view))
 }
@@ -132,7 +136,11 @@ fn ranks(slot: &Slot) -> [u8; 2] {
     [&slot.rank, &slot.leader].map(|it| it.load(Ordering::Relaxed))
 }
 
-fn whereabouts(shared: &Shared, slot: &Slot) -> Vec<u8> {
+/// A caller of another founding is told nothing, since it would take that for news of its own shard.
+fn whereabouts(shared: &Shared, slot: &Slot, known: Known) -> Vec<u8> {
+    if known.is_foreign_to(slot.latest().epoch) {
+        return Vec::new();
+    }
     slot.whereabouts(&shared.directory).as_ref().map(encode).unwrap_or_default()
 }
 
@@ -141,7 +149,7 @@ fn whereabouts(shared: &Shared, slot: &Slot) -> Vec<u8> {
 fn ask_engine(
     shared: &Arc<Shared>,
     payload: Buffer,
-    input: &dyn Fn(usize, Epoch, Buffer, Waiter) -> Result<Input, Refusal>,
+    input: &dyn Fn(usize, Known, Buffer, Waiter) -> Result<Input, Refusal>,
 ) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
     let (waiter, answer) = answers::wait();
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
@@ -149,21 +157,21 @@ fn ask_engine(
         let slot = shared.find(header.shard_id.get());
         let slot =
             slot.filter(|&slot| !shared.slots[slot].was_never_here()).ok_or_else(not_here)?;
-        let epoch = Epoch { number: header.epoch.get(), nonce: 0 };
-        match input(slot, epoch, payload, waiter) {
-            Ok(input) => shared.submit(input).map(|()| (slot, None)),
-            Err(refusal) => Ok((slot, Some(refusal))),
+        match input(slot, header.known, payload, waiter) {
+            Ok(input) => shared.submit(input).map(|()| (slot, header.known, None)),
+            Err(refusal) => Ok((slot, header.known, Some(refusal))),
         }
     });
     let shared = Arc::clone(shared);
     async move {
-        let (slot, answer) = match submitted? {
-            (slot, None) => (slot, answer.await),
-            (slot, Some(refusal)) => (slot, Answer::Refused(refusal)),
+        let (slot, known, refusal) = submitted?;
+        let answer = match refusal {
+            None => answer.await,
+            Some(refusal) => Answer::Refused(refusal),
         };
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
-            response.extend(whereabouts(&shared, &shared.slots[slot]));
+            response.extend(whereabouts(&shared, &shared.slots[slot], known));
         }
         Ok(response.into())
     }

@@ -9,7 +9,8 @@ use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
-use oncue_store::{Epoch, Latest, NewEpoch, ReplicaChanged, Time};
+use oncue_store::wire::Known;
+use oncue_store::{Latest, NewEpoch, ReplicaChanged, Time};
 use parking_lot::Mutex;
 
 use super::ScrubStats;
@@ -32,17 +33,16 @@ pub(super) enum Input {
         arrived_at: Time,
     },
     Stage(Buffer),
-    /// `epoch` is the latest that the client knows of.
     Write {
         slot: usize,
-        epoch: Epoch,
+        known: Known,
         payload: Buffer,
         deadline: Time,
         answer: Waiter,
     },
     Barrier {
         slot: usize,
-        epoch: Epoch,
+        known: Known,
         answer: Waiter,
     },
     Latest {

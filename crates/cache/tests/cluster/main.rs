@@ -4,5 +4,6 @@
 mod calls;
 mod disks;
 mod harness;
+mod identity;
 mod moves;
 mod reads;

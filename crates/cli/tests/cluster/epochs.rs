@@ -302,7 +302,6 @@ fn refuse_a_client_that_knows_better(gateway: fn(&Story, &str) -> (Process, Memc
     // Nobody who knows better has reached them yet.
     (0..2).for_each(|server| story.await_ready(server));
     story.assert_stands_still_for(client);
-    (0..2).for_each(|server| story.await_page(server, "give this server the latest map"));
 }
 
 #[test]

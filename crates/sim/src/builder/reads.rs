@@ -75,6 +75,7 @@ impl Builder {
         let (key, shard_id) = (read.key, context.world.shard_id(read.key));
         let first = GetRequest {
             shard_id: u64::from(shard_id).into(),
+            known: Default::default(),
             position: self.client(self.pending[pending].client, context).positions
                 [shard_id as usize]
                 .into(),

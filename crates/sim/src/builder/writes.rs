@@ -159,7 +159,7 @@ impl Builder {
                 // in the run. A call that runs twice then shows.
                 let header = Addressed {
                     shard_id: u64::from(shard_id).into(),
-                    epoch: 0.into(),
+                    known: Default::default(),
                     staged: u64::from(number).into(),
                 };
                 let payload = join(&[header.as_bytes(), &request]);

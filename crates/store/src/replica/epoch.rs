@@ -30,8 +30,11 @@ pub struct NewEpoch {
 
 impl NewEpoch {
     /// For a shard that is founded without a change to its map.
-    pub const FIRST: Self =
-        Self { epoch: Epoch::FIRST, roster: None, seen: (Epoch { number: 0, nonce: 0 }, 0, 0) };
+    pub const FIRST: Self = Self {
+        epoch: Epoch::FIRST,
+        roster: None,
+        seen: (Epoch { number: 0, nonce: 0, founding: 0 }, 0, 0),
+    };
 }
 
 /// The replica is no longer as the operator saw it, and nothing was changed.

@@ -223,7 +223,15 @@ impl Replica {
 
     /// The keys as of the last applied entry, once the replica has caught up.
     pub fn view(&self) -> Option<View> {
-        self.life.caught_up.then(|| self.state.view(self.progress().position))
+        let (epoch, roster_version) = self.lineage();
+        self.life
+            .caught_up
+            .then(|| self.state.view(self.progress().position, epoch, roster_version))
+    }
+
+    /// The epoch of its log, and the version of its roster. A new view is due when they change.
+    pub fn lineage(&self) -> (Epoch, u32) {
+        (self.promises.epoch, self.promises.roster.version)
     }
 
     /// The position and log time of the last applied entry.

@@ -12,6 +12,7 @@ use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command};
+use crate::wire::Known;
 use crate::{Answer, Progress, Refusal, Reply, Time, Write, WriteRequest, decode, encode};
 
 /// Log time stands still when it is this far past the last entry, so a client's idea of it stays
@@ -68,6 +69,17 @@ impl Replica {
     /// caught up.
     pub fn readable_until(&self) -> Time {
         self.serving.readable_until
+    }
+
+    /// Comes before [`Replica::handle_write`] and [`Replica::handle_barrier`]. If the caller means
+    /// another shard than this replica has, or a later one, it answers `ticket` and returns true.
+    pub fn turns_away(&mut self, ticket: u64, known: Known) -> bool {
+        let (epoch, roster_version) = self.lineage();
+        let is_met = known.is_met_by(epoch, roster_version);
+        if !is_met {
+            self.answer(ticket, Err(Refusal::NotLeader(None)));
+        }
+        !is_met
     }
 
     /// Takes one attempt at a request, whose caller waits until `deadline`. `ticket` comes back in

@@ -16,7 +16,7 @@ use crate::batch::EntryRef;
 use crate::replica::{Admissions, Admitted};
 use crate::table::{FIRST_CAS, NEVER_MS};
 use crate::{
-    ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
+    Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
 };
 
 /// More than one request can add, so that sweeping keeps up.
@@ -90,6 +90,8 @@ pub struct View {
     table: Table,
     position: u64,
     time_ms: u64,
+    pub(crate) epoch: Epoch,
+    pub(crate) roster_version: u32,
 }
 
 impl View {
@@ -132,8 +134,9 @@ impl State {
         Self { summary, results: Results::default(), table }
     }
 
-    pub(crate) fn view(&self, position: u64) -> View {
-        View { table: self.table.clone(), position, time_ms: self.summary.time_ms }
+    pub(crate) fn view(&self, position: u64, epoch: Epoch, roster_version: u32) -> View {
+        let (table, time_ms) = (self.table.clone(), self.summary.time_ms);
+        View { table, position, time_ms, epoch, roster_version }
     }
 
     /// The log time at which something next expires or is flushed.

@@ -24,7 +24,10 @@ fn run(state: &mut State, key: &str, change: Change) -> Reply {
 }
 
 fn get(state: &State, key: &str) -> Option<String> {
-    state.view(0).get(key.as_bytes()).map(|item| String::from_utf8(item.value.to_vec()).unwrap())
+    state
+        .view(0, crate::Epoch::FIRST, 0)
+        .get(key.as_bytes())
+        .map(|item| String::from_utf8(item.value.to_vec()).unwrap())
 }
 
 fn value(text: &str, ttl_ms: Option<u64>) -> Value {
@@ -97,7 +100,7 @@ fn edits_keep_their_conditions_and_their_marks() {
 }
 
 fn describe(state: &State, key: &str) -> String {
-    let view = state.view(0);
+    let view = state.view(0, crate::Epoch::FIRST, 0);
     let Some(entry) = view.entry(key.as_bytes()) else { return "absent".into() };
     let Marks { is_stale, is_claimed } = entry.marks;
     let marks = [is_stale.then(|| "stale".into()), is_claimed.then(|| "claimed".into())];
