@@ -17,6 +17,7 @@ pub(crate) fn print_exactly(bytes: &[u8]) -> Result<()> {
 
 /// Writes a file that the user has named.
 pub(crate) fn save(path: &Path, text: String) -> Result<()> {
-    std::fs::write(path, text)
+    oncue_files::create(path)
+        .and_then(|mut file| file.write_all(text.as_bytes()))
         .with_context(|| format!("cannot write {}; name another", path.display()))
 }

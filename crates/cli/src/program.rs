@@ -38,3 +38,9 @@ pub(crate) fn restart_in_namespace_of(cluster: &Path) -> Result<()> {
     again.args(["netns", "exec", name]).arg(file()?).args(std::env::args_os().skip(1));
     Err(again.exec()).context("cannot run `ip`; install iproute2")
 }
+
+/// Closes to others even the files that libraries and children make, such as the log's, so that
+/// they stay closed if they are copied out of their folder.
+pub(crate) fn keep_files_private() {
+    nix::sys::stat::umask(nix::sys::stat::Mode::from_bits_truncate(0o077));
+}

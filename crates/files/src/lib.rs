@@ -1,5 +1,9 @@
-//! Replaces a file so that a reader, or a crash, finds either all of the old one or all of the new.
+//! Files that survive a crash, and that are their owner's alone.
 //!
+//! Make folders, locks and results with [`claim_folder`], [`open_lock`] and [`create`]. Each
+//! refuses what another user could have laid in its way, and says which command mends that.
+//!
+//! After [`replace`] a reader, or a crash, finds either all of the old file or all of the new.
 //! The content goes to a draft, `PATH.new`, which is flushed and then renamed. The folder is
 //! flushed last, so the change is on the disk when the call returns.
 //!
@@ -17,40 +21,55 @@
 //! # std::io::Result::Ok(())
 //! ```
 
-use std::fs::{self, File, OpenOptions};
+mod owners;
+mod private;
+
+use std::fs::{self, File, Metadata, OpenOptions, Permissions};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
+
+pub use private::{claim_folder, create, open_lock, open_secret};
 
 /// Replaces the file at `path`, or makes it, with what `write` writes. If that fails, the old file
 /// stays as it was.
+///
+/// A new file is its owner's alone. Any other keeps its readers and, if this process may give it
+/// away, its owner, so that a service can still read a file that root has replaced.
 pub fn replace(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
-    replace_with_mode(path, 0o666, write)
+    replace_within_mode(path, 0o644, write)
 }
 
-/// As [`replace`], but only the file's owner can read it, or its draft. It keeps the owner that it
-/// had, so that a service can still read a file that root has replaced.
+/// As [`replace`], but only the file's owner can read it, whoever could read the old one.
 pub fn replace_private(
     path: &Path,
     write: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
-    replace_with_mode(path, 0o600, |file| {
-        if let Ok(old) = fs::metadata(path) {
-            fchown(&file, Some(old.uid()), None)?;
-        }
-        write(file)
-    })
+    replace_within_mode(path, 0o600, write)
 }
 
-fn replace_with_mode(
+fn inherit(file: &File, old: &Metadata, mode_max: u32) {
+    // Each fails only for want of a right or of modes, and leaves the file more closed.
+    let _ = fchown(file, Some(old.uid()), None);
+    let readers = if fchown(file, None, Some(old.gid())).is_ok() { 0o044 } else { 0o004 };
+    let _ = file.set_permissions(Permissions::from_mode(0o600 | old.mode() & mode_max & readers));
+}
+
+fn replace_within_mode(
     path: &Path,
-    mode: u32,
+    mode_max: u32,
     write: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
+    // Looked at first, so that no file can be laid there after the check and be given this one.
+    let old = fs::metadata(path);
+    owners::check_way(path)?;
     let draft = path.with_added_extension("new");
     // An old draft may have another mode, or be a link. If it stays, the next line says so.
     let _ = fs::remove_file(&draft);
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+    if let Ok(old) = old {
+        inherit(&file, &old, mode_max);
+    }
     if let Err(error) = write(&mut file).and_then(|()| file.sync_all()) {
         // The disk may be full, so its room is given back now.
         let _ = fs::remove_file(&draft);

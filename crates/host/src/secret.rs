@@ -1,8 +1,6 @@
 //! The cluster's secret: its file, and how a change to that reaches the cores.
 
-use std::fs::File;
-use std::io::{Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
@@ -50,7 +48,7 @@ impl Secret {
         SECRET.clone()
     }
 
-    /// Reads a secret's file, which must be closed to all but its owner.
+    /// Reads a secret's file, which must be closed to others, and not of another user's choosing.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         read(path.as_ref()).map(Self::new)
     }
@@ -124,17 +122,15 @@ fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keys>>) {
 }
 
 fn read(path: &Path) -> Result<Keys, Error> {
-    let open = || {
-        let (file, mut text) = (File::open(path)?, String::new());
-        let mode = file.metadata()?.mode() & 0o777;
-        file.take(FILE_BYTES_MAX).read_to_string(&mut text).map(|_| (mode, text))
-    };
+    let open = || io::read_to_string(oncue_files::open_secret(path)?.take(FILE_BYTES_MAX));
     let copy = "copy the cluster's there, or make one with `oncue secret new`";
-    let (mode, text) = open().map_err(|error| unusable(path, &format!("{error}; {copy}")))?;
-    if mode & 0o077 != 0 {
-        let problem = format!("its mode is {mode:o}, which lets others in; run `chmod 600` on it");
-        return Err(unusable(path, &problem));
-    }
+    let text = open().map_err(|error| match error.raw_os_error() {
+        // A refusal has advice of its own.
+        None if error.kind() == io::ErrorKind::PermissionDenied => {
+            unusable(path, &error.to_string())
+        }
+        _ => unusable(path, &format!("{error}; {copy}")),
+    })?;
     let problem = format!("it is not 1 to {KEYS_MAX} lines of 64 hexadecimal digits; {copy}");
     parse(&text).ok_or_else(|| unusable(path, &problem))
 }

@@ -1,7 +1,7 @@
 //! Records what callers asked of the store and what they got, for the history checker.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -74,7 +74,7 @@ impl Recorder {
     }
 
     pub(super) fn save(&self) -> io::Result<()> {
-        let mut file = BufWriter::new(File::create(&self.path)?);
+        let mut file = BufWriter::new(oncue_files::create(&self.path)?);
         // Reads first, so that every write that one of them saw is recorded by now.
         for reads in self.reads.iter() {
             let kept = std::mem::take(&mut reads.lock().kept);

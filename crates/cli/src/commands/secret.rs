@@ -1,6 +1,5 @@
 //! `oncue secret`: makes and rotates a cluster's secret. Running processes keep up with its file.
 
-use std::fs::File;
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 
@@ -51,7 +50,8 @@ pub(crate) fn run(command: Command) -> Result<()> {
 
 fn rotate(file: &Path) -> Result<()> {
     let was_interrupted = Secret::load(file)?.fingerprints().len() > 1;
-    let lock = File::create(file.with_added_extension("lock")).context("cannot make a lock")?;
+    let lock =
+        oncue_files::open_lock(&file.with_added_extension("lock")).context("cannot make a lock")?;
     ensure!(lock.try_lock().is_ok(), "another rotation is under way; wait for it");
     let settle = || std::thread::sleep(READINGS_A_STEP * Secret::FOLLOW_EVERY);
     if was_interrupted {

@@ -1,5 +1,7 @@
 //! `oncue up`, `get` and `set`.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::Path;
 use std::process::Command;
 
@@ -24,6 +26,48 @@ fn data_outlasts_a_run_and_no_process_does() {
     assert_eq!(printed(oncue(&["get", "greeting", "--map", &cluster.map])), "hello");
     cluster.stop(Signal::SIGKILL);
     wait_until("its nodes die with it", || cluster.pids().into_iter().all(is_gone));
+}
+
+fn assert_is_private(path: &Path) {
+    // A draft may have gone since it was listed.
+    let Ok(status) = fs::symlink_metadata(path) else { return };
+    assert_eq!(status.mode() & 0o077, 0, "{} is open to others", path.display());
+    fs::read_dir(path).into_iter().flatten().for_each(|it| assert_is_private(&it.unwrap().path()));
+}
+
+#[test]
+fn all_that_a_cluster_keeps_on_disk_is_closed_to_other_users() {
+    let folder = Scratch::new().unwrap();
+    fs::set_permissions(folder.path(), Permissions::from_mode(0o755)).unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    printed(oncue(&["set", "greeting", "hello", "--map", &cluster.map]));
+    assert_is_private(folder.path());
+
+    let server = &cluster.nodes.servers[0];
+    fs::set_permissions(&server.data_dir, Permissions::from_mode(0o755)).unwrap();
+    signal(server.pid, Signal::SIGKILL);
+    wait_until("it has died", || is_gone(server.pid));
+    let _server = respawn(&server.command);
+    let mode = || fs::metadata(&server.data_dir).unwrap().mode() & 0o777;
+    wait_until("it has closed its folder", || mode() == 0o700);
+}
+
+#[test]
+fn a_folder_that_another_user_has_made_is_refused_and_no_file_is_harmed() {
+    if !require(Need::OtherUsers) {
+        return;
+    }
+    let outer = Scratch::new().unwrap();
+    let (folder, precious) = (outer.path().join("oncue"), outer.path().join("precious"));
+    fs::write(&precious, "kept").unwrap();
+    fs::create_dir(&folder).unwrap();
+    symlink(&precious, folder.join("map.toml.lock")).unwrap();
+    // So that a command which is not refused ends too.
+    fs::write(folder.join("secret"), "nonsense").unwrap();
+    lchown(&folder, Some(65534), None).unwrap();
+    let refusal = oncue(&["up", "--dir", folder.to_str().unwrap()]).stderr;
+    assert_eq!(fs::read(&precious).unwrap(), b"kept");
+    assert!(String::from_utf8_lossy(&refusal).contains("chown"));
 }
 
 #[test]

@@ -183,7 +183,7 @@ impl MapSource {
     /// The file itself is replaced by each write, so the lock is on another.
     fn lock(&self) -> Result<File, Error> {
         let path = self.0.path.with_added_extension("lock");
-        let locked = File::create(&path).and_then(|file| file.lock().map(|()| file));
+        let locked = oncue_files::open_lock(&path).and_then(|file| file.lock().map(|()| file));
         Ok(locked.map_err(|cause| oncue_cache::Error::File { path, cause })?)
     }
 }

@@ -56,6 +56,7 @@ impl<'a> Folder<'a> {
             let path = path.display();
             return Err(Error::Invalid(format!("{path} is not empty; import into a new folder")));
         }
+        oncue_files::claim_folder(path).map_err(Error::at(path))?;
         fs::create_dir_all(path.join("snapshots")).map_err(Error::at(path))?;
         Ok(Self { path, log: Log::open(&path.join("log")).map_err(Error::at(path))? })
     }

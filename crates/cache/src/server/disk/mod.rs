@@ -74,8 +74,8 @@ impl Disk {
     /// Makes it if need be, and checks the log. Each shard's data is read by [`Disk::recover`].
     pub(super) fn open(config: &ServerConfig) -> Result<Self, Error> {
         let folder = config.data_dir.clone();
+        let lock = oncue_files::claim_folder(&folder).map_err(Error::at(&folder))?;
         fs::create_dir_all(folder.join("snapshots")).map_err(Error::at(&folder))?;
-        let lock = File::open(&folder).map_err(Error::at(&folder))?;
         self::lock(&lock).map_err(|error| match error.kind() {
             io::ErrorKind::ResourceBusy => Error::Invalid(format!(
                 "another server is using {}; stop that one, or give this one a folder of its own",

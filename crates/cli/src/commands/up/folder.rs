@@ -1,6 +1,6 @@
 //! The folder that a cluster keeps between runs.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -23,9 +23,8 @@ pub(super) struct Folder {
 impl Folder {
     /// Makes it if need be, and keeps any other `oncue up` out.
     pub(super) fn claim(path: &Path) -> Result<Folder> {
-        let open = || {
-            fs::create_dir_all(path).and_then(|()| Ok((path.canonicalize()?, File::open(path)?)))
-        };
+        let open =
+            || oncue_files::claim_folder(path).and_then(|lock| Ok((path.canonicalize()?, lock)));
         let (path, lock) =
             open().with_context(|| format!("cannot use {}; change --dir", path.display()))?;
         ensure!(

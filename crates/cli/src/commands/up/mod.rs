@@ -56,6 +56,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, stop.clone()).context("cannot catch signals")?;
     }
+    program::keep_files_private();
     let folder = Folder::claim(&arguments.dir)?;
     let network = build_network(&arguments)?;
     let (servers, gateways) = network.nodes().split_at(arguments.servers.into());

@@ -8,7 +8,6 @@ mod client;
 mod journal;
 mod lists;
 
-use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -80,7 +79,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
 fn save(path: &Path, records: &[Record]) -> Result<()> {
     let write = || {
-        let mut file = BufWriter::new(File::create(path)?);
+        let mut file = BufWriter::new(oncue_files::create(path)?);
         for record in records {
             writeln!(file, "{}", serde_json::to_string(record)?)?;
         }

@@ -1,0 +1,128 @@
+//! What other users can do to the files of this one.
+
+use std::fs::{self, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
+use std::path::Path;
+
+use oncue_files::{claim_folder, create, open_lock, open_secret, replace, replace_private};
+use oncue_testing::{Need, require};
+use tempfile::tempdir;
+
+const STRANGER: u32 = 65534;
+
+fn mode(path: &Path) -> u32 {
+    fs::metadata(path).unwrap().mode() & 0o7777
+}
+
+fn chmod(path: &Path, mode: u32) {
+    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+}
+
+fn give_away(path: &Path) {
+    lchown(path, Some(STRANGER), None).unwrap();
+}
+
+#[track_caller]
+fn assert_advises<T: std::fmt::Debug>(result: io::Result<T>, command: &str) {
+    let text = result.unwrap_err().to_string();
+    assert!(text.contains(command), "{text}");
+}
+
+#[test]
+fn whatever_is_made_is_closed_to_others() {
+    let outer = tempdir().unwrap();
+    let at = |name| outer.path().join(name);
+    claim_folder(&at("new/data")).unwrap();
+    open_lock(&at("lock")).unwrap();
+    create(&at("result")).unwrap();
+    replace(&at("map"), |_| Ok(())).unwrap();
+    let modes = ["new", "new/data", "lock", "result", "map"].map(|name| mode(&at(name)));
+    assert_eq!(modes, [0o700, 0o700, 0o600, 0o600, 0o600]);
+
+    // Its owner may share a map.
+    chmod(&at("map"), 0o646);
+    replace(&at("map"), |_| Ok(())).unwrap();
+    assert_eq!(mode(&at("map")), 0o644);
+}
+
+#[test]
+fn an_open_folder_or_lock_is_closed_and_a_folder_that_anyone_can_write_is_refused() {
+    let folder = tempdir().unwrap();
+    let (folder, lock) = (folder.path(), folder.path().join("lock"));
+    fs::write(&lock, "").unwrap();
+    chmod(&lock, 0o644);
+    chmod(folder, 0o775);
+    claim_folder(folder).and(open_lock(&lock)).unwrap();
+    assert_eq!((mode(folder), mode(&lock)), (0o700, 0o600));
+    chmod(folder, 0o1777);
+    assert_advises(claim_folder(folder), "chmod 700");
+    assert_eq!(mode(folder), 0o1777);
+}
+
+#[test]
+fn nothing_is_emptied_through_a_link() {
+    let folder = tempdir().unwrap();
+    let (precious, link) = (folder.path().join("precious"), folder.path().join("link"));
+    fs::write(&precious, "kept").unwrap();
+    for make in [|to, at| symlink(to, at), |to, at| fs::hard_link(to, at)] {
+        make(&precious, &link).unwrap();
+        assert_advises(open_lock(&link), "rm ");
+        create(&link).unwrap().write_all(b"new").unwrap();
+        assert_eq!(fs::read(&precious).unwrap(), b"kept");
+        fs::remove_file(&link).unwrap();
+    }
+    create(Path::new("/dev/null")).unwrap().write_all(b"gone").unwrap();
+}
+
+#[test]
+fn what_another_user_has_laid_in_an_open_folder_is_refused() {
+    if !require(Need::OtherUsers) {
+        return;
+    }
+    let outer = tempdir().unwrap();
+    let at = |name| outer.path().join(name);
+    chmod(outer.path(), 0o1777);
+    for name in ["theirs", "ours"] {
+        fs::create_dir(at(name)).unwrap();
+    }
+    chmod(&at("ours"), 0o755);
+    symlink("ours", at("their-link")).unwrap();
+    symlink("theirs", at("our-link")).unwrap();
+    create(&at("file")).and(create(&at("theirs/secret"))).unwrap();
+    ["theirs", "their-link", "file"].into_iter().for_each(|name| give_away(&at(name)));
+
+    for name in ["theirs", "theirs/inner", "their-link", "our-link/inner"] {
+        assert_advises(claim_folder(&at(name)), "chown");
+    }
+    assert_eq!(mode(&at("ours")), 0o755);
+    for name in ["file", "theirs/secret"] {
+        assert_advises(open_secret(&at(name)), "chown");
+        assert_advises(open_lock(&at(name)), "chown");
+        assert_advises(create(&at(name)), "chown");
+        assert_advises(replace_private(&at(name), |_| Ok(())), "chown");
+    }
+    fs::rename(at("file"), at("ours/file")).unwrap();
+    assert_advises(claim_folder(&at("ours")), "chown");
+}
+
+#[test]
+fn root_looks_after_the_files_of_a_servers_user() {
+    if !require(Need::OtherUsers) {
+        return;
+    }
+    let etc = tempdir().unwrap();
+    let folder = tempfile::tempdir_in(&etc).unwrap();
+    let [secret, lock] = ["secret", "lock"].map(|name| folder.path().join(name));
+    chmod(folder.path(), 0o755);
+    create(&secret).unwrap();
+    give_away(&secret);
+    replace_private(&secret, |_| Ok(())).unwrap();
+    assert_eq!(open_secret(&secret).unwrap().metadata().unwrap().uid(), STRANGER);
+
+    give_away(folder.path());
+    assert_advises(open_secret(&secret), "chown");
+    assert_advises(claim_folder(folder.path()), "chown");
+    open_lock(&lock).unwrap();
+    assert_eq!(open_lock(&lock).unwrap().metadata().unwrap().uid(), STRANGER);
+}
