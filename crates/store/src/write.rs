@@ -75,7 +75,8 @@ pub struct Value {
 pub enum Reply {
     /// The value is stored.
     Stored {
-        /// The value's version. It rises with every value stored in the shard.
+        /// The value's version. It rises with every value stored in the shard, by steps of any
+        /// size, and a value that was lost or given up does not leave it to another.
         cas: u64,
     },
     /// `Add` found the key, or `Replace`, `Append` or `Prepend` did not.

@@ -198,7 +198,7 @@ fn a_reader_runs_the_hook() {
         config.read_hook = Some(Arc::new(|_, key| KEY.store(key[0].into(), Ordering::Relaxed)));
     });
     let (session, (sender, receiver)) = (cluster.session(), mpsc::channel());
-    write(&session, Write::set("k", "v"));
+    let Reply::Stored { cas } = write(&session, Write::set("k", "v")) else { panic!("not stored") };
     let (client, reader) = (cluster.client(), session.reader(Arc::new(Forward(sender))));
     let item = insist(|| {
         reader.start(&client, 0, b"k", 5);
@@ -206,7 +206,7 @@ fn a_reader_runs_the_hook() {
         assert_eq!(token, 5);
         std::future::ready(outcome)
     });
-    assert_eq!(item, Some(Item { value: b"v".into(), flags: 0, cas: 2 }));
+    assert_eq!(item, Some(Item { value: b"v".into(), flags: 0, cas }));
     assert_eq!(KEY.load(Ordering::Relaxed), u64::from(b'k'));
 }
 

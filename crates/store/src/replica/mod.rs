@@ -12,6 +12,7 @@
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `serving` | writes, read barriers, log time and applying |
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
+//! | `spans` | naming each leader's stretch of the log |
 //! | `saving` | flushes, what waits for them, and compaction |
 //! | `transfer` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
@@ -34,6 +35,7 @@ mod rounds;
 mod saving;
 mod serving;
 mod settings;
+mod spans;
 mod status;
 mod transfer;
 mod window;
@@ -104,6 +106,8 @@ pub struct Replica {
     leading: leading::Leading,
     serving: serving::Serving,
     rounds: rounds::Rounds,
+    /// The last term in which it opened a span.
+    span_term: Option<u64>,
     saving: saving::Saving,
     transfers: transfer::Transfers,
     outputs: VecDeque<Output>,
@@ -142,6 +146,7 @@ impl Replica {
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
             rounds: rounds::Rounds::default(),
+            span_term: None,
             saving,
             transfers: transfer::Transfers::default(),
             outputs,

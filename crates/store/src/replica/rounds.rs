@@ -155,6 +155,7 @@ impl Replica {
             self.end_request(id, Err(Refusal::Late));
         }
         if self.is_round_due() {
+            self.open_span_if_due();
             let (requests, shed) = self.rounds.begin(self.log_end().index, self.now);
             self.append(requests);
             shed.into_iter().for_each(|id| self.end_request(id, Err(Refusal::Shed)));

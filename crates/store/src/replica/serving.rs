@@ -204,6 +204,11 @@ impl Replica {
 
     /// Appends to the log as leader, at once. Returns whether it was appended.
     pub(super) fn propose(&mut self, action: Action) -> bool {
+        self.open_span_if_due();
+        self.propose_in_span(action)
+    }
+
+    pub(super) fn propose_in_span(&mut self, action: Action) -> bool {
         assert!(self.leads(), "a follower would forward it");
         let data = self.encode_entry(action);
         self.node.propose(Vec::new(), data).is_ok()

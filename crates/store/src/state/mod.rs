@@ -52,6 +52,11 @@ pub(crate) enum Action {
     Write(WriteRequest),
     /// Changes who holds a rank; see `replica::moving`.
     Seat(Roster),
+    /// Begins a span; see `replica::spans`.
+    Open {
+        nonce: u64,
+        epoch_number: u16,
+    },
 }
 
 /// What became of a request in the log.
@@ -171,6 +176,7 @@ impl State {
                     self.summary.admission_terms[rank] = entry.term;
                 }
             }
+            Action::Open { nonce, epoch_number } => self.skip_versions(nonce, epoch_number),
             Action::Seat(roster) => self.summary.roster.catch_up(roster),
             Action::Write(request) => {
                 let result =

@@ -79,6 +79,14 @@ impl Clients {
         }
     }
 
+    /// The versions that their saved writes were given.
+    pub(crate) fn versions(&self) -> impl Iterator<Item = u64> {
+        self.sent.iter().filter_map(|sent| match sent.ending {
+            Some((Ending::Saved(Reply::Stored { cas }), _)) => Some(cas),
+            _ => None,
+        })
+    }
+
     pub(crate) fn deliver(&mut self, ticket: u64, answer: Answer) {
         if let (Some(knowledge), Answer::Done(_, progress)) =
             (self.barriers.remove(&ticket), &answer)

@@ -1,0 +1,70 @@
+//! A version that a client holds is never given to another value, however the log goes back.
+
+use std::collections::BTreeSet;
+
+use oncue_store::Epoch;
+
+use crate::clients::Clients;
+use crate::disk::Disk;
+use crate::world::World;
+
+/// Lets new clients write for a while, and returns the versions that they are given.
+fn write(world: &mut World) -> BTreeSet<u64> {
+    world.clients = Clients::new(3, &mut world.random);
+    world.await_write();
+    world.run_ms(300);
+    world.clients.writing = false;
+    world.run_ms(200);
+    world.clients.versions().collect()
+}
+
+fn go_back_to(world: &mut World, disks: &[Disk; 3]) {
+    (0..3).for_each(|rank| world.swap_disk(rank, disks[rank].clone()));
+    world.run_ms(1);
+    world.clients = Clients::new(3, &mut world.random);
+    world.clients.writing = false;
+    (0..3).for_each(|rank| world.start(rank));
+}
+
+fn disks(world: &World) -> [Disk; 3] {
+    [0, 1, 2].map(|rank| world.servers[rank].disk.clone())
+}
+
+#[test]
+fn versions_of_a_forced_epoch_are_above_all_that_it_gave_up() {
+    for (seed, is_founded_again) in (0..10).zip([false, true].into_iter().cycle()) {
+        let mut world = World::new(seed, 3);
+        let kept = if is_founded_again { Disk::default() } else { world.servers[0].disk.clone() };
+        let given_up = write(&mut world);
+        go_back_to(&mut world, &[kept, Disk::default(), Disk::default()]);
+        world.force(0);
+        assert!(write(&mut world).first() > given_up.last(), "seed {seed}");
+    }
+}
+
+#[test]
+fn versions_do_not_repeat_when_an_epochs_number_does() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 3);
+        let left = [world.servers[0].disk.clone(), Disk::default(), Disk::default()];
+        let [first, second] = [(); 2].map(|()| {
+            world.servers.iter_mut().for_each(|server| server.epoch = Epoch::FIRST);
+            go_back_to(&mut world, &left);
+            world.force(0);
+            write(&mut world)
+        });
+        assert!(first.is_disjoint(&second), "seed {seed}");
+    }
+}
+
+#[test]
+fn versions_do_not_repeat_when_the_disks_go_back_unnoticed() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 3);
+        write(&mut world);
+        let old = disks(&world);
+        let lost = write(&mut world);
+        go_back_to(&mut world, &old);
+        assert!(write(&mut world).is_disjoint(&lost), "seed {seed}");
+    }
+}

@@ -1,0 +1,14 @@
+# Versions repeat when the log goes back
+
+**How it showed.** A client held the version of a write that `shard trust` gave up. A later write got the same version, and the client's stale `cas` replaced it.
+The same followed `found --force`, and two old disks that nobody noticed.
+
+**Cause.** The counter of versions is part of the state, so it went back with the log.
+
+**Fix.** Before a leader proposes anything, it appends an entry with a random number, which opens a *span* of the log. Applying it raises the counter to the epoch's number × 2⁴⁷, and then skips up to 2³⁶ versions.
+The first keeps a new epoch's versions above the old one's, if that had fewer than about 4,000 spans. The second covers the rest, and what no number can: an epoch's number that is handed out twice, and a lost tail within one epoch.
+There a stale `cas` has one chance in 2³⁶ of matching. A leader that is restored from an image of its memory, and not told, goes on counting until its next span.
+
+**Test.** The three tests of `crates/store/tests/simulation/versions.rs`.
+
+**Cost.** One more entry for each leader, in the same flush as its first. Versions have 11 digits or more, in replies and in snapshots. Speed was not measured.
