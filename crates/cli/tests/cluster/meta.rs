@@ -37,6 +37,9 @@ const COMMANDS: &[(&str, &str, &str)] = &[
     ("mg ACAK b", "k v", ""),
 ];
 
+/// After these the gateway hangs up, where memcached would take the value for commands.
+const UNKNOWN_LENGTHS: &[&str] = &["ms", "ms k", "ms k x", "ms k -1"];
+
 /// One of the two servers.
 struct Side {
     client: Memcached,
@@ -99,6 +102,10 @@ fn compare(requests: impl IntoIterator<Item = String>) {
         let (reply, expected) = (ours.ask(&request), theirs.ask(&request));
         story.push(format!("{request:?} => {expected}"));
         assert_eq!(reply, expected, "after {:#?}", &story[story.len().saturating_sub(20)..]);
+        if UNKNOWN_LENGTHS.contains(&&*request) {
+            assert_eq!(ours.client.first_line(""), "", "it is still open after {request}");
+            ours.client = cluster.connect(0);
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use super::{Command, Echo, Rejection, Request, meta};
 const RELATIVE_SECONDS_MAX: u64 = 30 * 24 * 60 * 60;
 
 /// More than any command but `get` and `gat` can use, since a meta command repeats no flag.
-const WORDS_MAX: usize = 32;
+pub(super) const WORDS_MAX: usize = 32;
 
 /// What a command line is, which decides how the bytes after it are read.
 pub(super) enum Line {
@@ -20,6 +20,8 @@ pub(super) enum Line {
     BeforeValue(Storage),
     /// Rejected, with a value of this length still to come.
     BeforeUnwantedValue(Request, u64),
+    /// Rejected, and there is no telling how long its value is.
+    BeforeUnknownValue(Rejection),
 }
 
 /// A command that waits for its value.
@@ -83,15 +85,20 @@ pub(super) fn parse(line: &Bytes, unix_time: Duration) -> Line {
     let (storage, length) = match (name, arguments) {
         (b"set" | b"add" | b"replace" | b"append" | b"prepend", &[_, _, _, length])
         | (b"cas", &[_, _, _, length, _]) => (storage(name, arguments, noreply, unix_time), length),
-        (b"ms", &[key, length, ref flags @ ..]) => {
+        (b"ms", &[key, length, ref flags @ ..]) if meta::may_be_flags(flags) => {
             (meta::set((key, length), flags, unix_time), length)
+        }
+        // A key that is empty or has a space in it moves the length to another place.
+        (b"ms", [_, ..]) => return Line::BeforeUnknownValue(Rejection::BadFormat),
+        (b"set" | b"add" | b"replace" | b"append" | b"prepend" | b"cas" | b"ms", _) => {
+            return Line::BeforeUnknownValue(Rejection::Unknown);
         }
         _ => return Line::Whole(request(without_value(name, arguments, unix_time), noreply)),
     };
     match (storage, number(length)) {
         (Ok(storage), _) => Line::BeforeValue(storage),
         (Err(why), Ok(length)) => Line::BeforeUnwantedValue(request(Err(why), noreply), length),
-        (Err(why), Err(_)) => Line::Whole(request(Err(why), noreply)),
+        (Err(why), Err(_)) => Line::BeforeUnknownValue(why),
     }
 }
 
@@ -165,7 +172,6 @@ fn without_value(name: &[u8], words: &[&[u8]], unix_time: Duration) -> Result<Co
         (b"mg", [word, flags @ ..]) => meta::get(word, flags, unix_time),
         (b"md", [word, flags @ ..]) => meta::delete(word, flags, unix_time),
         (b"ma", [word, flags @ ..]) => meta::count(word, flags, unix_time),
-        (b"ms", [_]) => Err(Rejection::BadFormat),
         (b"mn", _) => Ok(Command::NoOp),
         (b"stats", []) => Ok(Command::Stats),
         (b"version", _) => Ok(Command::Version),

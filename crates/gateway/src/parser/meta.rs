@@ -8,7 +8,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use oncue_cache::{Change, Edit, Ttl, VALUE_BYTES_MAX, Write};
 
-use super::line::{Storage, Verb, key, number, ttl};
+use super::line::{Storage, Verb, WORDS_MAX, key, number, ttl};
 use super::{Command, Rejection};
 use crate::look::{Look, Recache};
 
@@ -155,6 +155,12 @@ pub(super) fn get(key: &[u8], words: &[&[u8]], now: Duration) -> Result<Command,
     let lease = ttl.if_new.filter(|_| creates);
     let look = Look { touch: ttl.if_found, lease, claims_stale: true, recache };
     Ok(Command::MetaGet { key: key.into(), look, echo })
+}
+
+/// Whether these words, which follow a key and a length, are surely not the rest of a longer key
+/// and then the true length.
+pub(super) fn may_be_flags(words: &[&[u8]]) -> bool {
+    2 + words.len() < WORDS_MAX && words.iter().all(|word| word[0].is_ascii_alphabetic())
 }
 
 pub(super) fn set(

@@ -94,7 +94,7 @@ impl Command {
     }
 }
 
-/// Why a request will not be run. Parsing goes on with the next.
+/// Why a request will not be run. Parsing goes on with the next, if it is certain where that is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
     /// No command has this name and this many words.
@@ -162,6 +162,8 @@ enum Expecting {
     Value(Storage),
     /// What is left of a rejected request, which must not be mistaken for commands.
     UnwantedBytes(u64),
+    /// What follows those, unless their length was false.
+    EndOfUnwantedValue,
     UnwantedLine,
     /// There is no telling where the next request starts.
     Nothing,
@@ -177,6 +179,7 @@ impl Parser {
                 Expecting::Line => self.take_line(input, unix_time)?,
                 Expecting::Value(storage) => Some(self.take_value(input, storage)?),
                 Expecting::UnwantedBytes(count) => self.drop_bytes(input, count).map(|()| None)?,
+                Expecting::EndOfUnwantedValue => self.take_end(input).map(|_| None)?,
                 Expecting::UnwantedLine => self.drop_line(input).map(|()| None)?,
                 Expecting::Nothing => {
                     self.expecting = Expecting::Nothing;
@@ -203,7 +206,7 @@ impl Parser {
         let Expecting::Value(Storage { length, noreply, .. }) = self.expecting else {
             return self.skip_line(input, Rejection::NoRoomForLine);
         };
-        self.expecting = Expecting::UnwantedBytes((length + END.len()) as u64);
+        self.expecting = Expecting::UnwantedBytes(length as u64);
         Request { command: Command::Rejected(Rejection::NoRoomForValue), noreply }
     }
 
@@ -241,8 +244,12 @@ impl Parser {
                 None
             }
             Line::BeforeUnwantedValue(request, length) => {
-                self.expecting = Expecting::UnwantedBytes(length.saturating_add(END.len() as u64));
+                self.expecting = Expecting::UnwantedBytes(length);
                 Some(request)
+            }
+            Line::BeforeUnknownValue(why) => {
+                self.expecting = Expecting::Nothing;
+                Some(why.into())
             }
         })
     }
@@ -253,15 +260,21 @@ impl Parser {
             return None;
         }
         let (value, noreply) = (input.split_to(storage.length), storage.noreply);
-        let command = if input.starts_with(END) {
-            input.advance(END.len());
-            storage.into_command(value.to_vec())
-        } else {
-            // The rest of this line is no command.
-            self.expecting = Expecting::UnwantedLine;
-            Command::Rejected(Rejection::BadChunk)
-        };
-        Some(Request { command, noreply })
+        Some(match self.take_end(input)? {
+            true => Request { command: storage.into_command(value.to_vec()), noreply },
+            false => Rejection::BadChunk.into(),
+        })
+    }
+
+    /// Says whether a value ends here. If it does not, any of what follows may be more of it.
+    fn take_end(&mut self, input: &mut BytesMut) -> Option<bool> {
+        if input.len() < END.len() {
+            self.expecting = Expecting::EndOfUnwantedValue;
+            return None;
+        }
+        let is_end = input.split_to(END.len()) == END;
+        self.expecting = if is_end { Expecting::Line } else { Expecting::Nothing };
+        Some(is_end)
     }
 
     fn drop_bytes(&mut self, input: &mut BytesMut, count: u64) -> Option<()> {
@@ -271,6 +284,7 @@ impl Parser {
             self.expecting = Expecting::UnwantedBytes(count - dropped);
             return None;
         }
+        self.expecting = Expecting::EndOfUnwantedValue;
         Some(())
     }
 

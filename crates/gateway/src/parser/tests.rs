@@ -68,11 +68,9 @@ fn no_part_of_a_rejected_request_runs_and_the_next_one_does() {
         (format!("set k 0 0 {}\r\n{huge}\r\n", huge.len()), Rejection::TooLarge),
         (format!("set {} 0 0 9\r\nflush_all\r\n", "k".repeat(251)), Rejection::BadFormat),
         ("set k -1 0 9\r\nflush_all\r\n".into(), Rejection::BadFormat),
-        ("set k 0 0 1\r\nx  flush_all\r\n".into(), Rejection::BadChunk),
         (format!("get{}flush_all\r\n", " ".repeat(3 * LINE_BYTES_MAX)), Rejection::LineTooLong),
         ("ms k 9 z\r\nflush_all\r\n".into(), Rejection::UnknownFlag),
         (format!("ms k {}\r\n{huge}\r\n", huge.len()), Rejection::TooLarge),
-        ("set k 0 0 -1\r\n".into(), Rejection::BadFormat),
         ("incr k 18446744073709551616\r\n".into(), Rejection::BadDelta),
         ("get\r\n".into(), Rejection::Unknown),
         ("\r\n".into(), Rejection::Unknown),
@@ -90,6 +88,32 @@ fn nothing_runs_after_input_whose_end_cannot_be_told() {
         let (last, earlier) = requests.split_last().unwrap();
         assert_eq!(last.command, Command::Quit);
         assert!(earlier.iter().all(|request| matches!(request.command, Command::Rejected(_))));
+    }
+}
+
+#[test]
+fn no_value_runs_after_a_line_that_hides_or_misstates_its_length() {
+    let long_key = format!("ms a 0{} 13", " b".repeat(40));
+    let cases = [
+        ("set my key 0 0 13", Rejection::Unknown),
+        ("set my key 0 0 13 noreply", Rejection::Unknown),
+        ("set  0 0 13", Rejection::Unknown),
+        ("set k 0 0 13 0", Rejection::Unknown),
+        ("cas k 0 0 13", Rejection::Unknown),
+        ("set k 0 0 -1", Rejection::BadFormat),
+        ("ms", Rejection::Unknown),
+        ("ms  13", Rejection::BadFormat),
+        ("ms my key 13", Rejection::BadFormat),
+        // Here the key's second word passes for a length, and the value does have a line end there.
+        ("ms page 2 13", Rejection::BadFormat),
+        (&long_key, Rejection::BadFormat),
+        // As from a client that counts characters and not bytes.
+        ("set k 0 0 1", Rejection::BadChunk),
+        ("set k 0 x 1", Rejection::BadFormat),
+    ];
+    for (line, why) in cases {
+        let parsed = commands(&format!("{line}\r\nxx\r\nflush_all\r\n"));
+        assert_eq!(parsed, [Command::Rejected(why), Command::Quit], "{line}");
     }
 }
 
