@@ -43,8 +43,9 @@ pub use client::{Batch, Cache, Entry, Found, Item, Portion, Position, ReadSink, 
 pub use error::Error;
 pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 pub use oncue_store::{
-    Change, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest, Marks,
-    NewEpoch, REPLICAS_MAX, Reply, Roster, Table, Ttl, VALUE_BYTES_MAX, Value, Write, shard_of,
+    Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest,
+    Marks, NewEpoch, REPLICAS_MAX, Reply, Roster, Table, Ttl, VALUE_BYTES_MAX, Value, Write,
+    shard_of,
 };
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]

@@ -11,6 +11,7 @@ mod read;
 mod routes;
 mod session;
 mod write;
+mod writers;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! A client in the sense of the promises.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use super::barrier::Barrier;
 use super::page::{PageReader, add_write};
 use super::routes::Routes;
 use super::write::ShardWriter;
+use super::writers::Writers;
 use super::{Batch, Found, Item, Position, ReadSink, Reader};
 use crate::wire::call_error;
 use crate::{Change, Error, ItemRef, Reply, Write};
@@ -25,15 +26,14 @@ use crate::{Change, Error, ItemRef, Reply, Write};
 pub struct Session {
     routes: Arc<Routes>,
     page_reader: Arc<PageReader>,
-    writers: Arc<[OnceLock<Arc<ShardWriter>>]>,
+    writers: Arc<Writers>,
     deadline: Time,
 }
 
 impl Session {
     pub(super) fn new(routes: Arc<Routes>) -> Self {
-        let writers = routes.cache.shards.iter().map(|_| OnceLock::new()).collect();
         let page_reader = Arc::new(PageReader { routes: Arc::clone(&routes) });
-        Self { routes, page_reader, writers, deadline: Time::NEVER }
+        Self { routes, page_reader, writers: Writers::new(), deadline: Time::NEVER }
     }
 
     /// The same session, but calls through the result end by `deadline`. It takes the place of the
@@ -113,7 +113,7 @@ impl Session {
 
     /// How many shards its cache has.
     pub fn shard_count(&self) -> usize {
-        self.writers.len()
+        self.routes.cache.shards.len()
     }
 
     fn shard_of(&self, key: &[u8]) -> usize {
@@ -168,16 +168,18 @@ impl Session {
         if let Err(error) = write.check() {
             return done(Outcome::Response(Err(call_error(ErrorKind::Service, error))));
         }
-        let writer =
-            self.writers[shard].get_or_init(|| ShardWriter::new(Arc::clone(&self.routes), shard));
-        writer.write(write, self.deadline, Box::new(done));
+        ShardWriter::of(&self.writers, &self.routes, shard).write(
+            write,
+            self.deadline,
+            Box::new(done),
+        );
     }
 
     /// Empties every shard after `delay`. Shards do so one by one, so it is `Busy` only if it runs
     /// on none, and `Timeout` if it may have run on some.
     pub fn flush_all(&self, delay: Duration) -> impl Future<Output = Outcome<()>> + Send + use<> {
         let flush = |shard| self.write_to(shard, Write::new("*", Change::FlushAll(delay)));
-        let flushes: Vec<_> = (0..self.writers.len()).map(flush).collect();
+        let flushes: Vec<_> = (0..self.shard_count()).map(flush).collect();
         async {
             let mut outcomes = Vec::new();
             for flush in flushes {
@@ -196,14 +198,14 @@ impl Session {
 
     /// Everything that this session has read or saved so far.
     pub fn position(&self) -> Position {
-        let shards = (0..self.writers.len()).map(|shard| (shard, self.routes.position(shard)));
+        let shards = (0..self.shard_count()).map(|shard| (shard, self.routes.position(shard)));
         let cache = self.routes.cache.methods.service.into();
         Position { cache, shards: shards.filter(|&(_, position)| position > 0).collect() }
     }
 
     /// From now on, reads nothing older than what another session had seen at `position`.
     pub fn observe(&self, position: &Position) -> Result<(), Error> {
-        let (cache, shards) = (self.routes.cache.methods.service, self.writers.len());
+        let (cache, shards) = (self.routes.cache.methods.service, self.shard_count());
         if position.cache != cache || position.shards.iter().any(|&(shard, _)| shard >= shards) {
             let advice = format!("take it from a session of {cache}, with the same shard map");
             return Err(Error::Invalid(format!("{position} is from another cache; {advice}")));

@@ -12,6 +12,7 @@ use zerocopy::IntoBytes;
 
 use super::pause;
 use super::routes::Routes;
+use super::writers::Writers;
 use crate::wire::join;
 use crate::{Reply, Write};
 
@@ -19,6 +20,7 @@ pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 
 /// The [`Writer`] decides under a lock. This then sends, pauses or ends writes without it.
 pub(super) struct ShardWriter {
+    writers: Arc<Writers>,
     routes: Arc<Routes>,
     shard: usize,
     writer: Mutex<Writer<Done>>,
@@ -42,14 +44,23 @@ enum Next {
     Wait,
 }
 
+impl Drop for ShardWriter {
+    fn drop(&mut self) {
+        self.writers.forget(self.shard);
+    }
+}
+
 impl ShardWriter {
-    pub(super) fn new(routes: Arc<Routes>, shard: usize) -> Arc<Self> {
-        let writer = Mutex::new(Writer::new(rand::random(), routes.place(shard).replicas));
-        Arc::new(Self {
-            routes,
-            shard,
-            writer,
-            last_refusal: AtomicCell::new(oncue::Refusal::Deadline),
+    pub(super) fn of(writers: &Arc<Writers>, routes: &Arc<Routes>, shard: usize) -> Arc<Self> {
+        writers.get_or(shard, |sequence| {
+            let writer = Writer::new(writers.client, routes.place(shard).replicas).after(sequence);
+            Arc::new(Self {
+                writers: Arc::clone(writers),
+                routes: Arc::clone(routes),
+                shard,
+                writer: Mutex::new(writer),
+                last_refusal: AtomicCell::new(oncue::Refusal::Deadline),
+            })
         })
     }
 
@@ -116,6 +127,7 @@ impl ShardWriter {
             Step::Pause => Next::Pause,
             Step::Wait => Next::Wait,
         };
+        self.writers.note_sequence(writer.sequence());
         (next, writer.take_ended())
     }
 

@@ -38,7 +38,7 @@ pub enum Ending {
     Timeout,
 }
 
-/// What a writer has learned of its shard. No promise rests on it.
+/// What a writer has learned of its shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hints {
     /// The best guess at the leader.
@@ -149,6 +149,19 @@ impl<Tag> Writer<Tag> {
             waiting,
             ended,
         }
+    }
+
+    /// Goes on from an idle writer of the same client, which had come as far as this
+    /// [`Writer::sequence`]. It must [learn](Writer::learn) that one's hints before it writes, so
+    /// that none of its requests expires before one of that writer's.
+    #[must_use]
+    pub fn after(self, sequence: u64) -> Self {
+        Self { sequence, ..self }
+    }
+
+    /// The number of its latest request.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
     }
 
     /// Whether a further write would end as `Busy` at once.

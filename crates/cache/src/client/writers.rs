@@ -1,0 +1,55 @@
+//! A session's writers, each of which lives only while it has a write.
+//!
+//! A gateway has thousands of sessions and may have hundreds of shards, so an idle session can keep
+//! nothing for each shard. All its writers have one name, and each numbers its requests on from the
+//! latest. So to a shard they are one client, and a request that timed out overtakes no later one.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use super::write::ShardWriter;
+
+pub(super) struct Writers {
+    pub(super) client: u128,
+    /// No writer that has gone used a later one.
+    sequence: AtomicU64,
+    /// By shard. What keeps a writer alive is its attempt or its pause.
+    live: Mutex<BTreeMap<usize, Weak<ShardWriter>>>,
+}
+
+impl Writers {
+    pub(super) fn new() -> Arc<Self> {
+        Arc::new(Self { client: rand::random(), sequence: 0.into(), live: Mutex::default() })
+    }
+
+    /// The shard's writer, or else the one that `make` makes from the latest sequence number.
+    pub(super) fn get_or(
+        &self,
+        shard: usize,
+        make: impl FnOnce(u64) -> Arc<ShardWriter>,
+    ) -> Arc<ShardWriter> {
+        let mut live = self.live.lock();
+        let place = live.entry(shard).or_default();
+        place.upgrade().unwrap_or_else(|| {
+            let writer = make(self.sequence.load(SeqCst));
+            *place = Arc::downgrade(&writer);
+            writer
+        })
+    }
+
+    /// To be called before a request of this number is sent.
+    pub(super) fn note_sequence(&self, sequence: u64) {
+        self.sequence.fetch_max(sequence, SeqCst);
+    }
+
+    /// Frees the place of a writer that has gone, unless another has taken it.
+    pub(super) fn forget(&self, shard: usize) {
+        let mut live = self.live.lock();
+        if live.get(&shard).is_some_and(|writer| writer.strong_count() == 0) {
+            live.remove(&shard);
+        }
+    }
+}
