@@ -28,3 +28,13 @@ fn top_shows_the_load_of_verify_and_a_dead_server() {
         screen.lines().find_map(calls).unwrap() != "0"
     });
 }
+
+#[test]
+fn verify_fails_if_it_has_saved_nothing() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    // No write is sent with so little time.
+    let output = oncue(&["verify", "--seconds=1", "--timeout-ms=1", "--map", &cluster.map]);
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains("nothing was checked"), "{output:?}");
+}

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
+use anyhow::{Result, bail, ensure};
 use oncue::Outcome;
 use oncue_cache::{Item, Reply};
 use oncue_history::{Ending, Event, Findings, Promise, Record, check, check_runs};
@@ -133,6 +135,31 @@ impl Journal {
         format!("   all {}\nthe longest that a shard was failing writes: {gap_ms} ms", self.total)
     }
 
+    /// Fails unless the calls so far ended within `limit`, and left something to check. A shard
+    /// that saves nothing breaks none of the promises about what is saved.
+    pub(super) fn check_service(&self, limit: Duration) -> Result<()> {
+        let mut has_saved = BTreeMap::new();
+        for record in &self.records {
+            if let Event::Write { ending, .. } = record.event {
+                *has_saved.entry(record.shard).or_default() |=
+                    matches!(ending, Ending::Saved { .. });
+            }
+        }
+        let advice = "see `oncue shard status`, or raise --timeout-ms or --seconds";
+        if let Some((shard, _)) = has_saved.iter().find(|(_, has_saved): &(_, &bool)| !**has_saved)
+        {
+            bail!("shard {shard} saved none of its writes, so nothing was checked; {advice}");
+        }
+        ensure!(self.total.saved > 0 && self.total.read > 0, "nothing was checked; {advice}");
+        let slowest = Duration::from_nanos(self.total.slowest_ns);
+        ensure!(
+            slowest <= limit,
+            "no answer was wrong, but a call took {slowest:.1?} where {limit:?} are promised; if \
+             this machine may have stalled, run this again on a quiet one"
+        );
+        Ok(())
+    }
+
     /// From the start of a write that failed to the end of the next that its shard saved.
     fn write_gap_max_ns(&self) -> u64 {
         let (mut failing_since, mut longest_ns) = (BTreeMap::new(), 0);
@@ -183,6 +210,23 @@ mod tests {
             journal.add_read(next(2), Outcome::Response(Ok(Some(item))), false);
         }
         journal.verdict().broken()
+    }
+
+    #[test]
+    fn a_run_passes_only_if_it_was_served_and_in_time() {
+        let passes = |outcomes: &[(u32, Outcome<Reply>)], took_ms: u64| {
+            let (mut journal, end_ns) = (Journal::default(), took_ms * 1_000_000);
+            let at = |shard| Occasion { client: 1, shard, key: 0, start_ns: 0, end_ns };
+            let item = Item { value: Vec::new(), flags: 0, cas: 1 };
+            journal.add_read(at(0), Outcome::Response(Ok(Some(item))), false);
+            outcomes.iter().for_each(|(shard, it)| journal.add_write(at(*shard), 1, it.clone()));
+            journal.check_service(Duration::from_millis(50)).is_ok()
+        };
+        let saved = || Outcome::Response(Ok(Reply::Stored { cas: 1 }));
+        assert!(passes(&[(0, saved()), (0, Outcome::Timeout)], 50));
+        assert!(!passes(&[(0, saved())], 51));
+        assert!(!passes(&[(0, saved()), (1, Outcome::Timeout)], 1));
+        assert!(!passes(&[], 1));
     }
 
     #[test]

@@ -19,6 +19,9 @@ use self::client::{Client, Commons};
 use self::lists::Lists;
 use crate::flags::{self, CacheFlags, HostFlags};
 
+/// Every call ends within this, or within a quarter more than a longer timeout.
+const OUTCOME_LIMIT: Duration = Duration::from_millis(50);
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -67,12 +70,15 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
     let mut journal = commons.journal.into_inner();
     println!("{}", journal.summary());
+    let timeout = Duration::from_millis(arguments.timeout_ms.unwrap_or_default());
+    let served = journal.check_service(OUTCOME_LIMIT.max(timeout * 5 / 4));
     let read_back = lists.read_back(&mut journal);
     arguments.record.iter().try_for_each(|path| save(path, journal.records()))?;
     read_back?;
     let findings = journal.verdict();
     ensure!(findings.is_clean(), "{findings}");
     lists.delete();
+    served?;
     println!("{findings}");
     Ok(())
 }
