@@ -65,7 +65,7 @@ impl Shard {
                 (Edit::Visit { .. }, None) => Reply::NotFound,
                 (Edit::Visit { .. }, Some(old)) => {
                     assert_eq!(change.cas, Some(cas), "a write came between a read and its touch");
-                    Reply::Visited { was_claimed: old.marks.is_claimed }
+                    Reply::Visited { was_claimed: old.marks.is_claimed, old_ttl_s: old.ttl_s }
                 }
                 (Edit::Count { .. }, old) => {
                     Reply::Counted { number: cas, cas, old_ttl_s: None, is_new: old.is_none() }

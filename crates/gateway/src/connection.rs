@@ -12,6 +12,7 @@ use crate::Shared;
 use crate::memory::Account;
 use crate::parser::{Command, Parser, Request};
 use crate::pipeline::Pipeline;
+use crate::seats::Progress;
 use crate::socket::Socket;
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
@@ -27,19 +28,26 @@ pub(crate) struct Connection<'a, Client, Session> {
     socket: Socket<Client>,
     parser: Parser,
     pipeline: Pipeline<'a, Session>,
+    progress: Progress,
     /// It will send no more, but is still owed its replies.
     is_leaving: bool,
 }
 
 impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Client, Session> {
     /// Serves the client until it leaves.
-    pub(crate) async fn serve(stream: Client, session: Session, shared: &Shared) -> io::Result<()> {
+    pub(crate) async fn serve(
+        stream: Client,
+        session: Session,
+        shared: &Shared,
+        progress: Progress,
+    ) -> io::Result<()> {
         let account = Account::new(Arc::clone(&shared.pool));
         let socket = Socket::new(stream, &account);
         let (parser, pipeline) = (Parser::default(), Pipeline::new(session, shared, &account));
         shared.stats.add(Counter::OpenConnections, 1);
         shared.stats.add(Counter::TotalConnections, 1);
-        let mut connection = Connection { shared, socket, parser, pipeline, is_leaving: false };
+        let mut connection =
+            Connection { shared, socket, parser, pipeline, progress, is_leaving: false };
         poll_fn(|context| connection.poll(context)).await
     }
 
@@ -109,6 +117,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
 
     fn add(&mut self, request: Request, now: Time) {
         self.is_leaving |= request.command == Command::Quit;
+        self.progress.note(now);
         self.pipeline.add(request, now);
     }
 }

@@ -13,6 +13,7 @@ pub mod parser;
 mod pipeline;
 mod queue;
 mod reply;
+mod seats;
 mod socket;
 mod stats;
 mod step;
@@ -23,12 +24,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_cache::Session;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 
 use connection::Connection;
 use memory::Pool;
+use seats::{Progress, Seats};
 use stats::{Counter, Stats};
 #[doc(hidden)]
 pub use store::{Call, Portions, Store};
@@ -36,10 +38,20 @@ pub use store::{Call, Portions, Store};
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
+/// How long a connection may be still, beyond a request's timeout, before a newcomer may have its
+/// seat.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A client whose machine has gone is noticed within a minute.
+const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(6);
+
 /// What all of a gateway's clients may take together.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Further connections are turned away.
+    /// Further connections are turned away, unless one has been still for 30 s, which is closed.
     pub connections: usize,
     /// The memory for requests and replies, beyond 16 KiB for each connection.
     pub buffer_bytes: usize,
@@ -74,7 +86,7 @@ impl Shared {
 /// Serves each client as a sibling of `session`.
 pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> ! {
     let shared = Arc::new(Shared::new(limits));
-    let seats = Arc::new(Semaphore::new(limits.connections));
+    let mut seats = Seats::new(limits.connections, PATIENCE + limits.timeout);
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -84,24 +96,24 @@ pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> !
                 continue;
             }
         };
-        let Ok(seat) = seats.clone().try_acquire_owned() else {
+        if !seats.make_room(oncue::now()).await {
             shared.stats.add(Counter::RejectedConnections, 1);
             // It may have left already.
             let _ = turn_away(stream);
             continue;
-        };
+        }
         let (session, shared) = (session.sibling(), Arc::clone(&shared));
-        tokio::spawn(async move {
+        seats.take(oncue::now(), |progress| async move {
             let served = async {
                 stream.set_nodelay(true)?;
-                Connection::serve(stream, session, &shared).await
+                SockRef::from(&stream).set_tcp_keepalive(&KEEP_ALIVE)?;
+                Connection::serve(stream, session, &shared, progress).await
             };
             if let Err(error) = served.await {
                 let is_cut_off = error.kind() == io::ErrorKind::OutOfMemory;
                 shared.stats.add(Counter::CutOffConnections, is_cut_off.into());
                 tracing::debug!("a connection broke: {error}");
             }
-            drop(seat);
         });
     }
 }
@@ -113,7 +125,7 @@ pub async fn serve_one(
     store: impl Store,
     limits: Limits,
 ) -> io::Result<()> {
-    Connection::serve(stream, store, &Shared::new(limits)).await
+    Connection::serve(stream, store, &Shared::new(limits), Progress::default()).await
 }
 
 /// A new socket has room for one line, so this does not wait.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_lite::StreamExt;
 use oncue::Time;
-use oncue_cache::{Change, Edit, Entry, Reply, Ttl, Write};
+use oncue_cache::{Change, Claim, Edit, Entry, Reply, Ttl, Write};
 
 use crate::memory::Charge;
 use crate::step::{Answer, Failure, Hit, result_of};
@@ -49,15 +49,19 @@ impl Look {
         }
         // Only the leader can say that there is nothing to touch, since a replica may be behind.
         let cas = entry.map_or(ABSENT_CAS, |entry| entry.cas);
-        let (touch, claims) = (self.touch, entry.is_some_and(|entry| self.claims(entry)));
-        (touch.is_some() || claims).then(|| Change::edit(Some(cas), Edit::Visit { touch, claims }))
+        let (touch, claim) = (self.touch, entry.map_or(Claim::Never, |entry| self.claim(entry)));
+        let wins = entry.is_some_and(|entry| !entry.marks.is_claimed && claim.holds(entry.ttl_s));
+        (touch.is_some() || wins).then(|| Change::edit(Some(cas), Edit::Visit { touch, claim }))
     }
 
-    fn claims(&self, entry: &Entry) -> bool {
-        let ttl = entry.ttl_s.map(|seconds| Duration::from_secs(seconds.into()));
-        let is_due = |it: Recache| it.touch.unwrap_or(ttl).is_some_and(|ttl| ttl < it.within);
-        !entry.marks.is_claimed
-            && (self.claims_stale && entry.marks.is_stale || self.recache.is_some_and(is_due))
+    /// The stale mark changes only with the version, so it can be judged from the read.
+    fn claim(&self, entry: &Entry) -> Claim {
+        match self.recache {
+            _ if self.claims_stale && entry.marks.is_stale => Claim::Always,
+            Some(Recache { within, touch: None }) => Claim::IfExpiresWithin(within),
+            Some(Recache { within, touch: Some(Some(ttl)) }) if ttl < within => Claim::Always,
+            _ => Claim::Never,
+        }
     }
 }
 
@@ -76,10 +80,10 @@ impl<Session: Store> Visit<Session> {
         let hit = |entry| Hit::new(entry, &self.charge);
         while let Some(change) = self.look.change_for(entry.as_ref()) {
             entry = match (self.write(change).await?, entry) {
-                (Reply::Visited { was_claimed }, Some(entry)) => {
+                (Reply::Visited { was_claimed, old_ttl_s }, Some(entry)) => {
                     let mut hit = hit(entry);
-                    hit.has_won = self.look.claims(&hit.entry) && !was_claimed;
-                    hit.entry.marks.is_claimed = was_claimed;
+                    hit.has_won = !was_claimed && self.look.claim(&hit.entry).holds(old_ttl_s);
+                    (hit.entry.marks.is_claimed, hit.entry.ttl_s) = (was_claimed, old_ttl_s);
                     return Ok(Answer::Found(hit));
                 }
                 (Reply::Stored { cas }, _) => {

@@ -152,7 +152,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     fn pay_for(&self, command: Command) -> (Command, Charge) {
         let (steps, bytes) = (self.steps_in(&command), command.value_bytes());
         let mut charge = Charge::new(&self.account);
-        if charge.set(steps.max(1) * STEP_COST_BYTES + bytes) || steps == 0 {
+        if charge.set(steps.max(1) * STEP_COST_BYTES + command.key_bytes() + bytes) || steps == 0 {
             return (command, charge);
         }
         charge.set(STEP_COST_BYTES);

@@ -62,7 +62,7 @@ pub enum Edit {
         /// See above.
         touch: Option<Ttl>,
         /// Whether to claim it.
-        claims: bool,
+        claim: Claim,
     },
     /// Changes a decimal value. The reply is `Counted`.
     Count {
@@ -75,6 +75,31 @@ pub enum Edit {
         /// What to store if the key is absent.
         initial: Option<(u64, Ttl)>,
     },
+}
+
+/// When an [`Edit::Visit`] claims its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// It does not.
+    Never,
+    /// If the value had less than this to live. A touch changes that and keeps the version, so
+    /// only the log can tell.
+    IfExpiresWithin(Duration),
+    /// In any case.
+    Always,
+}
+
+impl Claim {
+    /// Whether it holds for a value that has these seconds left, or never expires.
+    pub fn holds(self, ttl_s: Option<u32>) -> bool {
+        match self {
+            Self::Never => false,
+            Self::IfExpiresWithin(time) => {
+                ttl_s.is_some_and(|seconds| Duration::from_secs(seconds.into()) < time)
+            }
+            Self::Always => true,
+        }
+    }
 }
 
 impl Edit {

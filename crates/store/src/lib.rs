@@ -25,7 +25,7 @@ mod write;
 mod writer;
 
 pub use codec::{Malformed, decode, encode};
-pub use edit::{Conditional, Edit, Marks, Ttl};
+pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
 pub use raft::eraftpb::Entry;

@@ -101,6 +101,8 @@ pub enum Reply {
     Visited {
         /// Whether it was claimed before.
         was_claimed: bool,
+        /// The seconds that it had left before, if it would have expired.
+        old_ttl_s: Option<u32>,
     },
     /// [`Edit::Count`] stored a number.
     Counted {

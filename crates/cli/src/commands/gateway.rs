@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use oncue_gateway::Limits;
 
@@ -21,7 +22,7 @@ pub(crate) struct Arguments {
     /// Where memcached clients connect. Anyone who can reach it can read and write.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:11211")]
     listen: SocketAddr,
-    /// Further connections are turned away.
+    /// Further connections are turned away, unless one has been still for 30 s, which is closed.
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     connections_max: u32,
@@ -43,7 +44,6 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.daemon.log.start();
     let runtime = node::runtime(arguments.connection_threads.get())?;
-    let listener = runtime.block_on(node::listen(arguments.listen, "--listen"))?;
     let (_host, session) = arguments
         .cache
         .connect(arguments.timeout_ms, |listen| arguments.daemon.host.config(listen))?;
@@ -52,6 +52,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
         timeout: Duration::from_millis(arguments.timeout_ms),
     };
+    // Last, since a client's time runs from when the kernel lets it in.
+    let listener = runtime.block_on(node::listen(arguments.listen, "--listen"))?;
     runtime.block_on(oncue_gateway::serve(listener, session, limits))
 }
 
@@ -66,5 +68,13 @@ pub(super) fn room_for_connections(wanted: u64) -> Result<u64> {
             "only {room} connections fit; raise `ulimit -Hn` or lower --connections-max"
         );
     }
+    grow_descriptor_table(files.min(wanted + OTHER_FILES)).context("cannot open more files")?;
     Ok(room.min(wanted))
+}
+
+/// The kernel doubles a process's table of descriptors as it fills, and whoever opens one just then
+/// waits for tens of milliseconds. The table never shrinks, so this does all of that at once.
+fn grow_descriptor_table(count: u64) -> Result<()> {
+    let last = FcntlArg::F_DUPFD_CLOEXEC(i32::try_from(count - 1)?);
+    Ok(nix::unistd::close(fcntl(std::fs::File::open("/")?, last)?)?)
 }

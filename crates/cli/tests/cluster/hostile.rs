@@ -8,6 +8,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Process, Scratch};
 use oncue_testing::{Need, require, wait_until};
+use socket2::{Domain, Socket, Type};
 
 use crate::support::{Cluster, Memcached, ONCUE, oncue, printed, signal};
 
@@ -26,8 +27,12 @@ fn free_address() -> SocketAddr {
 
 impl Gateway {
     fn start(flags: &[&str]) -> Self {
+        Self::before(&[], flags)
+    }
+
+    fn before(cluster_flags: &[&str], flags: &[&str]) -> Self {
         let (folder, address) = (Scratch::new().unwrap(), free_address());
-        let cluster = Cluster::start(folder.path(), &[]);
+        let cluster = Cluster::start(folder.path(), cluster_flags);
         let launch = Launch::new(ONCUE).args(["gateway", "--timeout-ms", "5000", "--map"]);
         let launch = launch.args([&cluster.map, "--listen", &address.to_string()]).args(flags);
         Self { process: launch.spawn().unwrap(), address, _cluster: (cluster, folder) }
@@ -42,10 +47,14 @@ impl Gateway {
     }
 
     fn peak_mib(&self) -> usize {
+        self.status("VmHWM:") / 1024
+    }
+
+    fn status(&self, name: &str) -> usize {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.pid()));
         let status = status.unwrap();
-        let mut words = status.split_whitespace().skip_while(|&word| word != "VmHWM:");
-        words.nth(1).unwrap().parse::<usize>().unwrap() / 1024
+        let mut words = status.split_whitespace().skip_while(|&word| word != name);
+        words.nth(1).unwrap().parse().unwrap()
     }
 }
 
@@ -179,6 +188,91 @@ fn hoarders_take_bounded_memory_and_are_cut_off() {
     let grown_mib = gateway.peak_mib() - before_mib;
     println!("the hoarders took {grown_mib} MiB");
     assert!(grown_mib < 128);
+}
+
+#[test]
+fn a_get_that_waits_for_its_client_does_not_keep_its_line() {
+    let gateway = Gateway::start(&[]);
+    let mut client = Memcached::connect(gateway.address);
+    client.expect(&set("k", 8000), "STORED\r\n");
+    let before_mib = gateway.peak_mib();
+    let request = format!("get{}{}\r\n", " k".repeat(40), " ".repeat(MIB - 100));
+    let join = |_| {
+        // So that the kernel takes little of the reply.
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_recv_buffer_size(2048).and_then(|()| socket.set_tcp_mss(536)).unwrap();
+        socket.connect(&gateway.address.into()).unwrap();
+        let mut stream = TcpStream::from(socket);
+        stream.write_all(request.as_bytes()).and_then(|()| stream.read_exact(&mut [0])).unwrap();
+        stream
+    };
+    let _crowd = Vec::from_iter((0..300).map(join));
+    let (grown_mib, counted_mib) =
+        (gateway.peak_mib() - before_mib, client.stat("buffer_bytes") / MIB);
+    assert!(
+        grown_mib < counted_mib + 64,
+        "they took {grown_mib} MiB, and {counted_mib} are counted"
+    );
+}
+
+#[test]
+fn idle_connections_keep_nothing_of_their_writes() {
+    let gateway = Gateway::before(&["--shards", "30"], &[]);
+    let request =
+        format!("gat 60{}\r\n", String::from_iter((0..5000).map(|key| format!(" k{key}"))));
+    let join = |_| {
+        let mut client = Memcached::connect(gateway.address);
+        client.expect(&request, "END\r\n");
+        client
+    };
+    (0..10).map(join).for_each(drop);
+    let before_mib = gateway.peak_mib();
+    let _crowd = Vec::from_iter((0..200).map(join));
+    let grown_mib = gateway.peak_mib() - before_mib;
+    assert!(grown_mib < 48, "200 idle connections took {grown_mib} MiB");
+}
+
+#[test]
+fn a_silent_client_is_watched_and_loses_its_seat_only_to_a_newcomer() {
+    let gateway = Gateway::start(&["--connections-max", "2"]);
+    let mut client = Memcached::connect(gateway.address);
+    let mut silent = gateway.leave_with(b"mn\r\n");
+    silent.read_exact(&mut [0; 4]).unwrap();
+    let ports =
+        [gateway.address, silent.local_addr().unwrap()].map(|it| format!(":{:04X}", it.port()));
+    wait_until("the kernel's timer for keep-alive runs", || {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        sockets.lines().map(|row| Vec::from_iter(row.split_whitespace())).any(|row| {
+            row[1].ends_with(&ports[0]) && row[2].ends_with(&ports[1]) && row[5].starts_with("02:")
+        })
+    });
+    wait_until("a newcomer is served", || {
+        client.expect("mn\r\n", "MN\r\n");
+        std::thread::sleep(Duration::from_millis(100));
+        replies(gateway.address, b"mn\r\n") == "MN\r\n"
+    });
+    assert_eq!(silent.read(&mut [0]).unwrap(), 0);
+    client.expect("mn\r\n", "MN\r\n");
+}
+
+/// Each time that the table grew, every new connection would wait for tens of milliseconds.
+#[test]
+fn a_gateway_has_descriptors_for_all_its_clients_before_it_lets_one_in() {
+    let gateway = Gateway::start(&["--connections-max", "800"]);
+    Memcached::connect(gateway.address);
+    assert!(gateway.status("FDSize:") >= 800);
+}
+
+#[test]
+fn a_gateway_lets_no_client_in_before_it_has_its_map() {
+    let (folder, address) = (Scratch::new().unwrap(), free_address());
+    let map = folder.path().join("map.toml");
+    nix::unistd::mkfifo(&map, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let launch = Launch::new(ONCUE).args(["gateway", "--listen", &address.to_string(), "--map"]);
+    let _gateway = launch.args([&map]).spawn().unwrap();
+    // This returns once the gateway has begun to read it.
+    let _unfinished_map = std::fs::File::options().write(true).open(&map).unwrap();
+    assert!(TcpStream::connect(address).is_err());
 }
 
 #[test]

@@ -164,6 +164,19 @@ fn of_rival_clients_exactly_one_wins_a_lease_or_a_stale_value() {
 }
 
 #[test]
+fn of_rival_touches_exactly_one_sees_the_old_time_to_live() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    for key in 0..20 {
+        cluster.connect(0).expect(&format!("ms k{key} 0 T1000\r\n\r\n"), "HD\r\n");
+        let replies = race(&cluster, &format!("mg k{key} t R2000 T5000\r\n"));
+        let ttl = |reply: &String| reply[4..].split_whitespace().next().unwrap().parse::<u32>();
+        let first = Vec::from_iter(replies.iter().filter(|reply| ttl(reply).unwrap() <= 1000));
+        assert!(first.len() == 1 && first[0].ends_with(" W\r\n"), "{replies:?}");
+    }
+}
+
+#[test]
 fn no_lease_is_won_twice_or_forgotten_while_each_server_dies_in_turn() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);

@@ -71,13 +71,13 @@ impl Storage {
     }
 }
 
-pub(super) fn parse(line: &Bytes, unix_time: Duration) -> Line {
+pub(super) fn parse(line: &[u8], unix_time: Duration) -> Line {
     let text = line.strip_suffix(b"\n").unwrap_or(line);
     let text = text.strip_suffix(b"\r").unwrap_or(text);
     let mut words = text.split(|&byte| byte == b' ').filter(|word| !word.is_empty());
     let name = words.next().unwrap_or_default();
     if let b"get" | b"gets" | b"gat" | b"gats" = name {
-        return Line::Whole(request(get(name, line, words, unix_time), false));
+        return Line::Whole(request(get(name, words, unix_time), false));
     }
 
     let words: Vec<_> = words.take(WORDS_MAX).collect();
@@ -117,7 +117,6 @@ fn split_noreply<'a>(name: &[u8], words: &'a [&'a [u8]]) -> (&'a [&'a [u8]], boo
 
 fn get<'a>(
     name: &[u8],
-    line: &Bytes,
     mut words: impl Iterator<Item = &'a [u8]>,
     unix_time: Duration,
 ) -> Result<Command, Rejection> {
@@ -125,11 +124,14 @@ fn get<'a>(
         ttl(words.next().ok_or(Rejection::Unknown)?, unix_time).map_err(|_| Rejection::BadExpiry)
     };
     let touch = if name.starts_with(b"gat") { Some(expiry()?) } else { None };
-    let keys = words.map(|word| key(word).map(|word| line.slice_ref(word)));
-    match keys.collect::<Result<Vec<_>, _>>()? {
-        keys if keys.is_empty() && touch.is_none() => Err(Rejection::Unknown),
-        keys => Ok(Command::Get { keys, with_cas: name.ends_with(b"s"), touch }),
+    let words = words.map(key).collect::<Result<Vec<_>, _>>()?;
+    if words.is_empty() && touch.is_none() {
+        return Err(Rejection::Unknown);
     }
+    // A copy of the keys alone, since they keep alive whatever they lie in.
+    let mut packed = Bytes::from(words.concat());
+    let keys = words.iter().map(|word| packed.split_to(word.len())).collect();
+    Ok(Command::Get { keys, with_cas: name.ends_with(b"s"), touch })
 }
 
 fn storage(

@@ -92,6 +92,16 @@ impl Command {
             _ => 0,
         }
     }
+
+    /// The size of all its keys.
+    pub fn key_bytes(&self) -> usize {
+        match self {
+            Self::Get { keys, .. } => keys.iter().map(Bytes::len).sum(),
+            Self::MetaGet { key, .. } => key.len(),
+            Self::Write(write) | Self::MetaWrite { write, .. } => write.key.len(),
+            _ => 0,
+        }
+    }
 }
 
 /// Why a request will not be run. Parsing goes on with the next, if it is certain where that is.
@@ -234,10 +244,9 @@ impl Parser {
             self.searched_bytes = allowed.len();
             return None;
         };
-        // A copy, since keys that lay in the input would keep all its memory alive.
-        let line = Bytes::copy_from_slice(&input[..searched + length]);
-        input.advance(line.len());
-        Some(match line::parse(&line, unix_time) {
+        let line = line::parse(&input[..searched + length], unix_time);
+        input.advance(searched + length);
+        Some(match line {
             Line::Whole(request) => Some(request),
             Line::BeforeValue(storage) => {
                 self.expecting = Expecting::Value(storage);

@@ -28,12 +28,14 @@ impl State {
                 self.put(key, value, (header.flags, marks), self.expiry_after(&header, touch));
                 Reply::Deleted
             }
-            (&Edit::Visit { touch, claims }, _) => {
+            (&Edit::Visit { touch, claim }, _) => {
                 let was_claimed = header.marks.is_claimed;
-                let marks = Marks { is_claimed: was_claimed || claims, ..header.marks };
+                let old_ttl_s = header.ttl_s(self.summary.time_ms);
+                let is_claimed = was_claimed || claim.holds(old_ttl_s);
+                let marks = Marks { is_claimed, ..header.marks };
                 let expires_ms = self.expiry_after(&header, touch);
                 self.table.put(&old.with_header(Header { marks, expires_ms, ..header }));
-                Reply::Visited { was_claimed }
+                Reply::Visited { was_claimed, old_ttl_s }
             }
             (&Edit::Count { step, is_down, touch, .. }, _) => {
                 let Some(number) = number_in(value) else { return Reply::NotANumber };

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::{Change, Edit, Marks, VALUE_BYTES_MAX, Value, Write, encode};
+use crate::{Change, Claim, Edit, Marks, VALUE_BYTES_MAX, Value, Write, encode};
 
 fn two_keys() -> Table {
     let mut table = Table::new(1);
@@ -69,11 +69,16 @@ fn operations_mean_what_they_do_in_memcached() {
 fn edits_keep_their_conditions_and_their_marks() {
     let state = &mut State::new(two_keys());
     let (claim, hour) =
-        (Edit::Visit { touch: None, claims: true }, Some(Duration::from_secs(3600)));
+        (Edit::Visit { touch: None, claim: Claim::Always }, Some(Duration::from_secs(3600)));
     let count =
         Edit::Count { step: 2, is_down: false, touch: Some(None), initial: Some((7, hour)) };
     let counted =
         |number, cas, old_ttl_s, is_new| Reply::Counted { number, cas, old_ttl_s, is_new };
+    let visited = |was_claimed| Reply::Visited { was_claimed, old_ttl_s: Some(3600) };
+    let if_due = |seconds| Edit::Visit {
+        touch: None,
+        claim: Claim::IfExpiresWithin(Duration::from_secs(seconds)),
+    };
     let steps = [
         (None, claim.clone(), Reply::NotFound, "absent"),
         (None, Edit::Lease(hour), Reply::Stored { cas: 2 }, " claimed 3600"),
@@ -82,12 +87,14 @@ fn edits_keep_their_conditions_and_their_marks() {
         (Some(2), Edit::Invalidate { touch: None }, Reply::Exists, "a 2"),
         (Some(3), Edit::Invalidate { touch: Some(hour) }, Reply::Deleted, "a stale 3600"),
         (Some(3), claim.clone(), Reply::Exists, "a stale 3600"),
-        (Some(4), claim.clone(), Reply::Visited { was_claimed: false }, "a stale claimed 3600"),
-        (Some(4), claim, Reply::Visited { was_claimed: true }, "a stale claimed 3600"),
+        (Some(4), if_due(3600), visited(false), "a stale 3600"),
+        (Some(4), claim.clone(), visited(false), "a stale claimed 3600"),
+        (Some(4), claim, visited(true), "a stale claimed 3600"),
         (Some(9), Edit::Refill(value("b", None)), Reply::Exists, "a stale claimed 3600"),
         (Some(3), Edit::Refill(value("b", None)), Reply::Stored { cas: 5 }, "b stale claimed 3600"),
         (Some(5), Edit::Append("c".into()), Reply::Stored { cas: 6 }, "bc 3600"),
         (None, count.clone(), Reply::NotANumber, "bc 3600"),
+        (Some(6), if_due(3601), visited(false), "bc claimed 3600"),
         (Some(6), Edit::Delete, Reply::Deleted, "absent"),
         (None, count.clone(), counted(7, 7, None, true), "7 3600"),
         (None, count, counted(9, 8, Some(3600), false), "9"),
