@@ -7,6 +7,8 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use crate::tree::root;
+
 const PACKAGES: &str = "-p oncue-proto -p oncue-sched -p oncue-host -p oncue -p oncue-cache";
 
 #[derive(Deserialize)]
@@ -21,10 +23,6 @@ struct Bug {
     sound: String,
     planted: String,
     caught_by: String,
-}
-
-fn root() -> &'static Path {
-    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is in the workspace")
 }
 
 /// `builds` is a folder of its own, so that no other build is replaced by this one or taken for it.

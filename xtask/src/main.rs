@@ -1,9 +1,11 @@
-//! The project's own checks: `cargo xtask test`, `swarm`, `fuzz`, `interleavings` and `interop`.
+//! The project's own checks. `cargo xtask --help` lists them.
 
+mod bugs;
 mod fuzz;
 mod interleavings;
 mod interop;
 mod packages;
+mod tree;
 
 use std::process::Command;
 use std::time::Instant;
@@ -17,6 +19,12 @@ use oncue_testing::SKIP_LOG_VARIABLE;
 enum Task {
     /// Checks the format, runs clippy and rustdoc with warnings denied, and runs every test.
     Test,
+    /// Lists the open bugs, and checks that their tests still fail, as `test` also does.
+    Bugs {
+        /// Also runs those that show their bugs only at times. Give them a quiet machine.
+        #[arg(long)]
+        all: bool,
+    },
     /// Runs small simulated clusters from many seeds, and checks every promise in each.
     #[command(disable_help_flag = true)]
     Swarm {
@@ -49,11 +57,13 @@ const STEPS: &[(&str, &str)] = &[
         "mend the warnings above",
     ),
     ("xtask interop", "the failed cases are named above"),
+    ("xtask bugs", "see above"),
 ];
 
 fn main() -> Result<()> {
     match Task::parse() {
         Task::Test => test(),
+        Task::Bugs { all } => bugs::run(all),
         Task::Swarm { arguments } => swarm(&arguments),
         Task::Fuzz(arguments) => fuzz::run(arguments),
         Task::Interleavings { planted: false } => interleavings::run(),

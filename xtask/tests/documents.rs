@@ -1,5 +1,6 @@
 //! The documents point only at things that exist, and their indexes leave nothing out.
 
+#[path = "../src/tree.rs"]
 mod tree;
 
 use std::fs;

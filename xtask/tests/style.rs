@@ -2,6 +2,7 @@
 //! run of them. One test keeps out whatever would break that. Another keeps `unsafe` in its place,
 //! and a third keeps comments within the margin.
 
+#[path = "../src/tree.rs"]
 mod tree;
 
 use std::fs;

@@ -1,0 +1,112 @@
+//! The tests that show open bugs, and so are expected to fail.
+//!
+//! Each has `#[ignore = "known bug: NAME"]`, where `journal/bugs/NAME.md` is the bug's page. If it
+//! shows its bug only in some runs, or only on quiet CPUs, it has `known bug, at times: NAME`.
+
+use anyhow::{Context, Result, ensure};
+
+use crate::tree::{files, root};
+
+/// One test of an open bug.
+#[derive(Debug, PartialEq)]
+struct Known {
+    bug: String,
+    test: String,
+    /// It fails in every run, on any machine.
+    is_certain: bool,
+}
+
+fn marked_in(source: &str) -> Vec<Known> {
+    let known = |rest: &str| {
+        let (mark, rest) = rest.split_once("\"]")?;
+        let (kind, bug) = mark.split_once(": ")?;
+        let (test, _) = rest.split_once("fn ")?.1.split_once('(')?;
+        Some(Known { bug: bug.into(), test: test.into(), is_certain: kind != ", at times" })
+    };
+    let marks = source.split("#[ignore = \"known bug").skip(1);
+    marks.map(|rest| known(rest).expect("a mark names its bug, and stands before a test")).collect()
+}
+
+fn all() -> Vec<Known> {
+    let paths = ["crates", "examples", "fuzz"].map(|it| files(&root().join(it), "rs")).concat();
+    let read = |path| std::fs::read_to_string(path).expect("the source is readable");
+    let mut all = Vec::from_iter(paths.into_iter().flat_map(|path| marked_in(&read(path))));
+    all.sort_by(|one, other| (&one.bug, &one.test).cmp(&(&other.bug, &other.test)));
+    all
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Shown,
+    Skipped,
+    Passed,
+}
+
+/// Each runs alone, since some abort their process and some need the machine to themselves.
+fn try_out(test: &str) -> Result<Verdict> {
+    let arguments = ["test", "--workspace", "--tests", "--", "--ignored", "--nocapture", test];
+    let output = crate::cargo().args(arguments).output().context("cannot run cargo")?;
+    let [report, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    ensure!(report.contains("running 1 test\n"), "{errors}\n{test} did not run, or not alone");
+    Ok(match output.status.success() {
+        false => Verdict::Shown,
+        true if errors.contains("skipped: ") => Verdict::Skipped,
+        true => Verdict::Passed,
+    })
+}
+
+/// Lists the open bugs, and fails if a test that is certain to show one no longer does. The others
+/// are run only if asked for, and decide nothing.
+pub(crate) fn run(runs_all: bool) -> Result<()> {
+    let mut mended = Vec::new();
+    for Known { bug, test, is_certain } in all() {
+        let verdict = (is_certain || runs_all).then(|| try_out(&test)).transpose()?;
+        let said = match verdict {
+            None => "is left to `cargo xtask bugs --all`",
+            Some(Verdict::Shown) => "fails, as expected",
+            Some(Verdict::Skipped) => "cannot run here",
+            Some(Verdict::Passed) => "passes",
+        };
+        eprintln!("known bug {bug}: {test} {said}");
+        mended.extend((is_certain && verdict == Some(Verdict::Passed)).then_some(test));
+    }
+    let advice = "take away their marks, and their bugs from the README's known issues";
+    ensure!(mended.is_empty(), "{} now pass; {advice}", mended.join(" and "));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_marks_are_found_with_their_tests() {
+        let source = r#"
+            #[ignore = "takes minutes"] fn slow() {}
+            #[ignore = "known bug: leak"] #[tokio::test] async fn nothing_leaks() {}
+            #[ignore = "known bug, at times: race"] fn nothing_races() {}"#;
+        let known = |bug: &str, test: &str, is_certain| Known {
+            bug: bug.into(),
+            test: test.into(),
+            is_certain,
+        };
+        let expected =
+            [known("leak", "nothing_leaks", true), known("race", "nothing_races", false)];
+        assert_eq!(marked_in(source), expected);
+    }
+
+    #[test]
+    fn the_known_issues_are_the_bugs_that_have_marked_tests() {
+        let readme = std::fs::read_to_string(root().join("README.md")).unwrap();
+        let issues = readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
+        let pages = issues.split("(journal/bugs/").skip(1).filter_map(|it| it.split_once(".md)"));
+        let (listed, all) = (Vec::from_iter(pages.map(|(bug, _)| bug)), all());
+        for Known { bug, test, .. } in &all {
+            assert!(listed.contains(&&**bug), "link {bug} from the README's known issues");
+            assert!(issues.contains(&format!("`{test}`")), "name {test} in the known issues");
+        }
+        for bug in listed {
+            assert!(all.iter().any(|known| known.bug == bug), "{bug} has no marked test");
+        }
+    }
+}
