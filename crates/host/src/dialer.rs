@@ -13,7 +13,7 @@ use oncue_proto::{
 use oncue_sync::atomic::AtomicBool;
 
 use crate::Sink;
-use crate::lane::{Command, Completion, HostCaller, Piece, Station};
+use crate::lane::{Command, Completion, HostCaller, Piece, Station, finish_at_once};
 use crate::sleep::Sleep;
 
 /// Bounds how long a lane's lock is held to start one piece. A larger part of a page is cut up.
@@ -25,13 +25,20 @@ const TIMEOUT_A_WAITING_CALL: Duration = Duration::from_micros(4);
 
 const IDS_A_BLOCK: u64 = 1 << 20;
 
-/// Names a call, or a page's calls on one lane, for [`Dialer::cancel`].
+/// Names a call, a timer, or a page's calls on one lane, for [`Dialer::cancel`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Ticket {
     /// Modulo the number of lanes.
     pub lane: usize,
     /// No other open call on that lane has it.
     pub cancel_id: u64,
+}
+
+impl Ticket {
+    /// One for a timer, on this thread's usual lane.
+    pub fn fresh() -> Self {
+        Self { lane: thread_stripe(), cancel_id: new_cancel_id() }
+    }
 }
 
 /// The calling side of a host. It can outlive the host, and then refuses every call.
@@ -119,13 +126,14 @@ impl Dialer {
         if lanes.any(|lane| self.is_flooded(lane, &calls[0].0)) {
             self.note_shed(calls.len());
             let refuse = |(_, token)| (token, Ending::Busy(Refusal::CallerOverloaded).into());
-            return sink.finish_many(&mut calls.into_iter().map(refuse).collect());
+            return finish_at_once(Arc::clone(sink), calls.into_iter().map(refuse).collect());
         }
         let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
         for (call, token) in calls {
             let lane = self.lane_of(&call);
             if call.payload.len() > MESSAGE_BYTES_MAX {
-                sink.finish(token, Ending::too_large(call.payload.len()).into());
+                let outcome = Ending::too_large(call.payload.len()).into();
+                finish_at_once(Arc::clone(sink), vec![(token, outcome)]);
             } else {
                 let piece = pieces[lane].get_or_insert_with(|| {
                     let cancel_id = new_cancel_id();
@@ -164,14 +172,21 @@ impl Dialer {
         }
     }
 
-    /// Has a core give `sink` a timeout at `at`, or when the host stops. Returns false, and tells
-    /// the sink nothing, if the host has stopped or has no room.
-    pub fn start_timer(&self, at: Time, (sink, token): (Arc<dyn Sink>, u64)) -> bool {
+    /// Has a core give `sink` a timeout at `at`, or when the host stops. If its `ticket` is
+    /// [cancelled](Self::cancel) first, the sink gets a refusal at once instead.
+    ///
+    /// Returns false, and tells the sink nothing, if the host has stopped or has no room.
+    pub fn start_timer(
+        &self,
+        at: Time,
+        (sink, token): (Arc<dyn Sink>, u64),
+        ticket: Ticket,
+    ) -> bool {
         if self.is_stopped() {
             return false;
         }
-        let lane = thread_stripe() % self.callers.len();
-        let timer = Command::Timer(at, Completion::of_timer(sink, token));
+        let lane = ticket.lane % self.callers.len();
+        let timer = Command::Timer(at, Completion::of_timer(sink, token, ticket.cancel_id));
         if let Err(Command::Timer(_, completion)) = self.callers[lane].post(thread_stripe(), timer)
         {
             completion.dismiss();
@@ -181,7 +196,7 @@ impl Dialer {
         true
     }
 
-    /// Gives calls up. If this cannot be queued, their deadline does the same later.
+    /// Gives calls or a timer up. If this cannot be queued, their deadline does the same later.
     pub fn cancel(&self, Ticket { lane, cancel_id }: Ticket) {
         let lane = lane % self.callers.len();
         let _ = self.callers[lane].post(thread_stripe(), Command::Cancel(cancel_id));

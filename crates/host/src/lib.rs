@@ -39,6 +39,7 @@ pub use dialer::{Dialer, Ticket, new_cancel_id};
 pub use error::Error;
 pub use guest::{Guest, Order, Unfinished, this_core};
 pub use handler::{Handler, Hosted, Poller, Request, Started, panicked};
+pub use lane::finish_at_once;
 pub use os::{fresh_salt, now, pin_to};
 pub use outcome::{CallError, ErrorKind, Outcome, Sink, Unanswered};
 pub use reactor::Reactor;

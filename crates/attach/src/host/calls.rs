@@ -72,6 +72,17 @@ impl Sink for Errand {
     }
 }
 
+/// Where a timer rings. A service that has cancelled one needs no word of it.
+struct Alarm(Errand);
+
+impl Sink for Alarm {
+    fn finish(&self, call: u64, outcome: Outcome<Buffer>) {
+        if !outcome.is_busy() {
+            self.0.finish(call, outcome);
+        }
+    }
+}
+
 impl Tenancy {
     pub(super) fn call(self: &Arc<Self>, outgoing: Outgoing<'_>, visit: Option<&Arc<Visit>>) {
         let Outgoing {
@@ -120,10 +131,15 @@ impl Tenancy {
     /// A timer that there is no room for ends at once.
     pub(super) fn start_timer(self: &Arc<Self>, id: u64, at: Time, visit: Option<&Arc<Visit>>) {
         let Some((errand, is_over_budget)) = self.errand(0, visit) else { return };
-        let (errand, at) = (Arc::new(errand), at.min(now() + TIMEOUT_MAX));
-        if is_over_budget || !self.house.dialer.start_timer(at, (errand.clone(), id)) {
-            errand.end(id, Verdict::Nothing);
+        let (alarm, at) = (Arc::new(Alarm(errand)), at.min(now() + TIMEOUT_MAX));
+        let (dialer, ticket) = (&self.house.dialer, self.timer_ticket(id));
+        if is_over_budget || !dialer.start_timer(at, (alarm.clone(), id), ticket) {
+            alarm.0.end(id, Verdict::Nothing);
         }
+    }
+
+    fn timer_ticket(&self, id: u64) -> Ticket {
+        Ticket { lane: id as usize, cancel_id: id ^ self.calls.secret }
     }
 
     /// Charges the service for a call of `bytes`, and says if it was over its budget already.
@@ -147,8 +163,11 @@ impl Tenancy {
         Some((errand, is_over_budget))
     }
 
-    /// The call is on the lane of one of its replicas. The others ignore this.
+    /// The call is on the lane of one of its replicas. The others ignore this. A timer has none.
     pub(super) fn cancel(&self, call: u64, addresses: &Addresses) {
+        if addresses.is_empty() {
+            return self.house.dialer.cancel(self.timer_ticket(call));
+        }
         let Ok(replicas) = self.shard(addresses) else { return };
         for replica in 0..addresses.len() {
             let (lane, cancel_id) = (replicas.lane(replica), call ^ self.calls.secret);

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use oncue_host::{Outcome, Sink};
+use oncue_host::{Outcome, Sink, finish_at_once};
 use oncue_proto::{Buffer, Call, Ending, MESSAGE_BYTES_MAX, Refusal, Time};
 use rustc_hash::FxHashMap;
 
@@ -38,7 +38,8 @@ impl Session {
         turned_away: &AtomicU64,
     ) {
         if call.payload.len() > MESSAGE_BYTES_MAX {
-            return sink.finish(token, Ending::too_large(call.payload.len()).into());
+            let outcome = Ending::too_large(call.payload.len()).into();
+            return finish_at_once(sink, vec![(token, outcome)]);
         }
         let replicas: Addresses = call.replicas.addresses().collect();
         let mut calls = self.calls.lock();
@@ -46,7 +47,7 @@ impl Session {
             drop(calls);
             turned_away.fetch_add(1, Relaxed);
             let why = if self.is_over() { Refusal::Stopped } else { Refusal::CallerOverloaded };
-            return sink.finish(token, Outcome::Busy(why));
+            return finish_at_once(sink, vec![(token, Outcome::Busy(why))]);
         }
         let Call { method, is_write, is_traced, deadline, priority, may_hedge, may_retry, .. } =
             *call;
@@ -87,9 +88,12 @@ impl Session {
 
     pub(super) fn cancel_call(&self, id: u64) {
         let replicas = self.calls.lock().get(&id).map(|call| call.replicas.clone());
-        if let Some(replicas) = replicas {
-            self.send(&ToHost::Cancel { call: id, replicas }, 0);
+        let Some(replicas) = replicas else { return };
+        if replicas.is_empty() {
+            // It is a timer, of which the host will say no more.
+            self.end_call(id, Outcome::Busy(Refusal::Declined));
         }
+        self.send(&ToHost::Cancel { call: id, replicas }, 0);
     }
 
     pub(super) fn end_call(&self, id: u64, outcome: Outcome<Buffer>) {

@@ -115,17 +115,18 @@ impl Uplink {
             Some(session) => session.start_call(id, &call, sink, token, &self.calls_turned_away),
             None => {
                 self.calls_turned_away.fetch_add(1, SeqCst);
-                sink.finish(token, Outcome::Busy(Refusal::Stopped))
+                oncue_host::finish_at_once(sink, vec![(token, Outcome::Busy(Refusal::Stopped))])
             }
         }
         id
     }
 
-    /// Has the host give `sink` a timeout at `at`. Returns false, and tells the sink nothing, if
-    /// there is no host or no room on the way to it.
-    pub fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> bool {
+    /// Has the host give `sink` a timeout at `at`. Returns a number for
+    /// [`cancel`](Self::cancel), or tells the sink nothing if there is no host or no room on the
+    /// way to it.
+    pub fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> Option<u64> {
         let id = self.calls_started.fetch_add(1, SeqCst);
-        self.session.load().as_ref().is_some_and(|session| session.start_timer(id, at, sink, token))
+        self.session.load().as_ref()?.start_timer(id, at, sink, token).then_some(id)
     }
 
     /// How many calls were refused here, for want of a host or of room on the way to it.
@@ -133,7 +134,7 @@ impl Uplink {
         self.calls_turned_away.load(SeqCst)
     }
 
-    /// Gives a call up.
+    /// Gives a call or a timer up.
     pub fn cancel(&self, id: u64) {
         self.session.load().as_ref().inspect(|session| session.cancel_call(id));
     }

@@ -121,7 +121,9 @@ impl Shared {
     }
 
     pub(crate) fn has_unfinished_requests(&self) -> bool {
-        self.lanes.iter().any(|lane| lane.server.visit(|server| server.has_unfinished_requests()))
+        let has_any = |lane: &Lane| lane.server.visit(|server| server.has_unfinished_requests());
+        // A handler may outlast its caller, and so its record.
+        self.lanes.iter().any(has_any) || self.tasks.iter().any(|tasks| tasks.load(Relaxed) > 0)
     }
 
     fn service_stats(&self) -> Vec<ServiceStats> {

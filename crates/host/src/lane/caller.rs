@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use oncue_proto::{Arrival, Caller, Counters, Ending, Machine, Time, Transmit};
+use oncue_proto::{Arrival, Caller, Counters, Ending, Machine, Refusal, Time, Transmit};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -13,7 +13,7 @@ const TIMERS_MAX: usize = 1 << 16;
 
 pub(crate) enum Command {
     Start(Piece),
-    /// Gives up the piece with this `cancel_id`.
+    /// Gives up the piece or the timer with this `cancel_id`.
     Cancel(u64),
     /// Ends the completion at that time.
     Timer(Time, Completion),
@@ -34,6 +34,8 @@ pub(crate) struct HostCaller {
     last_piece: Option<usize>,
     /// By their time, and then by the order in which they were set.
     timers: BTreeMap<(Time, u64), Completion>,
+    timer_of_cancel_id: FxHashMap<u64, (Time, u64)>,
+    cancelled_timers: Vec<Completion>,
     timers_set: u64,
     now: Time,
 }
@@ -41,8 +43,18 @@ pub(crate) struct HostCaller {
 impl HostCaller {
     pub(crate) fn new(calls: Caller<Place>) -> Self {
         let (pieces, piece_of_cancel_id, last_piece, timers) = Default::default();
-        let (timers_set, now) = (0, Time::ZERO);
-        Self { calls, pieces, piece_of_cancel_id, last_piece, timers, timers_set, now }
+        let (timer_of_cancel_id, cancelled_timers, timers_set, now) = Default::default();
+        Self {
+            calls,
+            pieces,
+            piece_of_cancel_id,
+            last_piece,
+            timers,
+            timer_of_cancel_id,
+            cancelled_timers,
+            timers_set,
+            now,
+        }
     }
 
     fn next_timer_at(&self) -> Time {
@@ -60,6 +72,9 @@ impl HostCaller {
     }
 
     fn cancel(&mut self, cancel_id: u64) {
+        if let Some(key) = self.timer_of_cancel_id.remove(&cancel_id) {
+            self.cancelled_timers.extend(self.timers.remove(&key));
+        }
         let Some(&piece) = self.piece_of_cancel_id.get(&cancel_id) else { return };
         for (position, call) in self.pieces[piece].calls.iter().enumerate() {
             call.inspect(|&(_, key)| self.calls.cancel(key, &Place { piece, position }));
@@ -100,7 +115,9 @@ impl Half for HostCaller {
             Command::Cancel(cancel_id) => self.cancel(cancel_id),
             Command::Timer(at, completion) => {
                 self.timers_set += 1;
-                self.timers.insert((at, self.timers_set), completion);
+                let key = (at, self.timers_set);
+                self.timer_of_cancel_id.extend(completion.cancel_id.map(|id| (id, key)));
+                self.timers.insert(key, completion);
             }
         }
     }
@@ -111,8 +128,13 @@ impl Half for HostCaller {
 
     fn poll_output(&mut self) -> Option<Ended> {
         let last_piece = self.last_piece.take();
+        if let Some(mut timer) = self.cancelled_timers.pop() {
+            return Some(timer.end(0, Ending::Busy(Refusal::Declined), false));
+        }
         if self.next_timer_at() <= self.now || self.timers.len() > TIMERS_MAX {
-            return self.timers.pop_first().map(|(_, mut it)| it.end(0, Ending::Timeout, false));
+            let (_, mut timer) = self.timers.pop_first()?;
+            timer.cancel_id.inspect(|id| _ = self.timer_of_cancel_id.remove(id));
+            return Some(timer.end(0, Ending::Timeout, false));
         }
         let (Place { piece, position }, ending) = self.calls.poll_ending()?;
         let mut ended = self.pieces[piece].end(position, ending, last_piece == Some(piece));

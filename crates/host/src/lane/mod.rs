@@ -16,6 +16,7 @@ use oncue_sync::atomic::{AtomicU32, AtomicU64};
 use socket2::Socket;
 
 pub(crate) use self::caller::{Command, HostCaller};
+pub use self::piece::finish_at_once;
 pub(crate) use self::piece::{Completion, Ended, Piece, deliver};
 pub(crate) use self::queue::{Queue, Work};
 pub(crate) use self::server::JobNews;

@@ -1,5 +1,7 @@
 //! The calls that one page has on one lane. A single call, or a timer, is a piece of one.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -60,9 +62,9 @@ impl Piece {
 }
 
 impl Completion {
-    pub(crate) fn of_timer(sink: Arc<dyn Sink>, token: u64) -> Self {
+    pub(crate) fn of_timer(sink: Arc<dyn Sink>, token: u64, cancel_id: u64) -> Self {
         let calls = smallvec![Some((token, CallKey::default()))];
-        Self { sink: Some(sink), calls, open_calls: 1, cancel_id: None }
+        Self { sink: Some(sink), calls, open_calls: 1, cancel_id: Some(cancel_id) }
     }
 
     /// Gives the duty up, without telling the sink.
@@ -86,7 +88,7 @@ impl Completion {
     fn end_all(&mut self, ending: impl Fn() -> Ending) {
         if let Some(sink) = self.sink.take() {
             let open = self.calls.iter().flatten();
-            finish(&*sink, &mut open.map(|&(token, _)| (token, ending().into())).collect());
+            finish_at_once(sink, open.map(|&(token, _)| (token, ending().into())).collect());
         }
     }
 }
@@ -106,6 +108,37 @@ pub(crate) fn deliver(ended: &mut Vec<Ended>, run: &mut Vec<(u64, Outcome<Buffer
             run.push((token, ending.into()));
         }
         finish(&*sink.expect("the first of a run names its sink"), run);
+    }
+}
+
+/// Outcomes by their tokens, and their sink.
+type Unfinished = (Arc<dyn Sink>, Vec<(u64, Outcome<Buffer>)>);
+
+oncue_sync::thread_local! {
+    /// While this thread is within [`finish_at_once`], the calls that have ended meanwhile.
+    static NESTED: RefCell<Option<VecDeque<Unfinished>>> = const { RefCell::new(None) };
+}
+
+/// Ends calls on the thread that started them. A sink may start another call, which may end in the
+/// same way. That one's sink waits until the first has returned, so that no chain of calls can
+/// overflow the stack.
+pub fn finish_at_once(sink: Arc<dyn Sink>, outcomes: Vec<(u64, Outcome<Buffer>)>) {
+    let mut next = Some((sink, outcomes));
+    // This fails only while the thread is ending.
+    let _ = NESTED.try_with(|nested| match &mut *nested.borrow_mut() {
+        Some(waiting) => waiting.extend(next.take()),
+        none => *none = Some(VecDeque::new()),
+    });
+    while let Some((sink, mut outcomes)) = next {
+        finish(&*sink, &mut outcomes);
+        // To drop a sink may end calls too.
+        drop(sink);
+        let take_next = |nested: &RefCell<Option<VecDeque<_>>>| {
+            let mut nested = nested.borrow_mut();
+            nested.take_if(|waiting| waiting.is_empty());
+            nested.as_mut()?.pop_front()
+        };
+        next = NESTED.try_with(take_next).ok().flatten();
     }
 }
 

@@ -75,10 +75,16 @@ impl Link {
         tickets.extend(calls.into_iter().map(start));
     }
 
-    pub(super) fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> bool {
+    /// `None` if there is no host, or it has no room.
+    pub(super) fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> Option<Ticket> {
         match self {
-            Self::Own(dialer) => dialer.start_timer(at, (sink, token)),
-            Self::Attached(uplink) => uplink.start_timer(at, sink, token),
+            Self::Own(dialer) => {
+                let ticket = Ticket::fresh();
+                dialer.start_timer(at, (sink, token), ticket).then_some(ticket)
+            }
+            Self::Attached(uplink) => {
+                uplink.start_timer(at, sink, token).map(|cancel_id| Ticket { lane: 0, cancel_id })
+            }
         }
     }
 

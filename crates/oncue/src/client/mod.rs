@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_attach::{Resolve, Uplink};
-use oncue_host::{Dialer, Ticket};
+use oncue_host::{Dialer, Ticket, finish_at_once};
 use oncue_proto::{Call, TIMEOUT_MAX};
 
 pub use self::endpoint::{Answering, Endpoint};
@@ -210,7 +210,7 @@ impl Client {
     /// Returns false, and tells the sink nothing, if the host has stopped or has no room.
     #[must_use]
     pub fn start_timer(&self, at: Time, sink: Arc<dyn Sink>, token: u64) -> bool {
-        self.identity.link.start_timer(at, sink, token)
+        self.identity.link.start_timer(at, sink, token).is_some()
     }
 
     /// One method of one shard, as a [`tower_service::Service`].
@@ -239,7 +239,7 @@ impl Client {
         if call.deadline <= now {
             // A caller that has fallen behind must not load its host's cores further. Nothing
             // cancels a call that has ended, so its ticket is never used.
-            sink.finish(token, Outcome::Timeout);
+            finish_at_once(sink, vec![(token, Outcome::Timeout)]);
             return Ticket::default();
         }
         call.started_at = now;

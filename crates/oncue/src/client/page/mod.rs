@@ -156,24 +156,30 @@ impl Page {
 
     /// Starts the calls that have been added, without waiting for any.
     pub fn send(&mut self) {
-        let Unsent { mut calls, steps, reviewers, deadline } = std::mem::take(&mut self.unsent);
+        let Unsent { mut calls, steps, reviewers, .. } = std::mem::take(&mut self.unsent);
         if calls.is_empty() && steps.is_empty() {
             return;
         }
-        let (now, deadline) = (crate::now(), deadline.unwrap_or(Time::NEVER));
+        let now = crate::now();
         self.stages.extend((0..calls.len() + steps.len()).map(|_| Stage::Open { sent_at: now }));
-        self.ends_by = self.ends_by.max(if steps.is_empty() { deadline } else { Time::NEVER });
+        // Each call has a deadline of its own, and a step, which a reviewer may start, has none.
+        let last = calls.iter().map(|(call, _)| call.deadline).fold(self.ends_by, Time::max);
+        self.ends_by = if steps.is_empty() && reviewers.is_empty() { last } else { Time::NEVER };
         let round: Arc<dyn Sink> = Arc::new(Round::new(Arc::clone(&self.record), reviewers));
-        if deadline <= now {
-            // A caller that has fallen behind must not load its host's cores further.
-            round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Timeout)).collect());
-        } else if let Some(why) = self.cutoffs.refuse(now, &calls) {
+        // A caller that has fallen behind must not load its host's cores further.
+        let late = calls.extract_if(.., |(call, _)| call.deadline <= now);
+        let mut late: Vec<_> = late.map(|(_, token)| (token, Outcome::Timeout)).collect();
+        if !late.is_empty() {
+            round.finish_many(&mut late);
+        }
+        if let Some(why) = self.cutoffs.refuse(now, &calls) {
             self.client.identity.link.note_shed(calls.len());
             round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Busy(why))).collect());
             let refuse =
                 |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
             return steps.into_iter().for_each(refuse);
-        } else {
+        }
+        if !calls.is_empty() {
             oncue_proto::plan_page(now, &mut calls, &mut rand::rng());
             self.client.identity.link.start_page(calls, &round, &mut self.tickets);
         }

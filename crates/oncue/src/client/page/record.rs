@@ -88,8 +88,11 @@ impl Record {
 
 /// The page's timer, whose token is the time that it was set for.
 impl Sink for Record {
-    fn finish(&self, at_ns: u64, _: Outcome<Buffer>) {
-        self.rung_for_ns.fetch_max(at_ns, SeqCst);
-        self.wake();
+    fn finish(&self, at_ns: u64, outcome: Outcome<Buffer>) {
+        // One that was cancelled has not rung, and the page may wait for that time again.
+        if !outcome.is_busy() {
+            self.rung_for_ns.fetch_max(at_ns, SeqCst);
+            self.wake();
+        }
     }
 }

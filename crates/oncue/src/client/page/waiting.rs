@@ -5,8 +5,35 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use super::{Handle, Page, Stage};
+use oncue_host::Ticket;
+
+use super::{Handle, Page, Record, Stage};
+use crate::client::link::Link;
 use crate::{Outcome, Time};
+
+/// The timer of one wait. It is cancelled when the wait ends, or is dropped, before its time.
+struct Timer {
+    link: Link,
+    ticket: Ticket,
+    record: Arc<Record>,
+    at: Time,
+}
+
+impl Timer {
+    fn start(page: &Page, at: Time) -> Option<Self> {
+        let (link, record) = (page.client.identity.link.clone(), Arc::clone(&page.record));
+        let ticket = link.start_timer(at, Arc::clone(&record) as _, at.as_nanos())?;
+        Some(Self { link, ticket, record, at })
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        if !self.record.has_rung_for(self.at) {
+            self.link.cancel(self.ticket);
+        }
+    }
+}
 
 impl Page {
     /// Waits until every call has ended.
@@ -45,7 +72,7 @@ impl Page {
             self.all().await;
         } else if self.record.ended_calls() < self.stages.len()
             && deadline > crate::now()
-            && self.client.start_timer(deadline, Arc::clone(&self.record) as _, deadline.as_nanos())
+            && let Some(_timer) = Timer::start(self, deadline)
         {
             poll_fn(|context| match self.poll_ended(self.stages.len(), context) {
                 Poll::Pending if !self.record.has_rung_for(deadline) => Poll::Pending,
