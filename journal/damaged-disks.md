@@ -21,7 +21,7 @@
 
 We chose the last, as `stamp`. The count is read after a flush has returned, so it is never too high and never accuses
 a sound log. A write pays for a dozen more bytes in its batch. The log is kept, and all its shards are marked damaged in
-one batch, so that `oncue shard trust` still has what is left. A stamp that is itself damaged says nothing.
+one batch, so that `oncue shard trust` still has what is left. That left the newest writes unguarded, so [the second and third options were added later](bugs/damage-passes-for-the-end-of-a-log.md).
 
 **The second.** Each checksum now goes on from the one before, and the first from the shard's id.
 

@@ -72,6 +72,7 @@ impl Worker {
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id)))
                 || !self.insist(|| self.disk.log.write(by_id.clone()))
+                || !self.insist(|| self.disk.stamp())
             {
                 return;
             }
@@ -133,11 +134,11 @@ impl Worker {
         }
     }
 
-    /// Watches the free space, keeps the stamp, and frees old views: the last reader of one could
+    /// Watches the free space, and frees old views: the last reader of one could
     /// otherwise be left to free a whole table, on a polling core.
     pub(super) fn tidy(self, queue: &Receiver<Retired>) {
         give_way();
-        let (mut retired, mut stamped) = (Vec::new(), 0);
+        let mut retired = Vec::new();
         while !self.shared.is_stopping() {
             self.shared.disk_has_room.store(self.disk.has_room(), Ordering::Relaxed);
             for memory in queue.try_iter() {
@@ -149,7 +150,6 @@ impl Worker {
             }
             retired.retain(|view| Arc::strong_count(view) > 1);
             thread::park_timeout(TIDY_INTERVAL);
-            self.disk.stamp(&mut stamped);
         }
     }
 }

@@ -32,10 +32,6 @@ fn files(server: &ServerEntry, part: &str) -> Vec<PathBuf> {
     paths
 }
 
-fn stamp(server: &ServerEntry) -> String {
-    fs::read_to_string(server.data_dir.join("stamp")).unwrap()
-}
-
 /// Takes the bytes of a log file, and the place of a saved key in them.
 type Harm = fn(&mut Vec<u8>, usize);
 
@@ -49,14 +45,6 @@ fn assert_loss_stops_the_shards(harms: [Harm; 2]) {
     let mut client = cluster.connect(0);
     wait_until("it is saved", || client.first_line("set precious 0 0 1\r\nx\r\n") == "STORED\r\n");
     let (get_all, values) = client.fill(30);
-    // The second change is of a count that was read after the writes.
-    for server in [first, first, second, second] {
-        let before = stamp(server);
-        wait_until("the stamp moves on", || {
-            client.fill(3);
-            stamp(server) != before
-        });
-    }
     [first, second].into_iter().for_each(kill);
     let backup = folder.path().join("backup");
     assert!(
@@ -96,6 +84,25 @@ fn logs_that_are_cut_short_or_zeroed_are_not_taken_for_whole() {
 fn logs_with_a_bad_header_are_not_taken_for_whole() {
     // That of the file, and that of a batch.
     assert_loss_stops_the_shards([|log, _| log[3] ^= 1, |log, at| log[at - 200..at].fill(1)]);
+}
+
+/// The last write of all is lost without a trace in the log, and the server dies at once.
+#[test]
+fn the_loss_of_a_write_that_was_only_just_acknowledged_is_noticed() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    let (server, mut client) = (&cluster.nodes.servers[0], cluster.connect(0));
+    client.expect("set precious 0 0 1\r\nx\r\n", "STORED\r\n");
+    kill(server);
+    let path = files(server, "log").pop().unwrap();
+    let bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(8).position(|word| word == b"precious").unwrap();
+    fs::write(path, &bytes[..at]).unwrap();
+    let _process = cluster.reboot(server);
+    wait_until("it says why it has stopped", || {
+        assert!(!is_ready(&cluster, 0), "it serves what is left");
+        cluster.http(0, "/ready").contains("empty or damaged")
+    });
 }
 
 /// Whether a file in this folder, or in one inside it, holds these bytes.

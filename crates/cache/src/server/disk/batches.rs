@@ -15,27 +15,47 @@ pub(super) fn file_number(path: &Path) -> u64 {
     path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()).unwrap_or(0)
 }
 
+/// The two parts of a batch that passes its checksums.
+pub(super) struct Batch<'a> {
+    entries: &'a [u8],
+    pub(super) index: &'a [u8],
+}
+
+impl<'a> Batch<'a> {
+    /// The one that `bytes` start with, if it is sound.
+    fn at(bytes: &'a [u8], signature: u32) -> Option<Self> {
+        // The low byte says how the batch is compressed, and ours are not.
+        let length = (word(bytes).filter(|word| word & 0xff == 0)? >> 8) as usize;
+        let index_at = word(bytes.get(8..)?)? as usize;
+        let (entries, index) =
+            (bytes.get(BATCH_HEADER_BYTES..index_at)?, bytes.get(index_at..length)?);
+        let is_sound = passes(index, signature) && (entries.is_empty() || passes(entries, 0));
+        is_sound.then_some(Self { entries, index })
+    }
+
+    fn len(&self) -> usize {
+        BATCH_HEADER_BYTES + self.entries.len() + self.index.len()
+    }
+}
+
 /// How much of the file, from its start, is a header and whole batches that pass their checksums.
 pub(super) fn sound_bytes(file: &[u8], file_number: u64) -> usize {
+    walk(file, file_number, drop)
+}
+
+/// The same, and hands over each of those batches.
+pub(super) fn walk<'a>(file: &'a [u8], file_number: u64, mut take: impl FnMut(Batch<'a>)) -> usize {
     let version = file.get(VERSION).filter(|_| file.starts_with(MAGIC)).and_then(word);
     let (mut end, signature) = match (version, file.get(ALIGNMENT).and_then(word)) {
         (Some(1), _) => (VERSION.end, 0),
         (Some(2), Some(0)) => (ALIGNMENT.end, file_number as u32),
         _ => return 0,
     };
-    while let Some(length) = sound_batch(&file[end..], signature) {
-        end += length;
+    while let Some(batch) = Batch::at(&file[end..], signature) {
+        end += batch.len();
+        take(batch);
     }
     end
-}
-
-/// The length of the batch that `bytes` start with, if it is sound.
-fn sound_batch(bytes: &[u8], signature: u32) -> Option<usize> {
-    // The low byte says how the batch is compressed, and ours are not.
-    let length = (word(bytes).filter(|word| word & 0xff == 0)? >> 8) as usize;
-    let index_at = word(bytes.get(8..)?)? as usize;
-    let (entries, index) = (bytes.get(BATCH_HEADER_BYTES..index_at)?, bytes.get(index_at..length)?);
-    ((entries.is_empty() || passes(entries, 0)) && passes(index, signature)).then_some(length)
 }
 
 fn passes(part: &[u8], signature: u32) -> bool {

@@ -24,7 +24,7 @@ pub fn read_set_aside(folder: &Path) -> Result<impl Iterator<Item = (Vec<u8>, Va
     if !folder.join("log").is_dir() || folder.join("stamp").exists() {
         return Err(not_set_aside());
     }
-    rescue::keep_damaged_log(folder)?;
+    rescue::keep_damaged_log(folder, None)?;
     let log = Log::open(&folder.join("log")).map_err(Error::at(folder))?;
     let [shard_id] = log.shard_ids()[..] else { return Err(not_set_aside()) };
     let recovery = replay(&log, shard_id, folder).map_err(Error::at(folder))?;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use oncue_store::{Epoch, InvalidWrite, Save, Snapshot, Table};
 use parking_lot::Mutex;
 
+use super::stamp::Stamp;
 use super::{Log, snapshot_path, snapshots};
 use crate::{CacheEntry, Error, ShardMap};
 
@@ -42,6 +43,9 @@ pub fn import(
         threads.into_iter().try_for_each(|thread| {
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
+    })?;
+    folders.iter().try_for_each(|Folder { path, log }| {
+        Stamp::open(path)?.0.save(log.flushes()).map_err(Error::at(path))
     })
 }
 

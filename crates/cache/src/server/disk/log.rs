@@ -15,11 +15,13 @@ use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::proof::{FlushCount, Proof};
+use super::tally::Tally;
 use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::{exit, exit_on_panic};
 
 const PROMISES: &[u8] = b"promises";
 const FLUSHES: &[u8] = b"flushes";
+const TALLY: &[u8] = b"tally";
 const IDENTITY: &[u8] = b"identity";
 /// The group that holds what is not about one shard. A shard's id is a hash, and is never this.
 const SERVER_GROUP: u64 = 0;
@@ -52,6 +54,7 @@ pub struct Log {
 /// What each flush records about the log as a whole.
 #[derive(Default)]
 struct Written {
+    log_id: u64,
     count: FlushCount,
     /// By shard, a hash of its promises.
     hashes: BTreeMap<u64, u64>,
@@ -92,10 +95,16 @@ impl Log {
         let hash = |id| Some((id, xxh3_64_with_seed(&engine.get(id, PROMISES)?, id)));
         let hashes: BTreeMap<_, _> = engine.raft_groups().into_iter().filter_map(hash).collect();
         let digest = hashes.values().fold(0, |digest, hash| digest ^ hash);
-        let mut promises = hashes.keys().filter_map(|&id| decode(&engine.get(id, PROMISES)?).ok());
-        let has_been_used = promises.any(|promises: Promises| promises.has_term());
+        let promises = hashes.keys().filter_map(|&id| engine.get(id, PROMISES));
+        let promises = promises.map(|bytes| decode(&bytes)).collect::<Result<Vec<Promises>, _>>();
+        let promises = promises.map_err(|_| {
+            io::Error::new(io::ErrorKind::InvalidData, "a shard's promises cannot be read")
+        })?;
+        let has_been_used = promises.iter().any(Promises::has_term);
+        let tally = engine.get(SERVER_GROUP, TALLY).and_then(|it| Tally::find_all(&it).next());
+        let log_id = tally.map_or_else(rand::random, |tally| tally.log_id);
         let count = FlushCount { series, flushes };
-        let written = Written { count, hashes, digest, proof: None, has_been_used };
+        let written = Written { log_id, count, hashes, digest, proof: None, has_been_used };
         let (engine, purging) = (ArcSwap::from_pointee(engine), Mutex::default());
         Ok(Self {
             engine,
@@ -140,6 +149,8 @@ impl Log {
         let count = FlushCount { flushes: written.count.flushes + 1, ..written.count };
         let summary = encode(&(count.series, count.flushes, digest));
         batch.put(SERVER_GROUP, FLUSHES.into(), summary).map_err(convert)?;
+        let tally = Tally { log_id: written.log_id, flushes: count.flushes };
+        batch.put(SERVER_GROUP, TALLY.into(), tally.to_bytes()).map_err(convert)?;
         exit_on_panic("a flush of the log", || self.engine.load().write(&mut batch, true))
             .map_err(convert)?;
         (written.count, written.digest) = (count, digest);

@@ -25,6 +25,9 @@ mod rescue;
 mod scrub;
 pub mod snapshots;
 mod stamp;
+mod tally;
+#[cfg(test)]
+mod tests;
 mod zeroing;
 
 use std::fs::{self, File, TryLockError};
@@ -83,11 +86,13 @@ impl Disk {
             )),
             _ => Error::at(&folder)(error),
         })?;
-        let (stamp, flushes) = Stamp::open(&folder)?;
-        rescue::keep_damaged_log(&folder)?;
+        let (stamp, stamped) = Stamp::open(&folder)?;
+        let findings = rescue::keep_damaged_log(&folder, stamped)?;
         let log_folder = folder.join("log");
         let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
-        let (log, was_set_aside) = match open() {
+        let gap = || io::Error::new(io::ErrorKind::InvalidData, "a file has lost its end");
+        let opened = if findings.has_a_gap { Err(Error::at(&log_folder)(gap())) } else { open() };
+        let (log, was_set_aside) = match opened {
             Err(Error::File { cause, .. }) if is_corruption(&cause) => {
                 set_aside(&folder, &log_folder, &cause)?;
                 (open()?, true)
@@ -95,12 +100,12 @@ impl Disk {
             log => (log?, false),
         };
         identity::check_owner(log.identity().as_deref(), config)?;
+        let flushes = stamped.map(|stamped| stamped.max(findings.flushes_min));
         let has_lost =
             compare_with_records(&log, flushes, config).map_err(Error::at(&log_folder))?;
         let log_was_damaged = has_lost || was_set_aside;
         // What a killed process wrote may not be on the disk yet, so only a flush makes it count.
-        let stamped = log.sync().and_then(|()| stamp.write(log.flushes()));
-        if let Err(error) = stamped.and_then(|()| stamp.flush()) {
+        if let Err(error) = log.sync().and_then(|()| stamp.save(log.flushes())) {
             tracing::warn!("cannot write the stamp in {}: {error}", folder.display());
         }
         // The new folders must survive a power cut along with what goes into them.
@@ -121,12 +126,10 @@ impl Disk {
         })
     }
 
-    /// Brings the stamp up to date, if the log has moved on from `stamped`.
-    pub(super) fn stamp(&self, stamped: &mut u64) {
-        let flushes = self.log.flushes();
-        if flushes != *stamped && self.stamp.write(flushes).is_ok() {
-            *stamped = flushes;
-        }
+    /// Records how far the log has come. Nothing in it may be acknowledged before this, since its
+    /// loss would pass for a write that a power cut tore.
+    pub(super) fn stamp(&self) -> io::Result<()> {
+        self.stamp.save(self.log.flushes())
     }
 
     /// Checks that the folder may be used with `map`, and changes nothing.
@@ -231,12 +234,13 @@ fn snapshot_path(folder: &Path, shard_id: u64) -> PathBuf {
 /// |---|---|---|
 /// | what the proof says | current | resume as in plain Raft |
 /// | lower than either record | old, or cut short | are suspect, and count as a lost disk |
+/// | not in the stamp, though the log was used | perhaps cut short | the same |
 /// | anything else | unknown | are suspect |
 ///
 /// The verdict is flushed before the proof is renewed. Returns whether a loss is known.
 fn compare_with_records(
     log: &Log,
-    stamped_flushes: u64,
+    stamped_flushes: Option<u64>,
     config: &ServerConfig,
 ) -> io::Result<bool> {
     let proof = Proof::open(&config.memory_dir, &config.map.cluster, &config.name);
@@ -250,7 +254,9 @@ fn compare_with_records(
     let (count, proof) = (log.count(), proof.ok());
     // A new log after a record in memory is just an empty disk.
     let proved_flushes = proof.as_ref().filter(|_| log.has_been_used()).map_or(0, Proof::flushes);
-    let has_lost = log.has_a_hole || count.flushes < stamped_flushes.max(proved_flushes);
+    let has_lost = log.has_a_hole
+        || count.flushes < proved_flushes
+        || stamped_flushes.map_or(log.has_been_used(), |stamped| count.flushes < stamped);
     if has_lost {
         let folder = config.data_dir.display();
         tracing::warn!("{folder} is damaged or is an old copy, and has lost writes");

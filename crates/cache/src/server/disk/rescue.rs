@@ -1,4 +1,4 @@
-//! Keeping the sound writes that lie after damage in a log.
+//! Telling damage in a log from its end, and keeping the sound writes that lie after the damage.
 //!
 //! The library takes a bad batch in its last file for a write that a power cut tore, and cuts the
 //! file off there. After a bad entry anywhere else, the replica is filled again and the rest of its
@@ -10,49 +10,87 @@ use std::path::{Path, PathBuf};
 
 use super::headers::drop_from_page_cache;
 use super::scrub::files;
+use super::tally::Tally;
 use super::{batches, dated};
 use crate::Error;
 
+/// What a log's files show of themselves.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// The log has had at least this many flushes.
+    pub(super) flushes_min: u64,
+    /// A file has lost whole batches at its end, which no checksum shows.
+    pub(super) has_a_gap: bool,
+    /// The first damaged file, and all the later ones.
+    to_keep: Vec<PathBuf>,
+}
+
 /// Puts the first damaged file of `folder`'s log, and all the later ones, in a new folder inside
 /// `damaged/`. It comes before the log is opened, and changes nothing in the log.
-pub(super) fn keep_damaged_log(folder: &Path) -> Result<(), Error> {
+pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<u64>) -> Result<Findings, Error> {
     let log = folder.join("log");
-    let paths = files_from_first_damage(&log).map_err(Error::at(&log))?;
-    let Some(first) = paths.first() else { return Ok(()) };
+    let findings = examine(&log, stamped).map_err(Error::at(&log))?;
+    let Some(first) = findings.to_keep.first() else { return Ok(findings) };
     let aside = folder.join("damaged").join(dated("log"));
     let (first, shown) = (first.display(), aside.display());
-    if let Err(cause) = keep(&paths, &aside) {
+    if let Err(cause) = keep(&findings.to_keep, &aside) {
         // Every further start would leave another half of a copy.
         let _ = fs::remove_dir_all(&aside);
         return Err(Error::Invalid(format!(
             "{first} is damaged, and cannot be copied to {shown} ({cause}); free some space"
         )));
     }
-    tracing::warn!("{first} is damaged or was torn by a power cut, and a copy is kept in {shown}");
-    Ok(())
+    tracing::warn!("{first} is damaged, and a copy is kept in {shown}");
+    Ok(findings)
 }
 
-fn files_from_first_damage(log: &Path) -> io::Result<Vec<PathBuf>> {
+fn examine(log: &Path, stamped: Option<u64>) -> io::Result<Findings> {
+    let mut findings = Findings::default();
     if !log.exists() {
-        return Ok(Vec::new());
+        return Ok(findings);
     }
     // The entries that a purge has rewritten are the oldest.
-    let mut paths = [files(log, "rewrite")?, files(log, "raftlog")?].concat();
-    for index in 0..paths.len() {
-        if is_damaged(&paths[index])? {
-            return Ok(paths.split_off(index));
+    let paths = [files(log, "rewrite")?, files(log, "raftlog")?].concat();
+    // The last tally of a sound batch, and the file that must go on from it.
+    let (mut last, mut next_file): (Option<Tally>, _) = (None, None);
+    for (position, path) in paths.iter().enumerate() {
+        let (bytes, number, mut tallies) = (read(path)?, batches::file_number(path), Vec::new());
+        let end = batches::walk(&bytes, number, |it| tallies.extend(Tally::find_all(it.index)));
+        let is_damaged = is_written(&bytes[end..]);
+        let mut is_torn = false;
+        if path.extension() == Some("raftlog".as_ref()) {
+            let is_joined = next_file == Some(number);
+            let seam = last.filter(|_| is_joined).zip(tallies.first());
+            findings.has_a_gap |= seam.is_some_and(|(last, next)| next.flushes != last.flushes + 1);
+            last = tallies.last().copied().or(last);
+            next_file = (!is_damaged && (is_joined || !tallies.is_empty())).then_some(number + 1);
+            if let Some(last) = last {
+                let later = Tally::find_all(&bytes[end..]).filter(|it| it.log_id == last.log_id);
+                let flushed = later.map(|it| it.flushes.saturating_sub(1));
+                findings.flushes_min = flushed.fold(findings.flushes_min, u64::max);
+                // Nobody was told of a batch that neither the stamp nor a later batch vouches for.
+                is_torn = position + 1 == paths.len()
+                    && stamped.is_some_and(|it| it.max(findings.flushes_min) <= last.flushes);
+            }
+        }
+        if is_damaged && !is_torn && findings.to_keep.is_empty() {
+            findings.to_keep = paths[position..].to_vec();
         }
     }
-    Ok(Vec::new())
+    Ok(findings)
+}
+
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    // A killed process may have left a batch unflushed, and no later one may overtake that.
+    file.sync_data()?;
+    drop_from_page_cache(&file)?;
+    file.read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// Zeros at the end are the room that a killed process had made for its next writes.
-fn is_damaged(path: &Path) -> io::Result<bool> {
-    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-    drop_from_page_cache(&file)?;
-    file.read_to_end(&mut bytes)?;
-    let end = batches::sound_bytes(&bytes, batches::file_number(path));
-    Ok(bytes[end..].iter().any(|&byte| byte != 0))
+fn is_written(bytes: &[u8]) -> bool {
+    bytes.iter().any(|&byte| byte != 0)
 }
 
 fn keep(paths: &[PathBuf], aside: &Path) -> io::Result<()> {
@@ -60,7 +98,8 @@ fn keep(paths: &[PathBuf], aside: &Path) -> io::Result<()> {
     for path in paths {
         let kept = aside.join(path.file_name().expect("it is inside the log"));
         // The library cuts nothing off a sound file, so that needs only a second name.
-        if is_damaged(path)? {
+        let bytes = read(path)?;
+        if is_written(&bytes[batches::sound_bytes(&bytes, batches::file_number(path))..]) {
             fs::copy(path, &kept)?;
             File::open(&kept)?.sync_all()?;
         } else {

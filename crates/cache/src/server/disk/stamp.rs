@@ -2,8 +2,8 @@
 //!
 //! Its format, since a log of another format looks just like a damaged one. And how many of its
 //! writes were flushed, since a log that has lost its end looks just like one that a power cut
-//! tore. The count is written some time after each flush and is not itself flushed, so it can be
-//! too low, but never too high.
+//! tore. The count is flushed after each flush of the log, so it is never too high, and before
+//! anything is acknowledged, so it covers all that anyone relies on.
 
 use std::fs::File;
 use std::io;
@@ -29,25 +29,23 @@ pub(super) fn other_format(what: &Path, format: u32) -> Error {
 pub(super) struct Stamp(File);
 
 impl Stamp {
-    /// Also returns the count of flushes, which is 0 if the stamp is new or is itself damaged.
-    pub(super) fn open(folder: &Path) -> Result<(Self, u64), Error> {
+    /// Also returns the count of flushes, unless the stamp is new or is itself damaged.
+    pub(super) fn open(folder: &Path) -> Result<(Self, Option<u64>), Error> {
         let path = folder.join("stamp");
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let (file, mut line) = (file.map_err(Error::at(&path))?, line(FORMAT, 0).into_bytes());
         match file.read_exact_at(&mut line, 0).ok().and_then(|()| parse(&line)) {
-            None => Ok((Self(file), 0)),
-            Some((FORMAT, flushes)) => Ok((Self(file), flushes)),
+            None => Ok((Self(file), None)),
+            Some((FORMAT, flushes)) => Ok((Self(file), Some(flushes))),
             Some((format, _)) => Err(other_format(folder, format)),
         }
     }
 
-    /// In place and within one sector, so that it needs no space and is not torn.
-    pub(super) fn write(&self, flushes: u64) -> io::Result<()> {
-        self.0.write_all_at(line(FORMAT, flushes).as_bytes(), 0)
-    }
-
-    pub(super) fn flush(&self) -> io::Result<()> {
-        self.0.sync_all()
+    /// In place and within one sector, so that it needs no space and is not torn. It is written
+    /// whole each time, so unlike the log it may be tried again after a failed flush.
+    pub(super) fn save(&self, flushes: u64) -> io::Result<()> {
+        self.0.write_all_at(line(FORMAT, flushes).as_bytes(), 0)?;
+        self.0.sync_data()
     }
 }
 

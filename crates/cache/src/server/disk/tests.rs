@@ -1,0 +1,129 @@
+//! What a start makes of a folder, after each way for its log to end.
+
+use oncue_store::{Entry, Epoch, Save, Table};
+use tempfile::TempDir;
+
+use super::tally::Tally;
+use super::*;
+use crate::ServerEntry;
+
+const SHARD: u64 = 7;
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// As after a reboot, with no proof.
+    fn open(&self) -> Disk {
+        let server = ServerEntry::new("s0", ([127, 0, 0, 1], 1).into());
+        let map = ShardMap::spread(vec![server], &["test"], 1);
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let config = ServerConfig::new(map, "s0", self.0.path());
+        Disk::open(&ServerConfig { memory_dir: memory.path().into(), ..config }).unwrap()
+    }
+
+    fn harm(&self, file: u64, harm: impl FnOnce(&mut Vec<u8>)) {
+        let path = self.path(&format!("log/{file:016}.raftlog"));
+        let mut bytes = fs::read(&path).unwrap();
+        harm(&mut bytes);
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+fn write(disk: &Disk, index: u64, data: &[u8]) {
+    let entries = vec![Entry { index, data: data.to_vec().into(), ..Entry::default() }];
+    let first = Save::beside_first(&Snapshot::first(Table::new(0), Epoch::FIRST));
+    disk.log.write([(SHARD, &Save { entries, ..first })].into_iter()).unwrap();
+}
+
+fn find(bytes: &[u8], word: &[u8]) -> usize {
+    bytes.windows(word.len()).position(|it| it == word).unwrap()
+}
+
+#[test]
+fn a_batch_after_a_bad_one_shows_damage_without_the_stamps_help() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    write(&disk, 1, b"rotten");
+    write(&disk, 2, b"sound");
+    drop(disk);
+    folder.harm(1, |log| {
+        let at = find(log, b"rotten");
+        log[at - 20..at + 20].fill(1)
+    });
+    assert!(folder.open().log_was_damaged && folder.path("damaged").exists());
+}
+
+#[test]
+fn a_write_that_is_torn_anywhere_is_no_damage_whatever_its_value_looks_like() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    write(&disk, 1, b"saved");
+    disk.stamp().unwrap();
+    drop(disk);
+    let disk = folder.open();
+    let mut value = fs::read(folder.path("log/0000000000000001.raftlog")).unwrap();
+    let start = batches::sound_bytes(&value, 1);
+    value.truncate(start);
+    value.extend(Tally { log_id: 1, flushes: 1000 }.to_bytes());
+    write(&disk, 2, &value);
+    drop(disk);
+    let stamp = fs::read(folder.path("stamp")).unwrap();
+    let mut whole = Vec::new();
+    folder.harm(1, |log| whole.clone_from(log));
+    let tears: [fn(&mut Vec<u8>, usize, usize); 3] = [
+        |log, _, at| log.truncate(at),
+        |log, _, at| log[at..].fill(0),
+        // A device may write its sectors in any order.
+        |log, start, at| log[start..at].fill(0),
+    ];
+    for at in (start + 9..whole.len()).step_by(97) {
+        for tear in tears {
+            fs::write(folder.path("stamp"), &stamp).unwrap();
+            folder.harm(1, |log| {
+                log.clone_from(&whole);
+                tear(log, start, at)
+            });
+            assert!(!folder.open().log_was_damaged && !folder.path("damaged").exists(), "{at}");
+        }
+    }
+}
+
+#[test]
+fn a_used_log_without_a_sound_stamp_is_damaged_and_an_unused_one_is_not() {
+    for stamp in ["", "rot"] {
+        let folder = Folder::new();
+        drop(folder.open());
+        fs::write(folder.path("stamp"), stamp).unwrap();
+        let disk = folder.open();
+        assert!(!disk.log_was_damaged);
+        write(&disk, 1, b"saved");
+        drop(disk);
+        fs::write(folder.path("stamp"), stamp).unwrap();
+        assert!(folder.open().log_was_damaged);
+        assert!(!folder.open().log_was_damaged, "it stays so");
+    }
+}
+
+/// The lost batch replaced an entry, so the indices have no gap.
+#[test]
+fn an_earlier_file_that_is_cut_between_two_batches_is_damage() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    write(&disk, 1, b"overruled");
+    let mut end = 0;
+    folder.harm(1, |log| end = batches::sound_bytes(log, 1));
+    write(&disk, 1, &vec![1; 16 << 20]);
+    write(&disk, 2, b"in the next file");
+    drop(disk);
+    assert!(!folder.open().log_was_damaged);
+    folder.harm(1, |log| log.truncate(end));
+    assert!(folder.open().log_was_damaged);
+}

@@ -1,0 +1,24 @@
+# Damage passes for the end of a log
+
+**How it showed.** After a power cut one disk was empty, one was behind, and the third had a rotten write that sound ones followed. The shard went on, and 30 of 30 saved keys read as missing.
+
+**Cause.** The log's library cuts the last file at its first bad batch, as is right for a torn write. Only the `stamp` could tell the two apart, and that was written every 200 ms and never flushed.
+A stamp that could not be read counted as 0, and promises that could not be decoded as none.
+
+**Fix.**
+- The stamp is flushed after each flush of the log, before anything is acknowledged. The two cannot overlap: a stamp that got ahead would make damage of a torn write.
+- Each batch carries a *tally*: its number, and a random name of its log. A tally after a bad batch proves that batch flushed, whatever the stamp says. No client knows the name, so no value passes for a tally.
+- Tallies also show a file that has lost whole batches at its end. A used log without a sound stamp, and unreadable promises, are damage.
+
+A torn write is now known never to have been acknowledged, so it leaves no copy in `damaged/`.
+
+**Test.** `the_loss_of_a_write_that_was_only_just_acknowledged_is_noticed`, and `crates/cache/src/server/disk/tests.rs`, which also tears a write at many places and requires that none is damage.
+
+**Cost.** A write waits for two flushes on each disk, so a disk must be twice as fast for the same timeout. Three servers on one busy virtual disk, through a gateway, in two runs of 3 s:
+
+| | median before | after | writes a second before | after |
+|---|---|---|---|---|
+| 1 connection | 1.07, 1.23 ms | 1.44, 1.59 ms | 907, 779 | 678, 608 |
+| 16 connections | 2.26, 2.36 ms | 2.63, 2.70 ms | 6,080, 6,016 | 5,517, 5,451 |
+
+The later build was less optimised, so that is an upper bound for this disk. A stamp that rots now makes its disk count as lost until it is filled again.
