@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use etcd_client::{Client, Event, WatchOptions};
+use etcd_client::{Client, Event, GetOptions, WatchOptions};
 use parking_lot::Mutex;
 
 use crate::connection::{Connection, Failure};
@@ -13,7 +13,9 @@ use crate::{Error, EtcdEntry, security};
 
 /// What each endpoint is given for one call, with any connecting and logging in.
 const CALL_TIME: Duration = Duration::from_secs(3);
-/// A connection that has died silently is noticed when the watch is renewed.
+/// A watch that has heard nothing for so long asks its member whether it is still there.
+const QUIET_TIME: Duration = Duration::from_secs(2);
+/// A watch is renewed this often, whatever its member says.
 const WATCH_TIME: Duration = Duration::from_secs(30);
 
 /// A blocking client that tries each endpoint in turn.
@@ -110,8 +112,14 @@ impl Etcd {
         })?;
         let deadline = Instant::now() + WATCH_TIME;
         loop {
-            let message = match connection.wait(deadline, stream.message()) {
+            let quiet_until = deadline.min(Instant::now() + QUIET_TIME);
+            let message = match connection.wait(quiet_until, stream.message()) {
                 Ok(Some(message)) if !message.canceled() => message,
+                Err(Failure::Silence)
+                    if quiet_until < deadline && self.answers(&connection, key) =>
+                {
+                    continue;
+                }
                 Err(Failure::Silence) => return Ok(()),
                 _ => {
                     let advice = "a watch broke; if that repeats, see etcd's log";
@@ -122,5 +130,19 @@ impl Etcd {
                 return Ok(());
             }
         }
+    }
+
+    /// Whether a member says anything, even no. If not, the next call starts at another.
+    fn answers(&self, connection: &Arc<Connection>, key: &str) -> bool {
+        let (mut client, options) = (connection.client(), GetOptions::new().with_serializable());
+        let question = client.get(key, Some(options.with_count_only()));
+        if !matches!(connection.wait(Instant::now() + CALL_TIME, question), Err(Failure::Silence)) {
+            return true;
+        }
+        self.connection.lock().take_if(|current| Arc::ptr_eq(current, connection));
+        let endpoints = &self.entry.endpoints;
+        let number = endpoints.iter().position(|it| *it == connection.endpoint);
+        self.favourite.store(number.unwrap_or(0) + 1, Relaxed);
+        false
     }
 }

@@ -14,7 +14,7 @@ use crate::Guest;
 pub struct Request {
     /// Its bytes.
     pub payload: Buffer,
-    /// Whether they end with a trace context.
+    /// Whether they end with a trailer: a trace context, or the shard that it is for.
     pub is_traced: bool,
     /// When its last byte reached the host's kernel.
     pub arrived_at: Time,

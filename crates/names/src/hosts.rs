@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
-use oncue::{Client, Pool, Shard};
+use oncue::{Client, Part, Pool, Shard};
 
 use crate::table::{Listing, Table};
 use crate::{Error, shard_of};
@@ -22,8 +22,8 @@ pub struct Hosts(Arc<Inner>);
 
 struct Inner {
     service: String,
-    /// Each shard's replicas, if it has any.
-    pools: ArcSwap<Vec<Option<Pool>>>,
+    /// Each shard's replicas, if it has any, and what its calls say that they are for.
+    pools: ArcSwap<Vec<Option<(Pool, Part)>>>,
     /// What to tell a caller that finds no host.
     advice: ArcSwap<String>,
 }
@@ -57,7 +57,7 @@ impl Hosts {
     /// The hosts that calls may go to now, in order.
     pub fn addresses(&self) -> Vec<SocketAddr> {
         let shards = self.0.pools.load();
-        let mut addresses = Vec::from_iter(shards.iter().flatten().flat_map(Pool::addresses));
+        let mut addresses = Vec::from_iter(shards.iter().flatten().flat_map(|it| it.0.addresses()));
         addresses.sort_unstable();
         addresses.dedup();
         addresses
@@ -77,9 +77,10 @@ impl Hosts {
         }
     }
 
-    fn draw(&self, shards: &[Option<Pool>], number: usize) -> Result<Shard, Error> {
+    fn draw(&self, shards: &[Option<(Pool, Part)>], number: usize) -> Result<Shard, Error> {
         let pool = shards.get(number).and_then(Option::as_ref);
-        pool.map(Pool::draw).ok_or_else(|| self.explain_gap(number, shards.len()))
+        let (pool, part) = pool.ok_or_else(|| self.explain_gap(number, shards.len()))?;
+        Ok(pool.draw().asking_for(*part))
     }
 
     fn explain_gap(&self, number: usize, count: usize) -> Error {
@@ -106,16 +107,26 @@ pub(crate) struct Feed {
     client: Client,
     table: Table,
     usual_advice: String,
+    /// Whether hosts are listed by others, so that a stateless one need not announce itself.
+    is_listed: bool,
     is_troubled: bool,
 }
 
 impl Feed {
     /// `advice` says how a host comes to be listed.
-    pub(crate) fn new(service: &str, client: &Client, advice: String) -> (Self, Hosts) {
+    pub(crate) fn new(
+        service: &str,
+        client: &Client,
+        advice: String,
+        is_listed: bool,
+    ) -> (Self, Hosts) {
         let (pools, shown) = (ArcSwap::default(), ArcSwap::from_pointee(advice.clone()));
         let inner = Arc::new(Inner { service: service.into(), pools, advice: shown });
         let (hosts, client, table) = (Arc::downgrade(&inner), client.clone(), Table::default());
-        (Self { hosts, client, table, usual_advice: advice, is_troubled: false }, Hosts(inner))
+        (
+            Self { hosts, client, table, usual_advice: advice, is_listed, is_troubled: false },
+            Hosts(inner),
+        )
     }
 
     pub(crate) fn is_wanted(&self) -> bool {
@@ -123,15 +134,25 @@ impl Feed {
     }
 
     /// Takes all that the source says now. It fails if that has hosts, and none can be called.
-    pub(crate) fn update(&mut self, mut listing: Listing) -> Result<(), String> {
+    /// `agreed` is the number of shards that all callers are to use, if the source names one.
+    pub(crate) fn update(
+        &mut self,
+        mut listing: Listing,
+        agreed: Option<usize>,
+    ) -> Result<(), String> {
         // A DNS name often has addresses of both IP versions, and a host speaks only one.
         let mut refusal = None;
         listing
             .retain(|&host, _| self.client.shard(&[host]).map_err(|it| refusal = Some(it)).is_ok());
-        let next = self.table.after(&listing);
+        let next = self.table.after(&listing, agreed);
         if let Some(hosts) = self.hosts.upgrade().filter(|_| next != self.table) {
             // The old pools live until the new are made, so what is known of each host is kept.
-            let pools = next.0.iter().map(|replicas| self.client.pool(replicas).ok());
+            let pools = next.0.iter().zip(0..).map(|(replicas, number)| {
+                let part = Part::new(&hosts.service, next.0.len() as u32, number);
+                let is_plain = self.is_listed && next.0.len() == 1;
+                let part = if is_plain { part.or_unannounced() } else { part };
+                Some((self.client.pool(replicas).ok()?, part))
+            });
             hosts.pools.store(Arc::new(pools.collect()));
             tracing::debug!("using {:?}", Hosts(hosts));
             self.table = next;

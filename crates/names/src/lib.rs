@@ -30,6 +30,7 @@ mod etcd;
 mod hosts;
 mod listed;
 mod names;
+mod resolver;
 mod shards;
 mod table;
 

@@ -1,19 +1,23 @@
 //! Hosts that somebody has listed: in a file, in DNS, or in a file of DNS names.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use oncue_etcd::EtcdEntry;
 use serde::Deserialize;
 
 use crate::hosts::Feed;
+use crate::resolver::Resolver;
 use crate::table::Listing;
 use crate::{Error, Shards};
 
-/// On average. It varies, so that a fleet does not ask DNS all at once.
+/// At most. It varies, so that a fleet does not ask DNS all at once.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// How long a look waits for DNS before it goes on with what is known.
+const DNS_WAIT: Duration = Duration::from_millis(400);
+/// Nothing is known before the first, so that waits longer.
+const FIRST_DNS_WAIT: Duration = Duration::from_secs(3);
 const PLACEHOLDER: &str = "{service}";
 
 /// A file of names. Its other keys are ignored, so that a shard map is one too.
@@ -72,14 +76,16 @@ impl List {
 
     /// Looks once before it returns, and then on a thread for as long as `feed` is wanted.
     pub(crate) fn follow(&self, service: &str, feed: Feed) -> Result<(), Error> {
-        let (list, service, shards, resolved) =
-            (self.clone(), service.into(), Vec::new(), BTreeMap::new());
-        let mut follower = Follower { list, service, feed, shards, resolved };
-        follower.look();
+        let (list, service, shards) = (self.clone(), service.into(), Vec::new());
+        let mut follower = Follower { list, service, feed, shards, resolver: Resolver::new() };
+        follower.look(FIRST_DNS_WAIT);
         crate::spawn("oncue-names", move || {
+            let mut looked_at = Instant::now();
             while follower.feed.is_wanted() {
-                std::thread::sleep(LOOK_EVERY.mul_f64(rand::random_range(0.5..1.5)));
-                follower.look();
+                let gap = LOOK_EVERY.mul_f64(rand::random_range(0.6..1.0));
+                std::thread::sleep(gap.saturating_sub(looked_at.elapsed()));
+                looked_at = Instant::now();
+                follower.look(DNS_WAIT);
             }
         })
     }
@@ -91,16 +97,16 @@ struct Follower {
     feed: Feed,
     /// The names of each shard's hosts, when those could last be read.
     shards: Vec<Vec<String>>,
-    /// Each of those names' addresses, when it last had any.
-    resolved: BTreeMap<String, Vec<SocketAddr>>,
+    resolver: Resolver,
 }
 
 impl Follower {
     /// Whatever fails is left as it was last known, and holds up nothing else.
-    fn look(&mut self) {
+    fn look(&mut self, dns_wait: Duration) {
         let read = self.read();
-        let resolved = self.resolve();
-        let updated = self.feed.update(self.listing());
+        let names = self.shards.iter().flatten().collect();
+        let resolved = self.resolver.look(names, Instant::now() + dns_wait);
+        let updated = self.feed.update(self.listing(), None);
         self.feed.report(read.and(resolved).and(updated));
     }
 
@@ -111,26 +117,10 @@ impl Follower {
         Ok(())
     }
 
-    fn resolve(&mut self) -> Result<(), String> {
-        let names: BTreeSet<_> = self.shards.iter().flatten().collect();
-        self.resolved.retain(|name, _| names.contains(name));
-        let mut result = Ok(());
-        for name in names {
-            match name.to_socket_addrs() {
-                Ok(addresses) => drop(self.resolved.insert(name.clone(), addresses.collect())),
-                Err(error) => {
-                    let advice = "check DNS, and that it is written as NAME:PORT or IP:PORT";
-                    result = Err(format!("cannot resolve {name} ({error}); {advice}"));
-                }
-            }
-        }
-        result
-    }
-
     fn listing(&self) -> Listing {
         let (mut listing, none) = (Listing::new(), || Shards::of(self.shards.len(), []));
         for (shard, names) in self.shards.iter().enumerate() {
-            for &host in names.iter().filter_map(|name| self.resolved.get(name)).flatten() {
+            for host in names.iter().flat_map(|name| self.resolver.addresses(name)) {
                 listing.entry(host).or_insert_with(none).served.insert(shard);
             }
         }

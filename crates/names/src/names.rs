@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use oncue::Client;
+use oncue::{Client, Serving};
 
 use crate::etcd::{Lease, Registry};
 use crate::hosts::Feed;
@@ -53,7 +53,7 @@ impl Names {
             Source::Etcd(_) => "start one that announces it".into(),
             Source::Listed(list) => list.advice(service),
         };
-        let (feed, hosts) = Feed::new(service, client, advice);
+        let (feed, hosts) = Feed::new(service, client, advice, matches!(self.0, Source::Listed(_)));
         match &self.0 {
             Source::Etcd(registry) => registry.follow(service, feed)?,
             Source::Listed(list) => list.follow(service, feed)?,
@@ -64,7 +64,8 @@ impl Names {
     /// Tells callers that the host at `address` serves these shards, for as long as the result is
     /// kept. It blocks for one try, and goes on trying if etcd is down.
     ///
-    /// A file and DNS are written by others, so there this only checks its arguments.
+    /// The host declines calls for any other shard, so call this in the process that runs the
+    /// service. A file and DNS are written by others, so there that is all that it does.
     pub fn announce(
         &self,
         service: &str,
@@ -72,20 +73,28 @@ impl Names {
         shards: Shards,
     ) -> Result<Announcement, Error> {
         check_name(service).and(shards.check())?;
-        let Source::Etcd(registry) = &self.0 else { return Ok(Announcement { _lease: None }) };
+        let served = || shards.served.iter().map(|&shard| shard as u32).collect();
+        let serve = || Serving::new(address, service, shards.count as u32, served());
+        let Source::Etcd(registry) = &self.0 else {
+            return Ok(Announcement { _lease: None, _serving: serve() });
+        };
         if address.ip().is_unspecified() || address.port() == 0 {
             let advice = "announce the address and port at which others reach this host";
             return Err(Error::Invalid(format!("nobody can call {address}; {advice}")));
         }
-        Ok(Announcement { _lease: Some(registry.announce(service, address, shards)?) })
+        // The host must answer before any caller can hear of it.
+        let _serving = serve();
+        Ok(Announcement { _lease: Some(registry.announce(service, address, shards)?), _serving })
     }
 }
 
 /// A host's word that it serves some shards. Drop it before the host drains, to withdraw that.
-/// Dropping waits up to a second for etcd.
+/// Dropping waits up to a second for etcd. The host goes on answering for those shards until it
+/// stops, or announces others.
 #[must_use = "dropping an announcement withdraws it"]
 pub struct Announcement {
     _lease: Option<Lease>,
+    _serving: Serving,
 }
 
 fn check_name(service: &str) -> Result<(), Error> {

@@ -15,13 +15,9 @@ pub(crate) struct Table(pub(crate) Vec<Vec<SocketAddr>>);
 impl Table {
     /// A shard that the listing leaves with no replica keeps its last ones, since they may still
     /// answer and nothing else can. Those that are now said to serve other shards do not stay.
-    pub(crate) fn after(&self, listing: &Listing) -> Self {
-        let counts: BTreeSet<_> = listing.values().map(|shards| shards.count).collect();
-        let listed = counts.into_iter().map(|count| Self::of(listing, count));
-        // Hosts that divide the keys differently are never mixed. Callers stay with their division
-        // until another has fewer gaps, which is how a service changes its number of shards.
-        let rank = |table: &Self| (table.share_served(), table.0.len() == self.0.len());
-        let mut next = listed.max_by_key(rank).unwrap_or(Self::of(listing, self.0.len()));
+    pub(crate) fn after(&self, listing: &Listing, agreed: Option<usize>) -> Self {
+        let count = agreed.or_else(|| best_count(listing, self.0.len())).unwrap_or(self.0.len());
+        let mut next = Self::of(listing, count);
         if next.0.len() == self.0.len() {
             let is_unlisted = |host: &&_| listing.get(host).is_none_or(|it| it.served.is_empty());
             for (replicas, last) in next.0.iter_mut().zip(&self.0).filter(|it| it.0.is_empty()) {
@@ -46,6 +42,14 @@ impl Table {
     }
 }
 
+/// The number of shards to use. Hosts that divide the keys differently are never mixed, and the
+/// `current` division stays until another has fewer gaps. `None` if no host is listed.
+pub(crate) fn best_count(listing: &Listing, current: usize) -> Option<usize> {
+    let counts: BTreeSet<_> = listing.values().map(|shards| shards.count).collect();
+    let rank = |&count: &usize| (Table::of(listing, count).share_served(), count == current);
+    counts.into_iter().max_by_key(rank)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -55,7 +59,7 @@ mod tests {
         let entry = |&(port, count, served): &(u16, usize, &[usize])| {
             (([10, 0, 0, 1], port).into(), Shards::of(count, served.iter().copied()))
         };
-        *table = table.after(&hosts.iter().map(entry).collect());
+        *table = table.after(&hosts.iter().map(entry).collect(), None);
         table.0.iter().map(|replicas| replicas.iter().map(SocketAddr::port).collect()).collect()
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use oncue_attach::Door;
 use oncue_host::Runtime;
 
+use crate::part::Tenure;
 use crate::{AttachConfig, Client, Config, Error, Poller, Service, Stats};
 
 /// Cores and a UDP port, shared by services and clients. A process usually has one.
@@ -16,6 +17,8 @@ use crate::{AttachConfig, Client, Config, Error, Poller, Service, Stats};
 /// Dropping it stops its threads and frees its port. Its open calls end as timeouts. To stop
 /// without failing any, [`drain`](Self::drain) it first.
 pub struct Host {
+    /// Before the runtime, so that it ends while nothing else can have the port.
+    _tenure: Tenure,
     runtime: Runtime,
     /// After the runtime, so that it closes only when no core can be lent.
     door: Option<Door>,
@@ -28,8 +31,9 @@ impl Host {
     pub fn bind(config: impl Into<Config>) -> Result<Binding, Error> {
         let runtime = Runtime::bind(config.into())?;
         let client = Client::new(runtime.dialer(), None, 0);
+        let _tenure = Tenure(runtime.dialer().address());
         Ok(Binding {
-            host: Self { runtime, door: None, client, identities: AtomicUsize::new(0) },
+            host: Self { _tenure, runtime, door: None, client, identities: AtomicUsize::new(0) },
             services: Vec::new(),
             pollers: Vec::new(),
             attachments: None,

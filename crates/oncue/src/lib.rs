@@ -29,9 +29,11 @@ mod attachment;
 mod client;
 mod host;
 mod method;
+mod part;
 mod placement;
 mod service;
 mod trace;
+mod trailer;
 
 pub use attachment::Attachment;
 pub use client::{
@@ -49,6 +51,7 @@ pub use oncue_proto::{
     Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, TIMEOUT_MAX, Time, UnknownChoice,
 };
 pub use oncue_sched::Lending;
+pub use part::{Part, Serving};
 pub use placement::scatter;
 pub use service::{Context, Failure, Service};
 pub use trace::Trace;

@@ -9,7 +9,7 @@ use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
 use crate::method::Codec;
-use crate::{Client, Error, Method, Time, Trace, Unanswered};
+use crate::{Client, Error, Method, Time, Trace, Unanswered, trailer};
 
 /// Why a handler gives no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -181,12 +181,14 @@ impl Service {
             let client = client.clone();
             Box::new(
                 move |RawRequest { mut payload, is_traced, arrived_at, deadline, priority }| {
-                    let trace = match is_traced.then(|| Trace::split_from(&mut payload)) {
-                        Some(None) => {
-                            return undecodable("the request's trace context is malformed".into());
-                        }
-                        trace => trace.flatten().map(Arc::new),
+                    let trailer = is_traced.then(|| trailer::split(&mut payload));
+                    let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
+                        return undecodable("the request's trailer is malformed".into());
                     };
+                    if part.is_some_and(|part| !part.is_served_by(client.address())) {
+                        return Started::Done(Answer::Declined);
+                    }
+                    let trace = trace.map(Arc::new);
                     let client =
                         CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
                     handler(Context { client, arrived_at, deadline, priority, trace }, payload)

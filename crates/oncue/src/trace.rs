@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use crate::trailer::AFTER_TRACE_BYTES_MAX;
 use crate::{Buffer, Error, MESSAGE_BYTES_MAX};
 
 /// The standard asks that this much be passed on.
@@ -61,7 +62,8 @@ impl Trace {
         let (trace_id, parent_id) = (self.trace_id.to_be_bytes(), self.parent_id.to_be_bytes());
         let parts = [&trace_id[..], &parent_id, &[self.flags], self.state.as_bytes()];
         let bytes: usize = parts.iter().map(|part| part.len()).sum();
-        let fits = request.len() + bytes + size_of::<u16>() <= MESSAGE_BYTES_MAX;
+        let fits =
+            request.len() + bytes + size_of::<u16>() + AFTER_TRACE_BYTES_MAX <= MESSAGE_BYTES_MAX;
         if fits {
             parts.iter().for_each(|part| request.extend_from_slice(part));
             request.extend_from_slice(&(bytes as u16).to_le_bytes());

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use oncue_etcd::api::{Event, EventType, GetOptions, KeyValue, WatchOptions};
 
-use super::Registry;
 use super::heard::Heard;
+use super::{Registry, division};
 use crate::hosts::Feed;
 use crate::{Error, Shards};
 
@@ -17,7 +17,8 @@ impl Registry {
     /// Lists the keys before it returns, and then watches them for as long as `feed` is wanted.
     pub(crate) fn follow(&self, service: &str, feed: Feed) -> Result<(), Error> {
         let (registry, prefix) = (self.clone(), self.prefix(service));
-        let mut follower = Follower { registry, prefix, feed, heard: Heard::default() };
+        let mut follower =
+            Follower { registry, prefix, feed, heard: Heard::default(), agreed: None };
         let mut revision = follower.list();
         crate::spawn("oncue-names", move || {
             while follower.feed.is_wanted() {
@@ -36,6 +37,8 @@ struct Follower {
     prefix: String,
     feed: Feed,
     heard: Heard,
+    /// The number of shards that the hosts have told all callers to use.
+    agreed: Option<usize>,
 }
 
 impl Follower {
@@ -48,6 +51,7 @@ impl Follower {
             .ok()?;
         let hosts = answer.kvs().iter().filter_map(|it| Some((host(it)?, shards(it)?)));
         self.heard.replace(Instant::now(), hosts.collect());
+        self.agreed = answer.kvs().iter().find_map(division::agreed).map(|it| it.count);
         self.publish();
         Some(answer.header().map_or(0, |header| header.revision()))
     }
@@ -66,6 +70,7 @@ impl Follower {
     fn take(&mut self, event: &Event) -> Option<()> {
         let pair = event.kv()?;
         match event.event_type() {
+            _ if division::is_key(pair) => self.agreed = division::agreed(pair).map(|it| it.count),
             EventType::Put => self.heard.announce(host(pair)?, shards(pair)?),
             EventType::Delete => self.heard.lapse(Instant::now(), host(pair)?),
         }
@@ -73,16 +78,16 @@ impl Follower {
     }
 
     fn publish(&mut self) {
-        let result = self.feed.update(self.heard.listing(Instant::now()));
+        let result = self.feed.update(self.heard.listing(Instant::now()), self.agreed);
         self.feed.report(result);
     }
 }
 
-fn host(pair: &KeyValue) -> Option<SocketAddr> {
+pub(super) fn host(pair: &KeyValue) -> Option<SocketAddr> {
     pair.key_str().ok()?.rsplit('/').next()?.parse().ok()
 }
 
 /// A value that no host wrote is passed over, so that one bad key cannot hide the others.
-fn shards(pair: &KeyValue) -> Option<Shards> {
+pub(super) fn shards(pair: &KeyValue) -> Option<Shards> {
     toml::from_slice(pair.value()).ok().filter(|shards: &Shards| shards.check().is_ok())
 }

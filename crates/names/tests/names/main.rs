@@ -15,7 +15,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use oncue::{Client, Config, Cores, Failure, Host, Method, Service};
-use oncue_names::{Hosts, Shards};
+use oncue_names::{Hosts, Names, Shards};
 use oncue_testing::wait_until;
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -34,13 +34,20 @@ fn caller() -> (Host, Client) {
     (host, client)
 }
 
-/// A host that fails any call for a key that is not its own.
-fn leaf_at(listen: &str, shards: Shards) -> Host {
+/// A host that fails any call for a key that is not its own, and has announced nothing.
+fn unannounced_leaf_at(listen: &str, shards: Shards) -> Host {
     let leaf = Service::new("leaf").handle(NEGATE, move |_, key| {
         let stray = || Failure::Error(format!("{key} was sent to the wrong host"));
         shards.holds(key.to_le_bytes()).then_some(!key).ok_or_else(stray)
     });
-    Host::bind(config(listen)).unwrap().service(leaf).start().unwrap()
+    oncue_testing::rebind(|| Host::bind(config(listen))).service(leaf).start().unwrap()
+}
+
+/// The same, but it has said which shards it has, as a host does that others list.
+fn leaf_at(listen: &str, shards: Shards) -> Host {
+    let host = unannounced_leaf_at(listen, shards.clone());
+    drop(Names::dns("").announce("leaf", host.address(), shards).unwrap());
+    host
 }
 
 fn leaf(shards: Shards) -> Host {

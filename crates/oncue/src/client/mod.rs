@@ -25,7 +25,7 @@ use self::pending::Slot;
 pub use self::pool::Pool;
 use self::shard::Identity;
 pub use self::shard::Shard;
-use crate::{Buffer, Error, Method, Outcome, RawMethod, Sink, Time, Trace};
+use crate::{Buffer, Error, Method, Outcome, RawMethod, Sink, Time, Trace, trailer};
 
 /// Leaves room under the promised 50 ms for a core that stalls just as the deadline falls due.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -57,6 +57,11 @@ impl Client {
     pub(crate) fn resolver(&self) -> Resolve {
         let identity = Arc::clone(&self.identity);
         Box::new(move |addresses| Ok(identity.shard(addresses)?.0))
+    }
+
+    /// Where its host listens, unless that is another process.
+    pub(crate) fn address(&self) -> Option<SocketAddr> {
+        self.identity.link.address()
     }
 
     fn with_identity(identity: Identity) -> Self {
@@ -263,7 +268,7 @@ impl Client {
             started_at: Time::ZERO,
             method: method.id,
             is_write: method.is_write,
-            is_traced: self.trace.as_ref().is_some_and(|it| it.append_to(&mut payload)),
+            is_traced: trailer::append(&mut payload, self.trace.as_deref(), shard.1),
             payload,
             deadline,
             priority: self.priority.unwrap_or_else(|| rand::random_range(..u8::MAX)),

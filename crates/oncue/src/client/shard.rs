@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 
 use super::Pool;
 use super::link::Link;
-use crate::Error;
+use crate::{Error, Part};
 
 /// The hosts that can answer for one shard. A call picks among them by their load and health.
 ///
 /// It belongs to the client that made it, and to that client's clones.
 #[derive(Clone)]
-pub struct Shard(pub(super) Arc<Replicas>);
+pub struct Shard(pub(super) Arc<Replicas>, pub(super) Option<Part>);
 
 impl Shard {
     /// Its hosts.
@@ -28,7 +28,14 @@ impl Shard {
     /// still moves to the others if it is silent. An index out of range prefers none.
     #[must_use]
     pub fn preferring(&self, index: usize) -> Self {
-        Self(Arc::new(self.0.preferring(index)))
+        Self(Arc::new(self.0.preferring(index)), self.1)
+    }
+
+    /// The same hosts, but calls say that they are for `part`. A host that does not serve it runs
+    /// nothing, and the call goes on to another.
+    #[must_use]
+    pub fn asking_for(self, part: Part) -> Self {
+        Self(self.0, Some(part))
     }
 
     /// Whether all its hosts have left this client unanswered for tens of milliseconds. It is only
@@ -72,7 +79,7 @@ impl Identity {
             )));
         }
         let routes = self.routes_to(addresses)?;
-        Ok(Shard(Arc::new(Replicas::new(Arc::clone(&self.origin), routes))))
+        Ok(Shard(Arc::new(Replicas::new(Arc::clone(&self.origin), routes)), None))
     }
 
     pub(super) fn pool(&self, addresses: &[SocketAddr]) -> Result<Pool, Error> {

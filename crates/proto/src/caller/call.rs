@@ -30,6 +30,8 @@ pub(super) struct OpenCall<T> {
     pub(super) tried: u8,
     /// Those of them that refused it, and did not just send it on.
     refused: u8,
+    /// Those of these that have no such method.
+    strangers: u8,
     /// The latest of their reasons.
     refusal: Option<Refusal>,
     /// Whether any attempt has left this host.
@@ -63,6 +65,15 @@ impl Call {
 }
 
 impl<T> OpenCall<T> {
+    /// Notes that a replica has no such method, and says whether that counts only as a refusal.
+    /// Another service may have taken its address, so it does while any other may know better.
+    pub(super) fn passes_over(&mut self, replica: usize) -> bool {
+        self.strangers |= 1 << replica;
+        let may_retry = self.call.may_retry && self.attempts_made < ATTEMPTS_MAX;
+        let has_other = (self.strangers.count_ones() as usize) < self.call.replicas.routes.len();
+        self.attempts.len() > 1 || self.refused & !self.strangers != 0 || may_retry && has_other
+    }
+
     /// When it ends, unless it is answered. One that has not been sent is refused a little early.
     fn ends_at(&self) -> Time {
         if self.was_sent { self.call.deadline } else { self.call.deadline - self.call.margin() }
@@ -94,6 +105,7 @@ impl<T> Caller<T> {
             attempts_made: 0,
             tried: 0,
             refused: 0,
+            strangers: 0,
             refusal: None,
             was_sent: false,
             retry_at: Time::NEVER,
@@ -216,6 +228,9 @@ impl<T> Caller<T> {
             return this.probe_at = now + if this.is_throttled { 2 * waited } else { waited / 2 };
         }
         let rounds = self.note_overdue(now, attempt);
+        if rounds > 1 && self.move_unsent_write(now, key, attempt) {
+            return;
+        }
         let open = &self.calls[key];
         let is_heard =
             |&other: &usize| !open.call.replicas.routes[self.attempts[other].replica].is_silent();
@@ -235,6 +250,29 @@ impl<T> Caller<T> {
             // A replica that was only late may be all that is left, and no new call may ping it.
             self.ping_silent_replicas(now, key, self.attempts[attempt].replica);
         }
+    }
+
+    /// Takes a write off a silent replica that has been sent none of it, and so cannot run it.
+    /// Says whether there was another replica to go to.
+    fn move_unsent_write(&mut self, now: Time, key: usize, attempt: usize) -> bool {
+        let (OpenCall { call, tried, .. }, this) = (&self.calls[key], &self.attempts[attempt]);
+        let (replicas, here) = (&call.replicas, 1 << this.replica);
+        let may_move = call.is_write
+            && !this.was_announced
+            && call.may_retry
+            && replicas.preferred().is_none()
+            && replicas.routes[this.replica].is_silent();
+        let leaves_one = |&left_out: &u8| replicas.has_untried(now, call.rank(), left_out);
+        let Some(left_out) = [*tried, here].into_iter().find(|it| may_move && leaves_one(it))
+        else {
+            return false;
+        };
+        let replica = replicas.choose_untried(now, call.rank(), self.random.random(), left_out);
+        self.close_attempt(attempt);
+        self.open_attempt(now, key, replica);
+        // The limit on attempts spares servers, and none has seen this one.
+        self.calls[key].attempts_made -= 1;
+        true
     }
 
     /// Whether an attempt's silence is explained by something other than a loss or a stall.

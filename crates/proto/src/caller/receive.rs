@@ -3,10 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use super::attempt::Attempt;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
-use crate::wire::{self, Direction, Frame, Report};
+use crate::wire::{self, Direction, Frame, Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
 
 /// The server is told at once that it may free a response larger than this.
@@ -121,6 +122,10 @@ impl<T> Caller<T> {
             }
             Frame::Reply { status, size, report, .. } if attempt.response.is_none() => {
                 self.note_report(now, key, report);
+                let Attempt { call, replica, .. } = self.attempts[key];
+                if status == Status::UnknownMethod && self.calls[call].passes_over(replica) {
+                    return self.on_refusal(now, key, Reason::Declined, report);
+                }
                 self.on_reply(now, key, (status, size), report);
             }
             Frame::Data { offset, .. } => {

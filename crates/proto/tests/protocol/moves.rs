@@ -119,3 +119,31 @@ fn a_read_that_was_sent_on_to_a_dead_replica_comes_back() {
     world.assert_drains();
     assert!(world.is_answered(call));
 }
+
+#[test]
+fn a_write_that_was_never_sent_gets_past_seven_dead_replicas_and_runs_once() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Settings::default(), 1);
+        world.warm_up();
+        let route = |(host, port)| Arc::new(Route::new(([10, 0, 0, host], port).into(), 0, 0));
+        let routes = (1..=7).map(|host| (host, NOBODY)).chain([(1, 9999)]).map(route);
+        let replicas = Arc::new(Replicas::new(world.clients[0].origin.clone(), routes));
+        let deadline = world.now + micros(1_000_000);
+        let call = world.call_with(0, WRITE, (100, 100), |it| Call { replicas, deadline, ..it });
+        world.run_for(micros(1_000_000));
+        assert!(world.is_answered(call), "seed {seed}");
+        assert_eq!(world.records[call].runs.len(), 1);
+    }
+}
+
+#[test]
+fn a_write_with_the_default_timeout_leaves_a_replica_that_has_never_answered_in_time() {
+    let mut world = World::new(1, Settings::default(), 1);
+    let route = |port| Arc::new(Route::new(([10, 0, 0, 1], port).into(), 0, 0));
+    let replicas =
+        Arc::new(Replicas::new(world.clients[0].origin.clone(), [NOBODY, 9999].map(route)));
+    let deadline = world.now + micros(20_000);
+    let call = world.call_with(0, WRITE, (100, 100), |it| Call { replicas, deadline, ..it });
+    world.assert_drains();
+    assert!(world.is_answered(call));
+}

@@ -1,0 +1,146 @@
+//! The number of shards that all of a service's callers use, while its hosts differ on that.
+//!
+//! Which division is in use depends on the past, which a new caller has not seen. So the hosts
+//! keep it in the key `shards`, beside their own. A service whose hosts never differ has none.
+
+use std::time::Instant;
+
+use oncue_etcd::api::{self, Client, Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
+use serde::{Deserialize, Serialize};
+
+use super::LEASE_TIME;
+use super::follow::{host, shards};
+use crate::SHARDS_MAX;
+use crate::table::{Listing, best_count};
+
+const KEY: &str = "shards";
+
+pub(super) fn is_key(pair: &KeyValue) -> bool {
+    pair.key_str().is_ok_and(|key| key.rsplit('/').next() == Some(KEY))
+}
+
+/// The key's value, in TOML.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Agreed {
+    pub(super) count: usize,
+    /// How often it has changed, so that a host which has missed a change cannot undo it.
+    changes: u32,
+}
+
+/// What `pair` says, if that is the key.
+pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
+    let agreed = is_key(pair).then(|| toml::from_slice(pair.value()).ok())?;
+    agreed.filter(|it: &Agreed| (1..=SHARDS_MAX).contains(&it.count))
+}
+
+/// Why a host looks at the key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Occasion {
+    /// It is renewing its lease.
+    Routine,
+    /// It has found its own key gone. Those of others may be, too.
+    Returning,
+    /// It is coming or going on purpose.
+    Change,
+}
+
+/// One host's part in keeping the key.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Division {
+    /// What the key last said, to put back if etcd loses it or goes back in time.
+    agreed: Option<Agreed>,
+    /// Since when that division has had more gaps than another.
+    behind_since: Option<Instant>,
+}
+
+impl Division {
+    /// Makes or changes the key if it should be. `own` is this host's number of shards.
+    pub(super) async fn settle(
+        &mut self,
+        client: &mut Client,
+        (prefix, own): (&str, usize),
+        occasion: Occasion,
+    ) -> Result<(), api::Error> {
+        let key = format!("{prefix}{KEY}");
+        // Only the hosts that are waiting to be used list all the keys at every renewal.
+        if occasion == Occasion::Routine {
+            let found = client.get(&*key, None).await?.kvs().iter().find_map(agreed);
+            if found == self.agreed && found.is_none_or(|it| it.count == own) {
+                self.behind_since = None;
+                return Ok(());
+            }
+        }
+        loop {
+            let answer = client.get(prefix, Some(GetOptions::new().with_prefix())).await?;
+            let pairs = answer.kvs();
+            let listing = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?))).collect();
+            let found = pairs.iter().find_map(agreed);
+            let next = self.next(Instant::now(), (&listing, found), own, occasion);
+            let Some(next) = next else { return Ok(()) };
+            let revision = pairs.iter().find(|it| is_key(it)).map_or(0, KeyValue::mod_revision);
+            let unchanged = Compare::mod_revision(&*key, CompareOp::Equal, revision);
+            let write =
+                [TxnOp::put(&*key, toml::to_string(&next).expect("it is plain numbers"), None)];
+            if client.txn(Txn::new().when([unchanged]).and_then(write)).await?.succeeded() {
+                *self = Self { agreed: Some(next), behind_since: None };
+                return Ok(());
+            }
+        }
+    }
+
+    /// What to write, if anything.
+    fn next(
+        &mut self,
+        now: Instant,
+        (listing, found): (&Listing, Option<Agreed>),
+        own: usize,
+        occasion: Occasion,
+    ) -> Option<Agreed> {
+        if self.agreed.map(|it| it.changes) > found.map(|it| it.changes) {
+            return self.agreed;
+        }
+        let Some(Agreed { count, changes }) = found else {
+            let is_contested = listing.values().any(|shards| shards.count != own);
+            let count = best_count(listing, 0).filter(|_| is_contested)?;
+            return Some(Agreed { count, changes: 0 });
+        };
+        self.agreed = found;
+        let serving = listing.iter().filter(|(_, shards)| !shards.served.is_empty());
+        let serving: Listing = serving.map(|(&host, shards)| (host, shards.clone())).collect();
+        let better = best_count(&serving, count).filter(|&best| best != count);
+        self.behind_since = better.and(self.behind_since.or(Some(now)));
+        // A key that has vanished may only have lost its lease, so its host gets time to return.
+        let has_lasted = now >= self.behind_since? + LEASE_TIME;
+        let count = better.filter(|_| occasion == Occasion::Change || has_lasted)?;
+        Some(Agreed { count, changes: changes.saturating_add(1) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Shards;
+
+    #[test]
+    fn the_division_outlasts_etcds_data_and_gives_its_hosts_time_to_return() {
+        let whole =
+            |count: u16| (([10, 0, 0, 1], count).into(), Shards::of(count.into(), 0..count.into()));
+        let (mut division, start) = (Division::default(), Instant::now());
+        let mut next = |leases: u32, counts: &[u16], agreed| {
+            let listing = counts.iter().copied().map(whole).collect();
+            division.next(start + leases * LEASE_TIME, (&listing, agreed), 4, Occasion::Returning)
+        };
+        let [first, second] =
+            [(2, 0), (4, 1)].map(|(count, changes)| Some(Agreed { count, changes }));
+        assert_eq!(next(0, &[4], None), None);
+        assert_eq!(next(0, &[2], None), first);
+        assert_eq!(next(0, &[2, 4], first), None);
+        assert_eq!(next(5, &[4], None), first);
+        assert_eq!(next(5, &[4], first), None);
+        assert_eq!(next(6, &[2, 4], first), None);
+        assert_eq!(next(7, &[4], first), None);
+        assert_eq!(next(8, &[4], first), second);
+        assert_eq!(next(20, &[2, 4], second), None);
+        assert_eq!(next(20, &[2, 4], first), second);
+    }
+}

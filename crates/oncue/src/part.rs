@@ -1,0 +1,165 @@
+//! Which shard a call is for, and whether the host that it has reached serves that shard.
+//!
+//! A caller knows a host only by its address, and addresses are used again. So the host decides.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, Once, OnceLock};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+
+use crate::{Buffer, Time};
+
+/// A host may well be called between its start and its announcement.
+const WARN_AFTER: Duration = Duration::from_secs(10);
+
+/// A port belongs to its process, so an address is enough to tell that process's hosts apart.
+static ENTRIES: LazyLock<ArcSwap<Vec<Entry>>> = LazyLock::new(ArcSwap::default);
+
+/// One shard of a named service, for [`Shard::asking_for`](crate::Shard::asking_for). A host
+/// declines a call for a part that it is not [`Serving`]. `oncue-names` uses both for you.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    name: u64,
+    count: u32,
+    number: u32,
+    needs_announcing: bool,
+}
+
+impl Part {
+    /// The shard `number` of the `count` into which the service `name` is divided.
+    pub fn new(name: &str, count: u32, number: u32) -> Self {
+        Self { name: hash(name), count, number, needs_announcing: true }
+    }
+
+    /// The same, but a host that has said nothing of this name answers too.
+    #[must_use]
+    pub fn or_unannounced(self) -> Self {
+        Self { needs_announcing: false, ..self }
+    }
+
+    pub(crate) fn append_to(self, request: &mut Buffer) {
+        request.extend_from_slice(&self.name.to_le_bytes());
+        request.extend_from_slice(&self.count.to_le_bytes());
+        request.extend_from_slice(&self.number.to_le_bytes());
+        request.extend_from_slice(&[self.needs_announcing.into()]);
+    }
+
+    pub(crate) fn split_from(request: &mut Buffer) -> Option<Self> {
+        let (needs_announcing, rest) = request.split_last()?;
+        let (rest, number) = rest.split_last_chunk()?;
+        let (rest, count) = rest.split_last_chunk()?;
+        let (rest, name) = rest.split_last_chunk()?;
+        let part = Self {
+            name: u64::from_le_bytes(*name),
+            count: u32::from_le_bytes(*count),
+            number: u32::from_le_bytes(*number),
+            needs_announcing: *needs_announcing != 0,
+        };
+        request.truncate(rest.len());
+        Some(part)
+    }
+
+    /// An attached service does not know its `host`, and has whatever its process has announced.
+    pub(crate) fn is_served_by(self, host: Option<SocketAddr>) -> bool {
+        let entries = ENTRIES.load();
+        let is_own = |it: &&Entry| it.name == self.name && host.is_none_or(|host| it.is_at(host));
+        let mut own = entries.iter().filter(is_own).peekable();
+        if own.peek().is_none() && self.needs_announcing {
+            warn_if_lasting();
+        }
+        (own.peek().is_none() && !self.needs_announcing)
+            || own.any(|it| it.count == self.count && it.served.contains(&self.number))
+    }
+}
+
+fn warn_if_lasting() {
+    static FIRST_AT: OnceLock<Time> = OnceLock::new();
+    static WARNING: Once = Once::new();
+    if crate::now() - *FIRST_AT.get_or_init(crate::now) > WARN_AFTER {
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "declining calls for a shard that this process has not announced; call \
+                 `Names::announce`, even with a file, or take this host off that service's list"
+            );
+        });
+    }
+}
+
+#[derive(Clone)]
+struct Entry {
+    id: u64,
+    address: SocketAddr,
+    name: u64,
+    count: u32,
+    served: Arc<BTreeSet<u32>>,
+    is_kept: bool,
+}
+
+impl Entry {
+    fn is_at(&self, host: SocketAddr) -> bool {
+        let is_anywhere = host.ip().is_unspecified() || self.address.ip().is_unspecified();
+        host.port() == self.address.port() && (is_anywhere || host.ip() == self.address.ip())
+    }
+
+    fn is_beside(&self, other: &Self) -> bool {
+        self.id != other.id && (self.address, self.name) == (other.address, other.name)
+    }
+}
+
+/// This process's word that its host at some address answers for some [`Part`]s.
+///
+/// The last one of a name still holds once it is dropped, since a host that is about to drain has
+/// calls on their way. It ends when its host does, or when another is made.
+#[derive(Debug)]
+pub struct Serving(u64);
+
+impl Serving {
+    /// The host at `address` has the shards in `served`, of the `count` of the service `name`.
+    pub fn new(address: SocketAddr, name: &str, count: u32, served: BTreeSet<u32>) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let (id, name, served) = (NEXT_ID.fetch_add(1, Relaxed), hash(name), Arc::new(served));
+        let new = Entry { id, address, name, count, served, is_kept: true };
+        change(|entries| {
+            entries.retain(|it| it.is_kept || !it.is_beside(&new));
+            entries.push(new.clone());
+        });
+        Self(id)
+    }
+}
+
+impl Drop for Serving {
+    fn drop(&mut self) {
+        change(|entries| {
+            let Some(own) = entries.iter().position(|it| it.id == self.0) else { return };
+            entries[own].is_kept = false;
+            if entries.iter().any(|it| it.is_beside(&entries[own])) {
+                entries.remove(own);
+            }
+        });
+    }
+}
+
+/// Dropping it takes back all that was said of a host, so that the next at its address starts anew.
+pub(crate) struct Tenure(pub(crate) SocketAddr);
+
+impl Drop for Tenure {
+    fn drop(&mut self) {
+        change(|entries| entries.retain(|it| !it.is_at(self.0)));
+    }
+}
+
+fn change(edit: impl Fn(&mut Vec<Entry>)) {
+    ENTRIES.rcu(|entries| {
+        let mut entries = Vec::clone(entries);
+        edit(&mut entries);
+        entries
+    });
+}
+
+fn hash(name: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(name.as_bytes())
+}
