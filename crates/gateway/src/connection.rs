@@ -55,6 +55,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         if let Poll::Ready(result) = self.poll_work(context) {
             return Poll::Ready(result);
         }
+        self.pipeline.poll_held_up(context);
         let waits_for_client = self.pipeline.is_empty() || !self.socket.output.is_empty();
         self.socket.poll_hoarding(context, waits_for_client).map(Err)
     }
@@ -85,11 +86,11 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
                 let bytes_max = self.parser.missing_bytes(&self.socket.input) + READ_AHEAD_BYTES;
                 match self.socket.poll_receive(context, bytes_max)? {
                     Poll::Ready(0) => self.is_leaving = true,
-                    Poll::Ready(bytes) => self.pipeline.note_read(bytes),
+                    Poll::Ready(bytes) => self.pipeline.note_read(bytes, now),
                     // Without a budget, tokio is only making way for other connections.
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
-                        self.pipeline.note_drained();
+                        self.pipeline.note_drained(now);
                         break;
                     }
                 }

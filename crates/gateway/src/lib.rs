@@ -14,6 +14,7 @@ mod pipeline;
 mod queue;
 mod reply;
 mod seats;
+mod silence;
 mod socket;
 mod stats;
 mod step;
@@ -31,6 +32,7 @@ use tokio::net::{TcpListener, TcpStream};
 use connection::Connection;
 use memory::Pool;
 use seats::{Progress, Seats};
+use silence::Silence;
 use stats::{Counter, Stats};
 #[doc(hidden)]
 pub use store::{Call, Portions, Store};
@@ -70,14 +72,16 @@ impl Default for Limits {
 struct Shared {
     stats: Stats,
     pool: Arc<Pool>,
+    silence: Arc<Silence>,
     timeout: Duration,
 }
 
 impl Shared {
-    fn new(limits: Limits) -> Self {
+    fn new(limits: Limits, own_session: impl Store) -> Self {
         Self {
             stats: Stats::new(limits.connections),
             pool: Pool::new(limits.buffer_bytes),
+            silence: Silence::new(own_session, limits.timeout),
             timeout: limits.timeout,
         }
     }
@@ -85,7 +89,7 @@ impl Shared {
 
 /// Serves each client as a sibling of `session`.
 pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> ! {
-    let shared = Arc::new(Shared::new(limits));
+    let shared = Arc::new(Shared::new(limits, session.sibling()));
     let mut seats = Seats::new(limits.connections, PATIENCE + limits.timeout);
     loop {
         let stream = match listener.accept().await {
@@ -125,7 +129,8 @@ pub async fn serve_one(
     store: impl Store,
     limits: Limits,
 ) -> io::Result<()> {
-    Connection::serve(stream, store, &Shared::new(limits), Progress::default()).await
+    let shared = Shared::new(limits, store.clone());
+    Connection::serve(stream, store, &shared, Progress::default()).await
 }
 
 /// A new socket has room for one line, so this does not wait.

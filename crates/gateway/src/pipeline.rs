@@ -3,14 +3,15 @@
 //! Each has one timeout from when it was read, so the connection must read no more than it can
 //! finish. [`Pipeline::has_room`] decides that. The rest stays in the socket, where no clock runs.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use oncue::Time;
 use oncue_cache::{VALUE_BYTES_MAX, shard_of};
+use tokio::time::{Sleep, sleep};
 
 use crate::Shared;
 use crate::calls::{Calls, Ended};
@@ -58,16 +59,18 @@ pub(crate) struct Pipeline<'a, Session> {
     /// Since the connection was last idle.
     requests_read: usize,
     bytes_read: usize,
-    /// The shards that have left a call unanswered. Each of their requests that was behind it
-    /// in the socket would be read only to wait as long again, so those are refused at once. The
-    /// value is the `bytes_read` at which the shard gets another chance.
-    silent_until: HashMap<usize, usize>,
+    /// A call has failed slowly since the client last paused. What was behind it in the socket has
+    /// had its timeout, so it is refused at once if its shard is silent.
+    has_waited: bool,
+    empty_since: Option<Time>,
+    /// Runs while reading is held back.
+    survey_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a, Session: Store> Pipeline<'a, Session> {
     pub(crate) fn new(session: Session, shared: &'a Shared, account: &Arc<Account>) -> Self {
         let (account, calls) = (Arc::clone(account), Calls::new(session, account));
-        let (order, queue, value_bytes_mean, requests_read, bytes_read, silent_until) =
+        let (order, queue, value_bytes_mean, requests_read, bytes_read, has_waited) =
             Default::default();
         Self {
             shared,
@@ -78,7 +81,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             value_bytes_mean,
             requests_read,
             bytes_read,
-            silent_until,
+            has_waited,
+            empty_since: None,
+            survey_timer: None,
         }
     }
 
@@ -102,13 +107,43 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         (is_short || keeps_up) && !self.account.must_save()
     }
 
-    pub(crate) fn note_read(&mut self, bytes: usize) {
+    /// While a request that has used half of its time holds up the reading, has the gateway find
+    /// out which shards are silent.
+    pub(crate) fn poll_held_up(&mut self, context: &mut Context) {
+        let (now, timeout) = (oncue::now(), self.shared.timeout);
+        let oldest = self.queue.oldest_deadline().filter(|&it| it > now && !self.has_room(now));
+        let Some(deadline) = oldest else { return };
+        let wait = match (deadline - now).checked_sub(timeout / 2) {
+            Some(wait) if !wait.is_zero() => wait,
+            _ => {
+                self.shared.silence.survey(deadline - timeout, now);
+                // The gateway may have had to put that off.
+                timeout / 8
+            }
+        };
+        // One that is running falls due no later, so it is not set again for each request.
+        while self
+            .survey_timer
+            .get_or_insert_with(|| Box::pin(sleep(wait)))
+            .as_mut()
+            .poll(context)
+            .is_ready()
+        {
+            self.survey_timer = None;
+        }
+    }
+
+    pub(crate) fn note_read(&mut self, bytes: usize, now: Time) {
         self.bytes_read += bytes;
+        // After a shorter gap, these bytes may have been waiting in the client's own buffer.
+        if self.empty_since.take().is_some_and(|since| now - since > self.shared.timeout / 4) {
+            self.has_waited = false;
+        }
     }
 
     /// The socket is empty, so whatever comes next has waited behind nothing.
-    pub(crate) fn note_drained(&mut self) {
-        self.silent_until = HashMap::default();
+    pub(crate) fn note_drained(&mut self, now: Time) {
+        (self.empty_since, self.survey_timer) = (self.empty_since.or(Some(now)), None);
         if self.is_empty() {
             (self.order, self.queue, self.requests_read, self.bytes_read) = Default::default();
         }
@@ -184,9 +219,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Starts the step or refuses it, or gives it back if it has to wait.
     fn try_start(&mut self, step: Step, now: Time) -> Result<(), Step> {
-        let silent_until = self.silent_until.get(&step.shard);
         if step.deadline - now < STEP_TIME_MIN
-            || silent_until.is_some_and(|&bytes| self.bytes_read < bytes)
+            || self.has_waited && self.shared.silence.is_silent(step.shard, now)
         {
             self.queue.record(step.place, Err(Failure::Busy));
             return Ok(());
@@ -210,11 +244,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     fn finish(&mut self, Ended { step, started_at, result }: Ended, now: Time) {
         let shard = step.shard;
-        if matches!(result, Err(Failure::Busy | Failure::Timeout))
-            && now - started_at > self.shared.timeout / 2
-        {
-            let until = self.bytes_read + SHORT_PIPELINE_BYTES_MAX;
-            self.silent_until.insert(shard, until);
+        let has_failed = matches!(result, Err(Failure::Busy | Failure::Timeout));
+        self.has_waited |= self.shared.silence.is_slow_failure(has_failed, now - started_at);
+        if matches!(result, Ok(Answer::Written(_))) {
+            self.shared.silence.note_answer(shard, now);
         }
         if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
             self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);

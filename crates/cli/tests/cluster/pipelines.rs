@@ -86,6 +86,30 @@ fn a_whole_pipeline_fails_within_one_timeout_when_no_server_answers() {
     });
 }
 
+/// Most of each pipeline is still unread when its first request fails.
+#[test]
+fn a_pipeline_waits_once_however_many_of_its_shards_are_dead() {
+    with_client_of(&["--shards", "30"], |cluster, client| {
+        let each = |count, line: fn(usize) -> String| String::from_iter((0..count).map(line));
+        let pairs = each(2000, |key| format!("incr key:{key:0200} 1\r\nmg key:{key:0200}\r\n"));
+        let reads = each(3000, |key| format!("mg key:{key}\r\n"));
+        // While one server is left, the shards have stopped though they do answer.
+        for (servers, pipelines) in [(2, vec![&pairs]), (3, vec![&reads, &pairs])] {
+            let servers = &cluster.nodes.servers[..servers];
+            servers.iter().for_each(|server| signal(server.pid, Signal::SIGSTOP));
+            wait_until("they stop", || servers.iter().all(|server| is_frozen(server.pid)));
+            for requests in pipelines {
+                let (_, took) = time_replies(client, requests);
+                assert!(took < TIMEOUT * 7 / 4, "{took:?} for {requests:.30}");
+            }
+        }
+        signal_servers(cluster, Signal::SIGCONT);
+        wait_until("all are served again", || {
+            client.until_no_op(&reads).iter().all(|reply| reply == "EN")
+        });
+    });
+}
+
 #[test]
 fn a_short_pipeline_ends_within_one_timeout_when_servers_keep_stalling() {
     with_client(|cluster, client| {

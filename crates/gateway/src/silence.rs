@@ -1,0 +1,100 @@
+//! Which shards have fallen silent, for all of a gateway's connections.
+//!
+//! A pipeline that a dead shard holds up has one timeout to find out about every other shard that
+//! its unread requests may name, since one outage kills many. So the gateway asks them all itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use oncue::{Outcome, Time};
+use oncue_cache::{Change, Claim, Edit, Reply, Write};
+use parking_lot::Mutex;
+
+use crate::store::{Call, Store};
+
+/// However many shards there are, those that answer get no more than one probe in this time
+/// between them.
+const PROBE_GAP: Duration = Duration::from_micros(500);
+
+type Probe = dyn Fn(Time, usize) -> Call<Outcome<Reply>> + Send + Sync;
+
+pub(crate) struct Silence {
+    timeout: Duration,
+    probe: Box<Probe>,
+    shards: Box<[Mutex<Record>]>,
+    next_survey_at: Mutex<Time>,
+}
+
+/// What is known of one shard. Only writes count, since a shard that has stopped may still read.
+#[derive(Default)]
+struct Record {
+    heard_at: Time,
+    /// When the first of the probes began that it has since left unanswered.
+    asked_at: Option<Time>,
+    is_being_probed: bool,
+    probe_ended_at: Time,
+}
+
+impl Silence {
+    /// `session` must be no connection's, whose writes the probes would hold up.
+    pub(crate) fn new(session: impl Store, timeout: Duration) -> Arc<Self> {
+        let shards = (0..session.shards()).map(|_| Mutex::default()).collect();
+        let probe = Box::new(move |deadline, shard| {
+            let nothing = Edit::Visit { touch: None, claim: Claim::Never };
+            session.write_by(deadline, shard, Write::new("*", Change::edit(None, nothing)))
+        });
+        Arc::new(Self { timeout, probe, shards, next_survey_at: Mutex::default() })
+    }
+
+    /// Whether a call that ended so, after this long, shows that its shard holds up pipelines.
+    pub(crate) fn is_slow_failure(&self, has_failed: bool, took: Duration) -> bool {
+        has_failed && took > self.timeout / 2
+    }
+
+    pub(crate) fn note_answer(&self, shard: usize, now: Time) {
+        let mut record = self.shards[shard].lock();
+        (record.heard_at, record.asked_at) = (now, None);
+    }
+
+    /// Probes every shard that has not been heard from `since`.
+    pub(crate) fn survey(self: &Arc<Self>, since: Time, now: Time) {
+        let mut next_at = self.next_survey_at.lock();
+        if now >= *next_at {
+            let mut count = 0;
+            for (shard, record) in self.shards.iter().enumerate() {
+                let mut record = record.lock();
+                if record.heard_at <= since && !record.is_being_probed {
+                    self.start_probe(shard, &mut record, now);
+                    count += 1;
+                }
+            }
+            *next_at = now + PROBE_GAP * count;
+        }
+    }
+
+    /// Whether a probe of the shard is overdue. While that is asked, probes go on, so that a shard
+    /// that is back is soon known to be.
+    pub(crate) fn is_silent(self: &Arc<Self>, shard: usize, now: Time) -> bool {
+        let mut record = self.shards[shard].lock();
+        if record.asked_at.is_some() && !record.is_being_probed {
+            self.start_probe(shard, &mut record, now);
+        }
+        record.asked_at.is_some_and(|asked_at| asked_at + self.timeout / 4 < now)
+    }
+
+    fn start_probe(self: &Arc<Self>, shard: usize, record: &mut Record, now: Time) {
+        // Silence that nobody has checked for a while may have ended.
+        let is_fresh = now < record.probe_ended_at + 2 * self.timeout;
+        record.asked_at = record.asked_at.filter(|_| is_fresh).or(Some(now));
+        record.is_being_probed = true;
+        let this = Arc::clone(self);
+        tokio::spawn(async move {
+            let outcome = (this.probe)(now + this.timeout, shard).await;
+            let (ended_at, mut record) = (oncue::now(), this.shards[shard].lock());
+            (record.is_being_probed, record.probe_ended_at) = (false, ended_at);
+            if !this.is_slow_failure(!matches!(outcome, Outcome::Response(_)), ended_at - now) {
+                record.asked_at = None;
+            }
+        });
+    }
+}
