@@ -2,6 +2,7 @@
 
 mod clean_start;
 mod config;
+mod crowds;
 mod damage;
 mod epochs;
 mod errors;

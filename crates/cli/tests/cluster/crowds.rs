@@ -1,0 +1,95 @@
+//! What a gateway's other clients cost one that asks for little. These have the default timeout, so
+//! each has a control: the same client at a second gateway, in the same seconds.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use oncue_rig::{Launch, Scratch};
+
+use crate::support::{Cluster, Memcached, ONCUE};
+
+const RUN: Duration = Duration::from_secs(4);
+
+/// Of one client's `get`s.
+#[derive(Debug)]
+struct Shares {
+    late: f64,
+    failed: f64,
+}
+
+fn lone_gets(address: SocketAddr) -> Shares {
+    let (mut client, end) = (Memcached::connect(address), Instant::now() + RUN);
+    let (mut count, mut late, mut failed) = (0, 0, 0);
+    while let sent_at = Instant::now()
+        && sent_at < end
+    {
+        failed += u32::from(client.first_line(&format!("get absent:{count}\r\n")) != "END\r\n");
+        late += u32::from(sent_at.elapsed() > Duration::from_millis(50));
+        count += 1;
+        thread::sleep(Duration::from_millis(2));
+    }
+    Shares {
+        late: f64::from(late) / f64::from(count),
+        failed: f64::from(failed) / f64::from(count),
+    }
+}
+
+/// Sends `requests` again whenever all their replies have come.
+fn press(mut stream: TcpStream, requests: &str, end: Instant) {
+    let (requests, mut piece) = (format!("{requests}mn\r\n"), [0; 4096]);
+    while Instant::now() < end {
+        stream.write_all(requests.as_bytes()).unwrap();
+        let mut replies = Vec::new();
+        while !replies.ends_with(b"MN\r\n") {
+            let length = stream.read(&mut piece).unwrap();
+            assert!(length > 0, "the gateway hung up");
+            replies.extend(&piece[..length]);
+        }
+    }
+}
+
+/// How a lone client fares at a gateway that `connections` press, and at one that none does.
+fn beside(cluster: &Cluster, connections: usize, requests: &str) -> [Shares; 2] {
+    let addresses = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses = addresses.map(|listener| listener.local_addr().unwrap());
+    let _gateways = addresses.map(|address| {
+        let launch = Launch::new(ONCUE).args(["gateway", "--map", &cluster.map, "--listen"]);
+        let gateway = launch.args([address.to_string()]).spawn().unwrap();
+        Memcached::connect(address);
+        gateway
+    });
+    let crowd = Vec::from_iter((0..connections).map(|_| TcpStream::connect(addresses[0]).unwrap()));
+    let end = Instant::now() + RUN;
+    thread::scope(|scope| {
+        for stream in crowd {
+            scope.spawn(move || press(stream, requests, end));
+        }
+        addresses.map(|it| scope.spawn(move || lone_gets(it))).map(|it| it.join().unwrap())
+    })
+}
+
+#[test]
+#[ignore = "known bug, at times: full-gateway-queues"]
+fn a_lone_request_ends_in_time_at_a_full_gateway() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
+    let keys = String::from_iter((0..600).map(|key| format!(" profile:{key}")));
+    let [pressed, control] = beside(&cluster, 900, &format!("get{keys}\r\n"));
+    assert!(pressed.late <= control.late + 0.05, "{pressed:?}, and elsewhere {control:?}");
+}
+
+#[test]
+#[ignore = "known bug, at times: large-reads-starve-other-connections"]
+fn one_connections_large_reads_fail_no_small_read_of_another() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
+    let value = "v".repeat(1_000_000);
+    for key in 0..31 {
+        cluster.connect(0).expect(&format!("ms large:{key} 1000000\r\n{value}\r\n"), "HD\r\n");
+    }
+    let requests = String::from_iter((0..31).map(|key| format!("mg large:{key}\r\n")));
+    let [pressed, control] = beside(&cluster, 1, &requests);
+    assert!(pressed.failed <= control.failed + 0.03, "{pressed:?}, and elsewhere {control:?}");
+}
