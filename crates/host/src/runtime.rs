@@ -174,3 +174,50 @@ fn check_services(specs: &[ServiceSpec]) -> Result<(), Error> {
     };
     specs.iter().try_for_each(check).map_err(Error::Invalid)
 }
+
+#[cfg(all(test, not(shuttle)))]
+mod tests {
+    use std::sync::mpsc::{Sender, channel};
+
+    use oncue_proto::{Buffer, Call, MethodId, Replicas, Route};
+
+    use super::*;
+    use crate::{Outcome, Sink};
+
+    impl Sink for Sender<Outcome<Buffer>> {
+        fn finish(&self, _: u64, outcome: Outcome<Buffer>) {
+            let _ = self.send(outcome);
+        }
+    }
+
+    #[test]
+    #[ignore = "known bug: stalled-lane-holds-up-deadlines"]
+    fn a_call_ends_by_its_deadline_although_its_lane_has_stalled() {
+        let mut runtime = Runtime::bind(Config::new(([127, 0, 0, 1], 0).into())).unwrap();
+        runtime.start(Vec::new(), Vec::new()).unwrap();
+        let (dialer, nobody) =
+            (runtime.dialer(), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let route = Arc::new(Route::new(nobody.local_addr().unwrap(), 0, 1));
+        let call = Call {
+            replicas: Replicas::new(Arc::new(dialer.origin(None)), [route]).into(),
+            first_replica: 0,
+            stripe: 0,
+            siblings: 0,
+            method: MethodId::new("nobody", "read"),
+            is_write: false,
+            payload: Buffer::new(),
+            is_traced: false,
+            started_at: os::now(),
+            deadline: os::now() + Duration::from_secs(1),
+            priority: 0,
+            may_hedge: false,
+            may_retry: false,
+        };
+        let (sink, outcome) = channel();
+        let lane = dialer.start(call, (Arc::new(sink), 0), None);
+        // As a core does that the kernel stops in the middle of a step.
+        let _stalled =
+            std::iter::repeat_with(|| dialer.callers[lane].lock_briefly()).flatten().next();
+        assert!(outcome.recv_timeout(Duration::from_secs(3)).is_ok());
+    }
+}

@@ -34,3 +34,12 @@ fn a_seed_repeats_a_burst_exactly() {
     let text = |seed| Trial::run(seed).to_string();
     assert_eq!(text(7), text(7));
 }
+
+#[test]
+#[ignore = "known bug: servable-bursts-have-holes"]
+fn every_burst_that_could_be_served_is_whole() {
+    let trials: Vec<_> = (TRIGGERS..200).into_par_iter().map(Trial::run).collect();
+    for trial in trials.iter().filter(|it| it.oracle_share <= SERVABLE_SHARE) {
+        assert!(trial.is_whole(), "{trial}\n{REPEAT}");
+    }
+}

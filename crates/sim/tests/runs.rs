@@ -117,6 +117,13 @@ fn far_beyond_capacity_every_call_starts_on_time_and_no_answer_is_wrong() {
 }
 
 #[test]
+#[ignore = "known bug: overload-ends-in-timeouts"]
+fn what_an_overload_cannot_serve_is_refused_and_does_not_time_out() {
+    let report = run(&workload("peak", 5.0, 0.2), &on(1));
+    assert!(report.calls.refusals > 0 && report.calls.timeouts == 0, "{report}");
+}
+
+#[test]
 fn builders_that_fall_behind_make_calls_late_and_neither_wrong_nor_missing() {
     let (workload, mut slow) = (workload("peak", 0.1, 0.1), on(1));
     slow.hardware.generate_ns = 500_000;

@@ -179,3 +179,25 @@ impl Controls {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "known bug: clock-step-misjudges-waits"]
+    fn a_datagram_is_no_younger_for_a_step_back_of_the_wall_clock() {
+        let (sockets, address) = crate::os::bind_lanes(([127, 0, 0, 1], 0).into(), 1).unwrap();
+        let (mut inbox, mut batch, wait) = (Inbox::new(), Batch::new(), Duration::from_millis(20));
+        let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        // The kernel takes a moment to begin its stamps.
+        while batch.received.first().is_none_or(|it| batch.read_at - it.arrival.at < wait) {
+            sender.send_to(&[0; 64], address).unwrap();
+            std::thread::sleep(wait);
+            inbox.receive(&sockets[0], &mut batch);
+        }
+        let (now, wall) = crate::os::now_and_wall();
+        let received = inbox.received(0, now, wall - Duration::from_secs(3600));
+        assert!(now - received.arrival.at >= wait);
+    }
+}
