@@ -25,16 +25,16 @@ use crate::seat::{Seats, Side};
 const READ: RawMethod = Method::raw_read("impostor", "read");
 const WRITE: RawMethod = Method::raw_write("impostor", "write");
 const ECHO: RawMethod = Method::raw_read("neighbour", "echo");
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 const TURNS: u32 = 5_000;
 
 static ZEROS: [u8; MESSAGE_BYTES_MAX + 1] = [0; _];
 
-fn tell(socket: &UnixStream, message: &ToHost<'_>) -> Option<()> {
+pub(crate) fn tell(socket: &UnixStream, message: &ToHost<'_>) -> Option<()> {
     Letter::new(message, None).write_to(socket).ok()
 }
 
-fn attach(path: &Path, started_at_ns: u64) -> Option<(UnixStream, Welcome, Seats)> {
+pub(crate) fn attach(path: &Path, started_at_ns: u64) -> Option<(UnixStream, Welcome, Seats)> {
     let socket = UnixStream::connect(path).ok()?;
     tell(&socket, &ToHost::Hello { version: VERSION, name: "impostor", methods: "\n\x1b[2J" })?;
     let ToService::Welcome(welcome) = line::read(&socket, &mut Vec::new()).ok()? else {
@@ -45,12 +45,12 @@ fn attach(path: &Path, started_at_ns: u64) -> Option<(UnixStream, Welcome, Seats
     Some((socket, welcome, seats))
 }
 
-fn config() -> Config {
+pub(crate) fn config() -> Config {
     let config = Config::new("127.0.0.1:0".parse().unwrap());
     Config { cores: Cores::Floating(1), core_wait_max: PATIENCE, ..config }
 }
 
-fn start_host(path: &Path) -> Host {
+pub(crate) fn start_host(path: &Path) -> Host {
     let attachments = AttachConfig::new(path, [Attachable::new("impostor")]);
     let neighbour = Service::new("neighbour").handle(ECHO, |_, request| Ok(request));
     let host = Host::bind(config()).unwrap().service(neighbour);
@@ -115,7 +115,7 @@ impl Impostor {
             0 => ToHost::Leave,
             1 => ToHost::Ready { started_at_ns: 0 },
             2..100 => ToHost::Wake { request: call },
-            100..190 => ToHost::Cancel { call, replicas },
+            100..190 => ToHost::Cancel { call },
             190..200 => ToHost::Timer { call, at_ns: call },
             _ => {
                 let name = self.mostly("neighbour", &["impostor", "oncue"]);

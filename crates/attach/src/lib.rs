@@ -17,11 +17,13 @@
 mod host;
 #[cfg(test)]
 mod impostor;
+#[cfg(test)]
+mod leavings;
 mod line;
 mod messages;
 mod os;
 mod seat;
 mod service;
 
-pub use host::{AttachConfig, Attachable, Door, Resolve};
+pub use host::{AttachConfig, Attachable, Door, Resolve, STORE_SERVICE};
 pub use service::Uplink;

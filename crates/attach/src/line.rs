@@ -96,22 +96,22 @@ pub(crate) fn read<'a, Message: Deserialize<'a>>(
 
 /// The sending end.
 pub(crate) struct Line {
-    socket: UnixStream,
+    socket: Arc<UnixStream>,
     /// `None` closes the line. The letters' charges bound it: see `Tenancy::call` and
     /// `Session::start_call`.
     letters: mpsc::Sender<Option<Letter>>,
 }
 
 impl Line {
-    pub(crate) fn new(socket: &UnixStream) -> io::Result<Self> {
+    pub(crate) fn new(socket: &Arc<UnixStream>) -> io::Result<Self> {
         let (letters, queue) = mpsc::channel::<Option<Letter>>();
-        let writer = socket.try_clone()?;
+        let writer = Arc::clone(socket);
         std::thread::Builder::new().name("oncue-line".into()).spawn(move || {
             let mut letters = queue.iter().map_while(|letter| letter);
             let _ = letters.try_for_each(|letter| letter.write_to(&writer));
             let _ = writer.shutdown(Shutdown::Both);
         })?;
-        Ok(Self { socket: socket.try_clone()?, letters })
+        Ok(Self { socket: Arc::clone(socket), letters })
     }
 
     /// If the line has closed the letter is lost, which the reader of this end is about to find.
@@ -121,6 +121,12 @@ impl Line {
 
     pub(crate) fn tell(&self, message: &impl Serialize) {
         self.post(Letter::new(message, None));
+    }
+
+    /// Whether it has closed, even if what came before is unread. Safe in a signal handler.
+    pub(crate) fn is_cut(&self) -> bool {
+        let flags = MsgFlags::MSG_NOSIGNAL | MsgFlags::MSG_DONTWAIT;
+        send(self.socket.as_raw_fd(), &[], flags) == Err(Errno::EPIPE)
     }
 
     /// Closes it after what has been posted.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::seat::Garbled;
 
 /// Goes up with any change to these messages or to a seat. The first two of each kind never change.
-pub(crate) const VERSION: u32 = 5;
+pub(crate) const VERSION: u32 = 6;
 
 /// Bounds what a core does for one turn, besides its answer. More go by the line.
 pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
@@ -20,6 +20,7 @@ pub(crate) type Addresses = ArrayVec<SocketAddr, REPLICAS_MAX>;
 
 /// From a service.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "calls are the most usual, and are never stored")]
 pub(crate) enum ToHost<'a> {
     Hello {
         version: u32,
@@ -43,7 +44,6 @@ pub(crate) enum ToHost<'a> {
     Call(Outgoing<'a>),
     Cancel {
         call: u64,
-        replicas: Addresses,
     },
     /// A call that goes nowhere, and times out at that time.
     Timer {

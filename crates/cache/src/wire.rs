@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CacheEntry, ShardMap};
 
-/// The service that carries replication and the operator's calls.
-pub(crate) const STORE_SERVICE: &str = "store";
+/// The service that carries replication and the operator's calls. Put every method that is not for
+/// clients in it: attached services cannot reach it.
+pub(crate) const STORE_SERVICE: &str = oncue::STORE_SERVICE;
 /// A write, so that no recording of one ever runs: even a greeting can make a replica start over.
 pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");

@@ -9,6 +9,8 @@ use oncue_sched::ServiceSpec;
 
 use crate::Guest;
 
+const PANIC_TEXT_BYTES_MAX: usize = 4096;
+
 /// A request whose turn has come.
 #[derive(Debug)]
 pub struct Request {
@@ -55,6 +57,8 @@ pub trait Poller: Send + Sync {
 pub fn panicked(panic: &(dyn Any + Send)) -> Answer {
     let text = panic.downcast_ref::<String>().map(String::as_str);
     let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+    // A failed `assert_eq!` on a large request says more than any response can hold.
+    let text = &text[..text.floor_char_boundary(PANIC_TEXT_BYTES_MAX)];
     let message = format!("the handler panicked ({text}); see the server's log");
     Answer::Response(Status::Panicked, message.into_bytes().into())
 }

@@ -42,7 +42,7 @@ pub use client::{
 };
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
-pub use oncue_attach::{AttachConfig, Attachable};
+pub use oncue_attach::{AttachConfig, Attachable, STORE_SERVICE};
 pub use oncue_host::{
     CallError, Config, Cores, Datapath, Error, ErrorKind, MethodStats, Outcome, Poller, Rotation,
     Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation, now,

@@ -1,7 +1,11 @@
 //! A thread for each process: it checks who is asking, lets it in, and reads its line.
+//!
+//! It is also the last to hold that process's files and memory, so no other thread waits for them
+//! to close. Until they have, the process counts toward its user's limit, even if it is dead.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
@@ -21,6 +25,7 @@ const PROCESSES_A_NAME_MAX: usize = 8;
 const METHODS_TEXT_BYTES_MAX: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const LOOK_AGAIN_AFTER: RangeInclusive<Duration> = Duration::from_millis(1)..=ACCEPT_AGAIN_AFTER;
 
 /// Runs until the listener is shut down.
 pub(super) fn admit_all(listener: &UnixListener, lodgings: &Arc<[Arc<Lodging>]>) {
@@ -29,7 +34,12 @@ pub(super) fn admit_all(listener: &UnixListener, lodgings: &Arc<[Arc<Lodging>]>)
     for socket in listener.incoming() {
         let admitted = match socket {
             Err(error) if error.kind() == ErrorKind::InvalidInput => return,
-            socket => socket.and_then(|socket| admit(socket, lodgings, &mut attendants)),
+            socket => socket.map(Arc::new).and_then(|socket| {
+                let admitted = admit(&socket, lodgings, &mut attendants);
+                // An attendant keeps its clone until this one has gone.
+                Arc::into_inner(socket).into_iter().for_each(os::discard);
+                admitted
+            }),
         };
         if let Err(error) = admitted {
             let advice = "check the limits on files and threads";
@@ -39,18 +49,18 @@ pub(super) fn admit_all(listener: &UnixListener, lodgings: &Arc<[Arc<Lodging>]>)
     }
 }
 
-/// A stranger costs the host no thread, and one user cannot use up another's.
+/// A stranger gets no attendant, and one user cannot use up another's.
 fn admit(
-    socket: UnixStream,
+    socket: &Arc<UnixStream>,
     lodgings: &Arc<[Arc<Lodging>]>,
     attendants: &mut HashMap<u32, Arc<()>>,
 ) -> io::Result<()> {
-    let peer = getsockopt(&socket, sockopt::PeerCredentials)?;
+    let peer = getsockopt(&**socket, sockopt::PeerCredentials)?;
     socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
     socket.set_write_timeout(Some(HANDSHAKE_TIMEOUT))?;
     let names = lodgings.iter().filter(|lodging| lodging.users.contains(&peer.uid())).count();
     if names == 0 {
-        refuse(&socket, &format!("user {} may not attach; permit it on the host", peer.uid()));
+        refuse(socket, &format!("user {} may not attach; permit it on the host", peer.uid()));
         return Ok(());
     }
     let place = Arc::clone(attendants.entry(peer.uid()).or_default());
@@ -58,21 +68,46 @@ fn admit(
         // It tries again, by when some may have left.
         return Ok(());
     }
-    let lodgings = Arc::clone(lodgings);
+    let (socket, lodgings) = (Arc::clone(socket), Arc::clone(lodgings));
     let attend = move || {
-        if let Err(error) = attend(&socket, peer, &lodgings) {
+        let mut tenancy = None;
+        if let Err(error) = attend(&socket, peer, &lodgings, &mut tenancy) {
             tracing::info!(pid = peer.pid(), %error, "a process did not finish attaching");
         }
+        // Once the host has stopped, a lodging's loans go only with the lodging.
+        drop(lodgings);
+        if let Some(tenancy) = tenancy {
+            tenancy.end();
+            drop_last(tenancy, Tenancy::cancel_all);
+        }
+        drop_last(socket, |_| ());
         drop(place);
     };
     std::thread::Builder::new().name("oncue-attendant".into()).spawn(attend).map(drop)
+}
+
+/// Waits until no other thread holds it, and has `hasten` see to that.
+fn drop_last<T>(mut shared: Arc<T>, hasten: impl Fn(&T)) {
+    let mut wait = *LOOK_AGAIN_AFTER.start();
+    while let Err(still_shared) = Arc::try_unwrap(shared) {
+        shared = still_shared;
+        hasten(&shared);
+        std::thread::sleep(wait);
+        wait = (2 * wait).min(*LOOK_AGAIN_AFTER.end());
+    }
 }
 
 fn refuse(socket: &UnixStream, reason: &str) {
     let _ = Letter::new(&ToService::Refused { reason }, None).write_to(socket);
 }
 
-fn attend(socket: &UnixStream, peer: UnixCredentials, lodgings: &[Arc<Lodging>]) -> io::Result<()> {
+/// Leaves in `made` the tenancy that it makes, however that ends.
+fn attend(
+    socket: &Arc<UnixStream>,
+    peer: UnixCredentials,
+    lodgings: &[Arc<Lodging>],
+    made: &mut Option<Arc<Tenancy>>,
+) -> io::Result<()> {
     let mut buffer = Vec::new();
     let ToHost::Hello { version, name, methods } = line::read(socket, &mut buffer)? else {
         return Err(ErrorKind::InvalidData.into());
@@ -88,6 +123,7 @@ fn attend(socket: &UnixStream, peer: UnixCredentials, lodgings: &[Arc<Lodging>])
     let methods = methods.chars().filter(|it| !it.is_control()).take(METHODS_TEXT_BYTES_MAX);
     let about = format!("{} [attached, process {}]", String::from_iter(methods), peer.pid());
     let (tenancy, welcome, files) = Tenancy::new(lodging, socket, about)?;
+    *made = Some(Arc::clone(&tenancy));
     Letter::new(&ToService::Welcome(welcome), None).write_to(socket)?;
     files.into_iter().try_for_each(|file| os::send_file(socket, file.as_fd()))?;
     let ToHost::Ready { started_at_ns } = line::read(socket, &mut buffer)? else {

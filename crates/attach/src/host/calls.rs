@@ -1,13 +1,15 @@
 //! A service's own calls. They leave by the host's link, as the host's.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use oncue_host::{Error, Outcome, Sink, Ticket, now};
+use crossbeam_utils::CachePadded;
+use oncue_host::{Error, Outcome, Sink, Ticket, new_cancel_id, now};
 use oncue_proto::{Buffer, Call, MethodId, Refusal, Replicas, Status, TIMEOUT_MAX, Time};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::tenancy::Tenancy;
 use super::visit::Visit;
@@ -18,9 +20,26 @@ use crate::messages::{Addresses, Outgoing, ToService, Verdict};
 const RESPONSES_BYTES_MAX: usize = 2 * BUDGET_BYTES;
 /// Even refusals wait on the line, so beyond this the service is detached.
 const HELD_BYTES_MAX: usize = 3 * BUDGET_BYTES;
+const OPEN_TABLES: usize = 32;
 const SHARDS_MAX: usize = 1 << 14;
+/// Cancels wait in the lanes' mail with the neighbours' calls, so they must not fill it.
+const CANCELS_A_MILLISECOND: usize = 128;
+
+/// The service by which the store's servers replicate, and operators direct them. A lie to it can
+/// lose data, so no host calls it for an attached service.
+pub const STORE_SERVICE: &str = "store";
+const NOT_FOR_SERVICES: &[u8] = b"an attached service may not call `store`, which is for servers \
+    and operators; call a cache by its name, or rename a service of your own";
 
 type Shards = HashMap<Addresses, Arc<Replicas>>;
+
+/// The lane of each call, by the service's ID for it and then the host's. The host draws its own,
+/// since a service may repeat one, and must not be able to name anybody else's call.
+type Open = BTreeMap<(u64, u64), usize>;
+
+fn ticket((&(_, cancel_id), &lane): (&(u64, u64), &usize)) -> Ticket {
+    Ticket { lane, cancel_id }
+}
 
 /// What one process's own calls hold in the host.
 pub(super) struct Calls {
@@ -28,14 +47,18 @@ pub(super) struct Calls {
     turned_away: Arc<AtomicU64>,
     /// One table for each core, and one for the line. They keep what is known of servers alive.
     shards: Box<[Mutex<Shards>]>,
-    /// So that a service cannot name, and cancel, anybody else's call.
-    secret: u64,
+    /// The calls and timers that are open, spread by their IDs. The budget bounds them.
+    open: [CachePadded<Mutex<Open>>; OPEN_TABLES],
 }
 
 impl Calls {
     pub(super) fn new(cores: usize, turned_away: Arc<AtomicU64>) -> Self {
         let shards = (0..=cores).map(|_| Mutex::default()).collect();
-        Self { budget: Budget::default(), turned_away, shards, secret: rand::random() }
+        Self { budget: Budget::default(), turned_away, shards, open: Default::default() }
+    }
+
+    fn table_of(&self, id: u64) -> MutexGuard<'_, Open> {
+        self.open[id as usize % OPEN_TABLES].lock()
     }
 }
 
@@ -44,10 +67,28 @@ struct Errand {
     tenancy: Arc<Tenancy>,
     /// The request in whose turn it was made.
     visit: Option<Arc<Visit>>,
+    /// Its key in [`Calls::open`].
+    entry: Option<(u64, u64)>,
     _charge: Charge,
 }
 
+impl Drop for Errand {
+    fn drop(&mut self) {
+        if let Some(key @ (id, _)) = self.entry {
+            self.tenancy.calls.table_of(id).remove(&key);
+        }
+    }
+}
+
 impl Errand {
+    /// Draws the ticket by which it can be given up.
+    fn enter(&mut self, id: u64, lane: usize) -> Ticket {
+        let cancel_id = new_cancel_id();
+        self.tenancy.calls.table_of(id).insert((id, cancel_id), lane);
+        self.entry = Some((id, cancel_id));
+        Ticket { lane, cancel_id }
+    }
+
     fn end(&self, call: u64, verdict: Verdict<'_>) {
         let Calls { budget, turned_away, .. } = &self.tenancy.calls;
         let (bytes, verdict) = match verdict {
@@ -95,10 +136,13 @@ impl Tenancy {
             may_retry,
             content,
         } = outgoing;
-        let Some((errand, is_over_budget)) = self.errand(content.payload.len(), visit) else {
+        let Some((mut errand, is_over_budget)) = self.errand(content.payload.len(), visit) else {
             return;
         };
         let replicas = match self.shard(&replicas) {
+            _ if service == const { MethodId::new(STORE_SERVICE, "").service } => {
+                return errand.end(id, Verdict::Response(Status::Failed, NOT_FOR_SERVICES));
+            }
             Ok(_) if is_over_budget => {
                 return errand.end(id, Verdict::Busy(Refusal::CallerOverloaded));
             }
@@ -125,21 +169,18 @@ impl Tenancy {
             may_hedge,
             may_retry,
         };
-        self.house.dialer.start(call, (Arc::new(errand), id), Some(id ^ self.calls.secret));
+        let ticket = errand.enter(id, call.lane());
+        self.house.dialer.start(call, (Arc::new(errand), id), Some(ticket.cancel_id));
     }
 
     /// A timer that there is no room for ends at once.
     pub(super) fn start_timer(self: &Arc<Self>, id: u64, at: Time, visit: Option<&Arc<Visit>>) {
-        let Some((errand, is_over_budget)) = self.errand(0, visit) else { return };
+        let Some((mut errand, is_over_budget)) = self.errand(0, visit) else { return };
+        let ticket = errand.enter(id, id as usize);
         let (alarm, at) = (Arc::new(Alarm(errand)), at.min(now() + TIMEOUT_MAX));
-        let (dialer, ticket) = (&self.house.dialer, self.timer_ticket(id));
-        if is_over_budget || !dialer.start_timer(at, (alarm.clone(), id), ticket) {
+        if is_over_budget || !self.house.dialer.start_timer(at, (alarm.clone(), id), ticket) {
             alarm.0.end(id, Verdict::Nothing);
         }
-    }
-
-    fn timer_ticket(&self, id: u64) -> Ticket {
-        Ticket { lane: id as usize, cancel_id: id ^ self.calls.secret }
     }
 
     /// Charges the service for a call of `bytes`, and says if it was over its budget already.
@@ -159,19 +200,28 @@ impl Tenancy {
             return None;
         }
         let charge = self.calls.budget.charge(bytes);
-        let errand = Errand { tenancy: Arc::clone(self), visit: visit.cloned(), _charge: charge };
+        let errand = Errand {
+            tenancy: Arc::clone(self),
+            visit: visit.cloned(),
+            entry: None,
+            _charge: charge,
+        };
         Some((errand, is_over_budget))
     }
 
-    /// The call is on the lane of one of its replicas. The others ignore this. A timer has none.
-    pub(super) fn cancel(&self, call: u64, addresses: &Addresses) {
-        if addresses.is_empty() {
-            return self.house.dialer.cancel(self.timer_ticket(call));
-        }
-        let Ok(replicas) = self.shard(addresses) else { return };
-        for replica in 0..addresses.len() {
-            let (lane, cancel_id) = (replicas.lane(replica), call ^ self.calls.secret);
-            self.house.dialer.cancel(Ticket { lane, cancel_id });
+    /// Gives up a call or a timer.
+    pub(super) fn cancel(&self, id: u64) {
+        let ticket = self.calls.table_of(id).range((id, 0)..=(id, u64::MAX)).next().map(ticket);
+        ticket.inspect(|&ticket| self.house.dialer.cancel(ticket));
+    }
+
+    /// Gives up every call and timer. It takes its time, so it is not for a core.
+    pub(super) fn cancel_all(&self) {
+        let mut tickets = Vec::new();
+        self.calls.open.iter().for_each(|table| tickets.extend(table.lock().iter().map(ticket)));
+        for tickets in tickets.chunks(CANCELS_A_MILLISECOND) {
+            tickets.iter().for_each(|&ticket| self.house.dialer.cancel(ticket));
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use crossbeam_utils::CachePadded;
@@ -15,6 +16,10 @@ use super::tenancy::{Lease, Tenancy};
 use super::visit::{Answering, Visit};
 use super::{Attachable, House};
 use crate::messages::{Content, Incoming, ToService, append};
+
+/// A request is copied and hashed on its way to the handler. That is work on it, and no wait for a
+/// core, so its worker may start it this much later. It allows for memory that is yet to be mapped.
+const COPYING_NS_A_BYTE: u64 = 8;
 
 /// It outlives the processes that take the name, so its queue does too.
 pub(super) struct Lodging {
@@ -86,7 +91,9 @@ impl Guest for Lodging {
             priority: request.priority,
             payload: &request.payload,
         };
-        let (arrived_at_ns, start_by_ns) = (request.arrived_at.as_nanos(), start_by.as_nanos());
+        let copying = Duration::from_nanos(COPYING_NS_A_BYTE * request.payload.len() as u64);
+        let arrived_at_ns = request.arrived_at.as_nanos();
+        let start_by_ns = (start_by + copying).min(request.deadline).as_nanos();
         let incoming = Incoming { request: visit.id, arrived_at_ns, start_by_ns, method, content };
         let start = ToService::Start(incoming);
         let lent_at = now();

@@ -9,7 +9,7 @@
 //! | `Warden` | the thread that ends turns which run too long | the host |
 //! | `Lodging` | one service's name, which is all that the cores see | the host |
 //! | `Tenancy` | one process's stay under that name | that process's socket |
-//! | attendant | the thread that lets that process in, and reads its socket | the same |
+//! | attendant | the thread that lets that process in, reads its socket, and clears up | the same |
 //! | `Desk` | the host's private notes on one of that process's seats | the same |
 //! | `Visit` | one request's stay with that process | that request |
 //! | `Loan` | a core's turn that has not ended in time | that turn |
@@ -28,7 +28,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::net::{self, UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +38,7 @@ use oncue_host::{Cores, Dialer, Error, Hosted};
 use oncue_proto::Replicas;
 use oncue_sched::ServiceSpec;
 
+pub use self::calls::STORE_SERVICE;
 pub use self::config::{AttachConfig, Attachable};
 use self::lodging::Lodging;
 use self::warden::Warden;
@@ -121,7 +122,12 @@ fn listen(path: &Path) -> io::Result<UnixListener> {
     if is_socket && UnixStream::connect(path).is_err_and(is_dead) {
         fs::remove_file(path)?;
     }
-    let listener = UnixListener::bind(path)?;
-    fs::set_permissions(path, Permissions::from_mode(0o666))?;
-    Ok(listener)
+    // It gets its name only once it is ready: a service that is denied does not try again.
+    let draft = path.with_file_name(format!(".{:05x}", rand::random::<u32>() >> 12));
+    net::SocketAddr::from_pathname(path)?;
+    let listener = UnixListener::bind(&draft)?;
+    crate::os::refuse_files(&listener);
+    let named = fs::set_permissions(&draft, Permissions::from_mode(0o666))
+        .and_then(|()| fs::hard_link(&draft, path));
+    fs::remove_file(&draft).and(named).map(|()| listener)
 }

@@ -1,6 +1,7 @@
 //! One process's stay under a name, from its welcome until its line closes.
 
 use std::io;
+use std::net::Shutdown;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -69,7 +70,7 @@ impl Tenancy {
     /// Also gives what the service must be sent.
     pub(super) fn new(
         lodging: &Lodging,
-        socket: &UnixStream,
+        socket: &Arc<UnixStream>,
         about: String,
     ) -> io::Result<(Arc<Self>, Welcome, Vec<OwnedFd>)> {
         let house = Arc::clone(&lodging.house);
@@ -78,6 +79,8 @@ impl Tenancy {
         let (mut desks, mut files) = (Vec::new(), vec![memory]);
         for _ in 0..cores {
             let (recalls, workers_end) = UnixStream::pair()?;
+            // Nothing reads it, and a file that was sent on it could make its closing wait.
+            recalls.shutdown(Shutdown::Read)?;
             let (turn, is_lent, visits) = (last_turn.into(), false.into(), Mutex::default());
             desks.push(CachePadded::new(Desk { turn, is_lent, recalls, visits }));
             files.push(workers_end.into());
@@ -105,7 +108,7 @@ impl Tenancy {
     ) -> Result<(), Garbled> {
         match message {
             ToHost::Call(call) => self.call(call, visit),
-            ToHost::Cancel { call, replicas } => self.cancel(call, &replicas),
+            ToHost::Cancel { call } => self.cancel(call),
             ToHost::Timer { call, at_ns } => self.start_timer(call, Time::from_nanos(at_ns), visit),
             ToHost::Wake { request } => {
                 let desk = &self.desks[request as usize % self.desks.len()];

@@ -9,6 +9,7 @@ use libc::c_int;
 use nix::errno::Errno;
 use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
 use nix::sys::time::TimeSpec;
+use nix::unistd::Pid;
 
 /// Nothing else is likely to want it, and a stray one is ignored.
 const SIGNAL: Signal = Signal::SIGURG;
@@ -60,10 +61,10 @@ pub(crate) fn drain(socket: BorrowedFd<'_>) {
     let _ = nix::unistd::read(socket, &mut [0; 64]);
 }
 
-/// Gives this thread the lowest weight that there is, for good. Safe in a signal handler.
-pub(crate) fn give_way() {
-    // SAFETY: it takes only numbers. On Linux, process 0 is the calling thread alone.
-    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 19) };
+/// Gives a thread the lowest weight that there is, for good. Safe in a signal handler.
+pub(crate) fn give_way(thread: Pid) {
+    // SAFETY: it takes only numbers. On Linux this names one thread alone.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, thread.as_raw() as libc::id_t, 19) };
 }
 
 /// A thread with a shorter slice runs as soon as it wakes (Linux 6.12 on). It needs no privilege.

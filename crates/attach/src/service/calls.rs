@@ -25,7 +25,7 @@ pub(super) struct OpenCall {
     sink: Arc<dyn Sink>,
     token: u64,
     deadline: Time,
-    replicas: Addresses,
+    is_timer: bool,
 }
 
 impl Session {
@@ -51,7 +51,7 @@ impl Session {
         }
         let Call { method, is_write, is_traced, deadline, priority, may_hedge, may_retry, .. } =
             *call;
-        calls.insert(id, OpenCall { sink, token, deadline, replicas: replicas.clone() });
+        calls.insert(id, OpenCall { sink, token, deadline, is_timer: false });
         drop(calls);
         let (deadline_ns, payload) = (deadline.as_nanos(), &call.payload[..]);
         let content = Content { is_write, is_traced, deadline_ns, priority, payload };
@@ -76,7 +76,7 @@ impl Session {
         if !self.has_room(&calls) {
             return false;
         }
-        calls.insert(id, OpenCall { sink, token, deadline: at, replicas: Addresses::new() });
+        calls.insert(id, OpenCall { sink, token, deadline: at, is_timer: true });
         drop(calls);
         self.send(&ToHost::Timer { call: id, at_ns: at.as_nanos() }, 0);
         true
@@ -87,13 +87,13 @@ impl Session {
     }
 
     pub(super) fn cancel_call(&self, id: u64) {
-        let replicas = self.calls.lock().get(&id).map(|call| call.replicas.clone());
-        let Some(replicas) = replicas else { return };
-        if replicas.is_empty() {
-            // It is a timer, of which the host will say no more.
+        let is_timer = self.calls.lock().get(&id).map(|call| call.is_timer);
+        let Some(is_timer) = is_timer else { return };
+        if is_timer {
+            // The host will say no more of it.
             self.end_call(id, Outcome::Busy(Refusal::Declined));
         }
-        self.send(&ToHost::Cancel { call: id, replicas }, 0);
+        self.send(&ToHost::Cancel { call: id }, 0);
     }
 
     pub(super) fn end_call(&self, id: u64, outcome: Outcome<Buffer>) {

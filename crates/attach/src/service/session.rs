@@ -9,6 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use nix::unistd::Pid;
 use oncue_host::{Error, Hosted, Reactor, now};
 use oncue_proto::Time;
 use oncue_sched::list_methods;
@@ -35,7 +36,8 @@ pub(super) struct Session {
     pub(super) is_released: AtomicBool,
     was_attached: AtomicBool,
     is_over: AtomicBool,
-    workers: Mutex<Vec<JoinHandle<()>>>,
+    /// Each has its thread's ID once it has parked.
+    workers: Mutex<Vec<(JoinHandle<()>, Option<Pid>)>>,
 }
 
 impl Session {
@@ -46,6 +48,7 @@ impl Session {
         reactor: &Reactor,
     ) -> Result<Arc<Self>, Failure> {
         let (socket, welcome) = greet(path, service)?;
+        let socket = Arc::new(socket);
         let seats = Seats::map(&os::receive_file(&socket)?, welcome.cpus.len())?;
         let session = Arc::new(Self {
             welcome,
@@ -66,20 +69,26 @@ impl Session {
         Ok(session)
     }
 
-    fn start_threads(self: &Arc<Self>, socket: UnixStream, reactor: &Reactor) -> io::Result<()> {
-        let (report, reports) = mpsc::channel();
+    fn start_threads(
+        self: &Arc<Self>,
+        socket: Arc<UnixStream>,
+        reactor: &Reactor,
+    ) -> io::Result<()> {
+        let mut reports = Vec::new();
         for core in 0..self.welcome.cpus.len() {
-            let (session, report, reactor) = (Arc::clone(self), report.clone(), reactor.clone());
-            let recalls = os::receive_file(&socket)?;
+            let (session, reactor) = (Arc::clone(self), reactor.clone());
+            let (recalls, (report, heard)) = (os::receive_file(&socket)?, mpsc::channel());
             let builder = std::thread::Builder::new().name(format!("oncue-worker-{core}"));
             let worker = builder.spawn(move || {
                 let _entered = reactor.enter();
                 worker::run(session, core, recalls, report);
             })?;
-            self.workers.lock().push(worker);
+            self.workers.lock().push((worker, None));
+            reports.push(heard);
         }
-        drop(report);
-        reports.iter().collect::<io::Result<()>>()?;
+        for ((_, id), report) in self.workers.lock().iter_mut().zip(reports) {
+            *id = Some(report.recv().map_err(io::Error::other)??);
+        }
         socket.set_read_timeout(None)?;
         let (session, builder) = (Arc::clone(self), std::thread::Builder::new());
         builder.name("oncue-listener".into()).spawn(move || session.listen(&socket)).map(drop)
@@ -115,14 +124,24 @@ impl Session {
         self.is_over.store(true, SeqCst);
     }
 
+    /// How long a handler that has lost its host keeps its weight. At the lowest weight, on a busy
+    /// CPU, even a short one might not finish within the hang limit.
+    pub(super) fn grace(&self) -> Duration {
+        self.welcome.hang_limit / 4
+    }
+
     /// Ends its calls, and waits for the handlers that are running. One that will not return may
     /// hold any lock, so the process cannot go on.
     pub(super) fn wind_up(&self) -> Result<(), Error> {
         self.end();
         let workers = std::mem::take(&mut *self.workers.lock());
-        let give_up_at = now() + self.welcome.hang_limit;
-        while !workers.iter().all(JoinHandle::is_finished) {
-            if now() > give_up_at {
+        let running = || workers.iter().filter(|(thread, _)| !thread.is_finished());
+        let since = now();
+        while running().next().is_some() {
+            if now() - since > self.grace() {
+                running().filter_map(|&(_, id)| id).for_each(os::give_way);
+            }
+            if now() - since > self.welcome.hang_limit {
                 return Err(Error::Invalid(
                     "a handler does not return, so the host has detached this service; find what \
                      it loops on or waits for, and start the process again"

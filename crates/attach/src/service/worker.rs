@@ -5,14 +5,17 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, mpsc};
 use std::{io, ptr};
 
 use nix::errno::Errno;
-use oncue_proto::Answer;
+use nix::unistd::{Pid, gettid};
+use oncue_host::now;
+use oncue_proto::{Answer, Time};
 
+use super::TICK;
 use super::session::Session;
 use crate::messages::{self, MESSAGES_A_TURN_MAX, ToHost, ToService, append};
 use crate::os;
@@ -26,10 +29,12 @@ struct Worker {
     session: Arc<Session>,
     core: usize,
     recalls: OwnedFd,
-    /// This and the next are atomic because the signal's handler uses them.
+    /// This and the next two are atomic because the signal's handler uses them.
     turn: AtomicU32,
     /// True while it has a turn and is not using the seat.
     may_pause: AtomicBool,
+    /// When the handler that is running was first paused.
+    paused_at_ns: AtomicU64,
     outbox: RefCell<Outbox>,
 }
 
@@ -40,12 +45,12 @@ struct Outbox {
     messages: usize,
 }
 
-/// Serves `core` until the session ends. It first reports whether it is able to.
+/// Serves `core` until the session ends. It first reports whether it is able to, and who it is.
 pub(super) fn run(
     session: Arc<Session>,
     core: usize,
     recalls: OwnedFd,
-    report: mpsc::Sender<io::Result<()>>,
+    report: mpsc::Sender<io::Result<Pid>>,
 ) {
     if let Some(cpu) = session.welcome.cpus[core]
         && let Err(error) = oncue_host::pin_to([cpu])
@@ -54,13 +59,15 @@ pub(super) fn run(
         tracing::warn!(cpu, %error, "cannot pin a worker, so it is slow; {advice}");
     }
     let (turn, may_pause) = (session.welcome.last_turn.into(), false.into());
-    let worker = Worker { session, core, recalls, turn, may_pause, outbox: RefCell::default() };
+    let (paused_at_ns, outbox) = Default::default();
+    let worker = Worker { session, core, recalls, turn, may_pause, paused_at_ns, outbox };
     WORKER.with(|cell| {
         let worker = cell.get_or_init(|| worker);
-        let _ = report.send(os::signal_this_thread_on_input(worker.recalls.as_fd(), on_signal));
+        let listening = os::signal_this_thread_on_input(worker.recalls.as_fd(), on_signal);
+        let _ = report.send(listening.map(|()| gettid()));
         drop(report);
         let mut inbox = Vec::new();
-        while worker.await_turn() && worker.take_turn(&mut inbox).is_ok() {}
+        while worker.await_turn(false) && worker.take_turn(&mut inbox).is_ok() {}
         // Told of nothing else, the host would wait for this worker until its hang limit.
         worker.session.end();
     });
@@ -99,12 +106,16 @@ impl Worker {
     }
 
     /// Parks until the next turn. False if there will be none.
-    fn await_turn(&self) -> bool {
+    ///
+    /// One that `is_paused` may hold any lock, even the allocator's. No other thread can then be
+    /// relied on to find that the host has gone, so it looks for itself.
+    fn await_turn(&self, is_paused: bool) -> bool {
         let turn = self.turn.fetch_add(1, SeqCst).wrapping_add(1);
         while !self.session.is_over() {
             match self.seat().has_come(Side::Worker, turn) {
                 Ok(true) => return true,
-                Ok(false) => self.seat().wait(Side::Worker, turn, None),
+                Ok(false) if is_paused && self.session.line.is_cut() => break,
+                Ok(false) => self.seat().wait(Side::Worker, turn, is_paused.then_some(TICK)),
                 Err(Garbled) => break,
             }
         }
@@ -113,6 +124,7 @@ impl Worker {
 
     fn take_turn(&self, inbox: &mut Vec<u8>) -> Result<(), Garbled> {
         self.seat().take(Side::Worker, self.turn.load(SeqCst), inbox)?;
+        self.paused_at_ns.store(u64::MAX, Relaxed);
         self.may_pause.store(true, SeqCst);
         self.pause_if_recalled();
         let answer = self.obey(inbox);
@@ -153,10 +165,14 @@ impl Worker {
         while self.may_pause.swap(false, SeqCst) {
             let turn = self.turn.load(SeqCst);
             if self.seat().is_recalled(turn) || self.session.is_over() {
+                let since =
+                    Time::from_nanos(self.paused_at_ns.fetch_min(now().as_nanos(), Relaxed));
                 self.seat().pass(Side::Host, turn, &[]);
-                if !self.await_turn() {
+                if !self.await_turn(true) {
                     // The handler is let finish, but on a CPU that is somebody else's now.
-                    os::give_way();
+                    if now() - since > self.session.grace() {
+                        os::give_way(gettid());
+                    }
                     self.session.cut_off();
                     return;
                 }

@@ -144,6 +144,35 @@ async fn its_calls_leave_by_the_host_with_their_deadline_and_trace() {
 }
 
 #[tokio::test]
+async fn it_cannot_call_the_stores_replication_on_any_host() {
+    const REPLICATE: RawMethod = Method::raw_write("store", "replicate");
+    let runs = Arc::new(AtomicUsize::new(0));
+    let count = Arc::clone(&runs);
+    let store = Service::new("store").handle(REPLICATE, move |_, request| {
+        count.fetch_add(1, SeqCst);
+        Ok(request)
+    });
+    let server = Host::bind(config()).unwrap().service(store).start().unwrap();
+    let (site, address) = (Site::new(config()), server.address());
+    let replicate = move |client: oncue::Client| async move {
+        let outcome = client.call(&client.shard(&[address]).unwrap(), REPLICATE, pattern(9)).await;
+        format!("{outcome:?}")
+    };
+    let (attachment, _) = site
+        .attach(Service::new("test").handle_async(ASK, move |context, ()| async move {
+            Ok(replicate(context.client()).await)
+        }));
+    let in_a_turn = site.ask().await.into_result().unwrap();
+    for outcome in [in_a_turn, replicate(attachment.client().with_timeout(PATIENCE)).await] {
+        assert!(outcome.contains("may not call `store`"), "{outcome}");
+    }
+    assert_eq!(runs.load(SeqCst), 0);
+    replicate(site.pair.server.client().with_timeout(PATIENCE)).await;
+    assert_eq!(runs.load(SeqCst), 1);
+    attachment.stop();
+}
+
+#[tokio::test]
 async fn an_old_version_answers_what_it_has_and_then_returns() {
     let site = Site::new(config());
     let (open, gate) = tokio::sync::watch::channel(false);

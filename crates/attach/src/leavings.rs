@@ -1,0 +1,120 @@
+//! Tests of what a process can leave behind in its host.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::time::Instant;
+
+use nix::sys::socket::{setsockopt, sockopt};
+use oncue::{AttachConfig, Attachable, Host};
+
+use crate::impostor::{PATIENCE, attach, config, start_host, tell};
+use crate::line;
+use crate::messages::{Content, Outgoing, ToHost, ToService};
+use crate::os;
+
+/// Sends on `socket` a file whose last close takes a minute, or until what this returns is dropped.
+/// `None` if the file is not taken.
+fn send_lingering(socket: &UnixStream) -> Option<TcpStream> {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut file = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (peer, _) = listener.accept().unwrap();
+    // It is sent first, so that it is soon on its way.
+    os::send_file(socket, file.as_fd()).ok()?;
+    file.set_nonblocking(true).unwrap();
+    while file.write(&[0; 1 << 16]).is_ok() {}
+    setsockopt(&file, sockopt::Linger, &libc::linger { l_onoff: 1, l_linger: 60 }).unwrap();
+    // The host may have closed its copy already, and then this close would be the one to wait.
+    std::thread::spawn(move || drop(file));
+    std::thread::sleep(PATIENCE / 1000);
+    Some(peer)
+}
+
+#[test]
+fn a_process_that_dies_with_calls_and_timers_open_is_forgotten_at_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("socket");
+    let (_host, silent) = (start_host(&path), UdpSocket::bind("127.0.0.1:0").unwrap());
+    // More than a user may have at once.
+    for _ in 0..12 {
+        let mut attached = None;
+        oncue_testing::wait_until("it has attached", || {
+            attached = attach(&path, 0);
+            attached.is_some()
+        });
+        let (socket, ..) = attached.unwrap();
+        let mut recalls = UnixStream::from(os::receive_file(&socket).unwrap());
+        for call in 0..200 {
+            let (deadline_ns, payload) = (u64::MAX, &[0; 2000][..]);
+            let outgoing = Outgoing {
+                call,
+                replicas: [silent.local_addr().unwrap()].into_iter().collect(),
+                preferred: None,
+                service: 1,
+                method: 1,
+                may_hedge: false,
+                may_retry: true,
+                content: Content {
+                    is_write: false,
+                    is_traced: false,
+                    deadline_ns,
+                    priority: 255,
+                    payload,
+                },
+            };
+            tell(&socket, &ToHost::Call(outgoing)).unwrap();
+            // A service may repeat an ID.
+            tell(&socket, &ToHost::Timer { call: call / 2, at_ns: u64::MAX }).unwrap();
+        }
+        socket.shutdown(std::net::Shutdown::Write).unwrap();
+        // The host's end closes with the tenancy, which every call and timer holds.
+        recalls.set_read_timeout(Some(PATIENCE)).unwrap();
+        assert_eq!(recalls.read(&mut [0]).ok(), Some(0), "the host still holds a dead process");
+    }
+}
+
+#[test]
+fn a_service_cannot_send_a_file_where_its_host_never_reads() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("socket");
+    let (_host, (socket, ..)) = (start_host(&path), attach(&path, 0).unwrap());
+    let recalls = UnixStream::from(os::receive_file(&socket).unwrap());
+    assert!(send_lingering(&recalls).is_none());
+}
+
+#[test]
+fn a_stranger_cannot_keep_the_door_waiting() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("socket");
+    let theirs = Attachable { users: vec!["54321".into()], ..Attachable::new("theirs") };
+    let binding = Host::bind(config()).unwrap();
+    let _host = binding.attachments(AttachConfig::new(&path, [theirs])).start().unwrap();
+    let knock = || UnixStream::connect(&path).unwrap();
+    let mut peers = Vec::new();
+    for _ in 0..10 {
+        // They keep the door busy, so that the file is there before the door comes to it.
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| (0..2000).for_each(|_| drop(knock())));
+            }
+            std::thread::sleep(PATIENCE / 10_000);
+            peers.push(send_lingering(&knock()));
+        });
+        let socket = knock();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        assert!(matches!(line::read(&socket, &mut Vec::new()), Ok(ToService::Refused { .. })));
+    }
+}
+
+/// A pair takes files on every kernel, as the door's sockets do on an old one.
+#[test]
+fn a_socket_with_a_lingering_file_in_it_is_closed_without_a_wait() {
+    let (ours, theirs) = UnixStream::pair().unwrap();
+    let mut peer = send_lingering(&theirs).unwrap();
+    let since = Instant::now();
+    os::discard(ours);
+    assert!(since.elapsed() < PATIENCE);
+    peer.set_read_timeout(Some(PATIENCE)).unwrap();
+    std::io::copy(&mut peer, &mut std::io::sink()).expect("the file has been closed");
+}

@@ -1,0 +1,13 @@
+# An attached service can call the store's replication
+
+**How it showed.** A service's call to `store/replicate` ran on the server that it named, and `begin-epoch` would have too. A well-formed
+lie to either can lose data.
+
+**Cause.** The host sealed whatever a service asked it to.
+
+**Fix.** The host refuses any call to the service `store`, which has all of the methods that are not for clients. It compares the hash by
+which servers dispatch, so no other spelling gets through.
+
+**Test.** `it_cannot_call_the_stores_replication_on_any_host`.
+
+**Cost.** An attached service cannot ask for the store's status, or call a program's own service that is named `store`.
