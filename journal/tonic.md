@@ -44,7 +44,7 @@ message looks just like a unary call, so a streaming handler would have run, and
 
 **A request is forwarded at its first whole message,** and not at its end. The caller of a duplex method waits for an answer before it ends, and would have got a timeout in place of `UNIMPLEMENTED`.
 
-**A call with no deadline gets 15 s.** In gRPC it waits for ever, and with our 20 ms a handler that asks a database would fail as soon as it was moved.
+**A call with no deadline gets 40 ms.** In gRPC it waits for ever, so it had 15 s at first. That [broke the promise of 50 ms](bugs/grpc-call-without-deadline-takes-seconds.md).
 
 **That a handler has changed nothing is told by a status's source.** Its code or its metadata would pass through `?` from a nested call, and a write that had run would be tried again.
 

@@ -5,23 +5,27 @@ use std::error::Error;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use tokio::io::{AsyncRead, AsyncWrite};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{interval, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Gateway;
 use crate::forward::Client;
 
 /// Enough for several pages at once on one connection.
-const STREAMS_MAX: u32 = 1024;
+pub(crate) const STREAMS_MAX: u32 = 1024;
 /// Half of the room that a message has beyond 4 MiB.
 const METADATA_BYTES_MAX: u32 = 32 << 10;
+
+/// A moment is this part of the gateway's patience, which makes it a second.
+pub(crate) const MOMENTS: u32 = 20;
+const PREFACE_BYTES: usize = 24;
 
 type Ending = Result<(), Box<dyn Error + Send + Sync>>;
 
@@ -33,6 +37,8 @@ pub(crate) async fn run(
     leaving: watch::Receiver<()>,
 ) {
     let _ = stream.set_nodelay(true);
+    // hyper's keep-alive ends a connection by writing to it, which a full socket holds up for ever.
+    let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(2 * gateway.limits.patience));
     let client = Arc::new(Client::new(&gateway, peer));
     let life = async {
         let Some(tls) = &gateway.tls else { return speak(&gateway, stream, client, leaving).await };
@@ -46,7 +52,26 @@ pub(crate) async fn run(
 
 async fn speak(
     gateway: &Gateway,
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+    client: Arc<Client>,
+    mut leaving: watch::Receiver<()>,
+) -> Ending {
+    // That keep-alive starts only after the preface.
+    let (patience, mut preface) = (gateway.limits.patience, [0; PREFACE_BYTES]);
+    tokio::select! {
+        read = timeout(patience, stream.read_exact(&mut preface)) => read??,
+        _ = leaving.changed() => return Ok(()),
+    };
+    let (reader, writer) = tokio::io::split(&mut stream);
+    serve(gateway, tokio::io::join(preface.chain(reader), writer), client, leaving).await?;
+    // To close while the client still sends would reset the connection, and lose what is unsent.
+    timeout(patience, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await??;
+    Ok(())
+}
+
+async fn serve(
+    gateway: &Gateway,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send,
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
 ) -> Ending {
@@ -67,20 +92,24 @@ async fn speak(
             .keep_alive_timeout(patience)
             .serve_connection(TokioIo::new(stream), forward)
     );
-    let (mut checks, mut due_responses, mut is_leaving) = (interval(patience), 0, false);
-    loop {
+    let (moment, mut drained_at) = (patience / MOMENTS, None);
+    let reason = loop {
+        let look_at = Instant::now() + moment;
         tokio::select! {
             ending = &mut connection => return Ok(ending?),
-            _ = leaving.changed(), if !is_leaving => {
-                is_leaving = true;
+            _ = leaving.changed(), if drained_at.is_none() => {
+                drained_at = Some(Instant::now() + gateway.limits.drain);
                 connection.as_mut().graceful_shutdown();
             }
-            _ = checks.tick() => {
-                if client.responses_gone.load(Relaxed) < due_responses {
-                    return Err("it does not take its responses".into());
-                }
-                due_responses = client.responses_made.load(Relaxed);
-            }
+            () = sleep_until(drained_at.map_or(look_at, |at| look_at.min(at))) => {}
         }
-    }
+        if client.unsent.has_overdue() {
+            break "it does not take its responses";
+        } else if drained_at.is_some_and(|at| at <= Instant::now()) {
+            break "its calls have outlasted the gateway";
+        }
+    };
+    client.answer_all();
+    connection.as_mut().graceful_shutdown();
+    Ok(timeout(moment, connection).await.map_err(|_| reason)??)
 }

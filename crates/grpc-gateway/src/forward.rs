@@ -4,36 +4,44 @@ use std::error::Error;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use http::header::{ACCEPT, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode};
 use http_body::{Body, Frame};
 use hyper::body::Incoming;
 use oncue::Unanswered;
-use oncue_tonic::{Channel, WholeBody};
+use oncue_tonic::{Channel, PASSED_ON_KEY, WholeBody};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 use tonic::{Code, Status};
 use tower_service::Service;
 
 use crate::Gateway;
+use crate::connection::{MOMENTS, STREAMS_MAX};
 use crate::memory::{Account, Charge};
+use crate::unsent::Unsent;
 
 /// About what a call's task and its stream take.
 const CALL_BYTES: usize = 4 << 10;
 /// What HTTP/2 counts for a field, beyond its name and its value.
 const FIELD_BYTES: usize = 32;
+/// A refusal may quote its request, and is cut off here.
+const REFUSAL_CHARS_MAX: usize = 400;
+/// A client's open calls, and as many again that it has given up and that are still running.
+const CALLS_MAX: usize = 2 * STREAMS_MAX as usize;
 
 /// What the calls of one connection share.
 pub(crate) struct Client {
     channel: Channel,
     address: HeaderValue,
     account: Arc<Account>,
-    /// A client is cut off if the second stays behind the first.
-    pub(crate) responses_made: AtomicU64,
-    pub(crate) responses_gone: AtomicU64,
+    patience: Duration,
+    calls: Semaphore,
+    pub(crate) unsent: Arc<Unsent>,
+    is_closing: watch::Sender<bool>,
 }
 
 impl Client {
@@ -42,11 +50,21 @@ impl Client {
             channel: gateway.channel.clone(),
             address: peer.ip().to_string().parse().expect("an address is plain text"),
             account: Arc::new(Account::new(&gateway.memory)),
-            responses_made: AtomicU64::new(0),
-            responses_gone: AtomicU64::new(0),
+            patience: gateway.limits.patience,
+            calls: Semaphore::new(CALLS_MAX),
+            unsent: Arc::default(),
+            is_closing: watch::Sender::new(false),
         }
     }
 
+    /// Answers every open call now. A client takes a closed connection for `UNAVAILABLE` and tries
+    /// again, so it must first be told that those may have run.
+    pub(crate) fn answer_all(&self) {
+        self.is_closing.send_replace(true);
+    }
+
+    /// A handler goes on when its call is given up. So the call stays open too, in a task of its
+    /// own, and counts against its client until the server has answered.
     pub(crate) async fn forward(
         self: Arc<Self>,
         request: Request<Incoming>,
@@ -57,47 +75,70 @@ impl Client {
         if !is_grpc || request.method() != Method::POST {
             let mut response = Response::new(WholeBody::default());
             *response.status_mut() = StatusCode::UNSUPPORTED_MEDIA_TYPE;
-            return response;
+            response.headers_mut().insert(ACCEPT, HeaderValue::from_static("application/grpc"));
+            return self.refuse(response);
         }
-        let response = self.call(request).await.and_then(|response| self.charge_for(response));
-        response.unwrap_or_else(Status::into_http)
+        let (client, mut is_closing) = (Arc::clone(&self), self.is_closing.subscribe());
+        let outcome = if *is_closing.borrow() {
+            Err(Status::unavailable("the gateway is closing this connection; try again"))
+        } else {
+            let call = tokio::spawn(async move { client.charge_for(client.call(request).await?) });
+            tokio::select! {
+                biased;
+                outcome = call => outcome.unwrap_or_else(|it| Err(Status::internal(it.to_string()))),
+                _ = is_closing.changed() => Err(Status::deadline_exceeded(
+                    "the gateway closed this connection before an answer came; it may have run",
+                )),
+            }
+        };
+        outcome.unwrap_or_else(|status| {
+            let message = String::from_iter(status.message().chars().take(REFUSAL_CHARS_MAX));
+            self.refuse(Status::new(status.code(), message).into_http())
+        })
     }
 
     async fn call(&self, mut request: Request<Incoming>) -> Result<Response<WholeBody>, Status> {
+        let _place = self.calls.try_acquire().map_err(|_| {
+            Status::unavailable(
+                "too many calls that were given up are still running; wait for them",
+            )
+        })?;
         // This outlives the body, whose bytes are held until the call ends.
         let charge = Arc::new(Charge::new(&self.account));
-        if !charge.add_to_request(CALL_BYTES + bytes_of(request.headers())) {
+        let head_bytes = request.uri().path().len() + bytes_of(request.headers());
+        if !charge.add_to_request(CALL_BYTES + head_bytes) {
             return Err(no_room());
         }
         request.headers_mut().append("x-forwarded-for", self.address.clone());
-        // The channel's clock starts only once the request is whole, which may be never.
-        let timeout = self.channel.timeout_of(request.headers())?;
         let request = request.map(|body| Counted { body, charge: Arc::clone(&charge) });
-        let call = self.channel.clone().call(request);
-        let outcome = tokio::time::timeout(timeout, call).await.map_err(|_| {
-            Status::deadline_exceeded(format!("no answer came within {timeout:?}; it may have run"))
-        })?;
-        outcome.map_err(without_catalogue)
+        self.channel.clone().call(request).await.map_err(without_catalogue)
     }
 
-    fn charge_for(
-        self: &Arc<Self>,
-        mut response: Response<WholeBody>,
-    ) -> Result<Response<WholeBody>, Status> {
-        let (charge, body) = (Charge::new(&self.account), response.body());
-        let metadata_bytes = bytes_of(response.headers()) + bytes_of(&body.trailers);
-        if !charge.add_to_response(CALL_BYTES + metadata_bytes + body.data.len()) {
+    fn charge_for(&self, mut response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
+        response.headers_mut().remove(PASSED_ON_KEY);
+        response.body_mut().trailers.remove(PASSED_ON_KEY);
+        let charge = Charge::new(&self.account);
+        if !charge.add_to_response(bytes_in(&response)) {
             return Err(Status::internal(
                 "the call has run, but the gateway has no room for its response; read responses \
                  sooner, or raise its --buffers-mib",
             ));
         }
-        self.responses_made.fetch_add(1, Relaxed);
-        let data = std::mem::take(&mut response.body_mut().data);
-        let unsent = Unsent { data, client: Arc::clone(self), _charge: charge };
-        response.body_mut().data = Bytes::from_owner(unsent);
-        Ok(response)
+        Ok(self.unsent.track(response, charge, Instant::now() + self.patience))
     }
+
+    /// A refusal cannot be refused. If there is no room for it, its client has little time.
+    fn refuse(&self, response: Response<WholeBody>) -> Response<WholeBody> {
+        let charge = Charge::new(&self.account);
+        let has_room = charge.add_to_response(bytes_in(&response));
+        let time = if has_room { self.patience } else { self.patience / MOMENTS };
+        self.unsent.track(response, charge, Instant::now() + time)
+    }
+}
+
+fn bytes_in(response: &Response<WholeBody>) -> usize {
+    let WholeBody { data, trailers } = response.body();
+    CALL_BYTES + bytes_of(response.headers()) + data.len() + bytes_of(trailers)
 }
 
 fn bytes_of(fields: &HeaderMap) -> usize {
@@ -141,24 +182,5 @@ impl Body for Counted {
             let bytes = frame.data_ref().map_or(0, Bytes::len);
             if self.charge.add_to_request(bytes) { Ok(frame) } else { Err(no_room()) }
         }))
-    }
-}
-
-/// A response's message, which is charged for until HTTP/2 has written its last byte.
-struct Unsent {
-    data: Bytes,
-    client: Arc<Client>,
-    _charge: Charge,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.data
-    }
-}
-
-impl Drop for Unsent {
-    fn drop(&mut self) {
-        self.client.responses_gone.fetch_add(1, Relaxed);
     }
 }

@@ -7,6 +7,7 @@ mod connection;
 mod forward;
 mod memory;
 mod tls;
+mod unsent;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -30,9 +31,11 @@ pub struct Limits {
     pub connections: usize,
     /// The memory for calls, from a request's first byte until its response has left.
     pub buffer_bytes: usize,
-    /// How long a client has for its TLS handshake, to answer a ping, and to take a response.
+    /// How long a client has for its TLS handshake, for its preface, to answer a ping, and to take
+    /// a response.
     pub patience: Duration,
-    /// How long open calls have to end, once the gateway is told to stop.
+    /// How long open calls have to end, once the gateway is told to stop. The rest are then told
+    /// that they may have run.
     pub drain: Duration,
 }
 
@@ -90,5 +93,7 @@ pub async fn serve(
         }
     }
     drop((listener, leave));
-    let _ = tokio::time::timeout(limits.drain, connections.join_all()).await;
+    // Each connection has a moment to answer its last calls, and its client one to read that.
+    let limit = limits.drain + 2 * limits.patience / connection::MOMENTS;
+    let _ = tokio::time::timeout(limit, connections.join_all()).await;
 }

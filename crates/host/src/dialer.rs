@@ -123,7 +123,9 @@ impl Dialer {
         let mut calls_left = vec![0; self.lanes()];
         calls.iter().for_each(|(call, _)| calls_left[self.lane_of(call)] += 1);
         let mut lanes = (0..self.lanes()).filter(|&lane| calls_left[lane] > 0);
-        if lanes.any(|lane| self.is_flooded(lane, &calls[0].0)) {
+        // The round is refused whole, so that must be right for the call that has the most time.
+        let latest = calls.iter().map(|(call, _)| call).max_by_key(|call| call.deadline);
+        if latest.is_some_and(|call| lanes.any(|lane| self.is_flooded(lane, call))) {
             self.note_shed(calls.len());
             let refuse = |(_, token)| (token, Ending::Busy(Refusal::CallerOverloaded).into());
             return finish_at_once(Arc::clone(sink), calls.into_iter().map(refuse).collect());

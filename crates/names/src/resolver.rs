@@ -94,7 +94,7 @@ impl Resolver {
         }
     }
 
-    /// A name that has no answer keeps its addresses, but not one that another has been given since.
+    /// A name with no answer keeps its addresses, but not one that another has been given since.
     fn drop_reused(&mut self) {
         let mut latest = BTreeMap::new();
         for (&address, &since) in self.known.values().flat_map(|known| &known.addresses) {

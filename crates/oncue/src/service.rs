@@ -79,7 +79,8 @@ impl Context {
         self.client.nested(self.deadline - spare, self.priority, self.trace.clone())
     }
 
-    /// Gives a client that was made elsewhere this call's deadline, page and trace context.
+    /// Gives a client that was made elsewhere this call's deadline, page and trace context. An
+    /// earlier deadline of its own still holds.
     pub fn adopt(&self, client: &Client) -> Client {
         client.nested(self.deadline, self.priority, self.trace.clone())
     }

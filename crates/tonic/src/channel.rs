@@ -7,9 +7,10 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderMap, Request, Response};
+use futures_lite::FutureExt;
+use http::{Request, Response};
 use http_body::Body;
-use oncue::{Client, RawMethod};
+use oncue::{Client, RawMethod, TIMEOUT_MAX};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 
@@ -19,21 +20,24 @@ use crate::page::Started;
 use crate::schema::{Kind, split_path};
 use crate::{Locate, Schema, WholeBody, locate, server, status, timeout};
 
-/// Code that was written for gRPC expects a call without a deadline to be waited for, so oncue's
-/// own 20 ms would break it. This is what Envoy gives such calls.
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
+/// Leaves room under the promised 50 ms for the way to the caller, and for a core that stalls.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_millis(40);
 
 /// Takes the place of `tonic::transport::Channel`. Clones are cheap.
 ///
-/// A call has the shorter of its request's timeout and the [client's](Client::with_timeout), or
-/// 15 s if neither was set, and never over a minute. One that a tonic handler makes also has that
+/// A call ends by the earliest of its request's timeout and the client's
+/// [timeout](Client::with_timeout) and [deadline](Client::with_deadline), and within a minute. With
+/// none it has [40 ms](Self::with_default_timeout). One that a tonic handler makes also has that
 /// handler's deadline, page and trace context, unless it is made from a spawned task.
 ///
 /// A call that is refused is `UNAVAILABLE` and has not run. One that times out is
 /// `DEADLINE_EXCEEDED`, and may have. Such a status has an [`oncue::Unanswered`] as its source,
 /// which a status that came from the service has not.
 #[derive(Clone)]
-pub struct Channel(Arc<Inner>);
+pub struct Channel {
+    inner: Arc<Inner>,
+    default_timeout: Duration,
+}
 
 struct Inner {
     client: Client,
@@ -45,30 +49,46 @@ impl Channel {
     /// Calls with `client`, whose host must be kept running, wherever `hosts` says.
     pub fn new(client: &Client, schema: &Schema, hosts: impl Locate) -> Self {
         let (client, schema) = (client.clone(), schema.clone());
-        Self(Arc::new(Inner { client, schema, hosts: Box::new(hosts) }))
+        let inner = Arc::new(Inner { client, schema, hosts: Box::new(hosts) });
+        Self { inner, default_timeout: DEFAULT_TIMEOUT }
     }
 
-    /// How long a call with these headers is given.
-    pub fn timeout_of(&self, headers: &HeaderMap) -> Result<Duration, Status> {
-        Ok(self.0.client(timeout::of_request(headers)?).timeout())
+    /// Gives this long, up to a minute, to each call for which nobody has set a time. A request's
+    /// own timeout takes its place, even a longer one.
+    #[must_use]
+    pub fn with_default_timeout(self, timeout: Duration) -> Self {
+        Self { default_timeout: timeout.min(TIMEOUT_MAX), ..self }
     }
 }
 
 impl Inner {
     /// Starts a call, and keeps nothing of its request: tonic's buffer is 8 KiB however short the
     /// message, and a page has hundreds.
-    async fn start<Source>(&self, request: Request<Source>) -> Result<Started, Status>
+    async fn start<Source>(
+        &self,
+        client: Client,
+        request: Request<Source>,
+    ) -> Result<Started, Status>
     where
         Source: Body<Data = Bytes, Error: Into<BoxError>>,
     {
         let (head, body) = request.into_parts();
         let (service, method) = self.method(head.uri.path())?;
-        let client = self.client(timeout::of_request(&head.headers)?);
         let metadata = MetadataMap::from_headers(head.headers);
         let shard = self.hosts.locate(service, locate::key_of(&metadata)?.as_deref())?;
-        let body = WholeBody::read(pin!(body), Until::FirstMessage).await?.data;
+        // The wait for the message is part of the call's time.
+        let deadline = client.deadline_from(oncue::now());
+        let expiry = async {
+            timeout::wait_until(deadline).await;
+            let timeout = client.timeout();
+            Err(Status::deadline_exceeded(format!(
+                "the request's message was not whole by its deadline, at most {timeout:?} away"
+            )))
+        };
+        let body = WholeBody::read(pin!(body), Until::FirstMessage).or(expiry).await?.data;
         let request = Envelope { headers: metadata.into_headers(), body, ..Envelope::default() };
-        Ok(Started::new(&client, (&shard, method), request.encode()))
+        let request = request.encode_request(head.uri.path());
+        Ok(Started::new(&client.with_deadline(deadline), (&shard, method), request))
     }
 
     fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod), Status> {
@@ -83,12 +103,14 @@ impl Inner {
         }
     }
 
-    fn client(&self, asked: Option<Duration>) -> Client {
+    /// The client for a call that has `asked` for a timeout. `None` if nobody has set a time.
+    fn client(&self, asked: Option<Duration>) -> Option<Client> {
         let timeout = [asked, self.client.chosen_timeout()].into_iter().flatten().min();
         match (server::HANDLING.try_with(|context| context.adopt(&self.client)), timeout) {
-            (Ok(nested), Some(timeout)) => nested.with_timeout(timeout),
-            (Ok(nested), None) => nested,
-            (Err(_), timeout) => self.client.with_timeout(timeout.unwrap_or(DEFAULT_TIMEOUT)),
+            (Ok(nested), Some(timeout)) => Some(nested.with_timeout(timeout)),
+            (Ok(nested), None) => Some(nested),
+            (Err(_), Some(timeout)) => Some(self.client.with_timeout(timeout)),
+            (Err(_), None) => self.client.chosen_deadline().map(|_| self.client.clone()),
         }
     }
 }
@@ -107,10 +129,19 @@ where
     }
 
     fn call(&mut self, request: Request<Source>) -> Self::Future {
-        let inner = Arc::clone(&self.0);
+        let Self { inner, default_timeout } = self.clone();
         Box::pin(async move {
-            let started = inner.start(request).await?;
-            let Envelope { headers, trailers, body } = Envelope::decode(started.response().await?)?;
+            let chosen = inner.client(timeout::of_request(request.headers())?);
+            let default = chosen.is_none().then_some(default_timeout);
+            let advise = |status| timeout::advise(status, default);
+            let client = chosen.unwrap_or_else(|| inner.client.with_timeout(default_timeout));
+            let started = inner.start(client, request).await.map_err(advise)?;
+            let response = Envelope::decode(started.response().await.map_err(advise)?)?;
+            let Envelope { mut headers, mut trailers, body } = response;
+            for fields in [&mut headers, &mut trailers] {
+                status::mark_if_unavailable(fields);
+                timeout::advise_in(fields, default);
+            }
             let mut response = Response::new(WholeBody { data: body, trailers });
             *response.headers_mut() = headers;
             Ok(response)

@@ -4,6 +4,9 @@
 //! compression pass through untouched. Each list of fields ends with [`END`]. A field is one byte
 //! if it is among the [`COMMON`] ones. Any other is [`LITERAL`], and then its name and its value,
 //! each after its length as a protobuf varint.
+//!
+//! A request begins with its path, after its length too. The transport finds a method by a short
+//! hash, and other names with that hash are easily made.
 
 use bytes::{Buf, Bytes};
 use http::header::{CONTENT_TYPE, TE};
@@ -32,7 +35,16 @@ pub(crate) struct Envelope {
 
 impl Envelope {
     pub(crate) fn encode(&self) -> Buffer {
+        self.encode_after(Buffer::new())
+    }
+
+    pub(crate) fn encode_request(&self, path: &str) -> Buffer {
         let mut buffer = Buffer::new();
+        put_text(&mut buffer, path.as_bytes());
+        self.encode_after(buffer)
+    }
+
+    fn encode_after(&self, mut buffer: Buffer) -> Buffer {
         for fields in [&self.headers, &self.trailers] {
             fields.iter().for_each(|field| put_field(&mut buffer, field));
             buffer.extend_from_slice(&[END]);
@@ -42,12 +54,30 @@ impl Envelope {
     }
 
     pub(crate) fn decode(buffer: Buffer) -> Result<Self, Status> {
+        Self::decode_rest(Bytes::from_owner(buffer))
+    }
+
+    /// It fails unless the request names `path`.
+    pub(crate) fn decode_request(buffer: Buffer, path: &str) -> Result<Self, Status> {
         let mut rest = Bytes::from_owner(buffer);
+        if take_text(&mut rest).ok_or_else(foreign)? != path {
+            return Err(Status::unimplemented(
+                "the service's host has no such method; check its name",
+            ));
+        }
+        Self::decode_rest(rest)
+    }
+
+    fn decode_rest(mut rest: Bytes) -> Result<Self, Status> {
         match (take_fields(&mut rest), take_fields(&mut rest)) {
             (Some(headers), Some(trailers)) => Ok(Self { headers, trailers, body: rest }),
-            _ => Err(Status::internal("the message is not gRPC's; use oncue-tonic on both sides")),
+            _ => Err(foreign()),
         }
     }
+}
+
+fn foreign() -> Status {
+    Status::internal("the message is not gRPC's; use oncue-tonic on both sides")
 }
 
 fn put_field(buffer: &mut Buffer, (name, value): (&HeaderName, &HeaderValue)) {
@@ -55,13 +85,16 @@ fn put_field(buffer: &mut Buffer, (name, value): (&HeaderName, &HeaderValue)) {
         return buffer.extend_from_slice(&[FIRST_COMMON + index as u8]);
     }
     buffer.extend_from_slice(&[LITERAL]);
-    for text in [name.as_ref(), value.as_bytes()] {
-        let start = buffer.len();
-        buffer.resize(start + prost::length_delimiter_len(text.len()), 0);
-        prost::encode_length_delimiter(text.len(), &mut &mut buffer[start..])
-            .expect("room was made for the length");
-        buffer.extend_from_slice(text);
-    }
+    put_text(buffer, name.as_ref());
+    put_text(buffer, value.as_bytes());
+}
+
+fn put_text(buffer: &mut Buffer, text: &[u8]) {
+    let start = buffer.len();
+    buffer.resize(start + prost::length_delimiter_len(text.len()), 0);
+    prost::encode_length_delimiter(text.len(), &mut &mut buffer[start..])
+        .expect("room was made for the length");
+    buffer.extend_from_slice(text);
 }
 
 fn take_fields(rest: &mut Bytes) -> Option<HeaderMap> {
@@ -108,6 +141,7 @@ mod tests {
 
         #[test]
         fn no_bytes_make_it_panic(bytes in vec(prop_oneof![0..6u8, any::<u8>()], 0..40)) {
+            let _ = Envelope::decode_request(bytes.clone().into(), "");
             let _ = Envelope::decode(bytes.into());
         }
     }

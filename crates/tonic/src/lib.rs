@@ -6,6 +6,7 @@
 //!
 //! ```
 //! # use oncue_tonic_fixture::{DESCRIPTORS, Note, notes_client::NotesClient, notes_server::*};
+//! use std::time::Duration;
 //! use oncue::{Config, Host};
 //! use oncue_tonic::{Channel, Schema};
 //!
@@ -15,7 +16,9 @@
 //!     let host = Host::bind(Config::new("127.0.0.1:0".parse()?))?.service(service).start()?;
 //!
 //!     let shard = host.client().shard(&[host.address()])?;
-//!     let mut notes = NotesClient::new(Channel::new(&host.client(), &schema, shard));
+//!     let channel = Channel::new(&host.client(), &schema, shard);
+//!     // A call that sets no timeout of its own would otherwise have 40 ms.
+//!     let mut notes = NotesClient::new(channel.with_default_timeout(Duration::from_secs(1)));
 //!     println!("{:?}", notes.get(Note::default()).await?);
 //!     Ok(())
 //! }
@@ -32,9 +35,9 @@ mod status;
 mod timeout;
 
 pub use body::WholeBody;
-pub use channel::Channel;
+pub use channel::{Channel, DEFAULT_TIMEOUT};
 pub use locate::{Locate, keyed};
 pub use page::{fan_out, page};
 pub use schema::Schema;
 pub use server::Server;
-pub use status::{busy, unchanged};
+pub use status::{PASSED_ON_KEY, busy, unchanged};

@@ -14,7 +14,7 @@ use tonic::server::NamedService;
 use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
 use crate::schema::Kind;
-use crate::{Schema, WholeBody, status};
+use crate::{Schema, WholeBody, status, timeout};
 
 tokio::task_local! {
     /// The call whose handler is running, for the calls that it makes.
@@ -75,11 +75,13 @@ impl Schema {
                 Kind::Read | Kind::Streaming => RawMethod::raw_read(name, method),
             };
             service = if kind == Kind::Streaming {
-                service.handle(declared, move |_, _| Ok(failed(status::streaming(name, method))))
+                service.handle(declared, move |_, _| {
+                    Ok(failed(status::streaming(name, method)).encode())
+                })
             } else {
                 let (server, uri) = (server.clone(), Uri::from_static(path));
                 service.handle_async(declared, move |context, request| {
-                    handle(server.clone(), uri.clone(), context, request)
+                    handle(server.clone(), (uri.clone(), kind), context, request)
                 })
             };
         }
@@ -89,22 +91,25 @@ impl Schema {
 
 async fn handle(
     server: impl Server,
-    uri: Uri,
+    (uri, kind): (Uri, Kind),
     context: Context,
     request: Buffer,
 ) -> Result<Buffer, Failure> {
     let deadline = context.deadline();
     let answering = HANDLING.scope(context.clone(), answer(server, uri, context, request));
-    // This is polled only once the handler has had to wait, so most calls set no timer.
     let expiry = async {
-        tokio::time::sleep(deadline - oncue::now()).await;
+        timeout::wait_until(deadline).await;
         Err(Status::deadline_exceeded("the handler was still waiting at its deadline"))
     };
-    match answering.or(expiry).await {
-        Ok(response) => Ok(response),
-        Err(status) if status::is_busy(&status) => Err(Failure::Busy),
-        Err(status) => Ok(failed(status)),
+    let mut response = match answering.or(expiry).await {
+        Ok(response) => response,
+        Err(status) if status::is_busy(&status) => return Err(Failure::Busy),
+        Err(status) => failed(status),
+    };
+    for fields in [&mut response.headers, &mut response.trailers] {
+        status::own_up(fields, kind == Kind::Write);
     }
+    Ok(response.encode())
 }
 
 async fn answer(
@@ -112,8 +117,8 @@ async fn answer(
     uri: Uri,
     context: Context,
     request: Buffer,
-) -> Result<Buffer, Status> {
-    let Envelope { headers, body: data, .. } = Envelope::decode(request)?;
+) -> Result<Envelope, Status> {
+    let Envelope { headers, body: data, .. } = Envelope::decode_request(request, uri.path())?;
     let mut request =
         Request::new(tonic::body::Body::new(WholeBody { data, ..Default::default() }));
     (*request.method_mut(), *request.version_mut()) = (Method::POST, Version::HTTP_2);
@@ -121,18 +126,21 @@ async fn answer(
     request.extensions_mut().insert(context);
 
     let (mut head, body) = server.answer(request).await?.into_parts();
-    if let Some(status) = head.extensions.remove().filter(status::is_busy) {
-        return Err(status);
+    match head.extensions.remove() {
+        Some(status) if status::is_busy(&status) => return Err(status),
+        Some(status) => status::mark_if_made_elsewhere(&status, &mut head.headers),
+        None => {}
     }
     let WholeBody { data, trailers } = WholeBody::read(pin!(body), Until::End).await?;
     if !head.status.is_success() && !head.headers.contains_key(Status::GRPC_STATUS) {
         return Err(status::of_http(head.status));
     }
-    Ok(Envelope { headers: head.headers, trailers, body: data }.encode())
+    Ok(Envelope { headers: head.headers, trailers, body: data })
 }
 
 /// A response that is only a status.
-fn failed(status: Status) -> Buffer {
-    let headers = status.into_http::<()>().into_parts().0.headers;
-    Envelope { headers, ..Envelope::default() }.encode()
+fn failed(status: Status) -> Envelope {
+    let mut headers = status.clone().into_http::<()>().into_parts().0.headers;
+    status::mark_if_made_elsewhere(&status, &mut headers);
+    Envelope { headers, ..Envelope::default() }
 }

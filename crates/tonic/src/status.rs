@@ -2,12 +2,18 @@
 //!
 //! That a call has not run is told by a status's source, and not by its code or its metadata. A
 //! source never leaves its process, so a status that a handler merely passes on cannot claim it.
+//! Other clients see only the code, so a write that has run never passes `UNAVAILABLE` on.
 
 use std::error::Error;
 use std::sync::Arc;
 
+use http::{HeaderMap, HeaderName, HeaderValue};
 use oncue::{ErrorKind, Unanswered};
 use tonic::{Code, Status};
+
+/// A channel puts this in the metadata of a service's `UNAVAILABLE`. tonic keeps it through a `?`,
+/// so a server can tell that status from one that its own handler has made.
+pub const PASSED_ON_KEY: HeaderName = HeaderName::from_static("oncue-passed-on");
 
 /// The source of a status whose handler says that it has changed nothing.
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +40,35 @@ pub fn unchanged(status: Status) -> Status {
 
 pub(crate) fn is_busy(status: &Status) -> bool {
     status.source().is_some_and(|source| source.is::<Unchanged>())
+}
+
+pub(crate) fn mark_if_unavailable(fields: &mut HeaderMap) {
+    if fields.get(Status::GRPC_STATUS).is_some_and(|code| code == "14") {
+        fields.insert(PASSED_ON_KEY, HeaderValue::from_static("1"));
+    }
+}
+
+/// A status that has a source was made by a channel, ours or tonic's, and not by the handler.
+pub(crate) fn mark_if_made_elsewhere(status: &Status, fields: &mut HeaderMap) {
+    if status.source().is_some() {
+        mark_if_unavailable(fields);
+    }
+}
+
+/// Clients try `UNAVAILABLE` again, so a write's handler that passes it on gives `INTERNAL`.
+pub(crate) fn own_up(fields: &mut HeaderMap, is_write: bool) {
+    if fields.remove(PASSED_ON_KEY).is_some()
+        && is_write
+        && let Some(status) = Status::from_header_map(fields)
+        && status.code() == Code::Unavailable
+    {
+        let message = format!(
+            "the write has run at least in part, and then found something unavailable: {}. If its \
+             handler had changed nothing, have it use `oncue_tonic::unchanged`",
+            status.message()
+        );
+        let _ = Status::internal(message).add_header(fields);
+    }
 }
 
 /// The status has `unanswered` as its source.
@@ -69,5 +104,11 @@ pub(crate) fn of_http(status: http::StatusCode) -> Status {
         429 | 502..=504 => Code::Unavailable,
         _ => Code::Unknown,
     };
-    Status::new(code, format!("a layer of the service answered with HTTP status {status}"))
+    let mut made =
+        Status::new(code, format!("a layer of the service answered with HTTP status {status}"));
+    // With these two, the layer passes on a failure of what lies behind it, which may have run.
+    if let 502 | 504 = status.as_u16() {
+        made.set_source(Arc::new(Status::unavailable(status.to_string())));
+    }
+    made
 }

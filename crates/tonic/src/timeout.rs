@@ -1,9 +1,13 @@
-//! The `grpc-timeout` header, which tonic writes and leaves to its transport to enforce.
+//! The `grpc-timeout` header, which tonic writes and leaves to its transport to enforce, and what
+//! to tell a caller that has left it out.
 
+use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use http::HeaderMap;
-use tonic::Status;
+use oncue::{Refusal, Time, Unanswered};
+use tonic::{Code, Status};
 
 pub(crate) fn of_request(headers: &HeaderMap) -> Result<Option<Duration>, Status> {
     let Some(value) = headers.get("grpc-timeout") else { return Ok(None) };
@@ -11,6 +15,42 @@ pub(crate) fn of_request(headers: &HeaderMap) -> Result<Option<Duration>, Status
         Status::invalid_argument(format!("grpc-timeout is {value:?}; give one like \"50m\""))
     })?;
     Ok(Some(timeout))
+}
+
+/// Poll this only once something has had to wait, so that most calls set no timer.
+pub(crate) async fn wait_until(deadline: Time) {
+    tokio::time::sleep(deadline - oncue::now()).await;
+}
+
+/// If a call has run out of its `default` timeout, its status says how to set another.
+pub(crate) fn advise(status: Status, default: Option<Duration>) -> Status {
+    let unanswered = status.source().and_then(|it| it.downcast_ref::<Unanswered>()).cloned();
+    let is_late = status.code() == Code::DeadlineExceeded
+        || matches!(unanswered, Some(Unanswered::Busy(why)) if why != Refusal::Stopped);
+    let Some(default) = default.filter(|_| is_late) else { return status };
+    let mut advised = Status::new(status.code(), with_advice(status.message(), default));
+    if let Some(unanswered) = unanswered {
+        advised.set_source(Arc::new(unanswered));
+    }
+    advised
+}
+
+/// The same for a status in a response, since the server may notice the deadline first.
+pub(crate) fn advise_in(fields: &mut HeaderMap, default: Option<Duration>) {
+    if let Some(default) = default
+        && fields.get(Status::GRPC_STATUS).is_some_and(|code| code == "4")
+        && let Some(status) = Status::from_header_map(fields)
+    {
+        let advised = Status::deadline_exceeded(with_advice(status.message(), default));
+        let _ = advised.add_header(fields);
+    }
+}
+
+fn with_advice(message: &str, default: Duration) -> String {
+    format!(
+        "{message}. The call set no deadline, so it had {default:?}; set one (in tonic, with \
+         `Request::set_timeout`), or `Channel::with_default_timeout`, or the gateway's --timeout-ms"
+    )
 }
 
 fn parse(text: &str) -> Option<Duration> {

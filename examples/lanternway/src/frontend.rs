@@ -119,6 +119,7 @@ impl Frontend {
     }
 }
 
+/// A call that sets no timeout has 40 ms. These have what is left of their page's time instead.
 fn until<Message>(deadline: Time, mut request: Request<Message>) -> Request<Message> {
     request.set_timeout(deadline - oncue::now());
     request

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use oncue::{Client, Config, Host};
@@ -48,6 +49,10 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(16..))]
     #[arg(default_value_t = (Limits::default().buffer_bytes >> 20) as u32)]
     buffers_mib: u32,
+    /// The time for a call whose client sets no deadline. A client's own takes its place.
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    #[arg(default_value_t = oncue_tonic::DEFAULT_TIMEOUT.as_millis() as u64)]
+    timeout_ms: u64,
     /// How many threads serve the connections.
     #[arg(long, value_name = "N", default_value = "2")]
     connection_threads: NonZero<usize>,
@@ -77,6 +82,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let config = arguments.daemon.host.config(any_address());
     let host = Host::bind(Config { secret: arguments.secret.secret()?, ..config })?.start()?;
     let channel = Channel::new(&host.client(), &schema, arguments.routes(&host.client())?);
+    let channel = channel.with_default_timeout(Duration::from_millis(arguments.timeout_ms));
     let limits = Limits {
         connections: room_for_connections(arguments.connections_max.into())? as usize,
         buffer_bytes: (arguments.buffers_mib as usize) << 20,

@@ -11,7 +11,7 @@ use oncue_fleet::{Error, MapSource};
 use oncue_testing::wait_until;
 
 use crate::secure_etcd::{BY_CERTIFICATE, BY_PASSWORD, PASSWORD, SecureEtcd, write_secret};
-use crate::support::{Cluster, printed};
+use crate::support::{Cluster, is_frozen, printed};
 
 fn open(etcd: &SecureEtcd, flags: &str) -> MapSource {
     printed(etcd.use_etcd(&format!("{} {flags}", etcd.url)));
@@ -128,6 +128,7 @@ fn a_silent_endpoint_is_given_three_seconds_and_then_passed_over() {
         let source = open(&etcd, &flags);
         (1..200).for_each(|seconds| set_repair(&source, seconds).unwrap());
         etcd.process.pause();
+        wait_until("all of etcd has stopped", || is_frozen(etcd.process.pid()));
         let started = Instant::now();
         let error = source.refresh().unwrap_err().to_string();
         assert!((6..9).contains(&started.elapsed().as_secs()), "{:?}", started.elapsed());

@@ -9,6 +9,7 @@ mod errors;
 mod etcd;
 mod fleet;
 mod gateway;
+mod grpc_gateway;
 mod hostile;
 mod meta;
 mod pipelines;

@@ -79,7 +79,7 @@ impl Client {
     pub(crate) fn nested(&self, deadline: Time, priority: u8, trace: Option<Arc<Trace>>) -> Self {
         Self {
             timeout: Some(TIMEOUT_MAX),
-            deadline,
+            deadline: deadline.min(self.deadline),
             priority: Some(priority),
             trace,
             ..self.clone()
@@ -101,6 +101,11 @@ impl Client {
     /// Its timeout, if it was given one. It is for libraries that have a default of their own.
     pub fn chosen_timeout(&self) -> Option<Duration> {
         self.timeout
+    }
+
+    /// Its deadline, if it was given one. It is for those libraries too.
+    pub fn chosen_deadline(&self) -> Option<Time> {
+        (self.deadline != Time::NEVER).then_some(self.deadline)
     }
 
     /// Ends each call by `deadline`, which takes the place of the default timeout, however far off

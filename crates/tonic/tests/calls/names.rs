@@ -1,6 +1,6 @@
 //! A channel to a service that is found by name.
 
-use oncue_names::{Names, shard_of};
+use oncue_names::{Names, Shards, shard_of};
 use oncue_tonic::{Channel, keyed};
 use oncue_tonic_fixture::notes_client::NotesClient;
 use tonic::{Code, Response};
@@ -18,9 +18,12 @@ async fn a_channel_to_a_name_routes_by_key_and_says_why_it_cannot() {
     );
     std::fs::write(&file, text).unwrap();
     let (names, client) = (Names::open(&file).unwrap(), caller.client());
+    let announce = |address, shard| names.announce("sharded", address, Shards::of(2, [shard]));
+    let _kept = [announce(first, 0).unwrap(), announce(second, 1).unwrap()];
     let [mut sharded, mut stateless, mut unknown] =
         ["sharded", "stateless", "unknown"].map(|name| {
-            NotesClient::new(Channel::new(&client, &schema(), names.find(name, &client).unwrap()))
+            let hosts = names.find(name, &client).unwrap();
+            NotesClient::new(crate::patient(Channel::new(&client, &schema(), hosts)))
         });
 
     for key in (0..20u32).map(u32::to_be_bytes) {

@@ -64,7 +64,7 @@ async fn a_nested_refusal_is_a_refusal_only_where_the_handler_says_so() {
     let kept: fn(Status) -> Status = |status| status;
     for (leaf, treat) in [(busy as fn() -> Status, kept), (own, unchanged)] {
         let (status, runs) = write_through(leaf, treat).await;
-        assert!(status.code() == Code::Unavailable && !was_refused(&status) && runs == 1);
+        assert!(status.code() == Code::Internal && !was_refused(&status) && runs == 1, "{status}");
     }
 }
 
@@ -74,5 +74,30 @@ async fn a_write_moves_off_a_busy_replica() {
     let mut notes = NotesClient::new(channel(&caller, &schema(), &[&busy, &well]));
     for number in 0..20 {
         assert_eq!(notes.put(note([number])).await.unwrap().into_inner(), note([number]));
+    }
+}
+
+/// Whatever made the nested call's status, and on whichever task that call was made.
+#[tokio::test]
+async fn a_write_that_has_run_never_passes_unavailable_on_and_a_read_does() {
+    let (refusing, failing) =
+        (serve(|_| async { Err(busy()) }), serve(|_| async { Err(Status::unavailable("down")) }));
+    let (caller, file) = (caller(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, "[services]").unwrap();
+    let nobody = oncue_names::Names::open(&file).unwrap().find("nobody", &caller.client()).unwrap();
+    let hostless = NotesClient::new(oncue_tonic::Channel::new(&caller.client(), &schema(), nobody));
+    for mut leaf in [connect(&caller, &refusing), connect(&caller, &failing), hostless] {
+        assert_eq!(leaf.put(note("")).await.unwrap_err().code(), Code::Unavailable);
+        let middle = serve(move |_| {
+            let mut leaf = leaf.clone();
+            async move { tokio::spawn(async move { leaf.put(note("")).await }).await.unwrap() }
+        });
+        let mut notes = connect(&caller, &middle);
+        let status = notes.put(note("")).await.unwrap_err();
+        assert!(
+            status.code() == Code::Internal && status.message().contains("has run"),
+            "{status}"
+        );
+        assert_eq!(notes.get(note("")).await.unwrap_err().code(), Code::Unavailable);
     }
 }

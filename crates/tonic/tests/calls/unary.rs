@@ -100,7 +100,7 @@ async fn a_call_has_the_shortest_timeout_that_was_set() {
         let client =
             of_client.map_or(caller.client(), |it| caller.client().with_timeout(seconds(it)));
         let shard = client.shard(&[server.address()]).unwrap();
-        let mut notes = NotesClient::new(Channel::new(&client, &schema(), shard));
+        let mut notes = NotesClient::new(crate::patient(Channel::new(&client, &schema(), shard)));
         let request = of_request.map_or(Request::new(note("")), |it| within(seconds(it), note("")));
         assert_eq!(notes.put(request).await.unwrap().into_inner(), note([given]));
     }
@@ -176,7 +176,8 @@ async fn a_key_chooses_the_shard() {
         let key = key.ok_or_else(|| Status::invalid_argument(service))?;
         Ok(shards[usize::from(key[key.len() - 1] % 2)].clone())
     };
-    let mut notes = NotesClient::new(Channel::new(&caller.client(), &schema(), by_last_byte));
+    let mut notes =
+        NotesClient::new(crate::patient(Channel::new(&caller.client(), &schema(), by_last_byte)));
     for (key, name) in [([255, 0], "first"), ([255, 1], "second")] {
         assert_eq!(notes.get(keyed(key, note(""))).await.unwrap().into_inner(), note(name));
     }

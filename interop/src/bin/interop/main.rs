@@ -18,6 +18,8 @@ use oncue_interop::{DESCRIPTORS, Listener, config};
 use oncue_testing::{Need, PYTHON, require};
 use oncue_tonic::{Channel, Schema};
 
+/// The cases set no deadline, and on a busy machine the default of 40 ms would be too short.
+const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(15);
 const PYTHON_CLIENT: &str = include_str!("client.py");
 
 #[derive(Parser)]
@@ -47,6 +49,7 @@ async fn run(oncue: &Path) -> Result<()> {
     let caller = Host::bind(config("secret".as_ref())?)?.start()?;
     let shard = caller.client().shard(&[server.address])?;
     let channel = Channel::new(&caller.client(), &Schema::new(DESCRIPTORS)?, shard);
+    let channel = channel.with_default_timeout(TIMEOUT);
 
     let mut tally = Tally::default();
     for (name, case) in cases::ALL {
@@ -85,8 +88,9 @@ fn write_files() -> Result<()> {
 /// found by name, and the other is at a fixed address.
 fn start_gateway(oncue: &Path, server: SocketAddr, flags: &str) -> Result<Listener> {
     fs::write("names.toml", format!("services.test.hosts = ['{server}']"))?;
+    let timeout_ms = TIMEOUT.as_millis();
     let words = format!(
-        "grpc-gateway --listen 127.0.0.1:0 --names names.toml {flags} \
+        "grpc-gateway --listen 127.0.0.1:0 --names names.toml --timeout-ms {timeout_ms} {flags} \
          --service grpc.testing.TestService=test --service grpc.testing.UnimplementedService={server}"
     );
     Listener::spawn(Command::new(oncue).args(words.split_whitespace()))

@@ -1,0 +1,66 @@
+//! What the command adds to the gRPC gateway's library, in front of a host that never answers.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::time::{Duration, Instant};
+
+use oncue_rig::{Launch, Process, Scratch};
+
+use crate::support::{ONCUE, oncue, printed};
+
+struct Gateway {
+    process: Process,
+    address: String,
+    _rest: (UdpSocket, Scratch),
+}
+
+impl Gateway {
+    fn start(flags: &[&str]) -> Self {
+        let (folder, host) = (Scratch::new().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let secret = folder.path().join("secret").display().to_string();
+        printed(oncue(&["secret", "new", &secret]));
+        let service = format!("a={}", host.local_addr().unwrap());
+        let launch = Launch::new(ONCUE).args(["grpc-gateway", "--listen", "127.0.0.1:0"]);
+        let launch = launch.args(["--secret-file", &secret, "--service", &service]).args(flags);
+        let mut process = launch.piped().spawn().unwrap();
+        let line = BufReader::new(process.take_stdout().unwrap()).lines().next().unwrap().unwrap();
+        let address = line.rsplit(' ').next().unwrap().into();
+        Self { process, address, _rest: (host, folder) }
+    }
+
+    /// How long a call that sets no deadline takes to end.
+    fn time_a_call(&self) -> Duration {
+        let (data, headers, settings) = (0, 1, 4);
+        let frame = |kind: u8, flags: u8, stream_id: u8, payload: &[u8]| {
+            [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream_id], payload].concat()
+        };
+        let fields = b"\x83\x86\x04\x04/a/b\x0f\x10\x10application/grpc";
+        let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+        let call = [frame(headers, 4, 1, fields), frame(data, 1, 1, &[0; 5])].concat();
+        let (mut stream, started) = (TcpStream::connect(&self.address).unwrap(), Instant::now());
+        stream.write_all(&[preface, frame(settings, 0, 0, &[]), call].concat()).unwrap();
+        let mut head = [0; 9];
+        while head[3] != headers {
+            stream.read_exact(&mut head).unwrap();
+            stream.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()]).unwrap();
+        }
+        started.elapsed()
+    }
+}
+
+#[test]
+fn a_grpc_call_with_no_deadline_ends_soon_unless_the_operator_gives_it_longer() {
+    let took = Gateway::start(&[]).time_a_call();
+    assert!(took < Duration::from_secs(5), "{took:?}");
+    let took = Gateway::start(&["--timeout-ms", "3000"]).time_a_call();
+    assert!(took > Duration::from_secs(2), "{took:?}");
+}
+
+#[test]
+fn the_grpc_gateway_has_descriptors_for_all_its_clients_before_it_listens() {
+    let gateway = Gateway::start(&["--connections-max", "800"]);
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", gateway.process.pid())).unwrap();
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+    assert!(size.trim().parse::<usize>().unwrap() >= 800);
+}
