@@ -19,7 +19,7 @@ SCENARIOS = {
     "moves": "move repair",
     "stale-maps": "forget_founders rewind_founders forget_replicas",
     "bad-disks": "spoil_two_disks spoil_two_disks power_cut interrupt_recovery",
-    "old-homes": "believe_old_file believe_alone believe_during_repair believe_old_etcd trust_founders",
+    "old-homes": "believe_old_file believe_silence believe_alone believe_during_repair believe_old_etcd trust_founders",
     "odd-disks": "harm_beside_a_dead_server " * 8 + "mix_up_disks restart_beside_a_dead_server",
     "odd-moves": "harm_a_mover",
     "mistakes": "blunder trust_clumsily trust_clumsily power_cut",

@@ -115,9 +115,15 @@ class Setbacks(Faults):
         self.haunt(founders, self.old_file(), holders, frozen_seconds)
         self.restore_maps(founders)
 
+    def believe_silence(self):
+        """The witnesses are waited for, however long they take."""
+        self.believe_old_file(ROLL_CALL_SECONDS + 2)
+
     def believe_unwitnessed(self):
         """Beyond the promises. It must lose writes, or the faults beside it show nothing."""
-        self.believe_old_file(ROLL_CALL_SECONDS + 2)
+        founders, holders = self.leave_founders()
+        self.haunt(founders, self.old_file(holders), holders, ROLL_CALL_SECONDS + 2)
+        self.restore_maps(founders)
 
     def believe_alone(self):
         """They can ask nobody, so a steward must tell them, although etcd hangs."""

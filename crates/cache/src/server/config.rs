@@ -36,9 +36,10 @@ pub struct ServerConfig {
     /// A tmpfs that outlives the process. The server keeps a count of its flushes there, by which
     /// the next start can prove that the disk is current. In a container, mount one of the host's.
     pub memory_dir: PathBuf,
-    /// The least time for which a server that starts stays out of recovery elections, while it asks
-    /// the others whether its shards have moved and the stewards may call. It waits for silent
-    /// servers two and a half times as long. Zero is safe only where shards never move.
+    /// The least time for which a shard waits after all its servers have started, while they ask
+    /// the others whether it has moved and the stewards may call. A silent server that takes shards
+    /// is waited for without limit, and one that is draining two and a half times as long as this.
+    /// Zero is safe only where shards never move.
     pub steward_wait: Duration,
     /// Whether the process may go on taking transparent huge pages once its keys are loaded. A
     /// thread that first touches one waits while 2 MiB are cleared, on a virtual machine for tens

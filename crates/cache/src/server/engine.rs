@@ -32,6 +32,7 @@ pub(super) struct Engine {
     memory_limit_bytes: u64,
     /// Until the roll call is over, the replicas hold no recovery election.
     is_map_in_doubt: bool,
+    awaits_witnesses: bool,
     /// The ends of requests whose writes are about to come.
     staged: VecDeque<Buffer>,
 }
@@ -61,6 +62,7 @@ impl Engine {
             replicas,
             memory_limit_bytes,
             is_map_in_doubt: true,
+            awaits_witnesses: true,
             staged,
         };
         engine.take_orders(crate::now());
@@ -73,6 +75,7 @@ impl Engine {
                 Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
                     holding.inform(&mut replica);
                     replica.set_map_in_doubt(self.is_map_in_doubt);
+                    replica.set_witnesses_awaited(self.awaits_witnesses);
                     self.outlets.publish(slot, Some(&replica), now);
                     self.shared.slots[slot].rank.store(rank as u8, Ordering::Relaxed);
                     self.replicas.join(slot, (self.shared.slots[slot].id, rank), *replica);
@@ -155,9 +158,12 @@ impl Engine {
             Input::Latest { slot, latest } => {
                 self.replicas.with_replica(slot, |replica| replica.hear_of(latest));
             }
-            Input::EndRollCall => {
-                self.is_map_in_doubt = false;
-                self.replicas.with_replicas(|replica| replica.set_map_in_doubt(false));
+            Input::EndRollCall { is_by_copy } => {
+                (self.is_map_in_doubt, self.awaits_witnesses) = (is_by_copy, false);
+                self.replicas.with_replicas(|replica| {
+                    replica.set_map_in_doubt(is_by_copy);
+                    replica.set_witnesses_awaited(false);
+                });
             }
             Input::NewEpoch { slot, order, is_chosen, answer } => {
                 self.replicas.with_replica(slot, |replica| match is_chosen {

@@ -49,7 +49,10 @@ pub(super) enum Input {
         slot: usize,
         latest: Latest,
     },
-    EndRollCall,
+    EndRollCall {
+        /// etcd has not confirmed the map that named them.
+        is_by_copy: bool,
+    },
     NewEpoch {
         slot: usize,
         order: NewEpoch,
@@ -79,6 +82,8 @@ pub(super) struct Shared {
     pub(super) is_handing_over: AtomicBool,
     /// The map lives in etcd, and the engine has had only a copy of it since the start.
     pub(super) is_map_in_doubt: AtomicBool,
+    /// The servers whose answers the roll call waits for.
+    pub(super) silent_witnesses: Mutex<Vec<String>>,
     pub(super) disk_has_room: AtomicBool,
     /// From when the log counts as blocked, unless the write that is under way ends first.
     pub(super) log_blocked_from_ns: AtomicU64,
@@ -103,6 +108,7 @@ impl Shared {
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),
             is_map_in_doubt: AtomicBool::new(map.etcd.is_some()),
+            silent_witnesses: Mutex::default(),
             disk_has_room: AtomicBool::new(true),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),
             driver: Driver::new(),

@@ -114,12 +114,26 @@ fn explain(
              lost the map, run `oncue cluster use-etcd` on the latest copy"
                 .into()
         }
-        Problem::WaitingForMap => "its servers are making sure that the shard has not moved away; \
-            if that takes over five seconds, see what the others wait for"
-            .into(),
+        Problem::WaitingForMap => {
+            let what_next = match &shared.silent_witnesses.lock()[..] {
+                [] => "if that takes over five seconds, see what the others wait for".into(),
+                silent @ [first, ..] => format!(
+                    "they wait for an answer from {}; start each, or if one is dead for good, run \
+                     `oncue cluster drain {first} --no-wait --map FILE`",
+                    silent.join(" and ")
+                ),
+            };
+            format!("its servers are making sure that the shard has not moved away; {what_next}")
+        }
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \
              bring that back, or accept the loss with {trust}",
+            names(ranks)
+        ),
+        Problem::Unconfirmed(ranks) => format!(
+            "it cannot safely go on without {}, since the others have just started and the shard \
+             may have gone on without them; bring that back, with a map that has their addresses, \
+             or accept the loss with {trust}",
             names(ranks)
         ),
         Problem::WaitingForEpoch => {

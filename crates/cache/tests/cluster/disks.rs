@@ -135,12 +135,30 @@ fn servers_that_can_prove_their_disks_need_only_a_majority() {
     let mut cluster = Cluster::new(3, 1);
     let session = cluster.session();
     write_round(&session, 1, 10);
-    (0..3).for_each(|server| cluster.stop_process(server));
-    (1..3).for_each(|server| cluster.try_start(server).unwrap());
-    cluster.await_ready();
+    cluster.stop_process(0);
+    for server in 1..3 {
+        cluster.stop_process(server);
+        cluster.try_start(server).unwrap();
+        cluster.await_ready();
+    }
     write_round(&session, 2, 10);
     cluster.start_all();
     check_round(&cluster, &session, 2);
+}
+
+#[test]
+fn two_servers_that_start_together_say_that_they_wait_for_the_third() {
+    let mut cluster = Cluster::new(3, 1);
+    let session = cluster.session();
+    write_round(&session, 1, 10);
+    (0..3).for_each(|server| cluster.stop_process(server));
+    (1..3).for_each(|server| cluster.try_start(server).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    for server in 1..3 {
+        cluster.await_problem(server, "without s0, since the others have just started");
+    }
+    cluster.start_all();
+    check_round(&cluster, &session, 1);
 }
 
 #[test]

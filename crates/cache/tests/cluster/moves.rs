@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use oncue_cache::{Cache, MoveEntry, Session, ShardMap, Write, read_set_aside};
+use oncue_cache::{Cache, MoveEntry, ServerState, Session, ShardMap, Write, read_set_aside};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
@@ -99,6 +99,30 @@ fn former_servers_with_the_first_map_learn_from_the_others_that_their_shard_has_
     read_and_write(&session);
 }
 
+/// The shard may have moved to any of those. A proof says nothing about that.
+#[test]
+fn servers_that_have_all_just_started_wait_for_witnesses_that_are_silent() {
+    for has_proofs in [false, true] {
+        let (mut cluster, _) = cluster();
+        (0..3).for_each(|server| match has_proofs {
+            true => cluster.stop_process(server),
+            false => cluster.stop(server),
+        });
+        (4..6).for_each(|server| cluster.stop(server));
+        (0..3).for_each(|server| cluster.try_start(server).unwrap());
+        let expect_to_wait = |cluster: &Cluster, words| {
+            std::thread::sleep(Duration::from_secs(2));
+            (0..3).for_each(|server| cluster.await_problem(server, words));
+        };
+        expect_to_wait(&cluster, "drain s");
+        cluster.try_start(4).unwrap();
+        expect_to_wait(&cluster, "an answer from s5;");
+        cluster.map.servers[5].state = ServerState::Draining;
+        cluster.publish();
+        read_and_write(&cluster.session());
+    }
+}
+
 /// With old disks, an old map and no witness, they cannot tell the moves from a power cut.
 #[test]
 fn former_servers_set_aside_what_they_saved_as_a_second_shard() {
@@ -113,7 +137,8 @@ fn a_second_shard_that_is_given_the_map_of_each_move_in_turn_keeps_its_write() {
 /// Runs a shard's former servers on old disks, and then gives them `some` of the maps of its moves.
 fn copies_of_a_second_shards_write(some: fn(&[ShardMap]) -> &[ShardMap]) -> usize {
     let (mut cluster, _) = cluster();
-    let first_map = cluster.map.clone();
+    let mut first_map = cluster.map.clone();
+    first_map.servers[3..].iter_mut().for_each(|server| server.state = ServerState::Gone);
     let backups = [0, 1, 2].map(|server| cluster.folder(server).with_extension("old"));
     cluster.stop_all();
     for (server, backup) in backups.iter().enumerate() {
@@ -179,10 +204,13 @@ fn what_is_set_aside_is_deleted_only_when_its_time_is_up() {
 }
 
 #[test]
-fn a_power_cut_does_not_wait_for_ever_for_a_server_of_other_shards() {
+fn a_power_cut_does_not_wait_for_a_server_of_other_shards_once_that_is_gone() {
     let (mut cluster, session) = cluster();
     cluster.stop_all();
     (0..5).for_each(|server| cluster.try_start(server).unwrap());
+    cluster.await_problem(0, "drain s5");
+    cluster.map.servers[5].state = ServerState::Gone;
+    cluster.publish();
     wait_until("the shard is back", || cluster.server(0).status().iter().all(|it| it.ready));
     read_and_write(&session);
 }

@@ -228,6 +228,19 @@ fn a_reboot_beside_a_dead_server_waits_for_it() {
     story.assert_all_are_read();
 }
 
+#[test]
+fn a_pair_that_restarts_beside_a_dead_server_waits_until_one_is_trusted() {
+    let mut story = Story::begin("first");
+    story.stop(2, SIGKILL);
+    story.save("without", "second");
+    (0..2).for_each(|server| story.stop(server, SIGKILL));
+    (0..2).for_each(|server| story.restart(server, Kept));
+    story.assert_stands_still();
+    assert!(String::from_utf8_lossy(&story.run("shard status").stdout).contains("without s2"));
+    story.trust_one_of(&[0, 1]);
+    story.assert_all_are_read();
+}
+
 /// The server that returns was trusted more often than the one that is trusted last.
 #[test]
 fn a_server_that_was_trusted_earlier_erases_nothing_when_it_returns() {
@@ -289,17 +302,20 @@ fn overrule_a_pair<T>(servers: &str, meanwhile: fn(&Story, &str) -> T) -> (Story
     story.save("k", "second");
     let result = meanwhile(&story, &old_map);
     (1..3).for_each(|server| story.stop(server, SIGKILL));
-    for (server, disk) in [(0, Kept), (1, Old)] {
-        let words = story.cluster.nodes.servers[server].command.iter_mut();
-        words.filter(|word| **word == story.cluster.map).for_each(|word| word.clone_from(&old_map));
-        story.restart(server, disk);
-    }
+    let words = story.cluster.nodes.servers[..3].iter_mut().flat_map(|server| &mut server.command);
+    words.filter(|word| **word == story.cluster.map).for_each(|word| word.clone_from(&old_map));
+    story.restart(0, Kept);
+    story.restart(1, Old);
     (story, result)
 }
 
 fn refuse_a_client_that_knows_better(gateway: fn(&Story, &str) -> (Process, Memcached)) {
-    let (story, (_gateway, client)) = overrule_a_pair("3", gateway);
-    // Nobody who knows better has reached them yet.
+    let (mut story, (_gateway, client)) = overrule_a_pair("3", gateway);
+    (0..2).for_each(|server| story.await_page(server, "cannot safely go on without s2"));
+    // A stand-in with an empty disk lets them go on, and nobody who knows better has reached them.
+    story.reboot(2, Empty);
+    (0..2).for_each(|server| story.await_ready(server));
+    story.stop(2, SIGKILL);
     (0..2).for_each(|server| story.await_ready(server));
     story.assert_stands_still_for(client);
 }
@@ -445,9 +461,13 @@ fn a_snapshot_of_writes_that_were_given_up_is_void_on_the_trusted_replica() {
 #[test]
 fn a_start_on_an_empty_disk_does_not_hide_that_the_next_one_is_old() {
     let mut story = Story::begin("old");
-    (0..3).rev().for_each(|server| story.stop(server, SIGKILL));
-    (0..2).for_each(|server| story.disk(server).keep_copy().unwrap());
-    (0..2).for_each(|server| story.restart(server, Kept));
+    story.stop(2, SIGKILL);
+    for server in 0..2 {
+        story.stop(server, SIGKILL);
+        story.disk(server).keep_copy().unwrap();
+        story.restart(server, Kept);
+        story.await_ready(server);
+    }
     story.save("k", "new");
     (0..2).for_each(|server| story.stop(server, SIGKILL));
     story.restart(2, Kept);
@@ -482,7 +502,7 @@ fn a_map_from_before_the_founding_founds_nothing_again_without_force() {
 #[test]
 fn a_disk_of_another_cluster_is_refused_and_stays_usable_in_its_own() {
     let (mut other, mut story) = (Story::begin("foreign"), Story::begin("own"));
-    (0..3).for_each(|server| other.stop(server, SIGKILL));
+    [0, 2].into_iter().for_each(|server| other.stop(server, SIGKILL));
     story.stop(0, SIGKILL);
     let (foreign, own) = (other.disk(0), story.disk(0));
     own.restore(Empty).unwrap();
@@ -493,7 +513,7 @@ fn a_disk_of_another_cluster_is_refused_and_stays_usable_in_its_own() {
     story.assert_all_are_read();
 
     fs::rename(own.path(), foreign.path()).unwrap();
-    (0..2).for_each(|server| other.restart(server, Kept));
+    other.restart(0, Kept);
     other.assert_all_are_read();
 }
 

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use super::recovery::Disk;
 use super::saving::AfterFlush;
+use crate::REPLICAS_MAX;
 use crate::state::Action;
-use crate::{REPLICAS_MAX, Time};
 
 /// One life of a replica. Both parts are random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,14 +43,14 @@ pub(super) struct Life {
     pub(super) caught_up: bool,
     /// Its admission is applied, and the flush that makes it count is under way or done.
     admitted: bool,
-    /// When it first heard from a peer.
-    pub(super) greeted_at: Option<Time>,
+    /// Until then, how far its log has been found to agree with a leader's; see `tail`.
+    pub(super) compared_index: u64,
 }
 
 impl Life {
     pub(super) fn new(incarnation: Incarnation, admitted: Option<Incarnation>) -> Self {
         let trusted = admitted.is_some_and(|admitted| admitted.disk_id == incarnation.disk_id);
-        Self { incarnation, trusted, caught_up: false, admitted: false, greeted_at: None }
+        Self { incarnation, trusted, caught_up: false, admitted: false, compared_index: 0 }
     }
 
     /// Whether it is trusted, or will be once a flush has ended.
@@ -128,6 +128,7 @@ impl Replica {
         let (peer, last) = (&self.peers[rank], self.logged_admissions.last[rank]);
         let (running, is_trusted) = match peer.standing {
             _ if rank == self.settings.rank => (self.life.incarnation, self.life.trusted),
+            Some(it) if self.is_replaced(rank, &it) => return None,
             Some(it) if it.epoch == self.promises.epoch => (it.incarnation, it.trusted),
             _ => return None,
         };
@@ -157,7 +158,7 @@ impl Replica {
         if admitted == Some(self.life.incarnation) && !self.life.admitted {
             self.life.admitted = true;
             self.recovery_election.forced_quorum = None;
-            self.promises.disk = Disk::Whole;
+            (self.promises.disk, self.promises.attendees) = (Disk::Whole, Default::default());
             self.save_then(AfterFlush::BecomeTrusted);
         }
     }

@@ -117,6 +117,7 @@ impl Replica {
         let (from, index) = self.promises.inherited.unwrap_or((self.promises.epoch, u64::MAX));
         let inherited = Some((from, index.min(self.state.summary.index)));
         let (disk, marks) = (Disk::Whole, Default::default());
+        self.promises.attendees = Default::default();
         self.promises = Promises { epoch, inherited, disk, marks, ..self.promises };
         // The one on disk may be a leader's that came too late to be installed, and so is void now.
         if self.log_end().index > 0 {
@@ -128,6 +129,7 @@ impl Replica {
         let quorum =
             if self.log_end().index > 0 { self.majority() } else { self.settings.replicas };
         self.recovery_election.forced_quorum = Some(quorum);
+        self.confirmation.is_given = true;
         self.peers = Default::default();
         self.save_epoch();
         Ok(())
@@ -157,7 +159,7 @@ impl Replica {
         let old = std::mem::replace(self, Self::new(recovery, start_id, self.now));
         self.saving = old.saving.start_over(has_data);
         (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
-        self.epoch_in_map = old.epoch_in_map;
+        (self.epoch_in_map, self.confirmation) = (old.epoch_in_map, old.confirmation);
         self.let_go(old.state.table);
         self.save_epoch();
     }

@@ -3,6 +3,7 @@
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
+use super::learner::LEARNER;
 use super::message::{Addressee, Body, Kind, LogEnd, RaftMessage, Standing};
 use super::peer::Peer;
 use super::settings::{LOYALTY, PRESENCE};
@@ -35,6 +36,7 @@ impl Replica {
         // What the sender knows of the shard comes first, whoever it is and whoever it addresses.
         self.hear_of_epoch(sender.epoch);
         self.merge_marks(&sender);
+        self.stop_if_succeeded(&sender);
         let is_replaced = self.is_replaced(from, &sender);
         let Some(from) = self.compare_rosters(from, &sender, &body) else { return };
         self.join_epoch_of(&sender);
@@ -45,12 +47,15 @@ impl Replica {
             self.peers[from].needs_greeting = true;
             return;
         }
+        if from != LEARNER {
+            self.take_confirmation(&sender);
+        }
         match body {
             Body::Hello => {}
             Body::Raft(message) => self.handle_raft(from, message, &sender, arrived_at),
             Body::RecoveryVoteRequest { is_forced: false, .. } if self.doubts_roster() => {}
-            Body::RecoveryVoteRequest { term, log_end, .. } => {
-                self.handle_recovery_vote_request(from, term, log_end)
+            Body::RecoveryVoteRequest { term, log_end, attendees, .. } => {
+                self.handle_recovery_vote_request(from, term, log_end, attendees)
             }
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
             Body::Chunk(chunk) => self.handle_chunk(from, chunk),
@@ -70,7 +75,6 @@ impl Replica {
             self.forget(from);
             self.peers[from].sent_before = self.envelopes_sent;
         }
-        self.life.greeted_at.get_or_insert(self.now);
         let peer = &mut self.peers[from];
         (peer.heard_at, peer.echo) = (self.now, peer.echo.max(echo));
         if peer.standing.is_none_or(|known| known.number < standing.number) {
@@ -116,8 +120,13 @@ impl Replica {
         }
         let committed_before = self.node.raft.raft_log.committed;
         let ballot_before = (self.term(), self.node.raft.vote);
-        // Its errors only say that a message was of no use.
-        let _ = self.node.step(message.into_library(raft_id(from), raft_id(self.settings.rank)));
+        let message = message.into_library(raft_id(from), raft_id(self.settings.rank));
+        if kind == Kind::Append && !self.life.holds_admission() {
+            self.step_doubting_tail(message);
+        } else {
+            // Its errors only say that a message was of no use.
+            let _ = self.node.step(message);
+        }
         if term != self.term() {
             return;
         }
@@ -231,6 +240,7 @@ impl Replica {
             number: self.envelopes_sent,
             epoch: self.promises.epoch,
             trusted: self.life.trusted,
+            confirmed: self.confirmation.is_given && self.is_in_current_epoch(),
             led: self.is_led_within(PRESENCE),
             spurns: std::array::from_fn(|rank| self.spurns(rank)),
             lacks_admission: !self.is_following() && self.lacks_admission(),
@@ -244,6 +254,7 @@ impl Replica {
             applied: self.state.summary.index,
             replaced_at: self.state.summary.admitted.replaced_at,
             marks: self.promises.marks,
+            successors: self.successors(),
         }
     }
 

@@ -86,6 +86,7 @@ impl Replica {
         // The library looks through its unapplied entries first, and panics if a snapshot is
         // replacing them.
         self.life.trusted
+            && self.confirmation.is_given
             && !self.leads()
             && self.node.raft.raft_log.applied == self.state.summary.index
     }
@@ -97,18 +98,7 @@ impl Replica {
             _ => ELECTION,
         } + ELECTION_STAGGER * self.settings.rank as u32;
         let able = self.may_campaign() && self.is_flushed();
-        let due_at = self.leading.quiet_since + wait * (1 << self.leading.elections_lost);
-        Some(due_at.max(self.peers_awaited_until()?)).filter(|_| able)
-    }
-
-    /// Two replicas that have just started give the third time to speak before they elect one of
-    /// themselves, since it may know that the shard has gone on without their disks.
-    fn peers_awaited_until(&self) -> Option<Time> {
-        let has_heard_all = self.peer_ranks().all(|rank| self.peers[rank].standing.is_some());
-        match self.life.caught_up || has_heard_all {
-            true => Some(Time::ZERO),
-            false => Some(self.life.greeted_at? + PRESENCE),
-        }
+        able.then(|| self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
     }
 
     pub(super) fn campaign_if_due(&mut self) {
@@ -146,6 +136,8 @@ impl Replica {
             }
             for peer in &mut self.peers {
                 (peer.followed_at, peer.transfer, peer.catch_up) = (None, None, None);
+                // Another leader may have admitted the successor of a disk that answered before.
+                peer.sent_before = self.envelopes_sent;
             }
         }
     }

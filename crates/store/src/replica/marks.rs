@@ -44,14 +44,18 @@ impl Replica {
     /// Takes a peer's marks, and stops if they show that the shard went on without this disk.
     pub(super) fn merge_marks(&mut self, sender: &Standing) {
         // The marks of another log would accuse sound disks.
-        if sender.epoch != self.promises.epoch
-            || self.is_divergent(sender.applied, sender.replaced_at)
-        {
+        if !self.shares_log_with(sender) {
             return;
         }
         let marks = self.promises.marks.iter_mut().zip(sender.marks);
         marks.for_each(|(own, theirs)| own.raise(theirs));
         self.stop_if_old();
+    }
+
+    /// Whether the sender is of this epoch, and is not known to have run as a second shard.
+    pub(super) fn shares_log_with(&self, sender: &Standing) -> bool {
+        sender.epoch == self.promises.epoch
+            && !self.is_divergent(sender.applied, sender.replaced_at)
     }
 
     pub(super) fn stop_if_old(&mut self) {
@@ -107,6 +111,7 @@ impl Replica {
         let is_lost = |(rank, standing): &&(usize, Standing)| {
             standing.disk != Disk::Whole
                 || standing.log_end.index < self.promises.marks[*rank].flushed
+                || attendance.iter().any(|(_, witness)| standing.is_succeeded(*rank, witness))
         };
         attendance.iter().filter(is_lost).map(|(rank, _)| *rank).collect()
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::admission::Incarnation;
 use super::marks::Marks;
+use super::successors::{Attendees, Successors};
 use super::{Disk, Room};
 use crate::{Epoch, Member, REPLICAS_MAX, Roster};
 
@@ -58,6 +59,8 @@ pub(super) struct Standing {
     pub(super) number: u64,
     pub(super) epoch: Epoch,
     pub(super) trusted: bool,
+    /// This start has heard from whoever would know if the shard had gone on without it.
+    pub(super) confirmed: bool,
     /// It leads, or has just heard from a leader.
     pub(super) led: bool,
     /// By rank, whether it would not count that peer, because its log names or brings in another.
@@ -77,6 +80,7 @@ pub(super) struct Standing {
     /// By rank, the last of its applied entries that admitted another disk.
     pub(super) replaced_at: [u64; REPLICAS_MAX],
     pub(super) marks: Marks,
+    pub(super) successors: [Successors; 2],
 }
 
 /// The last entry of a log. The greater of two is the more advanced.
@@ -95,6 +99,7 @@ pub(super) enum Body {
     RecoveryVoteRequest {
         term: u64,
         log_end: LogEnd,
+        attendees: Attendees,
         /// An operator began this epoch with the sender, and so has vouched for its roster.
         is_forced: bool,
     },

@@ -4,9 +4,12 @@
 //! |---|---|
 //! | `exchange` | which messages are believed, and who is sent what |
 //! | `admission` | which disks may vote, and how a restarted replica gets back in |
+//! | `confirmation` | why a pair that has just started waits for the third |
 //! | `recovery_election` | the election by all three, when no two are trusted |
 //! | `epoch` | founding a shard, forcing a stopped one to go on, and hearing of either |
 //! | `marks` | telling an old disk by what the others remember of it |
+//! | `successors` | the same, by a replica that missed how an admission ended |
+//! | `tail` | not taking a suspect's uncommitted entries on their terms alone |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
 //! | `leading` | heartbeats, elections and handing over the lead |
@@ -19,6 +22,7 @@
 
 mod admission;
 mod catch_up;
+mod confirmation;
 mod epoch;
 mod exchange;
 mod export;
@@ -37,6 +41,8 @@ mod serving;
 mod settings;
 mod spans;
 mod status;
+mod successors;
+mod tail;
 mod transfer;
 mod window;
 
@@ -96,6 +102,7 @@ pub struct Replica {
     peers: [Peer; REPLICAS_MAX + 1],
     envelopes_sent: u64,
     life: Life,
+    confirmation: confirmation::Confirmation,
     /// Exact while it leads. Otherwise it is as of the last beat.
     logged_admissions: Admitted,
     recovery_election: RecoveryElection,
@@ -139,6 +146,7 @@ impl Replica {
             peers: Default::default(),
             envelopes_sent: 0,
             life: Life::new(Incarnation { disk_id, start_id }, admitted),
+            confirmation: confirmation::Confirmation::default(),
             logged_admissions: Admitted::default(),
             recovery_election: RecoveryElection::default(),
             epoch_in_map: promises.awaited_epoch,
@@ -177,6 +185,7 @@ impl Replica {
     pub fn advance(&mut self, now: Time) {
         self.now = now;
         self.drain_library();
+        self.confirm_if_all_have_answered();
         if now >= self.next_beat {
             self.next_beat = next_multiple(now, BEAT);
             self.beat();

@@ -15,7 +15,7 @@ pub(super) struct Peer {
     pub(super) heard_at: Time,
     /// The number of our last envelope that it is known to have had, or 0.
     pub(super) echo: u64,
-    /// How many envelopes we had sent when it appeared.
+    /// How many envelopes we had sent when it appeared, or when we last won or lost the lead.
     pub(super) sent_before: u64,
     /// It does not know our incarnation yet.
     pub(super) needs_greeting: bool,
@@ -49,7 +49,7 @@ impl Peer {
         self.standing.as_ref().filter(|_| now <= self.heard_at + PRESENCE)
     }
 
-    /// Whether it is here, and has had an envelope that we sent after it appeared.
+    /// Whether it is here, and has had an envelope that we sent after both of those.
     pub(super) fn has_answered(&self, now: Time) -> bool {
         self.present(now).is_some() && self.echo > self.sent_before
     }

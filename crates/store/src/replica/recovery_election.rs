@@ -11,6 +11,7 @@ use raft::StateRole;
 
 use super::message::{Body, LogEnd, Standing};
 use super::saving::AfterFlush;
+use super::successors::Attendees;
 use super::{Disk, Replica, raft_id};
 use crate::Time;
 
@@ -89,7 +90,9 @@ impl Replica {
 
     fn stand_for_recovery(&mut self, attendance: &Attendance) {
         let term = attendance.iter().map(|(_, standing)| standing.term).fold(0, u64::max) + 1;
-        self.prepare_recovery_vote(term, self.log_end());
+        let mut attendees = Attendees::default();
+        attendance.iter().for_each(|(rank, it)| attendees[*rank] = Some(it.incarnation.disk_id));
+        self.prepare_recovery_vote(term, self.log_end(), attendees);
         self.node.raft.become_candidate();
         let election = &mut self.recovery_election;
         (election.next_at, election.wait) =
@@ -98,7 +101,7 @@ impl Replica {
         // Only the incarnations that are here now are asked, and only once. One that starts later
         // may have led a higher term since the first vote was cast, and forgotten it.
         for &(rank, _) in attendance {
-            let request = Body::RecoveryVoteRequest { term, log_end, is_forced };
+            let request = Body::RecoveryVoteRequest { term, log_end, attendees, is_forced };
             self.save_then(match rank == self.settings.rank {
                 true => AfterFlush::OwnVote(term),
                 false => AfterFlush::Post(self.letter(rank, request)),
@@ -107,11 +110,12 @@ impl Replica {
     }
 
     /// Comes before a vote in `term`, for a candidate whose log ends at `best`.
-    fn prepare_recovery_vote(&mut self, term: u64, best: LogEnd) {
+    fn prepare_recovery_vote(&mut self, term: u64, best: LogEnd, attendees: Attendees) {
         // A voter may never learn how the election ended. If it stayed trusted, it could later
         // elect a leader together with a disk that this election has replaced.
         self.node.raft.become_follower(term - 1, raft::INVALID_ID);
         self.become_suspect();
+        self.note_attendees(term, attendees);
         // If the best log is empty, an empty disk lacks nothing. Otherwise a crash just after a
         // shard's first entry would look like the loss of two disks.
         if best.index == 0 && self.promises.disk == Disk::Empty {
@@ -123,7 +127,13 @@ impl Replica {
         self.recovery_election.forced_quorum.unwrap_or(self.settings.replicas)
     }
 
-    pub(super) fn handle_recovery_vote_request(&mut self, from: usize, term: u64, log_end: LogEnd) {
+    pub(super) fn handle_recovery_vote_request(
+        &mut self,
+        from: usize,
+        term: u64,
+        log_end: LogEnd,
+        attendees: Attendees,
+    ) {
         // Not even a repeat gets a second vote: the candidate may have led this very term in a life
         // that it forgot.
         if term <= self.term() {
@@ -134,7 +144,7 @@ impl Replica {
         if log_end < self.log_end() && !self.lacks_admission() {
             return;
         }
-        self.prepare_recovery_vote(term, log_end);
+        self.prepare_recovery_vote(term, log_end, attendees);
         self.node.raft.become_follower(term, raft::INVALID_ID);
         self.node.raft.vote = raft_id(from);
         self.recovery_election.next_at = self.now + WAIT_MIN;

@@ -63,6 +63,9 @@ pub enum Problem {
     CatchingUp,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
     WaitingFor(Vec<usize>),
+    /// It and a peer have both just started, and the replicas of these ranks, which would know if
+    /// the shard had gone on without them, have not answered.
+    Unconfirmed(Vec<usize>),
     /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map
     /// is confirmed.
     WaitingForMap,
@@ -82,6 +85,7 @@ impl Problem {
     pub fn needs_operator(&self) -> bool {
         use Problem::{DisksLost, Diverged, MapLacksEpoch, WaitingFor, WaitingForEpoch};
         matches!(self, WaitingFor(_) | DisksLost(_) | Diverged | WaitingForEpoch | MapLacksEpoch)
+            || matches!(self, Self::Unconfirmed(_))
     }
 }
 
@@ -145,6 +149,13 @@ impl Replica {
             Some(Problem::WaitingFor(absent.collect()))
         } else if !healthy && is_in_doubt(&attendance) {
             Some(Problem::WaitingForMap)
+        } else if healthy && !self.confirmation.is_given {
+            let silent: Vec<_> = self.unanswered_ranks().collect();
+            Some(if silent.is_empty() {
+                Problem::WaitingForMap
+            } else {
+                Problem::Unconfirmed(silent)
+            })
         } else if !ready {
             Some(Problem::CatchingUp)
         } else if self.leads() && !self.has_disk_room() {

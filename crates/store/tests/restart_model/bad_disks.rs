@@ -4,12 +4,14 @@
 //! 2. But two ranks may be rolled back to their former machines, proofs and all, **once one of
 //!    those has heard from a replica that knows better of both**. Until then nothing could tell the
 //!    pair from a shard that never went on without it, which is a limit in `docs/promises.md`.
+//!    That is for a pair that may only have been frozen. One that was stopped, and starts once its
+//!    successors have stopped, needs no condition: the searches with a `rollback` have none.
 //!
 //! A search may drop the condition in bold, and let the pair *fork*: run as a second shard before
 //! it hears. Two promises are then left: each stops when it hears, and a third replica that knew of
 //! both admissions when the pair woke keeps what it has.
 
-use crate::log::{Command, Entry, Epoch, Message, NEWCOMER, TWINS, last_admitted};
+use crate::log::{Command, DiskName, Entry, Epoch, Message, NEWCOMER, TWINS, last_admitted};
 use crate::marks::Marks;
 use crate::replica::Replica;
 use crate::rule::Rule;
@@ -26,7 +28,15 @@ pub(crate) struct BadDisks {
     /// Those that were stopped, and then copied whole to their twins.
     migrated: Machines,
     may_fork: bool,
+    rollback: Option<Rollback>,
     pub(crate) fork: Option<Fork>,
+}
+
+/// The migrants' first machines run only after it, and their second ones only before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Rollback {
+    Ahead,
+    Done,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,8 +48,29 @@ pub(crate) struct Fork {
 }
 
 impl BadDisks {
-    pub(crate) fn new(may_fork: bool) -> Self {
-        Self { may_fork, ..Self::default() }
+    pub(crate) fn new(may_fork: bool, has_rollback: bool) -> Self {
+        Self { may_fork, rollback: has_rollback.then_some(Rollback::Ahead), ..Self::default() }
+    }
+
+    pub(crate) fn has_rollback(self) -> bool {
+        self.rollback.is_some()
+    }
+
+    pub(crate) fn is_rolled_back(self) -> bool {
+        self.rollback == Some(Rollback::Done)
+    }
+
+    pub(crate) fn may_roll_back(self) -> bool {
+        self.rollback == Some(Rollback::Ahead) && self.migrated.count_ones() == 2
+    }
+
+    /// Whether a search with a rollback has stopped this machine.
+    pub(crate) fn has_stopped(self, machine: usize) -> bool {
+        match self.rollback {
+            None => false,
+            Some(Rollback::Ahead) => self.migrated >> machine & 1 == 1,
+            Some(Rollback::Done) => machine >= TWINS,
+        }
     }
 
     pub(crate) fn note_migration(&mut self, machine: usize) {
@@ -138,8 +169,19 @@ impl State {
         self.spoil(machine, rule)
     }
 
+    /// Nothing is left of the second machines but that they were there, which saves many states.
+    pub(crate) fn roll_back(&mut self) {
+        self.bad_disks.rollback = Some(Rollback::Done);
+        for twin in self.machines[TWINS..].iter_mut().flatten() {
+            *twin = Replica::new(twin.rank, DiskName::first_of(twin.disk.machine()), true);
+        }
+    }
+
     /// A stale twin is a bad disk only from when it acts, so it can sleep through other faults.
     pub(crate) fn wake(&mut self, machine: usize, rule: Rule) -> Option<()> {
+        if self.bad_disks.has_rollback() {
+            return (!self.bad_disks.has_stopped(machine)).then_some(());
+        }
         if self.is_stale_twin(self.replica(machine)) { self.spoil(machine, rule) } else { Some(()) }
     }
 

@@ -1,9 +1,9 @@
 //! One rule for disks: evidence that the shard has moved on without a disk stops its replica,
 //! whether or not the disk is proved. Stopping erases nothing.
 
-use crate::log::{Entry, Epoch, Message};
+use crate::log::{Entry, Epoch, Message, Successors};
 use crate::marks::{Applied, Marks};
-use crate::replica::Replica;
+use crate::replica::{Replica, Role};
 use crate::rule::Rule;
 
 impl Replica {
@@ -27,6 +27,57 @@ impl Replica {
         if let Some(marks) = self.believable(message.marks, message.epoch, message.applied, rule) {
             self.raise_marks(marks);
             self.stop_if_outdated(rule);
+        }
+        if self.is_succeeded(message, rule) {
+            self.disown_disk();
+        }
+    }
+
+    pub(crate) fn note_attendees(&mut self, attendees: Successors) {
+        self.attendees = self.attendees.and(Some(attendees));
+    }
+
+    /// The other disks that its log admits, beyond what it has applied.
+    pub(crate) fn open_admissions(&self) -> Successors {
+        if self.attendees.is_none() || self.role == Role::Leader {
+            return Successors::default();
+        }
+        let replaced_at = Applied::of(&self.log).replaced_at;
+        [0, 1, 2].map(|rank| {
+            let index = Some(replaced_at[rank]).filter(|&index| index > self.applied.index)?;
+            let entry = self.log[usize::from(index) - 1];
+            Some(((entry.term, index), entry.admits(rank)?))
+        })
+    }
+
+    /// Whether it goes on from a disk that the sender has seen succeeded.
+    pub(crate) fn is_succeeded(&self, witness: &Message, rule: Rule) -> bool {
+        let attendees = witness.attendees.filter(|_| rule != Rule::VotesLeaveNoRecord);
+        let mut both = attendees.into_iter().chain([witness.logged]).filter_map(|it| it[self.rank]);
+        self.trusted && both.any(|(from, disk)| disk != self.disk && self.log_end() < from)
+    }
+
+    fn disown_disk(&mut self) {
+        self.become_follower();
+        (self.disk, self.trusted, self.whole) = (self.disk.next(), false, false);
+    }
+
+    /// The model tracks this only for the starts of a rollback, and those after it.
+    pub(crate) fn start_unconfirmed(&mut self, is_tracked: bool) {
+        self.unanswered = [0, 1, 2].map(|rank| is_tracked && rank != self.rank);
+    }
+
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.unanswered == [false; 3]
+    }
+
+    /// A start is confirmed by a peer that is confirmed itself, or by both.
+    pub(crate) fn take_answer(&mut self, message: &Message, rule: Rule) {
+        if !self.disbelieves(message, rule) {
+            self.unanswered[message.rank] = false;
+            if message.confirmed && message.epoch == self.epoch {
+                self.unanswered = [false; 3];
+            }
         }
     }
 
@@ -84,8 +135,7 @@ impl Replica {
         let must_stop =
             self.trusted && is_old || self.whole && self.is_divergent(self.applied, rule);
         if must_stop && !rule.has(Rule::ProofOutranksMarks) {
-            self.become_follower();
-            (self.disk, self.trusted, self.whole) = (self.disk.next(), false, false);
+            self.disown_disk();
         }
     }
 

@@ -32,6 +32,9 @@ impl DiskName {
 /// A disk for each of some ranks.
 pub(crate) type Disks = [Option<DiskName>; 3];
 
+/// By rank, a disk that may have been admitted, and where in the log at the earliest.
+pub(crate) type Successors = [Option<(LogEnd, DiskName)>; 3];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Command {
     /// This also stands for a new leader's empty entry, and for admitting a proven restart.
@@ -138,10 +141,13 @@ pub(crate) struct Message {
     pub(crate) from: DiskName,
     pub(crate) rank: usize,
     pub(crate) trusted: bool,
+    pub(crate) confirmed: bool,
     pub(crate) whole: bool,
     pub(crate) epoch: Epoch,
     pub(crate) roster: Roster,
     pub(crate) term: u8,
     pub(crate) marks: Option<Marks>,
     pub(crate) applied: Applied,
+    pub(crate) attendees: Option<Successors>,
+    pub(crate) logged: Successors,
 }

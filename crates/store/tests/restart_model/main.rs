@@ -36,6 +36,7 @@ const BASE: Bounds = Bounds {
     migrants: &[],
     has_marks: false,
     may_fork: false,
+    has_rollback: false,
     has_clients: false,
     leaver: None,
     chosen: &[],
@@ -61,6 +62,8 @@ const FOUND_WITH_TWIN: Bounds = with_elections(Bounds { terms: 3, twins: &[0], .
 const TWO_MIGRANTS: Bounds = Bounds { migrants: &[0, 1], entries: 1, ..MARKS };
 const PAIR_REPLACED: Bounds = Bounds { start: Start::PairReplaced, terms: 3, ..MARKS };
 const PAIR_FORKS: Bounds = Bounds { may_fork: true, elections: 2, recoveries: 1, ..PAIR_REPLACED };
+const PAIR_RESTARTS: Bounds = Bounds { has_rollback: true, ..PAIR_REPLACED };
+const MIGRANTS_RESTART: Bounds = Bounds { has_rollback: true, entries: 2, ..TWO_MIGRANTS };
 /// The operator needs a second replica, so only a twin can leave two behind.
 const FORCE_BESIDE_TWIN: Bounds = Bounds {
     chosen: &[2],
@@ -152,6 +155,18 @@ fn a_rolled_back_pair_that_ran_unheard_does_not_overwrite_the_third() {
     assert_safe(Shipped, &[PAIR_FORKS, Bounds { may_fork: true, ..TWO_MIGRANTS }]);
     let weaker = [MarksLackAdmissions, ReplacedSendersAreBelieved, ForkedLogsStand];
     assert_breaks(&weaker, &[Promise::ThirdKeepsItsLog], PAIR_FORKS);
+}
+
+#[test]
+fn a_rolled_back_pair_that_has_just_started_need_not_be_told() {
+    assert_safe(Rule::Shipped, &[PAIR_RESTARTS]);
+    assert_breaks(&[Rule::PairGoesOnAlone], &[Promise::LeaderIsComplete], PAIR_RESTARTS);
+}
+
+#[test]
+fn a_third_that_missed_how_an_admission_ended_stops_a_rolled_back_pair() {
+    assert_safe(Rule::Shipped, &[MIGRANTS_RESTART]);
+    assert_unsafe(&[Rule::VotesLeaveNoRecord], MIGRANTS_RESTART);
 }
 
 #[test]

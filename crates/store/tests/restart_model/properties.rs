@@ -71,7 +71,10 @@ impl Promise {
                 let is_holder = |it: &Replica| {
                     it.epoch == latest.map.epoch && it.log.starts_with(&latest.committed)
                 };
-                latest.has_own_commit && !state.replicas().any(is_holder)
+                // A rollback takes the disks away that may be the only holders.
+                latest.has_own_commit
+                    && !state.bad_disks.has_rollback()
+                    && !state.replicas().any(is_holder)
             }
             Self::MovesStayInTheirEpoch => has_inherited_a_move(state),
             Self::OnlyAnOperatorFounds => records.any(|it| it.terms_led != 0 && !it.is_founded),

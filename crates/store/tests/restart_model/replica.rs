@@ -6,8 +6,8 @@
 //! replica knows more, and knowing less only makes it count fewer peers.
 
 use crate::log::{
-    Body, Command, DiskName, Disks, Entry, Epoch, Log, LogEnd, Map, Message, Roster, last_admitted,
-    prefix,
+    Body, Command, DiskName, Disks, Entry, Epoch, Log, LogEnd, Map, Message, Roster, Successors,
+    last_admitted, prefix,
 };
 use crate::marks::{Applied, Marks};
 use crate::rule::Rule;
@@ -52,11 +52,15 @@ pub(crate) struct Replica {
     pub(crate) marks: Option<Marks>,
     /// Kept only together with marks.
     pub(crate) applied: Applied,
+    /// Those of its last recovery election. Only the searches with a rollback have them.
+    pub(crate) attendees: Option<Successors>,
     // In memory.
     pub(crate) role: Role,
     pub(crate) chosen: Option<Chosen>,
     /// The peers that voted for its recovery election in this term.
     pub(crate) recovery_voters: Disks,
+    /// The ranks that have yet to answer this start. There are none once it is confirmed.
+    pub(crate) unanswered: [bool; 3],
     /// Only a leader has one.
     pub(crate) commit: u8,
 }
@@ -79,9 +83,11 @@ impl Replica {
             log: Log::new(),
             marks: has_marks.then(Marks::default),
             applied: Applied::default(),
+            attendees: None,
             role: Role::Follower,
             chosen: None,
             recovery_voters: Disks::default(),
+            unanswered: [false; 3],
             commit: 0,
         }
     }
@@ -92,8 +98,24 @@ impl Replica {
 
     pub(crate) fn message(&self, to: DiskName, body: Body) -> Message {
         let Self { disk: from, rank, trusted, whole, epoch, roster, term, .. } = *self;
-        let Self { marks, applied, .. } = *self;
-        Message { to, body, from, rank, trusted, whole, epoch, roster, term, marks, applied }
+        let Self { marks, applied, attendees, .. } = *self;
+        let (confirmed, logged) = (self.is_confirmed(), self.open_admissions());
+        Message {
+            to,
+            body,
+            from,
+            rank,
+            trusted,
+            confirmed,
+            whole,
+            epoch,
+            roster,
+            term,
+            marks,
+            applied,
+            attendees,
+            logged,
+        }
     }
 
     pub(crate) fn is_member(&self) -> bool {
@@ -133,6 +155,7 @@ impl Replica {
         if self.takes_part(rule) && applied.iter().any(admits) {
             (self.trusted, self.admission_term_min, self.whole, self.chosen) =
                 (true, 0, true, None);
+            self.note_attendees(Successors::default());
         }
         self.note_applied(applied);
         self.stop_if_outdated(rule);
@@ -263,6 +286,7 @@ impl Replica {
             return None;
         }
         self.join_epoch_of(message, rule);
+        self.take_answer(message, rule);
         if !self.could_use(message) || !self.takes_part(rule) || self.disbelieves(message, rule) {
             return None;
         }
@@ -292,6 +316,14 @@ impl Replica {
         self.vote = Some(rank as u8);
     }
 
+    pub(crate) fn stand_for_recovery(&mut self, term: u8, mut disks: Disks, rule: Rule) {
+        self.demote(term, self.log_end(), rule);
+        self.vote_for(self.rank, term);
+        self.role = Role::Recovering(disks);
+        disks[self.rank] = Some(self.disk);
+        self.note_attendees(disks.map(|disk| Some(((term, 0), disk?))));
+    }
+
     /// Comes before a vote in a recovery election, whose candidate's log ends at `best`.
     pub(crate) fn demote(&mut self, term: u8, best: LogEnd, rule: Rule) {
         if !self.trusted || rule != Rule::VotersStayTrusted {
@@ -314,6 +346,7 @@ impl Replica {
         }
         if recovery {
             self.demote(ask.term, end, rule);
+            self.note_attendees(ask.attendees.unwrap_or_default());
             self.chosen.take_if(|_| rule != Rule::ChosenOutlastsVote);
         }
         self.vote_for(ask.rank, ask.term);

@@ -84,6 +84,12 @@ pub(crate) enum Rule {
     /// The rule of `2b30903`, which is all of those.
     ProofOutranksEverything,
 
+    // Starts.
+    /// Two replicas that have both just started go on without the third.
+    PairGoesOnAlone,
+    /// A voter in a recovery election does not remember which disks attended.
+    VotesLeaveNoRecord,
+
     // The shipped rule, beyond what it promises.
     /// Two ranks have bad disks at once.
     TwoBadDisks,

@@ -28,6 +28,9 @@ pub(crate) struct Bounds {
     pub(crate) has_marks: bool,
     /// Whether a rolled-back pair may run before it has heard from a replica that knows better.
     pub(crate) may_fork: bool,
+    /// Whether the migrants are all stopped and then rolled back at once, and the model knows which
+    /// starts are confirmed. Elsewhere all count as confirmed, which asks more of the rule.
+    pub(crate) has_rollback: bool,
     /// Whether there are clients that have the map's later epochs.
     pub(crate) has_clients: bool,
     /// The rank that the map wants moved.
@@ -48,7 +51,8 @@ impl Shard {
     fn faults(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
         // A proven restart opens nothing new to any other replica, so the search leaves it out.
         let may_stand_again = replica.role == Role::Leader && state.elections.is_left();
-        if may_stand_again || replica.chosen.is_some() {
+        let is_third = self.bounds.has_rollback && !state.has_twins(replica.rank);
+        if may_stand_again || is_third || replica.chosen.is_some() {
             add(Action::ProvenRestart);
         }
         let machine = replica.disk.machine();
@@ -56,6 +60,9 @@ impl Shard {
         let is_first_life = replica.trusted && replica.disk == DiskName::first_of(machine);
         if is_single && is_first_life && self.bounds.migrants.contains(&machine) {
             add(Action::Migrate);
+        }
+        if is_third && state.bad_disks.may_roll_back() {
+            add(Action::RollBack);
         }
         // No copy of a chosen replica's disk has the new epoch and only a part of its log.
         let is_only_copy =
@@ -81,15 +88,21 @@ impl Shard {
     /// more of the rule.
     fn elections(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
         let is_allowed = state.elections.is_left() && replica.term < self.bounds.terms;
-        if is_allowed && replica.trusted && replica.role != Role::Leader {
+        let is_confirmed = replica.is_confirmed() || self.rule == Rule::PairGoesOnAlone;
+        if is_allowed && is_confirmed && replica.trusted && replica.role != Role::Leader {
             add(Action::Campaign);
         }
         if !replica.may_stand_for_recovery(self.rule) {
             return;
         }
         let mut stand = |peers: &[&Replica]| {
-            let lost =
-                peers.iter().chain([&replica]).filter(|it| replica.counts_as_lost(it)).count();
+            let all = || peers.iter().chain([&replica]);
+            let is_succeeded = |it: &Replica| {
+                let has_seen =
+                    |one: &&Replica| it.is_succeeded(&one.message(it.disk, Body::Hello), self.rule);
+                self.bounds.has_rollback && all().any(has_seen)
+            };
+            let lost = all().filter(|it| replica.counts_as_lost(it) || is_succeeded(it)).count();
             let is_excused =
                 replica.chosen.is_some() || self.rule == Rule::RecoveryIgnoresEmptyDisks;
             let mut disks = Disks::default();
@@ -101,7 +114,7 @@ impl Shard {
                 .all(|peer| peer.log_end() <= replica.log_end() || peer.lacks_admission(self.rule));
             // Whoever is present has been heard, marks and all.
             let has_heard = peers.iter().all(|peer| !replica.would_raise_marks(peer, self.rule));
-            if is_best && has_heard && (lost < 2 || is_excused) {
+            if is_best && has_heard && replica.is_confirmed() && (lost < 2 || is_excused) {
                 // Its news of the others' terms may be late.
                 let highest = peers.iter().map(|peer| peer.term).fold(replica.term, u8::max);
                 let terms = replica.term + 1..=self.bounds.terms.min(highest + 1);
@@ -209,7 +222,7 @@ impl Shard {
         send: &mut impl FnMut(Message),
     ) {
         let has_marks_for = to.would_raise_marks(from, self.rule);
-        if from.roster > to.roster || from.epoch > to.epoch || has_marks_for {
+        if from.roster > to.roster || from.epoch > to.epoch || has_marks_for || !to.is_confirmed() {
             send(from.message(to.disk, Body::Hello));
         }
         let is_heeded = from.epoch == to.epoch && from.term >= to.term;
@@ -257,7 +270,8 @@ impl Shard {
 /// The replicas that this one could take for the other members of its shard.
 fn peers_of<'a>(state: &'a State, replica: &'a Replica) -> impl Iterator<Item = &'a Replica> {
     state.replicas().filter(|peer| {
-        (peer.epoch, peer.roster) == (replica.epoch, replica.roster)
+        !state.bad_disks.has_stopped(peer.disk.machine())
+            && (peer.epoch, peer.roster) == (replica.epoch, replica.roster)
             && peer.rank != replica.rank
             && peer.is_member()
     })

@@ -34,7 +34,8 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
         let role = if trusted && rank == 0 { Role::Leader } else { Role::Follower };
         let whole = has_epoch && machine != NEWCOMER;
         let log = if trusted { log.clone() } else { Log::new() };
-        Replica { epoch, whole, trusted, role, term: trusted.into(), log, ..empty }
+        let attendees = bounds.has_rollback.then_some([None; 3]);
+        Replica { epoch, whole, trusted, role, term: trusted.into(), log, attendees, ..empty }
     };
     let [first, second, third] = [0, 1, 2].map(|rank| Some(replica(rank, rank)));
     let newcomer = leaver.map(|rank| replica(rank.into(), NEWCOMER));
@@ -46,7 +47,7 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
         delayed: Default::default(),
         epochs: [record].into_iter().collect(),
         committed_in_fork: Log::new(),
-        bad_disks: BadDisks::new(bounds.may_fork),
+        bad_disks: BadDisks::new(bounds.may_fork, bounds.has_rollback),
         restarts: Allowance(bounds.restarts),
         elections: Allowance(bounds.elections),
         recoveries: Allowance(bounds.recoveries),

@@ -37,6 +37,8 @@ pub(crate) enum Action {
     /// It is stopped, and starts on another machine with a whole copy of its disk. The first
     /// machine keeps its disk and its proof, and may start again at any time.
     Migrate,
+    /// The migrants' second machines stop for good, and their first ones start, with their proofs.
+    RollBack,
     /// It learns that the admissions in its log are committed, by whatever means.
     Apply,
     Campaign,
@@ -158,15 +160,19 @@ impl State {
             self.note_telling(message);
         }
         self.wake(machine, rule)?;
+        let (has_rollback, is_rolled_back) =
+            (self.bad_disks.has_rollback(), self.bad_disks.is_rolled_back());
         let replica = self.replica_mut(machine);
         match action {
             Action::ProvenRestart => {
                 replica.become_follower();
                 replica.chosen = None;
+                replica.start_unconfirmed(is_rolled_back);
             }
             Action::UnprovenRestart(found) => {
                 let disk = replica.disk;
                 *replica = restart(replica, disk.next(), found, rule);
+                replica.start_unconfirmed(is_rolled_back);
                 if rule == Rule::TrustAtOnce {
                     (replica.disk, replica.trusted) = (disk, true);
                 }
@@ -178,9 +184,11 @@ impl State {
             Action::StartTwin(found) => self.start_twin(machine, found, rule),
             Action::Migrate => {
                 replica.become_follower();
+                replica.start_unconfirmed(has_rollback);
                 self.start_twin(machine, Found::Everything, rule);
                 self.bad_disks.note_migration(machine);
             }
+            Action::RollBack => self.roll_back(),
             Action::Apply => {
                 self.step(machine, |replica, committed| replica.notice_admission(committed, rule));
             }
@@ -190,9 +198,7 @@ impl State {
                 self.elections.spend();
             }
             Action::Recover { term, peers } => {
-                replica.demote(term, replica.log_end(), rule);
-                replica.vote_for(replica.rank, term);
-                replica.role = Role::Recovering(peers);
+                replica.stand_for_recovery(term, peers, rule);
                 self.recoveries.spend();
             }
             Action::Forget(rank) => replica.recovery_voters[rank] = None,
@@ -311,7 +317,8 @@ impl State {
 /// The replica that starts from what it finds of another's disk, and has no proof.
 fn restart(old: &Replica, disk: DiskName, found: Found, rule: Rule) -> Replica {
     let Replica { rank, epoch, whole, roster, .. } = *old;
-    let empty = Replica::new(rank, disk, old.marks.is_some());
+    let attendees = old.attendees.map(|it| if found == Found::Everything { it } else { [None; 3] });
+    let empty = Replica { attendees, ..Replica::new(rank, disk, old.marks.is_some()) };
     match found {
         Found::Everything => {
             let roster = if rule == Rule::RosterIsNotSaved { Roster::default() } else { roster };

@@ -7,11 +7,11 @@ use crate::disk::Disk;
 use crate::scenarios::{leader, problem};
 use crate::world::World;
 
-const PAIR: [usize; 2] = [0, 1];
+pub(crate) const PAIR: [usize; 2] = [0, 1];
 
 /// Runs the pair on copies of its disks for a while, and returns the disks that it left. With
 /// proofs the copies are restored images of the same machines, and without they are on new ones.
-fn go_on_from_copies(world: &mut World, have_proofs: bool) -> [Disk; 2] {
+pub(crate) fn go_on_from_copies(world: &mut World, have_proofs: bool) -> [Disk; 2] {
     PAIR.into_iter().for_each(|rank| world.kill(rank));
     let left = PAIR.map(|rank| world.servers[rank].disk.clone());
     for rank in PAIR {
@@ -25,7 +25,7 @@ fn go_on_from_copies(world: &mut World, have_proofs: bool) -> [Disk; 2] {
     left
 }
 
-fn put_back(world: &mut World, disks: [Disk; 2]) {
+pub(crate) fn put_back(world: &mut World, disks: [Disk; 2]) {
     for (rank, disk) in PAIR.into_iter().zip(disks) {
         world.swap_disk(rank, disk);
         world.servers[rank].has_proof = true;
@@ -38,7 +38,21 @@ fn outlast_packets(world: &mut World) {
     world.run_ms(1);
 }
 
-fn expect_standstill(world: &mut World, seed: u64) {
+/// The pair has just started, and would wait for the third. A stand-in with an empty disk, which
+/// knows no better, answers for it and is gone again before the pair has a leader.
+fn mislead_pair(world: &mut World) {
+    let own_disk = std::mem::take(&mut world.servers[2].disk);
+    let has_proof = world.servers[2].has_proof;
+    world.start(2);
+    world.run_until("the pair is confirmed", |world| {
+        PAIR.iter().all(|&rank| problem(world, rank) == Some(Problem::CatchingUp))
+    });
+    assert_eq!(leader(world), None);
+    world.swap_disk(2, own_disk);
+    world.servers[2].has_proof = has_proof;
+}
+
+pub(crate) fn expect_standstill(world: &mut World, seed: u64) {
     let log = world.status(2).unwrap().log_end();
     world.run_ms(2_000);
     assert_eq!(problem(world, 2), Some(Problem::DisksLost(PAIR.into())), "seed {seed}");
@@ -81,6 +95,7 @@ fn a_rolled_back_pair_that_has_run_by_itself_stops_when_the_third_returns() {
         let true_disk = world.servers[1].disk.clone();
         put_back(&mut world, left);
         let clients = std::mem::replace(&mut world.clients, Clients::new(3, &mut world.random));
+        mislead_pair(&mut world);
         world.run_until("it is ahead", |world| world.status(1).unwrap().applied > true_index + 20);
         world.clients.writing = false;
         world.run_ms(200);
@@ -116,6 +131,7 @@ fn an_old_disk_with_the_latest_term_does_not_win_a_recovery_election() {
         world.clients.writing = false;
         let mut winner = 0;
         while world.servers[winner].disk.entries.values().all(|entry| entry.term <= true_term) {
+            mislead_pair(&mut world);
             world.run_until("one leads", |world| leader(world).is_some());
             winner = leader(&world).unwrap();
             world.kill(1 - winner);
