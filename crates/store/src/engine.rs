@@ -5,7 +5,7 @@ use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::link::{Delivery, Link, receive};
-use crate::{Answer, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time};
+use crate::{Answer, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time};
 
 /// What an [`Engine`] needs from the server around it. A *slot* is the server's number for a shard.
 pub trait Surroundings {
@@ -44,6 +44,8 @@ pub struct Conditions {
     pub memory_limit_bytes: u64,
     /// Whether the disk has space.
     pub disk_has_room: bool,
+    /// Which entries it can take.
+    pub intake: Intake,
     /// Whether the server is about to stop, so that others should lead.
     pub is_handing_over: bool,
 }
@@ -256,6 +258,7 @@ impl<Waiter> Engine<Waiter> {
             if resident.is_stirred || resident.wake_at <= now {
                 resident.run(|replica| {
                     replica.set_room(room);
+                    replica.set_intake(conditions.intake);
                     if conditions.is_handing_over {
                         replica.prepare_to_stop();
                     }

@@ -70,3 +70,26 @@ fn writes_that_no_replica_could_apply_never_reach_the_log() {
     assert_eq!(shard.replica.progress().position, position);
     assert!(shard.takes(1, 3000, vec![Write::new("key", Change::FlushAll(Duration::MAX))]));
 }
+
+#[test]
+fn at_the_memory_limit_a_delete_is_parted_from_the_sets_beside_it() {
+    let mut shard = Shard::start(Limits::default());
+    shard.replica.set_room(Room { disk: true, memory: false });
+    let (set, delete) = (Write::set("new", "value"), Write::delete("old"));
+    let (mut writer, mut endings) = (Writer::new(1, 1), Vec::new());
+    for (tag, write) in [&set, &set, &delete, &set, &delete].into_iter().enumerate() {
+        writer.push(write.clone(), shard.now + Duration::from_secs(1), tag);
+    }
+    loop {
+        match writer.poll(shard.now) {
+            Step::Send(attempt) => {
+                shard.replica.handle_write(0, attempt.request.clone(), Time::MAX, shard.now);
+                writer.handle_answer(shard.run_for_ms(10).unwrap());
+            }
+            Step::Pause => writer.resume(),
+            Step::Wait => break,
+        }
+        endings.extend(writer.take_ended().into_iter().map(|(_, ending)| ending == Ending::Busy));
+    }
+    assert_eq!(endings, [true, true, false, true, false]);
+}

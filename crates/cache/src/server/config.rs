@@ -21,7 +21,8 @@ pub struct ServerConfig {
     pub data_dir: PathBuf,
     /// Once its keys and values take this much, its shards accept only writes that free memory.
     pub memory_limit_bytes: u64,
-    /// With less free disk than this it counts as full. The rest is for elections and expiry.
+    /// With less free disk than this, besides what its next snapshots need, it counts as full. The
+    /// rest is for deletes, elections and expiry. Half as much again is held back in a file.
     pub disk_reserve_bytes: u64,
     /// The rest between two readings of the whole data folder, which find and mend damage.
     pub scrub_interval: Duration,

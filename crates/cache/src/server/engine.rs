@@ -186,9 +186,11 @@ impl Engine {
     }
 
     fn advance(&mut self, now: Time) -> Time {
+        let verdict = **self.shared.disk_verdict.load();
         let conditions = Conditions {
             memory_limit_bytes: self.memory_limit_bytes,
-            disk_has_room: self.shared.disk_has_room.load(Ordering::Relaxed),
+            disk_has_room: verdict.has_room,
+            intake: verdict.intake,
             is_handing_over: self.shared.is_handing_over.load(Ordering::Relaxed),
         };
         let wake_at = self.replicas.advance(conditions, &mut self.outlets, now);

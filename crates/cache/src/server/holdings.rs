@@ -46,7 +46,7 @@ pub(super) enum Order {
         slot: usize,
         done: Sender<()>,
     },
-    /// Not from a map: the snapshot or the log on disk is damaged.
+    /// Not from a map: the snapshot or the log on disk is damaged, or takes too much room.
     SaveSnapshot {
         slot: usize,
     },

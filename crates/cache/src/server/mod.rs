@@ -22,6 +22,7 @@
 //! | `answers` | waking the handlers that wait for the engine |
 //! | `links` | replication, as calls to other servers |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
+//! | `housekeeper` | keeping the data folder within its budget |
 //! | `scrubber` | finding and mending damage on the disk, and pruning what was set aside |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
@@ -37,6 +38,7 @@ mod driver;
 mod engine;
 mod fatal;
 mod holdings;
+mod housekeeper;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod links;
@@ -68,6 +70,7 @@ pub use scrubber::ScrubStats;
 use self::disk::Disk;
 use self::engine::Engine;
 use self::holdings::{Holding, Keeper, holdings, load};
+use self::housekeeper::Housekeeper;
 use self::links::Links;
 use self::outlets::Queues;
 use self::scrubber::Scrubber;
@@ -139,6 +142,7 @@ impl Server {
         let links = Links::new(own_server, &client, &shared);
         let ends = (links, Queues { saves, snapshots, retired, finished, orders });
         let engine = Engine::new(Arc::clone(&shared), ends, &config);
+        let housekeeper = Housekeeper::new(Arc::clone(&shared), Arc::clone(&disk), order.clone());
         let scrubber = Scrubber {
             shared: Arc::clone(&shared),
             disk: Arc::clone(&disk),
@@ -162,6 +166,7 @@ impl Server {
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
+        server.spawn("store-space", move || housekeeper.run())?;
         server.spawn("store-scrub", move || scrubber.run(scrub_interval, set_aside_time))?;
         server.spawn("store-roll-call", move || witness::call_roll(&asker, &client, wait))?;
         Ok(server)
@@ -227,7 +232,14 @@ impl Server {
     /// Whether it has its replicas, and every one has caught up, answers reads and can save.
     pub fn is_ready(&self) -> bool {
         let mut members = self.shared.held_slots().filter(|slot| status::is_member(slot));
-        !self.may_lack_replicas() && members.all(|slot| status::is_ready(&self.shared, slot))
+        !self.may_lack_replicas()
+            && self.has_disk_room()
+            && members.all(|slot| status::is_ready(&self.shared, slot))
+    }
+
+    /// Whether its disk has room for writes other than deletes.
+    pub fn has_disk_room(&self) -> bool {
+        self.shared.disk_verdict.load().has_room
     }
 
     /// Whether it waits for etcd, and has reason to think that its copy of the map is old.

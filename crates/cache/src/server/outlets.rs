@@ -143,6 +143,7 @@ impl Surroundings for Outlets {
     }
 
     fn save_snapshot(&mut self, slot: usize, snapshot: Box<Snapshot>) {
+        self.shared.slots[slot].is_saving_snapshot.store(true, Ordering::Relaxed);
         drop(self.queues.snapshots.send((slot, snapshot)));
     }
 

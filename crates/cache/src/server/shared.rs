@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::ScrubStats;
 use super::answers::Waiter;
+use super::disk::Verdict;
 use super::driver::Driver;
 use super::engine::Engine;
 use super::slot::{Directory, Slot, directory};
@@ -84,7 +85,7 @@ pub(super) struct Shared {
     pub(super) is_map_in_doubt: AtomicBool,
     /// The servers whose answers the roll call waits for.
     pub(super) silent_witnesses: Mutex<Vec<String>>,
-    pub(super) disk_has_room: AtomicBool,
+    pub(super) disk_verdict: ArcSwap<Verdict>,
     /// From when the log counts as blocked, unless the write that is under way ends first.
     pub(super) log_blocked_from_ns: AtomicU64,
     pub(super) driver: Driver<Engine>,
@@ -109,7 +110,7 @@ impl Shared {
             is_handing_over: AtomicBool::new(false),
             is_map_in_doubt: AtomicBool::new(map.etcd.is_some()),
             silent_witnesses: Mutex::default(),
-            disk_has_room: AtomicBool::new(true),
+            disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),
             driver: Driver::new(),
             scrub: Mutex::default(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use crossbeam_utils::CachePadded;
@@ -34,6 +34,8 @@ pub(super) struct Slot {
     pub(super) leader: AtomicU8,
     /// What its line of writes can take before the engine next says. See [`Slot::admits`].
     pub(super) room_in_line_bytes: CachePadded<AtomicUsize>,
+    /// A snapshot of it is being written, or waits for its turn.
+    pub(super) is_saving_snapshot: AtomicBool,
     /// Of the snapshot that is being written, if any.
     pub(super) chunks_written: AtomicU64,
     /// `None` if there is no replica here, or it has stopped.
@@ -55,6 +57,7 @@ impl Slot {
             readable_until_ns: AtomicU64::new(0),
             leader: AtomicU8::new(NO_RANK),
             room_in_line_bytes: AtomicUsize::new(usize::MAX).into(),
+            is_saving_snapshot: AtomicBool::new(false),
             chunks_written: AtomicU64::new(0),
             status: ArcSwapOption::empty(),
         }

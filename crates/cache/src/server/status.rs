@@ -14,6 +14,12 @@ pub(crate) const STOPPED: &str = "the replica stopped on an internal error; see 
 const UNFOUNDED_MAP: &str = "this server's map is a copy from before the founding; give it the \
     file that `oncue cluster found` changed";
 
+const DISK_FULL: &str =
+    "a disk is full or does not respond; delete keys, or free space on the shard's servers";
+
+const SNAPSHOTS_BEHIND: &str = "its snapshots are behind, and its disk takes no writes until they \
+    catch up; if that is often so, write less, or give it a faster disk or more CPU";
+
 pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
     let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, slot)).collect();
     statuses.sort_by(|one, other| (&one.cache, one.shard).cmp(&(&other.cache, other.shard)));
@@ -23,7 +29,7 @@ pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
 pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
     Capacity {
         memory_limit_bytes,
-        has_disk_room: shared.disk_has_room.load(Ordering::Relaxed) && !shared.is_log_blocked(),
+        has_disk_room: shared.disk_verdict.load().has_room && !shared.is_log_blocked(),
         is_stopping: shared.is_handing_over.load(Ordering::Relaxed),
     }
 }
@@ -155,9 +161,8 @@ fn explain(
              saved writes; keep its data folder and start it with an empty one, or choose a log \
              with {trust}"
         ),
-        Problem::DiskFull => {
-            "a disk is full or does not respond; free space on the shard's servers".into()
-        }
+        Problem::DiskFull => DISK_FULL.into(),
+        Problem::SnapshotsBehind => SNAPSHOTS_BEHIND.into(),
         Problem::MemoryFull => {
             "a server of the shard is at its memory limit; delete keys, or raise the limit".into()
         }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,6 @@ use super::slot::Slot;
 const WRITE_RETRY: Duration = Duration::from_millis(100);
 /// A write that takes longer counts as blocked. By then the replicas have stopped taking entries.
 const WRITE_TIME_MAX: Duration = Duration::from_secs(1);
-const PURGE_INTERVAL: Duration = Duration::from_millis(500);
 /// Less work is not worth a sleep. More means that the thread was held up, and has rested already.
 const SNAPSHOT_STINTS: Range<Duration> = Duration::from_micros(500)..Duration::from_millis(20);
 const TIDY_INTERVAL: Duration = Duration::from_millis(200);
@@ -105,42 +104,36 @@ impl Worker {
         }
     }
 
-    /// Writes snapshots, and between them deletes the log files that those have made useless.
     pub(super) fn write_snapshots(self, queue: &Receiver<(usize, Box<Snapshot>)>) {
         give_way();
-        loop {
-            match queue.recv_timeout(PURGE_INTERVAL) {
-                Err(RecvTimeoutError::Disconnected) => return,
-                Err(RecvTimeoutError::Timeout) => {}
-                Ok((slot, snapshot)) => {
-                    let Slot { id, chunks_written, .. } = &self.shared.slots[slot];
-                    let working_since = Cell::new(Instant::now());
-                    let result = self.disk.save_snapshot(*id, *snapshot, || {
-                        rest_if_due(&working_since);
-                        chunks_written.fetch_add(1, Ordering::Relaxed);
-                        self.shared.is_stopping()
-                    });
-                    chunks_written.store(0, Ordering::Relaxed);
-                    let saved = result
-                        .inspect_err(exit_if_disk_failed)
-                        .inspect_err(|error| tracing::warn!("cannot write a snapshot: {error}"))
-                        .is_ok();
-                    self.report([Finished::Snapshot { slot, saved }]);
+        let is_urgent = || self.shared.disk_verdict.load().is_urgent;
+        while let Ok((slot, snapshot)) = queue.recv() {
+            let Slot { id, chunks_written, is_saving_snapshot, .. } = &self.shared.slots[slot];
+            let working_since = Cell::new(Instant::now());
+            let is_called_off = || {
+                if !is_urgent() {
+                    rest_if_due(&working_since);
                 }
-            }
-            if let Err(error) = self.disk.log.purge() {
-                tracing::warn!("cannot delete old log files: {error}");
-            }
+                chunks_written.fetch_add(1, Ordering::Relaxed);
+                self.shared.is_stopping()
+            };
+            let result = self.disk.save_snapshot(*id, *snapshot, is_called_off, is_urgent);
+            chunks_written.store(0, Ordering::Relaxed);
+            is_saving_snapshot.store(false, Ordering::Relaxed);
+            let saved = result
+                .inspect_err(exit_if_disk_failed)
+                .inspect_err(|error| tracing::warn!("cannot write a snapshot: {error}"))
+                .is_ok();
+            self.report([Finished::Snapshot { slot, saved }]);
         }
     }
 
-    /// Watches the free space, and frees old views: the last reader of one could
-    /// otherwise be left to free a whole table, on a polling core.
+    /// Frees old views: the last reader of one could otherwise be left to free a whole table, on a
+    /// polling core.
     pub(super) fn tidy(self, queue: &Receiver<Retired>) {
         give_way();
         let mut retired = Vec::new();
         while !self.shared.is_stopping() {
-            self.shared.disk_has_room.store(self.disk.has_room(), Ordering::Relaxed);
             for memory in queue.try_iter() {
                 match memory {
                     Retired::View(view) => retired.push(view),

@@ -197,12 +197,14 @@ fn the_disk_stays_bounded_under_endless_writes() {
 }
 
 /// A small file system, unmounted when this is dropped.
-struct Mount(PathBuf);
+pub(crate) struct Mount(pub(crate) PathBuf);
 
 impl Mount {
-    fn new(path: PathBuf) -> Self {
+    pub(crate) fn new(path: PathBuf, mib: u64) -> Self {
         fs::create_dir_all(&path).unwrap();
-        run(Command::new("mount").args(["-t", "tmpfs", "-o", "size=48m", "none"]).arg(&path));
+        run(Command::new("mount")
+            .args(["-t", "tmpfs", "-o", &format!("size={mib}m,mode=700"), "none"])
+            .arg(&path));
         Self(path)
     }
 }
@@ -223,7 +225,7 @@ fn full_disks_refuse_writes_and_lose_nothing() {
         [|config| config.disk_reserve_bytes = 4 << 20, |config| config.disk_reserve_bytes = 0];
     for reserve in reserves {
         let mut cluster = Cluster::stopped(3, 1, reserve);
-        let mounts = [0, 1, 2].map(|server| Mount::new(cluster.folder(server)));
+        let mounts = [0, 1, 2].map(|server| Mount::new(cluster.folder(server), 48));
         let ballast = mounts.each_ref().map(|mount| mount.0.join("ballast"));
         ballast.iter().for_each(|path| fs::write(path, vec![0; 38 << 20]).unwrap());
         cluster.start_all();

@@ -7,3 +7,4 @@ mod harness;
 mod identity;
 mod moves;
 mod reads;
+mod space;

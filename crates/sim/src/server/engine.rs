@@ -17,8 +17,12 @@ use crate::host::{Context, Ticket, Token};
 use crate::routes::{Routes, plain_call};
 
 /// A simulated server never fills up, and is never asked to stop.
-const CONDITIONS: Conditions =
-    Conditions { memory_limit_bytes: u64::MAX, disk_has_room: true, is_handing_over: false };
+const CONDITIONS: Conditions = Conditions {
+    memory_limit_bytes: u64::MAX,
+    disk_has_room: true,
+    intake: oncue_store::Intake::All,
+    is_handing_over: false,
+};
 
 pub(super) enum Input {
     Frame(Buffer),

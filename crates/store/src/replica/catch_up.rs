@@ -105,7 +105,9 @@ impl Replica {
             held_by_all = held_by_all.min(held);
             if self.peers[rank].catch_up.is_some() {
                 held_by_catching_up = held_by_catching_up.min(held);
-            } else if self.peers[rank].present(self.now).is_some() && !needs_snapshot {
+            } else if !needs_snapshot
+                && self.peers[rank].present(self.now).is_some_and(|it| self.may_send_log_to(it))
+            {
                 held_by_present = held_by_present.min(held);
             }
         }

@@ -181,6 +181,10 @@ impl Replica {
         if as_leader.contains(&message.msg_type) && !self.feeds(to) {
             return None;
         }
+        let is_log = [MessageType::MsgAppend, MessageType::MsgSnapshot].contains(&message.msg_type);
+        if is_log && self.peers[to].standing.as_ref().is_some_and(|it| !self.may_send_log_to(it)) {
+            return None;
+        }
         if message.msg_type == MessageType::MsgSnapshot {
             self.start_transfer(to);
         }
@@ -247,6 +251,7 @@ impl Replica {
             doubts_roster: self.doubts_roster(),
             disk: self.promises.disk,
             room: self.own_room(),
+            space: self.space(),
             stopping: self.stopping,
             term: self.term(),
             log_end: self.log_end(),

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::admission::Incarnation;
 use super::marks::Marks;
+use super::space::Space;
 use super::successors::{Attendees, Successors};
 use super::{Disk, Room};
 use crate::{Epoch, Member, REPLICAS_MAX, Roster};
@@ -71,6 +72,7 @@ pub(super) struct Standing {
     pub(super) doubts_roster: bool,
     pub(super) disk: Disk,
     pub(super) room: Room,
+    pub(super) space: Space,
     /// Its server is about to stop.
     pub(super) stopping: bool,
     pub(super) term: u64,

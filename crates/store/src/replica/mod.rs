@@ -17,6 +17,7 @@
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
 //! | `spans` | naming each leader's stretch of the log |
 //! | `saving` | flushes, what waits for them, and compaction |
+//! | `space` | what is taken on while disks are full, or snapshots are behind |
 //! | `transfer` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
 
@@ -39,6 +40,7 @@ mod rounds;
 mod saving;
 mod serving;
 mod settings;
+mod space;
 mod spans;
 mod status;
 mod successors;
@@ -54,6 +56,7 @@ pub use message::{Envelope, Urgency};
 use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};
 pub use settings::{Limits, Room, Settings};
+pub use space::Intake;
 pub use status::{Problem, Status};
 pub use window::WRITE_WEIGHT_BYTES;
 
@@ -95,6 +98,7 @@ pub struct Replica {
     /// The term, vote and commit in here are as last saved. The library has the current ones.
     promises: Promises,
     room: Room,
+    intake: Intake,
     stopping: bool,
     now: Time,
     next_beat: Time,
@@ -140,6 +144,7 @@ impl Replica {
             state,
             promises,
             room: Room { disk: true, memory: true },
+            intake: Intake::All,
             stopping: false,
             now,
             next_beat: now,

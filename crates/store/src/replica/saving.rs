@@ -254,7 +254,11 @@ impl Replica {
     }
 
     pub(super) fn own_room(&self) -> Room {
-        Room { disk: self.room.disk && self.flush_wait() < FLUSH_STALL, ..self.room }
+        Room { disk: self.space().has_room(), ..self.room }
+    }
+
+    pub(super) fn is_disk_stalled(&self) -> bool {
+        self.flush_wait() >= FLUSH_STALL
     }
 
     pub(super) fn count_applied(&mut self, entry: &Entry) {

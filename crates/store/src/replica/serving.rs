@@ -13,7 +13,7 @@ use super::{Output, Replica};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command};
 use crate::wire::Known;
-use crate::{Answer, Progress, Refusal, Reply, Time, Write, WriteRequest, decode, encode};
+use crate::{Answer, Progress, Refusal, Reply, Time, WriteRequest, decode, encode};
 
 /// Log time stands still when it is this far past the last entry, so a client's idea of it stays
 /// good while idle.
@@ -149,16 +149,12 @@ impl Replica {
             || request.writes.iter().any(|write| write.check().is_err())
         {
             Err(Refusal::Invalid)
-        } else if !self.room.disk
-            || !self.has_memory_room() && !request.writes.iter().all(Write::frees_memory)
-        {
-            Err(Refusal::NoRoom)
+        } else if let Err(refusal) = self.check_room(&request.writes) {
+            Err(refusal)
         } else if !self.can_remember(request)
             || self.serving.write_bytes >= self.settings.limits.waiting_bytes
-            || !self.has_disk_room()
             || self.must_slow_writes()
         {
-            // A slow flush or a silent peer may be over before the client's time is.
             Err(Refusal::Overloaded)
         } else if let count = self.state.affordable(&request.writes)
             && count < request.writes.len()
@@ -184,12 +180,6 @@ impl Replica {
 
     fn is_crowded(&self) -> bool {
         self.state.results.len() >= self.settings.limits.clients / 2
-    }
-
-    /// A write needs the disks of a majority.
-    pub(super) fn has_disk_room(&self) -> bool {
-        self.own_room().disk
-            && self.majority_with(|peer| peer.present(self.now).is_some_and(|peer| peer.room.disk))
     }
 
     /// A write needs the memory of every replica.

@@ -76,6 +76,8 @@ pub enum Problem {
     Diverged,
     /// Writes are refused, because too many disks are full or hang.
     DiskFull,
+    /// Its disk takes no more writes until its snapshots have caught up with them.
+    SnapshotsBehind,
     /// Writes are refused, because a replica's host is at its memory limit.
     MemoryFull,
 }
@@ -133,7 +135,7 @@ impl Replica {
             Some(Problem::RuledOut)
         } else if !self.is_member() {
             Some(Problem::Joining)
-        } else if !self.own_room().disk {
+        } else if !self.own_room().disk && !self.are_snapshots_behind() {
             Some(Problem::DiskFull)
         } else if is_map_behind && self.log_end().index > 0 {
             Some(Problem::MapLacksEpoch)
@@ -156,6 +158,8 @@ impl Replica {
             } else {
                 Problem::Unconfirmed(silent)
             })
+        } else if self.are_snapshots_behind() {
+            Some(Problem::SnapshotsBehind)
         } else if !ready {
             Some(Problem::CatchingUp)
         } else if self.leads() && !self.has_disk_room() {

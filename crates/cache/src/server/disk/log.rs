@@ -15,6 +15,7 @@ use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::proof::{FlushCount, Proof};
+use super::purge::Pins;
 use super::tally::Tally;
 use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::{exit, exit_on_panic};
@@ -25,6 +26,9 @@ const TALLY: &[u8] = b"tally";
 const IDENTITY: &[u8] = b"identity";
 /// The group that holds what is not about one shard. A shard's id is a hash, and is never this.
 const SERVER_GROUP: u64 = 0;
+
+/// A file is closed once it has this much.
+pub(in crate::server) const LOG_FILE_BYTES: u64 = 16 << 20;
 
 /// Keeps a batch of the largest entries well within what the library takes.
 const COPIED_ENTRIES_MAX: usize = 256;
@@ -42,9 +46,11 @@ impl MessageExt for Entries {
 /// The entries and promises of each shard.
 pub struct Log {
     /// Only [`Log::rebuild`] replaces it.
-    engine: ArcSwap<Engine<ZeroingFileSystem>>,
-    /// Purging writes too, to files of its own.
-    purging: Mutex<()>,
+    pub(super) engine: ArcSwap<Engine<ZeroingFileSystem>>,
+    /// Purging writes too, to files of its own. It must not overlap the erasing of a shard's
+    /// entries, or it could keep copies of them and drop the record of their erasure.
+    pub(super) purging: Mutex<()>,
+    pub(super) pins: Mutex<Pins>,
     /// Held for each write, which keeps the counts in order.
     written: Mutex<Written>,
     /// The library has dropped a file that held a shard's latest promises.
@@ -74,8 +80,7 @@ impl Log {
         let not_text = || io::Error::new(io::ErrorKind::InvalidFilename, "the path is not UTF-8");
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.into(),
-            target_file_size: ReadableSize::mb(16),
-            purge_threshold: ReadableSize::mb(96),
+            target_file_size: ReadableSize(LOG_FILE_BYTES),
             // A reused file whose header could not be rewritten looks begun, and condemns the one
             // before it. See `headers.rs`.
             enable_log_recycle: false,
@@ -105,10 +110,12 @@ impl Log {
         let log_id = tally.map_or_else(rand::random, |tally| tally.log_id);
         let count = FlushCount { series, flushes };
         let written = Written { log_id, count, hashes, digest, proof: None, has_been_used };
+        let pins = Mutex::new(Pins::at_start(&engine));
         let (engine, purging) = (ArcSwap::from_pointee(engine), Mutex::default());
         Ok(Self {
             engine,
             purging,
+            pins,
             written: Mutex::new(written),
             has_a_hole: digest != saved_digest,
         })
@@ -188,7 +195,7 @@ impl Log {
     }
 
     pub(super) fn erase(&self, shard_id: u64) -> io::Result<()> {
-        let mut batch = LogBatch::default();
+        let (mut batch, _purging) = (LogBatch::default(), self.purging.lock());
         batch.add_command(shard_id, Command::Clean);
         self.flush(batch, [(shard_id, None)].into())
     }
@@ -242,7 +249,9 @@ impl Log {
     /// Writes the saves as one atomic batch, and flushes it. If it fails, it may be tried again.
     pub fn write<'a>(&self, saves: impl Iterator<Item = (u64, &'a Save)>) -> io::Result<()> {
         let (mut batch, mut promises) = (LogBatch::default(), BTreeMap::new());
-        for (shard_id, save) in saves {
+        let saves: Vec<_> = saves.collect();
+        let _purging = saves.iter().any(|(_, save)| save.clear).then(|| self.purging.lock());
+        for &(shard_id, save) in &saves {
             if save.clear {
                 batch.add_command(shard_id, Command::Clean);
             }
@@ -252,16 +261,14 @@ impl Log {
             }
             promises.insert(shard_id, Some(save.promises));
         }
-        self.flush(batch, promises)
+        self.flush(batch, promises)?;
+        let (file, mut pins) = (*self.files().end(), self.pins.lock());
+        saves.into_iter().for_each(|(shard_id, save)| pins.note(shard_id, save, file));
+        Ok(())
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
         self.flush(LogBatch::default(), BTreeMap::new())
-    }
-
-    pub(in crate::server) fn purge(&self) -> io::Result<()> {
-        let _purging = self.purging.lock();
-        self.engine.load().purge_expired_files().map(drop).map_err(convert)
     }
 
     pub(in crate::server) fn first_index(&self, shard_id: u64) -> Option<u64> {
@@ -301,6 +308,7 @@ impl Log {
         let new = flushed.and_then(|()| Self::open(folder));
         let new = new.unwrap_or_else(|error| exit(&format!("cannot open the new log ({error})")));
         self.engine.store(new.engine.into_inner());
+        *self.pins.lock() = new.pins.into_inner();
         Ok(())
     }
 }
@@ -341,7 +349,8 @@ mod tests {
             };
             log.write([(1, &save)].into_iter()).unwrap();
         }
-        log.purge().unwrap();
+        assert_eq!(log.shards_in(1..=7), []);
+        log.purge_to(7).unwrap();
         let files = std::fs::read_dir(folder.path()).unwrap();
         let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
         assert!(bytes < 64 << 20, "{bytes} bytes are left of 128 MiB, for one entry of 16");

@@ -4,6 +4,7 @@
 //! stamp        the folder's format, and how far the log is known to have come
 //! log/         one log for all the shards, so that they share its flushes
 //! snapshots/   one file for each shard
+//! spare        holds blocks back, for when the disk has no others
 //! last.toml    the last map used, if that lives in etcd, so that a start does not need etcd
 //! damaged/     the logs and snapshots that were found corrupt; nothing reads them
 //! set-aside/   a folder like this one for each replica that gave up its data; see `export`
@@ -13,6 +14,7 @@
 //! that it is repaired from the others and does not vote meanwhile.
 
 mod batches;
+mod budget;
 mod device;
 mod export;
 mod given_up;
@@ -21,7 +23,9 @@ mod identity;
 mod import;
 mod log;
 mod proof;
+mod purge;
 mod rescue;
+mod room;
 mod scrub;
 pub mod snapshots;
 mod stamp;
@@ -37,12 +41,15 @@ use std::time::{Duration, Instant, SystemTime};
 
 use oncue_store::{Promises, Recovery, Settings, Snapshot};
 
+pub(super) use self::budget::{Sizes, Verdict};
 pub use self::export::read_set_aside;
 pub(super) use self::given_up::Pruner;
 use self::identity::Identity;
 pub use self::import::import;
+pub(super) use self::log::LOG_FILE_BYTES;
 pub use self::log::Log;
 use self::proof::Proof;
+pub(super) use self::purge::COPIES;
 use self::stamp::Stamp;
 use super::ServerConfig;
 use super::holdings::Holding;
@@ -86,6 +93,7 @@ impl Disk {
             )),
             _ => Error::at(&folder)(error),
         })?;
+        room::give_up_spare_if_needed(&folder, room::free_bytes(&lock), config.disk_reserve_bytes);
         let (stamp, stamped) = Stamp::open(&folder)?;
         let findings = rescue::keep_damaged_log(&folder, stamped)?;
         let log_folder = folder.join("log");
@@ -202,25 +210,24 @@ impl Disk {
         shard_id: u64,
         snapshot: Snapshot,
         is_called_off: impl Fn() -> bool,
+        is_urgent: impl Fn() -> bool,
     ) -> io::Result<()> {
-        // It must not take the space that the log needs. Half the reserve is open to it, because a
+        // It must not take the space that the log needs. Most of the reserve is open to it, because a
         // snapshot is what lets the log shrink.
-        if self.free_bytes() < snapshot.size_bytes() + self.reserve_bytes / 2 {
+        if self.free_bytes() < snapshot.size_bytes() + self.reserve_bytes / 16 {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        snapshots::write(&self.snapshot_path(shard_id), shard_id, snapshot, is_called_off)
-    }
-
-    pub(super) fn has_room(&self) -> bool {
-        self.free_bytes() >= self.reserve_bytes
+        snapshots::write_paced(
+            &self.snapshot_path(shard_id),
+            shard_id,
+            snapshot,
+            is_called_off,
+            is_urgent,
+        )
     }
 
     fn free_bytes(&self) -> u64 {
-        let space = nix::sys::statvfs::fstatvfs(&self.lock);
-        // If the system cannot say, a write that fails will.
-        space.map_or(u64::MAX, |space| {
-            space.blocks_available().saturating_mul(space.fragment_size())
-        })
+        room::free_bytes(&self.lock)
     }
 }
 

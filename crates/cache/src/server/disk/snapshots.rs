@@ -17,6 +17,8 @@ use super::stamp::{FORMAT, other_format};
 
 /// Flushing this often keeps the log's flushes from waiting behind a long one of ours.
 const UNFLUSHED_BYTES_MAX: usize = 256 << 10;
+/// The same, while writes are refused for want of snapshots.
+const URGENT_UNFLUSHED_BYTES_MAX: usize = 2 << 20;
 const FREED_BYTES_MAX: u64 = 8 << 20;
 const FREEING_PAUSE: Duration = Duration::from_millis(4);
 /// A chunk is small, plus at most one value.
@@ -28,6 +30,16 @@ pub fn write(
     shard_id: u64,
     snapshot: Snapshot,
     is_called_off: impl Fn() -> bool,
+) -> io::Result<()> {
+    write_paced(path, shard_id, snapshot, is_called_off, || false)
+}
+
+pub(super) fn write_paced(
+    path: &Path,
+    shard_id: u64,
+    snapshot: Snapshot,
+    is_called_off: impl Fn() -> bool,
+    is_urgent: impl Fn() -> bool,
 ) -> io::Result<()> {
     let old = File::options().write(true).open(path);
     oncue_files::replace(path, |file| {
@@ -41,7 +53,9 @@ pub fn write(
             let header = [chunk.len() as u32, checksum].map(u32::to_le_bytes);
             file.write_all(&[header.as_flattened(), &chunk].concat())?;
             unflushed_bytes += chunk.len();
-            if unflushed_bytes >= UNFLUSHED_BYTES_MAX {
+            let bytes_max =
+                if is_urgent() { URGENT_UNFLUSHED_BYTES_MAX } else { UNFLUSHED_BYTES_MAX };
+            if unflushed_bytes >= bytes_max {
                 file.sync_data()?;
                 // Nobody reads it before the next start, and the same pages can serve again.
                 drop_from_page_cache(file)?;

@@ -63,7 +63,9 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
         return Err(unavailable("waiting for etcd to say which replicas belong here\n".into()));
     }
     let behind = server.status().into_iter().filter(|replica| !replica.ready);
-    Err(unavailable(behind.map(|replica| format!("{replica}\n")).collect()))
+    let full =
+        (!server.has_disk_room()).then(|| "its disk is full; delete keys, or free space\n".into());
+    Err(unavailable(full.into_iter().chain(behind.map(|replica| format!("{replica}\n"))).collect()))
 }
 
 async fn can_stop(State(running): State<Shared>) -> Result<&'static str, Unavailable> {

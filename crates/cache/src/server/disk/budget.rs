@@ -1,0 +1,114 @@
+//! How much disk a server may use, and what it must do to stay within that.
+//!
+//! `docs/store.md` allows two and a half times the data, and 300 MiB. The snapshots take the data
+//! once, and the largest shard once more while it is being replaced. The rest is for *waste*: the
+//! log, and what the snapshots hold beyond their shards' present size.
+
+use oncue_store::Intake;
+
+/// The 300 MiB, less the spare file and what may be written before the engine hears of a verdict.
+const WASTE_BYTES_MIN: u64 = 200 << 20;
+/// Writes are refused this far short of the bound, so that only a lone laggard reaches it.
+const MARGIN_BYTES: u64 = 48 << 20;
+/// A snapshot that is too large by less than this is not worth replacing.
+const STALE_BYTES_MIN: u64 = 64 << 10;
+
+/// One replica's size in memory, which its next snapshot will not exceed, and its last snapshot's.
+#[derive(Clone, Copy)]
+pub(in crate::server) struct Sizes {
+    pub(in crate::server) data_bytes: u64,
+    pub(in crate::server) snapshot_bytes: u64,
+}
+
+impl Sizes {
+    /// Whether deletes have left the snapshot much larger than the shard.
+    pub(in crate::server) fn is_stale(self) -> bool {
+        self.snapshot_bytes > self.data_bytes + self.data_bytes / 8 + STALE_BYTES_MIN
+    }
+}
+
+/// What a data folder takes, and what its file system has left.
+pub(in crate::server) struct Usage<'a> {
+    pub(in crate::server) replicas: &'a [Sizes],
+    pub(in crate::server) log_bytes: u64,
+    /// Of the snapshot that is being written.
+    pub(in crate::server) draft_bytes: u64,
+    pub(in crate::server) free_bytes: u64,
+    pub(in crate::server) reserve_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::server) struct Verdict {
+    pub(in crate::server) has_room: bool,
+    pub(in crate::server) intake: Intake,
+    /// How much waste should go now.
+    pub(in crate::server) excess_bytes: u64,
+    /// Writes are refused for want of snapshots, or soon will be.
+    pub(in crate::server) is_urgent: bool,
+}
+
+impl Verdict {
+    pub(in crate::server) const AMPLE: Self =
+        Self { has_room: true, intake: Intake::All, excess_bytes: 0, is_urgent: false };
+}
+
+impl Usage<'_> {
+    pub(in crate::server) fn judge(&self) -> Verdict {
+        let sum = |part: fn(&Sizes) -> u64| self.replicas.iter().map(part).sum::<u64>();
+        let largest = self.replicas.iter().map(|it| it.data_bytes).max().unwrap_or(0);
+        let waste = self.log_bytes + sum(|it| it.snapshot_bytes.saturating_sub(it.data_bytes));
+        let waste_max = sum(|it| it.data_bytes) * 3 / 2 - largest + WASTE_BYTES_MIN;
+        // Only snapshots let the log go, so there must always be room for one of every shard.
+        let held_back = sum(|it| it.data_bytes.saturating_sub(it.snapshot_bytes))
+            + largest.saturating_sub(self.draft_bytes);
+        let has_room = self.free_bytes >= held_back + self.reserve_bytes;
+        let intake = if self.free_bytes < held_back + self.reserve_bytes / 2 {
+            Intake::Needed
+        } else if waste > waste_max {
+            Intake::Nothing
+        } else if waste + MARGIN_BYTES > waste_max {
+            Intake::Sparing
+        } else {
+            Intake::All
+        };
+        let excess_bytes = if has_room { waste.saturating_sub(waste_max / 2) } else { waste };
+        Verdict { has_room, intake, excess_bytes, is_urgent: excess_bytes > waste_max / 8 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn judge(replicas: &[Sizes], log_bytes: u64, draft_bytes: u64, free_bytes: u64) -> Verdict {
+        Usage { replicas, log_bytes, draft_bytes, free_bytes, reserve_bytes: 64 * MIB }.judge()
+    }
+
+    #[test]
+    fn no_entry_is_taken_beyond_the_allowance_and_a_disk_of_that_size_is_never_full_before() {
+        for (count, data_bytes) in [(1, 0), (1, 4000 * MIB), (3, 500 * MIB), (30, 6 * MIB)] {
+            let replicas = vec![Sizes { data_bytes, snapshot_bytes: data_bytes }; count];
+            let (data, spare) = (data_bytes * count as u64, 32 * MIB);
+            let allowed = data * 5 / 2 + 300 * MIB;
+            let is_taken = |log_bytes: &u64| {
+                let free_bytes = allowed - spare - data - data_bytes - log_bytes;
+                let verdict = judge(&replicas, *log_bytes, data_bytes, free_bytes);
+                assert!(verdict.has_room);
+                assert!(verdict.intake == Intake::All || verdict.is_urgent);
+                verdict.intake != Intake::Nothing
+            };
+            assert!((0..).map(|mib| mib * MIB).take_while(is_taken).count() > 200);
+        }
+    }
+
+    #[test]
+    fn a_disk_is_full_while_it_still_has_room_for_every_snapshot() {
+        let replicas = [100, 200].map(|mib| Sizes { data_bytes: mib * MIB, snapshot_bytes: 0 });
+        let with_free = |mib| judge(&replicas, 300 * MIB, 0, mib * MIB);
+        assert!(with_free(564).has_room && !with_free(563).has_room);
+        assert_eq!(with_free(563).excess_bytes, 300 * MIB);
+        assert_eq!(with_free(531).intake, Intake::Needed);
+    }
+}

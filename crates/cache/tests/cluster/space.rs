@@ -1,0 +1,111 @@
+//! How much disk a server takes, and what it does once there is none.
+
+use std::fs::{self, File};
+use std::io::Write as _;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use futures_lite::future::block_on;
+use oncue_cache::{Cache, Session, Write};
+use oncue_testing::{Need, require, wait_until};
+
+use crate::disks::Mount;
+use crate::harness::{Cluster, get, write};
+
+const MIB: u64 = 1 << 20;
+
+/// Of the files whose names end so.
+fn used_bytes(path: &Path, ending: &str) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| used_bytes(&entry.path(), ending)).sum(),
+        Err(_) if !path.to_str().unwrap().ends_with(ending) => 0,
+        Err(_) => path.metadata().map_or(0, |file| file.blocks() * 512),
+    }
+}
+
+fn large(key: u64) -> Write {
+    Write::set(format!("k{key}"), vec![7; 1_000_000])
+}
+
+fn impatient(cluster: &Cluster) -> Session {
+    let timeout = Duration::from_millis(500);
+    let cache = Cache::new(&cluster.map, "test").unwrap();
+    cache.with_timeouts(timeout, timeout).session(cluster.client())
+}
+
+fn says(cluster: &Cluster, server: usize, words: &str) -> bool {
+    cluster.server(server).status().iter().any(|status| status.to_string().contains(words))
+}
+
+#[test]
+fn writes_are_busy_while_snapshots_are_behind_and_the_folder_keeps_its_allowance() {
+    let cluster = Cluster::new(1, 1);
+    let (session, folder) = (impatient(&cluster), cluster.folder(0));
+    // No snapshot can be written while its draft's name is taken.
+    let shard_id = cluster.map.shard_id(&cluster.map.caches[0], 0);
+    let obstacle = folder.join(format!("snapshots/{shard_id:016x}.new"));
+    fs::create_dir(&obstacle).unwrap();
+    let mut keys = (0..8).cycle();
+    while !block_on(session.write(large(keys.next().unwrap()))).is_busy()
+        || !says(&cluster, 0, "snapshots are behind")
+    {
+        assert!(used_bytes(&folder, "") < 320 * MIB);
+    }
+    fs::remove_dir(obstacle).unwrap();
+    write(&session, Write::set("k0", "after"));
+    wait_until("the log and its copies are gone", || {
+        used_bytes(&folder.join("log"), "") < 40 * MIB
+    });
+    assert_eq!(get(&cluster.session(), "k1").unwrap().len(), 1_000_000);
+}
+
+#[test]
+fn a_quiet_shards_small_entries_keep_no_dead_log_of_the_others() {
+    let mut cluster = Cluster::new(1, 15);
+    let session = cluster.session();
+    let quiet = cluster.session_of(Cache::new(&cluster.map, "other").unwrap());
+    for key in 0..1500 {
+        write(&quiet, Write::set(format!("k{key}"), "old"));
+    }
+    // Each shard's log lasts long, since one value in ten is for the others.
+    for number in 0..600 {
+        write(&session, large(if number % 10 == 0 { number / 10 } else { 0 }));
+    }
+    assert!(used_bytes(&cluster.folder(0), ".rewrite") < 24 * MIB);
+    wait_until("the log shrinks", || used_bytes(&cluster.folder(0).join("log"), "") < 170 * MIB);
+    cluster.stop_all();
+    cluster.start_all();
+    assert!((0..1500).all(|key| get(&quiet, &format!("k{key}")).unwrap() == b"old"));
+}
+
+#[test]
+fn deletes_lead_out_of_disks_that_are_full_to_the_last_byte() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let mut cluster = Cluster::stopped(3, 1, |_| {});
+    let mounts = [0, 1, 2].map(|server| Mount::new(cluster.folder(server), 320));
+    cluster.start_all();
+    let (session, filler, mut keys) = (cluster.session(), impatient(&cluster), 0);
+    while (0..3).filter(|&server| !cluster.server(server).has_disk_room()).count() < 2 {
+        keys += u64::from(!block_on(filler.write(large(keys))).is_busy());
+    }
+    write(&session, Write::delete("k0"));
+
+    (0..3).for_each(|server| cluster.stop_process(server));
+    for mount in &mounts {
+        let mut neighbour = File::create(mount.0.join("neighbour")).unwrap();
+        while neighbour.write_all(&[1; 4096]).is_ok() {}
+    }
+    cluster.start_stopped();
+    wait_until("none is ready", || (0..3).all(|server| !cluster.server(server).has_disk_room()));
+    assert!(get(&session, "k1").is_some() && !cluster.server(0).is_ready());
+    assert!(block_on(filler.write(large(0))).is_busy());
+    for key in 2..keys {
+        write(&session, Write::delete(format!("k{key}")));
+    }
+    cluster.await_ready();
+    write(&session, large(0));
+    assert!(get(&session, "k1").is_some());
+}

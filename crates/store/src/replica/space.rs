@@ -1,0 +1,131 @@
+//! What a shard takes on while its disks are full, or their snapshots are behind.
+//!
+//! A write needs two disks with room. The third goes on taking entries for a while, and is then
+//! sent none, so that it neither fills up nor holds up the others. Writes that free memory need no
+//! room, since they are the way out.
+
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use super::message::Standing;
+use super::settings::PRESENCE;
+use crate::{Refusal, Write};
+
+/// Which entries a replica's disk can take, besides whether it has [`Room`](super::Room).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intake {
+    /// Any.
+    #[default]
+    All,
+    /// Any, but its snapshots are behind, so no write may depend on it.
+    Sparing,
+    /// It is full, and what is left is for the entries that lead out of that.
+    Needed,
+    /// None, until its snapshots have caught up.
+    Nothing,
+}
+
+/// What a leader must know of a replica's disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Space {
+    is_full: bool,
+    is_stalled: bool,
+    intake: Intake,
+    memory_bytes: u64,
+}
+
+impl Space {
+    pub(super) fn has_room(self) -> bool {
+        !self.is_full && !self.is_stalled && self.intake == Intake::All
+    }
+
+    fn takes_deletes(self) -> bool {
+        !self.is_stalled && self.intake != Intake::Nothing
+    }
+}
+
+impl Replica {
+    /// Tells the replica which entries its host's disk can take.
+    pub fn set_intake(&mut self, intake: Intake) {
+        self.intake = intake;
+    }
+
+    pub(super) fn space(&self) -> Space {
+        let (is_full, is_stalled) = (!self.room.disk, self.is_disk_stalled());
+        Space { is_full, is_stalled, intake: self.intake, memory_bytes: self.memory_bytes() }
+    }
+
+    /// Whether its disk lacks room only until its snapshots have caught up.
+    pub(super) fn are_snapshots_behind(&self) -> bool {
+        self.intake != Intake::All && self.room.disk && !self.is_disk_stalled()
+    }
+
+    /// That of each replica that is here, this one included.
+    fn spaces(&self) -> impl Iterator<Item = Space> {
+        let peers = self.peer_ranks().filter_map(|rank| self.peers[rank].present(self.now));
+        peers.map(|peer| peer.space).chain([self.space()])
+    }
+
+    fn majority_has(&self, test: impl Fn(Space) -> bool) -> bool {
+        self.spaces().filter(|&space| test(space)).count() >= self.majority()
+    }
+
+    /// As leader, whether full disks leave too few for a write. A peer that a new leader has not
+    /// heard yet may still have room.
+    fn lacks_space(&self) -> bool {
+        let full = self.spaces().filter(|space| space.is_full).count();
+        let is_away = |&rank: &usize| {
+            self.peers[rank].present(self.now).is_none() && self.is_unanswered_by(rank, PRESENCE)
+        };
+        let left = self.settings.replicas - full - self.peer_ranks().filter(is_away).count();
+        full > 0 && left < self.majority()
+    }
+
+    /// A write needs the disks of a majority. A leader that has no room itself goes on out of its
+    /// reserve until it has handed over.
+    pub(super) fn has_disk_room(&self) -> bool {
+        self.space().takes_deletes()
+            && self.intake != Intake::Needed
+            && self.majority_has(Space::has_room)
+    }
+
+    /// As leader, whether the shard's disks and memory can take these writes.
+    pub(super) fn check_room(&self, writes: &[Write]) -> Result<(), Refusal> {
+        let frees = writes.first().is_none_or(Write::frees_memory);
+        let alike = writes.iter().take_while(|write| write.frees_memory() == frees).count();
+        let is_full = self.lacks_space() || !self.has_memory_room();
+        let takes_deletes =
+            || self.space().takes_deletes() && self.majority_has(Space::takes_deletes);
+        if !is_full && self.has_disk_room() {
+            Ok(())
+        } else if is_full && alike < writes.len() {
+            // The writes that free memory must not share the fate of those that take it.
+            Err(Refusal::TooHeavy(alike))
+        } else if is_full && !frees {
+            Err(Refusal::NoRoom)
+        } else if frees && alike == writes.len() && takes_deletes() && self.is_majority_fed() {
+            Ok(())
+        } else {
+            // A slow flush, a snapshot or a silent peer may be over before the client's time is.
+            Err(Refusal::Overloaded)
+        }
+    }
+
+    fn is_majority_fed(&self) -> bool {
+        self.majority_with(|peer| peer.present(self.now).is_some_and(|it| self.may_send_log_to(it)))
+    }
+
+    /// As leader, whether to send this peer entries and snapshots.
+    pub(super) fn may_send_log_to(&self, peer: &Standing) -> bool {
+        // A suspect takes no snapshot of its own, so holding its entries back would free nothing.
+        !peer.trusted
+            || match peer.space.intake {
+                Intake::All | Intake::Sparing => true,
+                Intake::Needed => {
+                    let has_shrunk = self.memory_bytes() < peer.space.memory_bytes / 8 * 7;
+                    has_shrunk || self.lacks_space()
+                }
+                Intake::Nothing => false,
+            }
+    }
+}
