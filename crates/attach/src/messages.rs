@@ -152,6 +152,7 @@ enum RefusalCode {
     Unreachable,
     CallerOverloaded,
     Stopped,
+    Full,
 }
 
 impl<'a> From<&'a Answer> for Verdict<'a> {

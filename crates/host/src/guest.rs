@@ -1,6 +1,8 @@
 //! A service whose handlers run outside this process, on a core that is lent for each turn.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use oncue_proto::Time;
 
@@ -22,6 +24,9 @@ pub trait Guest: Send + Sync {
 
     /// Its methods and its state, for the host's catalogue.
     fn describe(&self) -> String;
+
+    /// Counts the processes that have taken it over.
+    fn version(&self) -> Arc<AtomicU64>;
 
     /// How many of its own calls have failed because too much was held for it already.
     fn calls_turned_away(&self) -> u64;

@@ -120,6 +120,10 @@ fn explain(why: Refusal) -> &'static str {
             "its servers are silent; check that they are up and share our secret"
         }
         Refusal::CallerOverloaded => "this host is overloaded; make fewer calls, or give it cores",
+        Refusal::Full => {
+            "its server has no memory left for this machine's calls to the service; \
+             have fewer open at once, and look for handlers that hang"
+        }
         Refusal::Stopped => "this client's host is not running; start it, and keep it alive",
     }
 }

@@ -77,6 +77,7 @@ impl Runtime {
             Scheduler::new(&specs, config.cores.count(), config.lending, config.core_wait_max);
         for (service, hosted) in services.iter().enumerate() {
             if let Some(guest) = hosted.guest.clone() {
+                scheduler.watch_version(service, guest.version());
                 scheduler.open(service, Box::new(move || guest.describe()));
             }
         }

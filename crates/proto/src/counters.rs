@@ -45,8 +45,8 @@ macro_rules! with_counters {
             expired,
             /// Hedges that were not run, because their service had no capacity to spare.
             hedges_ignored,
-            /// Requests, calls and sessions turned away because a table, or their peer's share of
-            /// it, was full.
+            /// Requests, calls and sessions turned away or made to wait because a table, or their
+            /// share of it, was full.
             turned_away,
             /// Requests refused because their peer keeps sending nothing for its grants.
             refused_on_probation,

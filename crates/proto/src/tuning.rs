@@ -126,6 +126,21 @@ pub(crate) const ROUND_TRIP_SAMPLES: u32 = 8;
 /// for.
 pub(crate) const PING_EVERY: Duration = Duration::from_millis(5);
 
+// Calls that last. No state that a fault starts may last as long as a deadline can.
+
+/// A caller that has attempts open says something to their server at least this often.
+pub(crate) const SPEAK_EVERY: Duration = Duration::from_millis(500);
+
+/// So a server takes one that has been silent for this long to be dead or cut off.
+pub(crate) const GONE_AFTER: Duration = Duration::from_secs(2);
+
+/// The longest that either end leaves a request without a look, unless its method is slower.
+pub(crate) const TEND_EVERY: Duration = Duration::from_secs(1);
+
+/// The longest that a response keeps credit without using it, beyond the round trip. A server that
+/// has said nothing for this long since a grant gets no other until it does.
+pub(crate) const RESPONSE_LEASE: Duration = Duration::from_millis(10);
+
 // The links.
 
 /// A response's first grant is this many times its method's mean, which covers over 99% of a

@@ -144,7 +144,7 @@ impl<T> Queue<T> {
     pub(crate) fn remove_jobs(
         &mut self,
         (lane, handles): (usize, &[RequestHandle]),
-        mut release: impl FnMut(Claim),
+        mut release: impl FnMut(Job),
     ) {
         let is_named = |entry: &Entry<T>| match &entry.work {
             Work::Start { lane: its_lane, job } => {
@@ -157,7 +157,7 @@ impl<T> Queue<T> {
                 if is_named(&self.by_service[service][position])
                     && let Some(Work::Start { job, .. }) = self.remove(service, position)
                 {
-                    release(job.claim);
+                    release(job);
                 }
             }
         }

@@ -66,7 +66,8 @@ impl Scheduler {
     }
 
     /// Takes requests of `lane` whose callers have given up out of the queues, frees their claims,
-    /// and empties `handles`. One that has started, or whose queue is busy, runs all the same.
+    /// and leaves only those in `handles`. One that has started, or whose queue is busy, runs all
+    /// the same.
     pub fn drop_abandoned(
         &self,
         lane: usize,
@@ -74,14 +75,14 @@ impl Scheduler {
         lanes: &mut impl Lanes,
     ) {
         handles.sort_unstable();
-        let mut missing = handles.len();
+        let mut dropped = Vec::new();
         for queue in (lane..lanes.count() + self.shares.len()).chain(0..lane) {
-            if missing == 0 {
+            if dropped.len() == handles.len() {
                 break;
             }
-            let release = |claim| {
-                missing -= 1;
-                self.release(claim);
+            let release = |job: oncue_proto::Job| {
+                dropped.push(job.handle);
+                self.release(job.claim);
             };
             lanes.with_queue(queue, |queue| {
                 queue.remove_jobs((lane, handles), release);
@@ -89,5 +90,6 @@ impl Scheduler {
             });
         }
         handles.clear();
+        handles.append(&mut dropped);
     }
 }

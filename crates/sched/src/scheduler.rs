@@ -1,7 +1,8 @@
 //! The ledger: work promised to each service, and what its methods cost.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
@@ -87,6 +88,8 @@ pub struct Scheduler {
     names: Vec<&'static str>,
     directory: Directory,
     costs: Vec<CachePadded<Cost>>,
+    /// For each service, how many processes have taken it over.
+    versions: Vec<Option<Arc<AtomicU64>>>,
 }
 
 impl Scheduler {
@@ -124,6 +127,7 @@ impl Scheduler {
             names,
             directory,
             costs,
+            versions: vec![None; services.len()],
         }
     }
 
@@ -131,6 +135,11 @@ impl Scheduler {
     pub fn open(&mut self, service: usize, describe: Describe) {
         self.directory.open(service, describe);
         self.costs.resize_with(self.directory.methods(), || Cost::new().into());
+    }
+
+    /// Has `version` say when another process has taken `service` over.
+    pub fn watch_version(&mut self, service: usize, version: Arc<AtomicU64>) {
+        self.versions[service] = Some(version);
     }
 
     /// What one turn of `target` is expected to take.
@@ -240,6 +249,10 @@ impl Workers for Scheduler {
 
     fn used(&self, target: Target) -> Duration {
         Duration::from_nanos(self.ledger.used_ns(target.service))
+    }
+
+    fn version(&self, target: Target) -> u64 {
+        self.versions[target.service].as_ref().map_or(0, |it| it.load(Relaxed))
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

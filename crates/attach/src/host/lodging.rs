@@ -29,6 +29,7 @@ pub(super) struct Lodging {
     pub(super) house: Arc<House>,
     /// Of all the processes that have had the name.
     pub(super) calls_turned_away: Arc<AtomicU64>,
+    version: Arc<AtomicU64>,
     /// The process that gets new requests.
     current: ArcSwapOption<Lease>,
     /// When that process started. It is locked to change which that is.
@@ -45,6 +46,7 @@ impl Lodging {
             users: service.user_ids()?,
             house: Arc::clone(house),
             calls_turned_away: Arc::default(),
+            version: Arc::default(),
             current: ArcSwapOption::empty(),
             current_started_at: Mutex::default(),
             loans: (0..house.cpus.len()).map(|core| Mutex::new(Loans::new(core)).into()).collect(),
@@ -62,6 +64,7 @@ impl Lodging {
         }
         *current_started_at = started_at;
         let old = self.current.swap(Some(lease));
+        self.version.fetch_add(1, Relaxed);
         old.inspect(|old| old.0.release());
         tenancy.line.tell(&ToService::Attached);
     }
@@ -120,6 +123,10 @@ impl Guest for Lodging {
     fn describe(&self) -> String {
         let current = self.current.load();
         current.as_ref().map_or_else(|| "[not attached]".into(), |lease| lease.0.about.clone())
+    }
+
+    fn version(&self) -> Arc<AtomicU64> {
+        Arc::clone(&self.version)
     }
 
     fn calls_turned_away(&self) -> u64 {

@@ -147,6 +147,7 @@ impl Core<'_> {
         self.network.jobs = jobs;
         if !self.network.abandoned.is_empty() {
             shared.scheduler.drop_abandoned(lane, &mut self.network.abandoned, &mut &**shared);
+            self.network.abandoned.drain(..).for_each(|it| shared.post_answer(lane, it, None));
         }
         had_work
     }

@@ -21,12 +21,18 @@ pub const TASKS_A_SERVICE_MAX: usize = 1 << 16;
 struct Place {
     shared: Weak<Shared>,
     service: usize,
+    /// Its lane and request, until it has an answer. A task that nothing can wake is dropped.
+    unanswered: Option<(usize, RequestHandle)>,
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         if let Some(shared) = self.shared.upgrade() {
             shared.tasks[self.service].fetch_sub(1, Relaxed);
+            if let Some((lane, handle)) = self.unanswered {
+                shared.post_answer(lane, handle, None);
+                shared.dialer.sleep.wake_one();
+            }
         }
     }
 }
@@ -64,11 +70,13 @@ pub(super) fn spawn(
     future: Pin<Box<dyn Future<Output = Answer> + Send>>,
 ) -> Runnable {
     shared.tasks[target.service].fetch_add(1, Relaxed);
-    let place = Place { shared: Arc::downgrade(shared), service: target.service };
+    let (service, unanswered) = (target.service, Some((lane, handle)));
+    let place = Place { shared: Arc::downgrade(shared), service, unanswered };
     let finish = async move {
-        let _place = place;
+        let mut place = place;
         let result = AssertUnwindSafe(future).catch_unwind().await;
         let answer = result.unwrap_or_else(|panic| panicked(&*panic));
+        place.unanswered.take();
         FINISHED.set(Some(Finished { lane, handle, answer }));
     };
     let shared = Arc::downgrade(shared);

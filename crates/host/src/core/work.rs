@@ -8,14 +8,23 @@ use super::guests::Pick;
 use super::meter::Spent;
 use super::task::{self, Finished};
 use super::{Core, Shared};
-use crate::lane::Work;
+use crate::lane::{Half, Work};
 use crate::{Order, Request, Started, panicked};
 
 impl Shared {
-    /// Leaves an answer for the lane's next step. If there is no room, the caller times out.
-    fn post_answer(&self, lane: usize, handle: RequestHandle, answer: Answer) {
-        let _ = self.lanes[lane].server.post(crate::dialer::thread_stripe(), (handle, answer));
-        self.lanes[lane].server.kick();
+    /// Leaves the end of a job for the lane's next step. A job counts toward its caller's share of
+    /// memory until then, so this may not be lost, and for once we wait.
+    pub(super) fn post_answer(&self, lane: usize, handle: RequestHandle, answer: Option<Answer>) {
+        let (station, mut end) = (&self.lanes[lane].server, (handle, answer));
+        while let Err(back) = station.post(crate::dialer::thread_stripe(), end) {
+            if let Some(mut server) = station.lock_briefly() {
+                server.apply(crate::now(), back);
+                break;
+            }
+            std::thread::yield_now();
+            end = back;
+        }
+        station.kick();
     }
 }
 
@@ -27,7 +36,7 @@ impl Core<'_> {
         {
             self.figures.refused_after_admission.add(1);
             shared.scheduler.release(job.claim);
-            shared.post_answer(lane, job.handle, Answer::Busy);
+            shared.post_answer(lane, job.handle, Some(Answer::Busy));
         }
     }
 
@@ -134,7 +143,7 @@ impl Core<'_> {
     fn answer(&mut self, lane: usize, handle: RequestHandle, answer: Answer) {
         let station = &self.shared.lanes[lane].server;
         let Some(mut server) = station.lock_briefly() else {
-            self.shared.post_answer(lane, handle, answer);
+            self.shared.post_answer(lane, handle, Some(answer));
             self.urgent_lanes |= 1 << lane;
             return;
         };

@@ -10,11 +10,15 @@ pub(crate) enum JobNews {
 }
 
 impl Half for Server {
-    type Input = (RequestHandle, Answer);
+    /// A job that has ended, with an answer or without.
+    type Input = (RequestHandle, Option<Answer>);
     type Output = JobNews;
 
     fn apply(&mut self, now: Time, (handle, answer): Self::Input) {
-        self.answer(now, handle, answer);
+        match answer {
+            Some(answer) => _ = self.answer(now, handle, answer),
+            None => self.let_go(handle),
+        }
     }
 
     fn poll_output(&mut self) -> Option<JobNews> {

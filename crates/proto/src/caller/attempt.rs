@@ -6,7 +6,7 @@ use super::session::Session;
 use super::{Call, Caller};
 use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Inbound, Outbound};
-use crate::tuning::{PING_EVERY, REFUSAL_MARGIN_PARTS};
+use crate::tuning::{PING_EVERY, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
 
 /// `call` and `session` are slab keys, and `number` is its name on the wire.
@@ -29,6 +29,8 @@ pub(super) struct Attempt {
     pub(super) response: Option<(Status, Inbound)>,
     /// When that began to come.
     pub(super) replied_at: Time,
+    /// When the response's credit goes back, unless more of it comes.
+    pub(super) lease_ends_at: Time,
 
     pub(super) owes_announce: bool,
     pub(super) was_announced: bool,
@@ -75,6 +77,7 @@ impl<T> Caller<T> {
         // Until a first answer has come, the path may be any length.
         let unknown = PING_EVERY.min(time_left / REFUSAL_MARGIN_PARTS);
         let path = if self.sessions.has_measured() { round_trip } else { unknown };
+        self.sessions.keep_alive(now, session_key, time_left);
         let session = &mut self.sessions[session_key];
 
         let prefix_bytes = prefix_bytes(&self.settings, now, call, session);
@@ -90,7 +93,7 @@ impl<T> Caller<T> {
         };
         // A call gets one response, however many replicas send it on.
         if open.attempts_made == 0 {
-            origin.expect_response(now, expected_bytes);
+            open.booking = origin.expect_response(now, expected_bytes);
         }
         let timeout = path + estimate.quiet_max(time_left);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
@@ -116,6 +119,7 @@ impl<T> Caller<T> {
             reserved_bytes,
             response: None,
             replied_at: Time::NEVER,
+            lease_ends_at: Time::NEVER,
             owes_announce: true,
             was_announced: false,
             is_sending: false,
@@ -149,6 +153,9 @@ impl<T> Caller<T> {
         }
         if attempt.is_throttled {
             self.sessions[attempt.session].throttled.remove(attempt.number);
+        }
+        if self.sessions[attempt.session].parked.get(attempt.number).is_some() {
+            self.sessions[attempt.session].parked.remove(attempt.number);
         }
         if attempt.is_in_line {
             self.line.keys.retain(|&other| other != key);
@@ -200,7 +207,7 @@ impl<T> Caller<T> {
         let open = &self.calls[attempt.call];
         attempt.rounds += 1;
         // The gaps double, but leave a call a few more tries before its deadline.
-        let longest = attempt.timeout.max(open.call.margin());
+        let longest = attempt.timeout.max(open.call.margin().min(TEND_EVERY));
         attempt.probe_at = now + longest.min(attempt.timeout * (1 << attempt.rounds.min(16)));
         let session = &mut self.sessions[attempt.session];
         // A server with no capacity to spare ignores a hedge.
@@ -231,14 +238,8 @@ impl<T> Caller<T> {
         self.counters.probes += 1;
         match &mut attempt.response {
             Some((_, inbound)) => {
-                // The lease on the response's credit ends here too.
-                if inbound.holds_credit() {
-                    self.counters.leases_expired += 1;
-                    let bytes = inbound.credit_bytes();
-                    self.sessions[attempt.session].probation.note_wasted_grant(now, bytes);
-                }
-                inbound.release(&self.calls[attempt.call].call.replicas.origin.link);
                 inbound.ask_again();
+                self.end_lease(now, key);
                 self.join_line(now, key);
             }
             None => {

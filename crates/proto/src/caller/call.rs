@@ -10,9 +10,10 @@ use arrayvec::ArrayVec;
 use rand::Rng;
 
 use super::attempt::Attempt;
+use super::origin::Booking;
 use super::{Call, Caller, Ending, Refusal, Route};
 use crate::credit::{Clearance, Overload};
-use crate::tuning::{LOAD_TARGET, REFUSAL_MARGIN_PARTS};
+use crate::tuning::{LOAD_TARGET, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, REPLICAS_MAX, Settings, Time};
 
@@ -36,6 +37,8 @@ pub(super) struct OpenCall<T> {
     refusal: Option<Refusal>,
     /// Whether any attempt has left this host.
     pub(super) was_sent: bool,
+    /// The time on this host's link that is kept for its response.
+    pub(super) booking: Booking,
     retry_at: Time,
 }
 
@@ -108,6 +111,7 @@ impl<T> Caller<T> {
             strangers: 0,
             refusal: None,
             was_sent: false,
+            booking: Booking::default(),
             retry_at: Time::NEVER,
         });
         self.open_or_hold(now, key);
@@ -151,7 +155,8 @@ impl<T> Caller<T> {
 
     pub(super) fn set_timer(&mut self, key: usize) {
         let open = &self.calls[key];
-        let probes = open.attempts.iter().map(|&attempt| self.attempts[attempt].probe_at);
+        let attempts = open.attempts.iter().map(|&attempt| &self.attempts[attempt]);
+        let probes = attempts.map(|attempt| attempt.probe_at.min(attempt.lease_ends_at));
         self.timers.set(key, probes.fold(open.ends_at().min(open.retry_at), Time::min));
     }
 
@@ -166,6 +171,9 @@ impl<T> Caller<T> {
             return self.open_attempt(now, key, replica);
         }
         for attempt in open.attempts.clone() {
+            if self.attempts[attempt].lease_ends_at <= now {
+                self.end_lease(now, attempt);
+            }
             if self.attempts[attempt].probe_at <= now {
                 self.on_overdue(now, key, attempt);
             }
@@ -225,7 +233,8 @@ impl<T> Caller<T> {
             // Tens of thousands may be waiting, so the gaps between looks grow.
             let this = &mut self.attempts[attempt];
             let waited = this.timeout.max(now - this.progress_at);
-            return this.probe_at = now + if this.is_throttled { 2 * waited } else { waited / 2 };
+            let gap = if this.is_throttled { 2 * waited } else { waited / 2 };
+            return this.probe_at = now + gap.min(TEND_EVERY);
         }
         let rounds = self.note_overdue(now, attempt);
         if rounds > 1 && self.move_unsent_write(now, key, attempt) {
@@ -327,12 +336,18 @@ impl<T> Caller<T> {
         };
         let replica =
             call.replicas.choose_untried(now, call.rank(), self.random.random(), left_out);
+        // Another lane may have found the last one silent since we looked.
+        if left_out & 1 << replica != 0 {
+            return false;
+        }
         self.open_attempt(now, key, replica);
         true
     }
 
     pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, report: Report) {
-        let Attempt { call: key, replica, timeout, .. } = self.close_attempt(attempt);
+        let Attempt { call: key, replica, timeout, session, number, .. } =
+            self.close_attempt(attempt);
+        self.sessions[session].acknowledge(number);
         let open = &mut self.calls[key];
         if open.call.is_write && why == Reason::Forgotten {
             return self.end(key, Ending::Timeout);
@@ -340,6 +355,7 @@ impl<T> Caller<T> {
         let refusal = match why {
             Reason::Busy => Refusal::Deadline,
             Reason::Overloaded => Refusal::Overloaded,
+            Reason::Full => Refusal::Full,
             Reason::Declined | Reason::Deflected | Reason::Forgotten => Refusal::Declined,
         };
         match why {
@@ -358,7 +374,7 @@ impl<T> Caller<T> {
             // A hedge that is deflected goes on, since the attempt beside it is still stuck.
             Reason::Deflected => true,
             // After a burst another replica may have room. In an overload it would only be fed.
-            Reason::Busy => {
+            Reason::Busy | Reason::Full => {
                 attempts.is_empty()
                     && report.load() <= LOAD_TARGET
                     && now - call.started_at < call.deadline - now
@@ -375,6 +391,7 @@ impl<T> Caller<T> {
         // The reasons that count as declining may soon pass. For the others waiting would not help.
         let retry_at = now + (timeout * *attempts_made).mul_f32(self.random.random_range(0.0..1.0));
         if !may_retry || refusal != Refusal::Declined || retry_at >= call.deadline {
+            call.replicas.origin.expect_no_response(now, self.calls[key].booking);
             return self.end(key, Ending::Busy(refusal));
         }
         self.counters.retries += 1;

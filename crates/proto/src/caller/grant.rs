@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Caller;
 use crate::Time;
-use crate::tuning::RECONSIDER_AFTER;
+use crate::tuning::{RECONSIDER_AFTER, RESPONSE_LEASE};
 
 /// What waits for room on the link, first come first served.
 pub(super) struct Line {
@@ -49,9 +49,51 @@ impl<T> Caller<T> {
         self.line.reconsider_at = if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
     }
 
-    /// Returns whether the response has all the credit that it wants.
+    /// A slow method is probed only after long, so its response's credit has a time of its own.
+    pub(super) fn renew_lease(&mut self, now: Time, key: usize) {
+        let attempt = &mut self.attempts[key];
+        let at = now + attempt.path + RESPONSE_LEASE;
+        let holds_credit = attempt.response.as_ref().is_some_and(|(_, it)| it.holds_credit());
+        let at = if holds_credit { at } else { Time::NEVER };
+        if at < std::mem::replace(&mut attempt.lease_ends_at, at) {
+            self.set_timer(self.attempts[key].call);
+        }
+    }
+
+    /// Takes back the credit of a response. Bytes that were granted are still taken if they come.
+    pub(super) fn end_lease(&mut self, now: Time, key: usize) {
+        let attempt = &mut self.attempts[key];
+        attempt.lease_ends_at = Time::NEVER;
+        if let Some((_, inbound)) = attempt.response.as_mut().filter(|(_, it)| it.holds_credit()) {
+            self.counters.leases_expired += 1;
+            self.sessions[attempt.session].probation.note_wasted_grant(now, inbound.credit_bytes());
+            inbound.release(&self.calls[attempt.call].call.replicas.origin.link);
+        }
+    }
+
+    /// The session's server has been heard from, so its responses may have the link again.
+    pub(super) fn release_parked(&mut self, now: Time, session: usize) {
+        while let Some((number, key)) = self.sessions[session].parked.oldest() {
+            self.sessions[session].parked.remove(number);
+            self.attempts[key].replied_at = now;
+            self.note_progress(now, key);
+            self.join_line(now, key);
+        }
+    }
+
+    /// Returns whether the response leaves the line.
     fn try_grant(&mut self, now: Time, key: usize) -> bool {
         let attempt = &mut self.attempts[key];
+        let session = &mut self.sessions[attempt.session];
+        if now - session.unanswered_grant_at >= attempt.path + RESPONSE_LEASE {
+            // A dead server's responses would take turns to hold the link. A ping takes none of it.
+            if session.parked.get(attempt.number).is_none() {
+                session.parked.insert(attempt.number, key);
+            }
+            (attempt.is_in_line, session.owes_ping) = (false, true);
+            self.sessions.ready.join(attempt.session);
+            return true;
+        }
         let link = &self.calls[attempt.call].call.replicas.origin.link;
         let (_, inbound) = attempt.response.as_mut().expect("only responses are in line");
         if !inbound.holds_credit() {
@@ -63,18 +105,20 @@ impl<T> Caller<T> {
         }
         if !inbound.holds_credit() {
             // A server on probation gets one grant at a time: the last has had its lease.
-            let session = &mut self.sessions[attempt.session];
-            if session.probation.is_on(now) && now < session.granted_at + attempt.timeout {
+            let lease = attempt.timeout.min(attempt.path + RESPONSE_LEASE);
+            if session.probation.is_on(now) && now < session.granted_at + lease {
                 return false;
             }
             session.granted_at = now;
         }
+        session.unanswered_grant_at = session.unanswered_grant_at.min(now);
         inbound.grant(now, link);
         link.note_round_trip(self.sessions.round_trip(attempt.session));
         attempt.is_in_line = inbound.wants_grant(link);
         let is_done = !attempt.is_in_line;
         self.counters.grants += 1;
         self.send(key);
+        self.renew_lease(now, key);
         is_done
     }
 }

@@ -113,6 +113,8 @@ pub enum Refusal {
     CallerOverloaded,
     /// It was never sent, because this host has stopped.
     Stopped,
+    /// Its server holds as much as it may for this machine's calls to its service.
+    Full,
 }
 
 impl Ending {

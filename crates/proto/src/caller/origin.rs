@@ -14,7 +14,7 @@ use crate::tuning::{
     CREDIT_MAX, FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX,
     RESPONSES_A_LATE_ONE, RETRANSMISSION_MARGIN,
 };
-use crate::{Downlink, MethodId, Settings, Time};
+use crate::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings, Time};
 
 /// So a stall may draw a page's worth of hedges at once.
 const OWED_MAX: f32 = RESPONSES_A_LATE_ONE * CREDIT_MAX as f32;
@@ -36,6 +36,13 @@ pub(super) struct Estimate {
     moved: Gauge,
     /// Of the queue in which its calls wait for this host's own cores and link.
     pub(super) overload: Overload,
+}
+
+/// Some of the link's time, kept for one response.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Booking {
+    time: Duration,
+    ends_at: Time,
 }
 
 /// The identity that calls are made under. Lanes share it without a lock.
@@ -86,8 +93,24 @@ impl Origin {
             || !self.settings.grants.is_scheduled()
     }
 
-    pub(super) fn expect_response(&self, now: Time, bytes: u32) {
-        book(&self.expected_until_ns, now, self.settings.wire_time(bytes));
+    /// Calls that are not held could run the link's time ahead without end, and those that are
+    /// would wait for responses that may never come. So it is booked for one message beyond them.
+    pub(super) fn expect_response(&self, now: Time, bytes: u32) -> Booking {
+        let ahead = Time::from_nanos(self.expected_until_ns.load(Relaxed)) - now;
+        let bytes_max = self.settings.granted_burst_bytes() + MESSAGE_BYTES_MAX as u32;
+        if ahead > self.settings.transfer_time(bytes_max) {
+            return Booking::default();
+        }
+        let time = self.settings.wire_time(bytes);
+        Booking { time, ends_at: book(&self.expected_until_ns, now, time) }
+    }
+
+    /// Gives back what is left of a refused call's booking.
+    pub(super) fn expect_no_response(&self, now: Time, Booking { time, ends_at }: Booking) {
+        if ends_at > now {
+            let shorten = |at| Some((Time::from_nanos(at) - time.min(ends_at - now)).as_nanos());
+            let _ = self.expected_until_ns.fetch_update(Relaxed, Relaxed, shorten);
+        }
     }
 
     /// The first grant for a response, and the size that is expected. Most responses

@@ -7,6 +7,7 @@ use super::attempt::Attempt;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
+use crate::tuning::TEND_EVERY;
 use crate::wire::{self, Direction, Frame, Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, Status, Time};
 
@@ -30,7 +31,7 @@ impl<T> Caller<T> {
             self.counters.replayed += 1;
             return Some(());
         }
-        session.heard_at = now;
+        (session.heard_at, session.unanswered_grant_at) = (now, Time::NEVER);
         session.route.note_heard();
         if !session.is_bound() {
             session.route.lanes.store(header.own_lane.max(1), Relaxed);
@@ -47,6 +48,7 @@ impl<T> Caller<T> {
                 self.on_frame(now, attempt, frame, bytes);
             }
         }
+        self.release_parked(now, key);
         self.release_throttled(now, key);
         Some(())
     }
@@ -62,6 +64,12 @@ impl<T> Caller<T> {
                 session.route.note_cutoffs(now, service, Cutoffs { calls, partial_pages })
             }
             Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),
+            // The server still holds memory for it, so the word of its end may have been lost.
+            Frame::Reply { attempt, .. } | Frame::Grant { attempt, .. }
+                if session.attempts.get(attempt).is_none() =>
+            {
+                session.acknowledge(attempt)
+            }
             // An answer that comes too late is no reason to send more.
             _ if frame.attempt().is_none_or(|it| session.attempts.get(it).is_none()) => {}
             Frame::Reply { .. } | Frame::Running { .. } => session.credit.earn(2),
@@ -110,7 +118,7 @@ impl<T> Caller<T> {
                 attempt.delayed_until =
                     Some((now + by).min(open.call.deadline - open.call.margin()));
                 // The server may die, so it is looked at again while there is time to go elsewhere.
-                self.note_progress(now + by.min(time_left / 2), key);
+                self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
             }
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
@@ -197,6 +205,8 @@ impl<T> Caller<T> {
             if body.len() > LARGE_RESPONSE_BYTES {
                 self.sessions[attempt.session].cancel(attempt.number);
                 self.sessions.ready.join(attempt.session);
+            } else {
+                self.sessions[attempt.session].acknowledge(attempt.number);
             }
             return self.end(attempt.call, Ending::Response(status, body));
         }
@@ -204,5 +214,6 @@ impl<T> Caller<T> {
         if inbound.wants_grant(link) {
             self.join_line(now, key);
         }
+        self.renew_lease(now, key);
     }
 }

@@ -15,14 +15,14 @@ use super::unasked::Credit;
 use crate::Time;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
-use crate::tuning::{PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES};
+use crate::tuning::{PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY};
 use crate::wire::{Header, Incarnation, new_incarnation};
 
 /// Shorter than a server keeps an idle session.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
-/// A cancellation only frees memory sooner, so more than fit in any datagram are dropped.
-const CANCELS_MAX: usize = 48;
+/// A server keeps no more records than this for one caller.
+const CANCELS_MAX: usize = 1 << 15;
 
 /// What passes between this lane and one incarnation of one server.
 pub(super) struct Session {
@@ -36,6 +36,10 @@ pub(super) struct Session {
     pub(super) sending: VecDeque<u64>,
     pub(super) cancels: Vec<u64>,
     pub(super) owes_ping: bool,
+    /// Whether it must tell its server that it is still there, if only by its floor.
+    pub(super) owes_word: bool,
+    /// Whether its timer is set for that.
+    has_long_attempts: bool,
     pub(super) heard_at: Time,
     /// The highest attempt that the server has said anything about.
     pub(super) newest_heard: u64,
@@ -48,6 +52,10 @@ pub(super) struct Session {
     pub(super) probation: Probation,
     /// When a response that held no credit was last granted.
     pub(super) granted_at: Time,
+    /// When a response was first granted since its server was last heard from.
+    pub(super) unanswered_grant_at: Time,
+    /// Those of its attempts whose responses get no grant until it is.
+    pub(super) parked: Window,
 }
 
 impl Session {
@@ -56,12 +64,20 @@ impl Session {
     }
 
     pub(super) fn has_something_to_say(&self) -> bool {
-        self.owes_ping || !self.sending.is_empty() || !self.cancels.is_empty()
+        self.owes_ping || self.owes_word || !self.sending.is_empty() || !self.cancels.is_empty()
     }
 
     pub(super) fn cancel(&mut self, attempt: u64) {
         if self.cancels.len() < CANCELS_MAX {
             self.cancels.push(attempt);
+        }
+    }
+
+    /// Lets the server free an attempt that is closed, with the next send. The floor does that for
+    /// nothing, unless an older attempt holds it down.
+    pub(super) fn acknowledge(&mut self, attempt: u64) {
+        if self.attempts.oldest().is_some_and(|(oldest, _)| oldest < attempt) {
+            self.cancel(attempt);
         }
     }
 }
@@ -125,6 +141,8 @@ impl Sessions {
                 sending: VecDeque::new(),
                 cancels: Vec::new(),
                 owes_ping: false,
+                owes_word: false,
+                has_long_attempts: false,
                 heard_at: Time::ZERO,
                 newest_heard: 0,
                 credit: Credit::default(),
@@ -133,6 +151,8 @@ impl Sessions {
                 round_trip: None,
                 probation: Probation::default(),
                 granted_at: Time::ZERO,
+                unanswered_grant_at: Time::NEVER,
+                parked: Window::default(),
             });
             self.key_of_incarnation.insert(header.caller, key);
             self.expiries.set(key, now + IDLE_MAX);
@@ -150,13 +170,26 @@ impl Sessions {
         self.ready.leave(key);
     }
 
+    /// Says that the session has an attempt that may stay open for `time`.
+    pub(super) fn keep_alive(&mut self, now: Time, key: usize, time: Duration) {
+        if time > SPEAK_EVERY && !std::mem::replace(&mut self[key].has_long_attempts, true) {
+            self.expiries.set(key, now + SPEAK_EVERY);
+        }
+    }
+
     pub(super) fn due_at(&self) -> Time {
         if self.ready.is_empty() { self.expiries.next() } else { Time::ZERO }
     }
 
     pub(super) fn expire(&mut self, now: Time) {
         while let Some(key) = self.expiries.pop_due(now) {
-            if self[key].attempts.len() == 0 && self[key].heard_at + IDLE_MAX <= now {
+            let session = &mut self.slab[key];
+            session.has_long_attempts &= session.attempts.len() > 0;
+            if session.has_long_attempts {
+                session.owes_word = true;
+                self.ready.join(key);
+                self.expiries.set(key, now + SPEAK_EVERY);
+            } else if session.attempts.len() == 0 && session.heard_at + IDLE_MAX <= now {
                 self.close(key);
             } else {
                 self.expiries.set(key, now + IDLE_MAX);

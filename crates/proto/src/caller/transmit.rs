@@ -69,7 +69,11 @@ impl<T> Caller<T> {
 
         let floor = session.attempts.oldest().map_or(session.next_attempt, |(number, _)| number);
         packer.frame(Frame::Floor { attempt: floor });
-        for attempt in session.cancels.drain(..).filter(|&attempt| attempt >= floor) {
+        session.owes_word = false;
+        session.cancels.retain(|&attempt| attempt >= floor);
+        while packer.has_room()
+            && let Some(attempt) = session.cancels.pop()
+        {
             packer.frame(Frame::Cancel { attempt });
         }
         let mut owes_ping = std::mem::take(&mut session.owes_ping);
@@ -107,7 +111,7 @@ impl<T> Caller<T> {
             let link = &self.calls[self.attempts[attempt].call].call.replicas.origin.link;
             link.uplink.note_sent(now, self.settings.transfer_time(bytes));
         }
-        if !session.sending.is_empty() {
+        if session.has_something_to_say() {
             self.sessions.ready.join(key);
         }
     }

@@ -105,7 +105,9 @@ impl Inbound {
         if !self.mark(offset..end as u32) {
             return Piece::Stray;
         }
-        self.bytes.reserve(self.granted as usize - self.bytes.len());
+        // To copy a large buffer as it grew would keep the last bytes waiting in the socket.
+        let room = if end > link.window_bytes() as usize { self.size } else { self.granted };
+        self.bytes.reserve(room as usize - self.bytes.len());
         if start == self.bytes.len() {
             self.bytes.extend_from_slice(piece);
         } else {

@@ -3,20 +3,19 @@
 
 use std::time::Duration;
 
-use super::peers::is_within_share;
+use super::peers::{Account, Table};
 use super::request::{Arriving, Request, Stage};
 use super::session::Session;
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::credit::Class;
 use crate::message::Inbound;
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
-use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN};
+use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
-const REQUESTS_MAX: usize = 1 << 16;
-const REQUESTS_A_SESSION_MAX: usize = 1 << 14;
-const HELD_BYTES_MAX: usize = 128 << 20;
+/// Half of the records that one caller can have for one service.
+const CROWDED_REQUESTS: usize = 1 << 13;
 const TURNED_AWAY_MAX: usize = 8;
 const SWEPT_A_REQUEST: usize = 8;
 
@@ -40,6 +39,7 @@ impl Server {
         if target.is_some_and(|target| self.ignores((now, at), target, announce)) {
             return;
         }
+        target.inspect(|&target| self.watch_version(target));
         self.sweep(now, session);
         let Some(key) = self.record(at, session, announce, (target, is_traced)) else { return };
         let Some(target) = target.filter(|it| it.is_write == (announce.kind == Kind::Write)) else {
@@ -52,17 +52,23 @@ impl Server {
         let prefix = if announce.prefix <= self.prefix_bytes_max() { announce.prefix } else { 0 };
         let size = announce.size as usize;
         let needs_grant = prefix < announce.size;
-        if let Some(reason) = self.obstacle(now, session, size, needs_grant) {
-            return self.turn_down(key, reason);
+        if size > MESSAGE_BYTES_MAX {
+            self.counters.oversized += 1;
+            return self.turn_down(key, Reason::Busy);
+        }
+        // A sender that has only stalled soon clears its probation, so it tries again.
+        if needs_grant && !self.may_claim(now, session) {
+            return self.turn_down(key, Reason::Declined);
         }
         if let Some(bytes) = self.unbooked_in.add(prefix as usize + ANNOUNCEMENT_WIRE_BYTES) {
             self.link.book(now, bytes.min(self.link.window_bytes()));
         }
-        self.hold_bytes(key, size);
         let window_bytes = self.link.window_bytes_at(announce.round_trip());
         let inbound = Inbound::new(announce.size, (prefix, announce.prefix), window_bytes);
         self.requests[key].stage = Stage::Arriving(Arriving::new(inbound));
-        if needs_grant {
+        if !self.take_room(key) {
+            self.wait_for_room(now, key);
+        } else if needs_grant {
             self.await_grant(now, key, target);
         } else if size == 0 {
             self.admit(now, at, key);
@@ -155,7 +161,7 @@ impl Server {
         let Request { serial, is_traced, announce: Announce { method, priority, .. }, .. } =
             *request;
         let (payload, deadline) = (request.arriving().inbound.take_bytes(), request.deadline());
-        self.enter(key, Stage::Running);
+        self.enter(key, Stage::Running { has_handler: true });
         self.jobs.push_back(Job {
             handle: RequestHandle { key, serial },
             claim: self.workers.claim(self.lane, target, Commitment::Committed),
@@ -188,35 +194,9 @@ impl Server {
         self.settings.standing_prefix_bytes().max(self.settings.packet_prefix_bytes())
     }
 
-    /// Why a request of `bytes` may not be taken in, if it may not. A sender that has only stalled
-    /// soon clears its probation, so that is a reason for which it tries again.
-    pub(super) fn obstacle(
-        &mut self,
-        now: Time,
-        session: usize,
-        bytes: usize,
-        needs_grant: bool,
-    ) -> Option<Reason> {
-        if !self.has_room_for(session, bytes) {
-            return Some(Reason::Busy);
-        }
-        (needs_grant && !self.may_claim(now, session)).then_some(Reason::Declined)
-    }
-
-    pub(super) fn has_room_for(&mut self, session: usize, bytes: usize) -> bool {
-        if bytes > MESSAGE_BYTES_MAX {
-            self.counters.oversized += 1;
-            return false;
-        }
-        let held_bytes = self.sessions.peer(session).held_bytes;
-        let has_room = is_within_share(held_bytes, bytes, (self.held_bytes, HELD_BYTES_MAX));
-        self.counters.turned_away += u64::from(!has_room);
-        has_room
-    }
-
     /// Whether a session's table is filling up.
     pub(super) fn is_crowded(&self, session: usize) -> bool {
-        self.sessions[session].requests.len() >= REQUESTS_A_SESSION_MAX / 2
+        self.sessions[session].requests.len() >= CROWDED_REQUESTS
     }
 
     /// One slow call holds its session's floor down, and with it the records of all that have
@@ -244,17 +224,18 @@ impl Server {
         announce: &Announce,
         (target, is_traced): (Option<Target>, bool),
     ) -> Option<usize> {
-        let held = self.sessions.peer(session_key).requests;
-        let has_room = is_within_share(held, 1, (self.requests.len(), REQUESTS_MAX));
+        let account = Account::new(self.sessions[session_key].peer, target);
+        let has_room = self.sessions.peers.has_room(account, Table::Records, 1);
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         // The last number is never used, so that the watermark can always pass a used one.
-        if attempt < session.forgotten_before || attempt == u64::MAX {
+        if session.has_forgotten(attempt) || attempt == u64::MAX {
             return self.turn_away(session_key, attempt, Reason::Forgotten);
         }
-        if !has_room || session.requests.len() >= REQUESTS_A_SESSION_MAX {
-            session.forgotten_before = attempt + 1;
+        session.gaps.fill(attempt);
+        if !has_room {
+            session.forgotten_before = session.forgotten_before.max(attempt + 1);
             self.counters.turned_away += 1;
-            return self.turn_away(session_key, attempt, Reason::Busy);
+            return self.turn_away(session_key, attempt, Reason::Full);
         }
         let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);
         self.next_serial += 1;
@@ -270,7 +251,10 @@ impl Server {
             wait: Duration::ZERO,
             is_timed: false,
             forget_at,
+            account,
             held_bytes: 0,
+            table: Table::Bytes,
+            room_bytes: announce.size as usize,
             is_sending: false,
             told_at: Time::ZERO,
             notice_of_delay: None,
@@ -278,12 +262,17 @@ impl Server {
             stage: Stage::Refused(Reason::Busy),
         });
         self.sessions[session_key].requests.insert(attempt, key);
-        self.sessions.peer(session_key).requests += 1;
-        self.timers.set(key, forget_at);
+        self.sessions.peers.charge(account, Table::Records, 0, 1);
+        self.set_timer(key, at + TEND_EVERY);
         Some(key)
     }
 
-    fn turn_away(&mut self, session: usize, attempt: u64, reason: Reason) -> Option<usize> {
+    pub(super) fn turn_away(
+        &mut self,
+        session: usize,
+        attempt: u64,
+        reason: Reason,
+    ) -> Option<usize> {
         let refusals = &mut self.sessions[session].turned_away;
         if refusals.len() < TURNED_AWAY_MAX {
             refusals.push((attempt, reason));
@@ -295,6 +284,10 @@ impl Server {
     }
 
     fn reject_method(&mut self, key: usize, method: MethodId) {
+        if !self.sessions.peers.has_room(self.requests[key].account, Table::Bytes, 1) {
+            self.counters.turned_away += 1;
+            return self.turn_down(key, Reason::Full);
+        }
         if method == MethodId::SERVICES {
             return self.respond(key, Status::Ok, self.workers.catalogue().into_bytes().into());
         }

@@ -13,22 +13,16 @@ use crate::Time;
 use crate::credit::{Class, Clearance};
 use crate::message::Inbound;
 use crate::tuning::{
-    ANSWERS_A_REFUSAL, LOAD_FORECAST, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN,
+    ANSWERS_A_REFUSAL, LOAD_FORECAST, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS,
+    RETRANSMISSION_MARGIN, TEND_EVERY,
 };
 use crate::wire::Reason;
 
 impl Server {
     /// Drops a request's bytes, and has it wait for its turn if it should.
     pub(super) fn defer(&mut self, now: Time, key: usize) {
-        let request = &self.requests[key];
-        let sent_bytes = match &request.stage {
-            Stage::Arriving(arriving) => arriving.inbound.sent_bytes(),
-            _ => request.announce.size,
-        };
-        let window_bytes = self.link.window_bytes_at(request.announce.round_trip());
-        let inbound = Inbound::new(request.announce.size, (0, sent_bytes), window_bytes);
         self.hold_bytes(key, 0);
-        self.enter(key, Stage::Arriving(Arriving::new(inbound)));
+        self.start_afresh(key);
         let wait = self.predict_wait(now, key, Commitment::Deferred);
         self.requests[key].wait = wait;
         let soonest_start = self.first_forecast(now, self.requests[key].target());
@@ -52,7 +46,7 @@ impl Server {
     /// saves the grant, which costs as much as a cache's answer. That passes others in the line, so
     /// it is not done for a probe that comes sooner than it should.
     pub(super) fn take_again(&mut self, now: Time, arrived_at: Time, key: usize, bytes: u32) {
-        let Request { session, announce, ref stage, .. } = self.requests[key];
+        let Request { announce, ref stage, .. } = self.requests[key];
         let Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. }) = stage else {
             return;
         };
@@ -63,10 +57,9 @@ impl Server {
         let start_in = self.workers.start_in(self.requests[key].target(), Commitment::Granted);
         if bytes == announce.size
             && (now - arrived_at) + start_in <= self.admissible_queue()
-            && self.has_room_for(session, bytes as usize)
+            && self.take_room(key)
         {
             let inbound = Inbound::new(bytes, (bytes, bytes), bytes);
-            self.hold_bytes(key, bytes as usize);
             self.enter(key, Stage::Arriving(Arriving::new(inbound)));
         }
     }
@@ -93,7 +86,7 @@ impl Server {
         };
         self.discard(key, reason);
         self.tell(now, key);
-        self.timers.set(key, self.latest_start(key));
+        self.set_timer(key, self.latest_start(key).min(now + TEND_EVERY));
         true
     }
 
@@ -148,12 +141,18 @@ impl Server {
     /// margin is for the queues that a refusal may meet, so an idle host keeps next to none.
     pub(super) fn latest_start(&self, key: usize) -> Time {
         let request = &self.requests[key];
-        let overload = &self.link.service(request.target()).overload;
+        let Some(target) = request.target else { return request.deadline() };
+        let overload = &self.link.service(target).overload;
         let load = if overload.is_present() { 1.0 } else { overload.load() };
+        let (mut cost, half) = (self.workers.cost(target), request.announce.timeout / 2);
+        // A cost is learned only from runs, so one that kept requests from a free core would stay.
+        if cost > half && self.workers.start_in(target, Commitment::Committed).is_zero() {
+            cost = half;
+        }
         request.deadline()
             - request.announce.round_trip()
             - (request.announce.timeout / REFUSAL_MARGIN_PARTS).mul_f32(load)
-            - self.workers.cost(request.target())
+            - cost
     }
 
     /// Tells the caller not to probe for a while, if anything else is sent to it. A notice of its
@@ -185,7 +184,7 @@ impl Server {
     /// Sets the time at which a request that is waiting is next judged.
     pub(super) fn review_in(&mut self, now: Time, key: usize, time: Duration) {
         let latest = self.latest_start(key).max(now + self.settings.queue_target());
-        self.timers.set(key, self.requests[key].forget_at.min(latest).min(now + time));
+        self.set_timer(key, latest.min(now + time));
     }
 
     /// Judges a deferred request again, or a response that waits for the link.
@@ -206,7 +205,8 @@ impl Server {
         };
         if !self.refuses(now, key, (waited, soonest_start)) {
             // The gaps between reviews double, so that a long line costs little to keep.
-            self.review_in(now, key, waited.max(self.settings.queue_target()).min(until_believed));
+            let gap = waited.max(self.settings.queue_target()).min(TEND_EVERY);
+            self.review_in(now, key, gap.min(until_believed));
         }
     }
 
@@ -223,7 +223,7 @@ impl Server {
         let longest = self.settings.queue_target();
         let delay =
             request.wait.min(longest).min((request.deadline() - now) / REFUSAL_MARGIN_PARTS);
-        self.timers.set(key, now + delay);
+        self.set_timer(key, now + delay);
         self.send_with_next(key);
     }
 

@@ -1,6 +1,6 @@
 //! The half of a lane that answers calls.
 //!
-//! The server never retransmits by itself: callers probe.
+//! The server never sends data again by itself: callers probe.
 //!
 //! | modules | their job |
 //! |---|---|
@@ -9,19 +9,25 @@
 //! | `admit` | whether a request may go on now |
 //! | `defer` | what becomes of one that may not |
 //! | `grant` | when its bytes may come |
-//! | `peers` | keeping any one caller from taking it all |
+//! | `peers`, `room` | keeping any one caller or service from taking it all; waiting for memory |
+//! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
+//! | `gaps` | which late attempts may still run |
 //! | `workers` | what it asks of the host's scheduler, and hands to its cores |
 //! | `drain`, `tally` | stopping; counting |
 
 mod admit;
 mod defer;
 mod drain;
+mod gaps;
 mod grant;
+mod orphans;
 mod peers;
 mod receive;
 mod request;
+mod room;
 mod session;
 mod tally;
+mod tend;
 mod transmit;
 mod workers;
 
@@ -35,13 +41,16 @@ use slab::Slab;
 
 pub use self::drain::Drain;
 use self::grant::Line;
+use self::orphans::Orphans;
 use self::request::{Request, Stage};
+use self::room::Aside;
 use self::session::Sessions;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
 pub use self::workers::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
 use crate::credit::{Class, SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
+use crate::tuning::TEND_EVERY;
 use crate::wire::Reason;
 use crate::{Arrival, Counters, Downlink, Machine, Settings, Time, Transmit};
 
@@ -66,8 +75,8 @@ pub struct Server {
     /// Recent answers that have not yet paid for a refusal.
     answers_saved: u8,
     jobs: VecDeque<Job>,
-    abandoned: Vec<RequestHandle>,
-    held_bytes: usize,
+    orphans: Orphans,
+    aside: Aside,
     unbooked_in: Unbooked,
     unbooked_out: Unbooked,
     next_serial: u64,
@@ -102,8 +111,8 @@ impl Server {
             spare_time_at: Time::NEVER,
             answers_saved: 0,
             jobs: VecDeque::new(),
-            abandoned: Vec::new(),
-            held_bytes: 0,
+            orphans: Orphans::default(),
+            aside: Aside::default(),
             unbooked_in: Unbooked::default(),
             unbooked_out: Unbooked::default(),
             next_serial: 0,
@@ -118,25 +127,21 @@ impl Server {
         self.jobs.pop_front()
     }
 
-    /// A job whose caller has given up. If it has not started, the host should drop it and release
-    /// its claim. It needs no answer.
-    pub fn poll_abandoned(&mut self) -> Option<RequestHandle> {
-        self.abandoned.pop()
-    }
-
     /// Ends a job. Returns whether the same caller has more running, in which case a short wait
     /// before the next transmit may put their answers in one send.
     pub fn answer(&mut self, now: Time, handle: RequestHandle, answer: Answer) -> bool {
         let is_awaited = |request: &&Request| {
-            request.serial == handle.serial && matches!(request.stage, Stage::Running)
+            request.serial == handle.serial && matches!(request.stage, Stage::Running { .. })
         };
-        let Some(request) = self.requests.get(handle.key).filter(is_awaited) else { return false };
+        let Some(request) = self.requests.get(handle.key).filter(is_awaited) else {
+            self.let_go(handle);
+            return false;
+        };
         let session = request.session;
         match answer {
             Answer::Response(status, body) => {
                 self.answers_saved = self.answers_saved.saturating_add(1);
-                self.store_response(handle.key, status, body);
-                self.send_response(now, handle.key);
+                self.take_response(now, handle.key, status, body);
             }
             Answer::Busy => self.defer(now, handle.key),
             Answer::Declined => self.turn_down(handle.key, Reason::Declined),
@@ -165,9 +170,9 @@ impl Server {
         })
     }
 
-    /// The bytes of the requests and responses that are held.
+    /// The bytes of the requests and responses that are held, here or by handlers.
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes
+        self.sessions.peers.held_bytes()
     }
 }
 
@@ -186,8 +191,12 @@ impl Machine for Server {
                 self.forget(key);
                 continue;
             }
-            self.timers.set(key, request.forget_at);
-            match &request.stage {
+            self.set_timer(key, now + TEND_EVERY);
+            if self.tend(now, key) {
+                continue;
+            }
+            match &self.requests[key].stage {
+                Stage::Aside { .. } => self.review_aside(now, key),
                 Stage::Arriving(arriving) => match arriving.place {
                     Some((Class::Prompt, _)) => self.defer(now, key),
                     Some((Class::Deferred, _)) => self.review(now, key),
@@ -201,6 +210,7 @@ impl Machine for Server {
     }
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
+        self.recall_aside(now);
         self.grant(now);
         self.pack(now, transmit)
             || {
@@ -216,7 +226,7 @@ impl Machine for Server {
     fn due_at(&self) -> Time {
         let lines_at =
             self.line.reconsider_at.min(self.send_queue.reconsider_at).min(self.spare_time_at);
-        self.timers.next().min(lines_at).min(self.sessions.due_at())
+        self.timers.next().min(lines_at).min(self.sessions.due_at()).min(self.aside.due_at())
     }
 
     fn counters(&self) -> Counters {

@@ -60,7 +60,11 @@ impl Server {
         frame: Frame,
         bytes: &[u8],
     ) -> Option<()> {
-        let key = self.sessions[session].requests.get(frame.attempt()?)?;
+        let attempt = frame.attempt()?;
+        let Some(key) = self.sessions[session].requests.get(attempt) else {
+            self.on_unknown_attempt(session, attempt, frame);
+            return None;
+        };
         if let Frame::Data { offset: 0, length, .. } = frame {
             self.take_again(now, arrival.at, key, length.into());
         }
@@ -87,10 +91,26 @@ impl Server {
                 answered.outbound.resend(start..end);
                 self.send(key);
             }
-            (Frame::Cancel { .. }, _) => self.discard(key, Reason::Forgotten),
+            // Under heavy loss the record stays, since the watermark might pass a lost attempt.
+            (Frame::Cancel { .. }, _) if self.sessions[session].gaps.are_many() => {
+                self.discard(key, Reason::Forgotten)
+            }
+            (Frame::Cancel { .. }, _) => self.forget(key),
             _ => {}
         }
         Some(())
+    }
+
+    fn on_unknown_attempt(&mut self, key: usize, attempt: u64, frame: Frame) {
+        let session = &mut self.sessions[key];
+        match frame {
+            Frame::Cancel { .. } if session.gaps.contains(attempt) => session.gaps.fill(attempt),
+            // Its caller has a part of a response that is gone, and would ask until its deadline.
+            Frame::Grant { .. } if attempt >= session.floor && session.has_forgotten(attempt) => {
+                self.turn_away(key, attempt, Reason::Forgotten);
+            }
+            _ => {}
+        }
     }
 
     fn on_announce(
@@ -127,6 +147,10 @@ impl Server {
             Stage::Answered(Answered { clearance: Clearance::Waiting, .. }) => {
                 self.answer_with_notice(now, key)
             }
+            Stage::Aside { .. } => {
+                self.answer_with_notice(now, key);
+                self.review_aside(now, key);
+            }
             Stage::Arriving(arriving) if arriving.place.is_some() && !arriving.has_grant() => {
                 self.answer_with_notice(now, key)
             }
@@ -144,12 +168,13 @@ impl Server {
                 answered.outbound.resend(0..u32::MAX);
                 self.send(key);
             }
-            Stage::Running | Stage::Refused(_) => self.tell(now, key),
+            Stage::Running { .. } | Stage::Refused(_) => self.tell(now, key),
         }
     }
 
     fn on_floor(&mut self, session: usize, floor: u64) {
         self.sessions[session].floor = self.sessions[session].floor.max(floor);
+        self.sessions[session].gaps.raise_floor(floor);
         while let Some((_, key)) =
             self.sessions[session].requests.oldest().filter(|&(attempt, _)| attempt < floor)
         {

@@ -1,22 +1,21 @@
 //! A request's stages, and the one place where it gives up what a stage holds.
 //!
 //! ```text
-//!     ┌── late ───┐
-//!     ▼           │
-//! Arriving ──► Running ──► Answered
-//!     └───────────┴───────────┴──► Refused        any stage ──► forgotten
+//!                ┌── late ───┐
+//!                ▼           │
+//! Aside ◄──► Arriving ──► Running ──► Answered
+//!   └────────────┴───────────┴───────────┴──► Refused        any stage ──► forgotten
 //! ```
 
 use std::time::Duration;
 
-use super::{Claim, RequestHandle, Server, Target, Workers};
+use super::peers::{Account, Table};
+use super::{Claim, Server, Target, Workers};
 use crate::credit::{Class, Clearance, Rank};
 use crate::message::{Inbound, Outbound, unscheduled_bytes};
+use crate::tuning::TEND_EVERY;
 use crate::wire::{Announce, Reason};
 use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
-
-/// Beyond this many that the host has not asked for, abandoned jobs are left to run.
-const ABANDONED_MAX: usize = 1 << 12;
 
 /// The record of one of a caller's attempts, from its announcement until it is forgotten.
 pub(super) struct Request {
@@ -39,7 +38,12 @@ pub(super) struct Request {
     /// Whether its latency has been counted.
     pub(super) is_timed: bool,
     pub(super) forget_at: Time,
+    pub(super) account: Account,
     pub(super) held_bytes: usize,
+    /// What those are charged to.
+    pub(super) table: Table,
+    /// What it must hold to go on: its size, or that of a response which found no room.
+    pub(super) room_bytes: usize,
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
     /// When its caller was last sent anything about it.
@@ -52,8 +56,14 @@ pub(super) struct Request {
 }
 
 pub(super) enum Stage {
+    /// It waits at its sender for memory, or for its caller to be heard from.
+    Aside {
+        sent_bytes: u32,
+    },
     Arriving(Arriving),
-    Running,
+    Running {
+        has_handler: bool,
+    },
     /// Kept until the caller has it all, so that a lost piece never means a second run.
     Answered(Answered),
     /// Kept so that a late copy of the request is refused as well.
@@ -106,10 +116,19 @@ impl Request {
     pub(super) fn is_finished(&self) -> bool {
         !self.is_sending
             && match &self.stage {
-                Stage::Arriving(_) | Stage::Running => false,
+                Stage::Aside { .. } | Stage::Arriving(_) | Stage::Running { .. } => false,
                 Stage::Answered(answered) => answered.outbound.is_all_sent(),
                 Stage::Refused(_) => true,
             }
+    }
+
+    /// How much of it its caller may have sent.
+    pub(super) fn sent_bytes(&self) -> u32 {
+        match &self.stage {
+            Stage::Aside { sent_bytes } => *sent_bytes,
+            Stage::Arriving(arriving) => arriving.inbound.sent_bytes(),
+            _ => self.announce.size,
+        }
     }
 
     pub(super) fn deadline(&self) -> Time {
@@ -179,16 +198,19 @@ impl Server {
 
     /// Frees all but the record that the attempt has been here.
     pub(super) fn discard(&mut self, key: usize, reason: Reason) {
-        self.counters.refused += u64::from(matches!(reason, Reason::Busy | Reason::Overloaded));
+        self.counters.refused +=
+            u64::from(matches!(reason, Reason::Busy | Reason::Overloaded | Reason::Full));
         self.counters.deflected += u64::from(reason == Reason::Deflected);
-        let was_running = matches!(self.requests[key].stage, Stage::Running);
+        let was_running = matches!(self.requests[key].stage, Stage::Running { .. });
         self.tallies.count(self.requests[key].target, |tally| match reason {
-            Reason::Busy | Reason::Overloaded => tally.refused += 1,
+            Reason::Busy | Reason::Overloaded | Reason::Full => tally.refused += 1,
             Reason::Declined | Reason::Deflected => tally.redirected += 1,
             Reason::Forgotten => tally.abandoned += u64::from(was_running),
         });
-        if was_running && reason == Reason::Forgotten && self.abandoned.len() < ABANDONED_MAX {
-            self.abandoned.push(RequestHandle { key, serial: self.requests[key].serial });
+        if reason == Reason::Forgotten
+            && matches!(self.requests[key].stage, Stage::Running { has_handler: true })
+        {
+            self.abandon(key);
         }
         self.hold_bytes(key, 0);
         self.enter(key, Stage::Refused(reason));
@@ -199,7 +221,7 @@ impl Server {
         self.discard(key, Reason::Forgotten);
         self.timers.cancel(key);
         let request = self.requests.remove(key);
-        self.sessions.peer(request.session).requests -= 1;
+        self.sessions.peers.charge(request.account, Table::Records, 1, 0);
         let session = &mut self.sessions[request.session];
         session.requests.remove(request.announce.attempt);
         // What waits for a send that never comes must not pile up.
@@ -213,7 +235,7 @@ impl Server {
             self.leave_line(key);
         }
         let request = &mut self.requests[key];
-        if matches!(stage, Stage::Running) {
+        if matches!(stage, Stage::Running { .. }) {
             self.sessions[request.session].running += 1;
         }
         // Whatever the last stage had still to say is void.
@@ -222,11 +244,13 @@ impl Server {
             Stage::Arriving(mut arriving) => {
                 arriving.inbound.release(&self.link);
                 if let Some(claim) = arriving.claim {
-                    self.timers.set(key, request.forget_at);
+                    let at = request.told_at.max(request.announced_at) + TEND_EVERY;
+                    self.set_timer(key, at);
                     self.release_claim(key, claim);
                 }
             }
-            Stage::Running => self.sessions[request.session].running -= 1,
+            Stage::Aside { .. } => self.aside.leave(request, key),
+            Stage::Running { .. } => self.sessions[request.session].running -= 1,
             Stage::Answered(Answered { clearance: Clearance::Waiting, .. }) => {
                 self.send_queue.leave(key)
             }
@@ -242,9 +266,25 @@ impl Server {
     pub(super) fn hold_bytes(&mut self, key: usize, bytes: usize) {
         let request = &mut self.requests[key];
         let before = std::mem::replace(&mut request.held_bytes, bytes);
-        let peer = self.sessions.peer(request.session);
-        peer.held_bytes = peer.held_bytes - before + bytes;
-        self.held_bytes = self.held_bytes - before + bytes;
+        if bytes != before {
+            self.sessions.peers.charge(request.account, request.table, before, bytes);
+        }
+        if bytes < before {
+            self.aside.note_freed();
+        }
+    }
+
+    /// No timer is later than the end of its record, whatever timeout the caller has named.
+    pub(super) fn set_timer(&mut self, key: usize, at: Time) {
+        self.timers.set(key, at.min(self.requests[key].forget_at));
+    }
+
+    /// Drops whatever has come of a request, so that a grant asks for all of it again.
+    pub(super) fn start_afresh(&mut self, key: usize) {
+        let request = &self.requests[key];
+        let window_bytes = self.link.window_bytes_at(request.announce.round_trip());
+        let inbound = Inbound::new(request.announce.size, (0, request.sent_bytes()), window_bytes);
+        self.enter(key, Stage::Arriving(Arriving::new(inbound)));
     }
 
     /// Has the request say whatever its stage has to say.

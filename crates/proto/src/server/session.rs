@@ -9,8 +9,10 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::gaps::Gaps;
 use super::peers::{Peer, Peers, is_within_share};
 use crate::support::{Rota, Seen, Timers, Window};
+use crate::tuning::GONE_AFTER;
 use crate::wire::{Header, Incarnation, Reason, new_incarnation};
 use crate::{Arrival, Time};
 
@@ -36,8 +38,10 @@ pub(super) struct Session {
     pub(super) requests: Window,
     /// The caller has finished with every attempt before this one.
     pub(super) floor: u64,
-    /// An attempt before this one that is not in `requests` may have been here, so it never runs.
+    /// An attempt before this one that is in neither `requests` nor `gaps` may have been here, so
+    /// it never runs.
     pub(super) forgotten_before: u64,
+    pub(super) gaps: Gaps,
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
@@ -49,11 +53,21 @@ pub(super) struct Session {
     pub(super) owes_pong: Option<u16>,
     heard_at: Time,
     seen: Seen,
-    peer: usize,
+    pub(super) peer: usize,
     is_due_a_trim: bool,
 }
 
 impl Session {
+    /// Whether an attempt that has no record may have had one.
+    pub(super) fn has_forgotten(&self, attempt: u64) -> bool {
+        attempt < self.forgotten_before && !self.gaps.contains(attempt)
+    }
+
+    /// A caller that waits for anything says so several times in this long.
+    pub(super) fn is_gone(&self, now: Time) -> bool {
+        now - self.heard_at >= GONE_AFTER
+    }
+
     fn is_large(&self) -> bool {
         self.requests.capacity().max(self.sending.capacity()) > ENTRIES_KEPT
     }
@@ -64,7 +78,7 @@ impl Session {
 pub(super) struct Sessions {
     slab: Slab<Session>,
     key_of_caller: FxHashMap<Incarnation, usize>,
-    peers: Peers,
+    pub(super) peers: Peers,
     expiries: Timers,
     /// Sessions with something to send, served in turn.
     pub(super) ready: Rota,
@@ -151,6 +165,7 @@ impl Sessions {
             requests: Window::default(),
             floor: 0,
             forgotten_before: 0,
+            gaps: Gaps::default(),
             swept_to: 0,
             running: 0,
             sending: VecDeque::new(),

@@ -144,7 +144,8 @@ fn pack_request(
     let report = if is_ending { reporter.report(request) } else { Report::NONE };
     match &mut request.stage {
         Stage::Arriving(arriving) => *resends += arriving.inbound.pack(packer, attempt),
-        Stage::Running => packer.frame(Frame::Running { attempt }),
+        Stage::Aside { .. } => {}
+        Stage::Running { .. } => packer.frame(Frame::Running { attempt }),
         &mut Stage::Refused(reason) => packer.frame(Frame::Refuse { attempt, reason, report }),
         Stage::Answered(answered) => {
             if std::mem::take(&mut answered.owes_reply) {

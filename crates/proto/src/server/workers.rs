@@ -70,6 +70,11 @@ pub trait Workers: Send + Sync {
     /// All the core time that the service has had.
     fn used(&self, target: Target) -> Duration;
 
+    /// A number that changes whenever another process takes over the service.
+    fn version(&self, _target: Target) -> u64 {
+        0
+    }
+
     /// Sets aside the time that a request is expected to take.
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim;
 
@@ -78,13 +83,14 @@ pub trait Workers: Send + Sync {
 }
 
 /// Names a request to the server that admitted it. It stays harmless after the request is gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestHandle {
     pub(super) key: usize,
     pub(super) serial: u64,
 }
 
-/// A whole, admitted request. The host owes it an [`Answer`], and the workers their claim.
+/// A whole, admitted request. The host owes the workers their claim, and the server an [`Answer`]
+/// or [word that there is none](super::Server::let_go).
 #[derive(Debug)]
 pub struct Job {
     /// For [`Server::answer`](super::Server::answer).

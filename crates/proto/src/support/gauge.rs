@@ -1,6 +1,6 @@
 //! Estimates that cores share without a lock. Racing updates lose a sample, which is harmless.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
@@ -30,20 +30,26 @@ impl Gauge {
     }
 }
 
-/// A number, with the time at which it was set.
+/// A number, with the time at which it was set. That is a whole time, since a stamp that wrapped
+/// would bring an old number back.
 #[derive(Default)]
-pub(crate) struct Dated(AtomicU64);
+pub(crate) struct Dated {
+    value: Gauge,
+    /// One more than the time, so that zero means never.
+    at_ns: AtomicU64,
+}
 
 impl Dated {
     pub(crate) fn set(&self, now: Time, value: f32) {
-        self.0.store(u64::from(now.wrapping_micros()) << 32 | u64::from(value.to_bits()), Relaxed);
+        self.value.set(value);
+        // Whoever sees the new time must not take the old number for as new.
+        self.at_ns.store(now.as_nanos().saturating_add(1), Release);
     }
 
     /// The number and its age, which is the maximum if it was never set.
     pub(crate) fn get(&self, now: Time) -> (f32, Duration) {
-        let packed = self.0.load(Relaxed);
-        let age = Duration::from_micros(now.micros_from((packed >> 32) as u32).into());
-        (f32::from_bits(packed as u32), if packed == 0 { Duration::MAX } else { age })
+        let at_ns = self.at_ns.load(Acquire).checked_sub(1);
+        (self.value.get(), at_ns.map_or(Duration::MAX, |at_ns| now - Time::from_nanos(at_ns)))
     }
 
     /// The number, falling in a straight line to zero at the age of `lifetime`.

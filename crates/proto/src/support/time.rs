@@ -25,19 +25,6 @@ impl Time {
         self.0
     }
 
-    /// A short stamp, to pack beside other things in one atomic word.
-    pub(crate) fn wrapping_micros(self) -> u32 {
-        (self.0 / 1000) as u32
-    }
-
-    /// How far this is from such a stamp, which another core may have taken a little later. It
-    /// wraps every 71 minutes, so use it only where believing an old stamp briefly does no harm.
-    pub(crate) fn micros_from(self, stamp: u32) -> u32 {
-        (self.wrapping_micros().wrapping_sub(stamp) as i32).unsigned_abs()
-    }
-}
-
-impl Time {
     /// A stamp for the wire, in units of 16 µs. It wraps about once a second.
     pub(crate) fn stamp(self) -> u16 {
         (self.0 / STAMP_NS) as u16

@@ -36,6 +36,9 @@ code! {
         Deflected = 3,
         /// Its priority is under its service's cutoff. It has not run, and never will.
         Overloaded = 4,
+        /// Its caller has used up its share of memory for its service. It has not run, and never
+        /// will.
+        Full = 5,
     }
 }
 

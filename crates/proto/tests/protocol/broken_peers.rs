@@ -197,6 +197,21 @@ fn responses_that_are_never_collected() {
 }
 
 #[test]
+fn a_timeout_beyond_the_longest_keeps_no_refusal_for_longer() {
+    let (mut world, mut rogue) = world();
+    rogue.timeout_us = Some(u32::MAX);
+    world.host.workers.set_start_us(READ, 2 * u64::from(u32::MAX));
+    // The load rises until requests are refused on a forecast.
+    for _ in 0..300 {
+        rogue.announce(5000, 0);
+        rogue.send(&mut world);
+        world.run_for(micros(100));
+    }
+    assert!(world.counters().refused > 0);
+    assert_recovers(&mut world);
+}
+
+#[test]
 fn endless_attempts() {
     let (mut world, mut rogue) = world();
     assert_others_are_served(&mut world, |world| {

@@ -25,6 +25,8 @@ pub(crate) fn empty_promise(datagram: &[u8], attempt: u64, size: u32) -> Vec<u8>
 pub(crate) struct Rogue {
     /// What it says that it has measured.
     pub(crate) round_trip_us: u16,
+    /// If not a minute.
+    pub(crate) timeout_us: Option<u32>,
     incarnation: u128,
     number: u64,
     attempt: u64,
@@ -47,7 +49,8 @@ impl Rogue {
         self.start(1, attempt);
         self.frames.extend([READ.service, READ.method].map(u32::to_le_bytes).as_flattened());
         self.frames.extend([0, u8::MAX]);
-        self.frames.extend([size, prefix, 0, TIMEOUT_US].map(u32::to_le_bytes).as_flattened());
+        let timeout_us = self.timeout_us.unwrap_or(TIMEOUT_US);
+        self.frames.extend([size, prefix, 0, timeout_us].map(u32::to_le_bytes).as_flattened());
         self.frames.extend([0, self.round_trip_us, u16::MAX].map(u16::to_le_bytes).as_flattened());
         self.frames.push(0);
     }

@@ -73,6 +73,8 @@ pub(crate) struct World {
     pub(crate) weather: Weather,
     pub(crate) host: Host,
     pub(crate) is_down: bool,
+    /// Whether a write may be told that there was no room for its response.
+    pub(crate) may_lack_room: bool,
     pub(crate) one_way: Duration,
     /// How long a handler takes when there are any number of cores.
     pub(crate) handler_time: Duration,
@@ -158,6 +160,7 @@ impl World {
             now: Time::from_nanos(1_000_000_000),
             weather: Weather::default(),
             is_down: false,
+            may_lack_room: false,
             one_way: ONE_WAY,
             handler_time: HANDLER,
             records: Vec::new(),
@@ -428,7 +431,12 @@ impl World {
 
     fn end(&mut self, call: usize, ending: Ending) {
         let record = &mut self.records[call];
-        if let Ending::Response(_, body) = &ending {
+        if self.may_lack_room
+            && let Ending::Response(Status::TooLarge, body) = &ending
+        {
+            assert!(record.is_write && body.starts_with(b"the write has run"));
+            assert!(record.runs.len() == 1);
+        } else if let Ending::Response(_, body) = &ending {
             assert!((1..=record.runs.len()).contains(&word(body, 1)));
             assert_eq!(*body, message(call, word(body, 1), record.response_bytes));
         }

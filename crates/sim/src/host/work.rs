@@ -31,6 +31,7 @@ impl Host {
         if !abandoned.is_empty() {
             let (_, scheduler, mut view) = self.view(core);
             scheduler.drop_abandoned(lane, &mut abandoned, &mut view);
+            abandoned.into_iter().for_each(|it| self.process.lanes[lane].server.let_go(it));
         }
     }
 

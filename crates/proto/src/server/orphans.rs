@@ -1,0 +1,82 @@
+//! Handlers whose callers have gone. Each still has its request, so it is charged until it ends.
+
+use rustc_hash::FxHashMap;
+
+use super::peers::{Account, Table};
+use super::request::Stage;
+use super::{RequestHandle, Server, Target};
+
+/// What a handler is charged besides its request, so that empty ones have a limit too.
+const HANDLER_BYTES: usize = 1 << 10;
+
+/// Beyond this many that the host has not asked for, abandoned jobs are left to run.
+const ABANDONED_MAX: usize = 1 << 12;
+
+struct Orphan {
+    account: Account,
+    service: usize,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Orphans {
+    charged: FxHashMap<RequestHandle, Orphan>,
+    /// Those that the host has yet to hear of.
+    abandoned: Vec<RequestHandle>,
+    /// For each service its [version](super::Workers::version), and the last serial before that.
+    versions: Vec<(u64, u64)>,
+}
+
+impl Server {
+    /// A job whose caller has given up. If it has not started, the host should drop it, release its
+    /// claim and [let go](Self::let_go) of it.
+    pub fn poll_abandoned(&mut self) -> Option<RequestHandle> {
+        self.orphans.abandoned.pop()
+    }
+
+    /// Ends a job that will have no [answer](Self::answer). Until one or the other, its request
+    /// counts toward its caller's share of memory.
+    pub fn let_go(&mut self, handle: RequestHandle) {
+        if let Some(request) = self.requests.get_mut(handle.key)
+            && request.serial == handle.serial
+            && let Stage::Running { has_handler } = &mut request.stage
+        {
+            *has_handler = false;
+        }
+        if let Some(Orphan { account, bytes, .. }) = self.orphans.charged.remove(&handle) {
+            self.sessions.peers.charge(account, Table::Bytes, bytes, 0);
+            self.aside.note_freed();
+        }
+    }
+
+    /// Says that a running request's caller has given up.
+    pub(super) fn abandon(&mut self, key: usize) {
+        let (request, orphans) = (&self.requests[key], &mut self.orphans);
+        let (handle, service) =
+            (RequestHandle { key, serial: request.serial }, request.target().service);
+        if orphans.abandoned.len() < ABANDONED_MAX {
+            orphans.abandoned.push(handle);
+        }
+        if orphans.versions.get(service).is_none_or(|&(_, serial)| serial < handle.serial) {
+            let (account, bytes) =
+                (request.account, request.announce.size as usize + HANDLER_BYTES);
+            self.sessions.peers.charge(account, Table::Bytes, 0, bytes);
+            orphans.charged.insert(handle, Orphan { account, service, bytes });
+        }
+    }
+
+    /// A new version of a service has room of its own, whatever the last one's handlers wait for.
+    /// They are in that one's process, which is given no more.
+    pub(super) fn watch_version(&mut self, target: Target) {
+        let (version, versions) = (self.workers.version(target), &mut self.orphans.versions);
+        if versions.get(target.service).map_or(0, |it| it.0) == version {
+            return;
+        }
+        versions.resize(versions.len().max(target.service + 1), (0, 0));
+        versions[target.service] = (version, self.next_serial);
+        let former = self.orphans.charged.iter().filter(|(_, it)| it.service == target.service);
+        for handle in former.map(|(&handle, _)| handle).collect::<Vec<_>>() {
+            self.let_go(handle);
+        }
+    }
+}

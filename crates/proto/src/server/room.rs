@@ -1,0 +1,140 @@
+//! Whether a message may take memory, and where a request waits until it may.
+//!
+//! A request that its account has no room for is *set aside*. It holds no bytes and no claim, and
+//! stands in no other's way. When bytes are freed, the eldest of the account joins the line.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::Server;
+use super::peers::{Account, Table};
+use super::request::{Request, Stage};
+use crate::credit::Class;
+use crate::tuning::{REFUSAL_MARGIN_PARTS, TEND_EVERY};
+use crate::wire::Reason;
+use crate::{Buffer, MESSAGE_BYTES_MAX, Status, Time};
+
+/// A response of this size takes no more than its record does, so it is always kept.
+const SMALL_RESPONSE_BYTES: usize = 256;
+
+/// The requests that are set aside, and whose callers are there.
+#[derive(Default)]
+pub(super) struct Aside {
+    /// Each with its serial and its slab key.
+    waiting: BTreeSet<(Account, u64, usize)>,
+    may_have_room: bool,
+}
+
+impl Aside {
+    pub(super) fn note_freed(&mut self) {
+        self.may_have_room = !self.waiting.is_empty();
+    }
+
+    pub(super) fn leave(&mut self, request: &Request, key: usize) {
+        if self.waiting.remove(&(request.account, request.serial, key)) {
+            // The next may be smaller.
+            self.note_freed();
+        }
+    }
+
+    pub(super) fn due_at(&self) -> Time {
+        if self.may_have_room { Time::ZERO } else { Time::NEVER }
+    }
+}
+
+impl Server {
+    /// Charges the request for the room that it needs, if its account has that.
+    pub(super) fn take_room(&mut self, key: usize) -> bool {
+        let Request { account, room_bytes, held_bytes, .. } = self.requests[key];
+        // Even an empty request may become a handler that outlives its caller.
+        let (more, peers) = (room_bytes.max(1).saturating_sub(held_bytes), &self.sessions.peers);
+        let has_room =
+            more == 0 || peers.has_room(account, Table::Bytes, more) && !peers.has_spilled(account);
+        if has_room {
+            self.hold_bytes(key, room_bytes);
+        }
+        has_room
+    }
+
+    /// Keeps a handler's response until its caller has it, if there is room.
+    pub(super) fn take_response(&mut self, now: Time, key: usize, status: Status, body: Buffer) {
+        let Request { account, held_bytes, .. } = self.requests[key];
+        let (more, peers) = (body.len().saturating_sub(held_bytes), &self.sessions.peers);
+        if more == 0
+            || !(SMALL_RESPONSE_BYTES..=MESSAGE_BYTES_MAX).contains(&body.len())
+            || peers.has_room(account, Table::Bytes, more)
+        {
+            self.store_response(key, status, body);
+        } else if !self.requests[key].target().is_write {
+            // A read changed nothing. It runs again once room has been kept for this much.
+            self.requests[key].room_bytes = body.len();
+            return self.wait_for_room(now, key);
+        } else if peers.has_any_room(account, Table::Spill, body.len()) {
+            self.hold_bytes(key, 0);
+            self.requests[key].table = Table::Spill;
+            self.store_response(key, status, body);
+        } else {
+            self.counters.turned_away += 1;
+            let message = "the write has run, but its server had no room for the response; \
+                           have fewer large responses open at once";
+            self.store_response(key, Status::TooLarge, message.as_bytes().into());
+        }
+        self.send_response(now, key);
+    }
+
+    /// What becomes of a request that there is no room for.
+    pub(super) fn wait_for_room(&mut self, now: Time, key: usize) {
+        self.counters.turned_away += 1;
+        if !self.settings.grants.waits_for_cores() {
+            return self.turn_down(key, Reason::Full);
+        }
+        self.set_aside(key);
+        self.give_notice(now, key, now + self.settings.core_wait_max);
+        self.tell(now, key);
+        self.review_aside(now, key);
+    }
+
+    /// Drops all that a request holds, but its record.
+    pub(super) fn set_aside(&mut self, key: usize) {
+        let sent_bytes = self.requests[key].sent_bytes();
+        self.hold_bytes(key, 0);
+        self.enter(key, Stage::Aside { sent_bytes });
+    }
+
+    /// Has a request that is set aside go on waiting, if its caller is there and it should.
+    pub(super) fn review_aside(&mut self, now: Time, key: usize) {
+        let request = &self.requests[key];
+        if self.sessions[request.session].is_gone(now) {
+            return self.aside.leave(request, key);
+        }
+        let (waited, announce) = (now - request.announced_at, request.announce);
+        let give_up_at =
+            request.deadline() - announce.round_trip() - announce.timeout / REFUSAL_MARGIN_PARTS;
+        if now >= give_up_at {
+            return self.turn_down(key, Reason::Full);
+        }
+        if request.moves_after(&self.settings, &*self.workers).is_some_and(|it| waited > it) {
+            return self.turn_down(key, Reason::Deflected);
+        }
+        self.aside.waiting.insert((request.account, request.serial, key));
+        self.aside.note_freed();
+        let gap = waited.max(self.settings.queue_target()).min(TEND_EVERY);
+        self.set_timer(key, give_up_at.min(now + gap));
+    }
+
+    /// Puts in line those that there is now room for. They keep it, or all would go for the same.
+    pub(super) fn recall_aside(&mut self, now: Time) {
+        let mut from = Unbounded;
+        while self.aside.may_have_room
+            && let Some(&(account, _, key)) = self.aside.waiting.range((from, Unbounded)).next()
+        {
+            if self.take_room(key) {
+                self.start_afresh(key);
+                self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
+            } else {
+                from = Excluded((account, u64::MAX, usize::MAX));
+            }
+        }
+        self.aside.may_have_room = false;
+    }
+}

@@ -1,0 +1,171 @@
+//! A server's memory: what is charged, who waits for it, and when it is given back.
+
+use std::time::Duration;
+
+use oncue_proto::{Ending, MESSAGE_BYTES_MAX, Refusal, Settings, Status};
+
+use crate::aftermath::{LONG_TIMEOUT, within};
+use crate::workers::{OTHER_READ, READ, WRITE};
+use crate::world::{World, micros};
+
+const MIB: usize = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn world() -> World {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    world
+}
+
+fn held_bytes(world: &World) -> usize {
+    world.host.lanes[0].held_bytes()
+}
+
+fn page(
+    world: &mut World,
+    method: oncue_proto::MethodId,
+    sizes: (usize, usize),
+    calls: usize,
+) -> Vec<usize> {
+    (0..calls).map(|_| world.call_with(0, method, sizes, within(world, LONG_TIMEOUT))).collect()
+}
+
+/// Returns the most that was held meanwhile.
+fn watch(world: &mut World, time: Duration) -> usize {
+    let step = |_| {
+        world.run_for(micros(1000));
+        held_bytes(world)
+    };
+    (0..time.as_millis()).map(step).max().unwrap()
+}
+
+/// Opens a call that is never let in, and so holds its session's floor down.
+fn hold_floor(world: &mut World) {
+    world.host.workers.set_start_us(OTHER_READ, 5000);
+    world.call_with(0, OTHER_READ, (8, 8), within(world, LONG_TIMEOUT));
+}
+
+#[test]
+fn a_burst_that_is_larger_than_its_share_waits_for_room_and_is_served() {
+    for (method, sizes) in [(WRITE, (MESSAGE_BYTES_MAX, 8)), (READ, (8, MESSAGE_BYTES_MAX))] {
+        let mut world = world();
+        world.handler_time = micros(300_000);
+        let calls = page(&mut world, method, sizes, 40);
+        assert!(watch(&mut world, 4 * SECOND) <= 32 * MIB);
+        assert!(calls.iter().all(|&call| world.is_answered(call)));
+        let runs_max = if method == WRITE { 1 } else { 2 };
+        assert!(calls.iter().all(|&call| world.records[call].runs.len() <= runs_max));
+        world.run_for(LONG_TIMEOUT);
+        world.assert_drains();
+    }
+}
+
+#[test]
+fn a_request_that_never_finds_room_is_refused_for_that_and_others_pass_it() {
+    let mut world = world();
+    world.handler_time = 2 * LONG_TIMEOUT;
+    let calls = page(&mut world, WRITE, (MESSAGE_BYTES_MAX, 8), 20);
+    world.run_for(SECOND);
+    let held = held_bytes(&world);
+    page(&mut world, OTHER_READ, (MESSAGE_BYTES_MAX, 8), 1);
+    page(&mut world, READ, (1000, 8), 1);
+    world.run_for(SECOND);
+    assert_eq!(held_bytes(&world), held + MESSAGE_BYTES_MAX + 1000);
+    world.run_for(LONG_TIMEOUT);
+    assert_eq!(world.records[calls[19]].ending.as_ref().unwrap().1, Ending::Busy(Refusal::Full));
+    world.run_for(2 * LONG_TIMEOUT);
+    world.assert_drains();
+    assert!(world.records[calls[19]].runs.is_empty());
+}
+
+#[test]
+fn a_handler_is_charged_until_it_ends_although_its_caller_has_gone() {
+    let mut world = world();
+    world.handler_time = 5 * SECOND;
+    let calls: Vec<_> = (0..100)
+        .map(|_| {
+            let call = page(&mut world, WRITE, (MIB, 8), 1)[0];
+            world.run_for(micros(5000));
+            world.cancel(0, call);
+            call
+        })
+        .collect();
+    world.run_for(SECOND);
+    let held = held_bytes(&world);
+    world.run_for(5 * SECOND);
+    let runs: usize = calls.iter().map(|&call| world.records[call].runs.len()).sum();
+    assert!((16..=32).contains(&runs) && held >= runs * MIB, "{runs} ran, and held {held} bytes");
+    world.assert_drains();
+}
+
+#[test]
+fn the_responses_of_writes_may_go_far_beyond_their_share_and_take_none_of_a_neighbours() {
+    let mut world = world();
+    world.handler_time = micros(300_000);
+    let calls = page(&mut world, WRITE, (8, 4 * MIB), 60);
+    world.run_for(micros(301_000));
+    world.handler_time = micros(20);
+    let neighbour = world.call(0, OTHER_READ, (MIB, 8));
+    world.run_for(SECOND);
+    assert!(calls.iter().chain([&neighbour]).all(|&call| world.is_answered(call)));
+    world.assert_drains();
+}
+
+#[test]
+fn a_write_whose_response_finds_no_room_at_all_is_said_to_have_run() {
+    let mut world = world();
+    world.handler_time = micros(300_000);
+    world.may_lack_room = true;
+    let calls = page(&mut world, WRITE, (8, 4 * MIB), 100);
+    assert!(watch(&mut world, SECOND) <= (32 + 256) * MIB);
+    let has_status = |call: usize, status| matches!(world.records[call].ending, Some((_, Ending::Response(it, _))) if it == status);
+    let count = |status| calls.iter().filter(|&&call| has_status(call, status)).count();
+    assert!(count(Status::Ok) >= 60 && count(Status::Ok) + count(Status::TooLarge) == 100);
+    assert!(calls.iter().all(|&call| world.records[call].runs.len() == 1));
+    world.assert_drains();
+}
+
+#[test]
+fn what_a_dead_caller_held_is_freed_within_seconds() {
+    for (method, sizes, left_max) in
+        [(WRITE, (4 * MIB, 8), 0), (READ, (8, 4 * MIB), 0), (WRITE, (8, 4 * MIB), 22 * MIB)]
+    {
+        let mut world = world();
+        page(&mut world, method, sizes, 30);
+        world.run_for(micros(500));
+        world.clients[0].is_cut_off = true;
+        assert!(held_bytes(&world) > 24 * MIB);
+        world.run_for(3 * SECOND + micros(100_000));
+        assert!(held_bytes(&world) <= left_max, "{sizes:?}: {} bytes", held_bytes(&world));
+        assert_eq!(world.host.workers.open_claims(), 0);
+    }
+}
+
+#[test]
+fn responses_are_freed_as_they_arrive_although_an_older_call_is_open() {
+    let mut world = world();
+    hold_floor(&mut world);
+    for bytes in [8, 2000, 60_000].into_iter().cycle().take(300) {
+        let call = page(&mut world, READ, (8, bytes), 1)[0];
+        world.run_for(micros(500));
+        assert!(world.is_answered(call));
+        assert!(world.host.lanes[0].open_requests() <= 2 && held_bytes(&world) <= bytes);
+    }
+}
+
+#[test]
+fn a_cancellation_that_was_lost_is_asked_for_again() {
+    for sizes in [(4 * MIB, 8), (8, 4 * MIB)] {
+        let mut world = world();
+        hold_floor(&mut world);
+        let call = page(&mut world, WRITE, sizes, 1)[0];
+        world.run_for(micros(500));
+        world.clients[0].is_cut_off = true;
+        world.cancel(0, call);
+        world.run_for(micros(1000));
+        world.clients[0].is_cut_off = false;
+        assert_eq!(held_bytes(&world), 4 * MIB);
+        world.run_for(3 * SECOND);
+        assert_eq!(held_bytes(&world), 0, "{sizes:?}");
+    }
+}
