@@ -29,8 +29,8 @@ The log tells late, and some hypervisors never tell. So nonces must be safe with
 |---|---|---|
 | bits from `getrandom` | 310 to 400 ns | The kernel's generator is in the image too, and repeats until the same late interrupt. |
 | the clock | nothing | Two copies resume from the same reading, so only jitter would part them. |
-| a MAC of the datagram | not built; about a second seal, for each datagram | It needs no randomness at all. |
-| **bits from `RDRAND`** | **32 to 35 ns** | Nothing of it is in memory. `getrandom` stands in on other processors. |
+| a MAC of the datagram | not measured | It needs no randomness that is fresh. [It is used](bugs/nonces-repeat-after-a-restore.md) where there is no `RDRAND`. |
+| **bits from `RDRAND`** | **32 to 35 ns** | Nothing of it is in memory. |
 
 The salt is drawn after a batch is packed. An image taken between the draw and the send repeats the salt, but with the same
 plaintext, which is only a duplicate datagram.

@@ -11,11 +11,12 @@ const TIME: Duration = Duration::from_millis(200);
 
 fn main() -> std::io::Result<()> {
     let socket = UdpSocket::bind("127.0.0.1:0")?;
-    socket.connect(socket.local_addr()?)?;
+    let address = socket.local_addr()?;
+    socket.connect(address)?;
     println!("threads  generation ns  salt ns  getrandom ns  a small send ns");
     for threads in [1, 8] {
         let generation_ns = mean_ns(threads, oncue_host::machine_generation);
-        let salt_ns = mean_ns(threads, oncue_host::fresh_salt);
+        let salt_ns = mean_ns(threads, || oncue_host::fresh_salt(address, &[0; 104]));
         let kernel_ns = mean_ns(threads, || rand::rngs::OsRng.try_next_u64());
         let send_ns = mean_ns(1, || socket.send(&[0; 104]));
         println!(

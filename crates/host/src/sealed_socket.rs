@@ -59,7 +59,8 @@ impl Sealer {
 
     /// Seals what a machine has packed, and sends it.
     pub fn send(&mut self, on: &SealedSocket, transmit: &mut Transmit) -> io::Result<()> {
-        self.keys.load().seal(transmit, os::fresh_salt());
+        let salt = os::fresh_salt(transmit.remote, transmit.bytes());
+        self.keys.load().seal(transmit, salt);
         os::send(&on.socket, transmit)
     }
 }

@@ -29,7 +29,8 @@ impl Cipher {
     }
 
     pub(super) fn seal(&mut self, transmit: &mut Transmit) {
-        self.keys.load().seal(transmit, fresh_salt());
+        let salt = fresh_salt(transmit.remote, transmit.bytes());
+        self.keys.load().seal(transmit, salt);
     }
 
     /// Says who a datagram is for, and gives it in clear. One that fails is only counted.
