@@ -151,3 +151,15 @@ impl Drop for Quota {
         let _ = std::fs::remove_dir(&self.0);
     }
 }
+
+/// It only reads the files, by the rule of systemd's `exec_directory_is_private`.
+#[test]
+fn the_unit_file_lets_other_users_reach_the_attach_socket_and_not_the_data() {
+    let example = include_str!("../../../../deploy/server.toml");
+    assert!(example.contains(r#"attach_socket = "/run/oncue/"#));
+    let unit = include_str!("../../../../deploy/oncue.service");
+    let value = |key| unit.lines().filter_map(|it| it.split_once('=')).rfind(|it| it.0 == key);
+    assert_eq!(value("DynamicUser"), None, "it hides a folder that is preserved");
+    let keys = ["RuntimeDirectory", "RuntimeDirectoryMode", "StateDirectoryMode", "ProtectSystem"];
+    assert_eq!(keys.map(|key| value(key).unwrap().1), ["oncue", "0755", "0700", "strict"]);
+}
