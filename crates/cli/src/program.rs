@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use oncue_rig::{ClusterFile, Launch};
 
 /// As the user started it, for a hint that works even if it is not on the `PATH`.
@@ -43,4 +44,11 @@ pub(crate) fn restart_in_namespace_of(cluster: &Path) -> Result<()> {
 /// they stay closed if they are copied out of their folder.
 pub(crate) fn keep_files_private() {
     nix::sys::stat::umask(nix::sys::stat::Mode::from_bits_truncate(0o077));
+}
+
+/// Raises the limit on open files as far as it may, and returns it. systemd's is only 1,024.
+pub(crate) fn raise_file_limit() -> Result<u64> {
+    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, files, files).context("cannot raise `ulimit -n`")?;
+    Ok(files)
 }

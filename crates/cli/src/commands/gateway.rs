@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::fcntl::{FcntlArg, fcntl};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use oncue_gateway::Limits;
 
 use crate::flags::{self, CacheFlags, DaemonFlags};
@@ -60,8 +59,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 /// Raises the limit on open files as far as it may, and returns how many of `wanted` fit in it.
 /// A client over that is then told so, instead of waiting to be accepted.
 pub(super) fn room_for_connections(wanted: u64) -> Result<u64> {
-    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, files, files).context("cannot raise `ulimit -n`")?;
+    let files = crate::program::raise_file_limit()?;
     let room = files.saturating_sub(OTHER_FILES);
     if room < wanted {
         tracing::warn!(

@@ -28,6 +28,7 @@ pub(crate) struct Arguments {
 /// Runs until it is told to stop.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.daemon.log.start();
+    crate::program::raise_file_limit()?;
     let operator = arguments.http.map_or_else(Operator::without_http, Operator::bind)?;
     let mut config = arguments.daemon.host.config(arguments.listen);
     config.secret = arguments.secret.secret()?;

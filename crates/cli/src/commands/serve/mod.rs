@@ -91,6 +91,7 @@ struct Running {
 /// Runs until it is told to stop. Whatever it has confirmed is on disk, so killing it is safe too.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.daemon.log.start();
+    crate::program::raise_file_limit()?;
     crate::program::keep_files_private();
     let runtime = node::runtime(1)?;
     // First, so that `/ready` says "not yet" while a large disk loads.
