@@ -90,6 +90,12 @@ impl RawMethod {
         let id = MethodId::new(service, name);
         Self { id, ..Self::new("?", "?", is_write, Codec::RAW, Codec::RAW) }
     }
+
+    /// Whether a server would take it for one of [`STORE_SERVICE`](crate::STORE_SERVICE). Do not
+    /// call such a method for an outsider.
+    pub fn is_for_the_store(&self) -> bool {
+        self.id.service == MethodId::new(crate::STORE_SERVICE, "").service
+    }
 }
 
 // Deriving these would ask the same of the message types.

@@ -97,9 +97,13 @@ impl Inner {
         })?;
         match self.schema.kind(service, method) {
             Some(Kind::Streaming) => Err(status::streaming(service, method)),
-            kind => {
-                Ok((service, RawMethod::raw_to_call(service, method, kind != Some(Kind::Read))))
-            }
+            kind => match RawMethod::raw_to_call(service, method, kind != Some(Kind::Read)) {
+                // A gateway's clients choose the path.
+                method if method.is_for_the_store() => Err(Status::permission_denied(
+                    "that service is for the store's servers; give /package.Service/Method",
+                )),
+                method => Ok((service, method)),
+            },
         }
     }
 
