@@ -23,7 +23,7 @@ pub struct Volume {
 impl Volume {
     /// One in memory, of this size, at `link`.
     pub fn small(link: PathBuf, megabytes: u64) -> Self {
-        Self::mount(link, &["-t", "tmpfs", "-o", &format!("size={megabytes}m"), "tmpfs"])
+        Self::mount(link, &["-t", "tmpfs", "-o", &format!("size={megabytes}m,mode=700"), "tmpfs"])
     }
 
     /// One on a block device, whose power can be cut, at `link`.
