@@ -13,6 +13,7 @@ mod codec;
 mod edit;
 mod engine;
 mod epoch;
+mod history;
 pub mod link;
 mod reading;
 mod replica;
@@ -28,6 +29,7 @@ pub use codec::{Malformed, decode, encode};
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
+pub use history::{Holds, Seen};
 pub use raft::eraftpb::Entry;
 pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
 pub use replica::{

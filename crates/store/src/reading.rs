@@ -6,7 +6,7 @@ use std::time::Duration;
 use zerocopy::FromBytes;
 
 use crate::wire::{
-    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK,
+    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK, VOUCHED,
 };
 
 /// How long a client waits when a read or a write has to pause for an election.
@@ -103,6 +103,7 @@ impl Reading {
         let (target, start) = match (header.verdict, &self.start) {
             (ELSEWHERE, _) if has_moved(part) => (Target::Any, None),
             (ELSEWHERE, _) => (self.elsewhere(&again), None),
+            (VOUCHED, _) => (here, None),
             (FOUND_START, _) => (here, Some((header.cas.get(), part.to_vec()))),
             (_, Some((cas, start))) if *cas == header.cas.get() => {
                 return Some(Heard::Found([start, part].concat().into()));
@@ -110,7 +111,7 @@ impl Reading {
             // The value changed between its two parts.
             _ => (here, None),
         };
-        let earlier_calls = self.earlier_calls + 1;
+        let earlier_calls = self.earlier_calls + u32::from(header.verdict != VOUCHED);
         if earlier_calls == CALLS_MAX {
             return Some(Heard::Busy);
         }

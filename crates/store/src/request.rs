@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Reply, Write};
+use crate::{Reply, Seen, Write};
 
 /// The most writes in one request.
 pub(crate) const REQUEST_WRITES_MAX: usize = 128;
@@ -24,13 +24,22 @@ pub struct WriteRequest {
     pub writes: Vec<Write>,
 }
 
-/// How far a shard's log has come. Both fields are of committed entries, so they never fall.
+/// How far a shard's log has come. It is of committed entries, so it never falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// A [`View`](crate::View) at or past this position shows everything that came before.
     pub position: u64,
+    /// The span that the position is in.
+    pub span: u64,
     /// The log's clock.
     pub time_ms: u64,
+}
+
+impl Progress {
+    /// What a client has seen once it is told this.
+    pub fn seen(self) -> Seen {
+        Seen { position: self.position, span: self.span }
+    }
 }
 
 /// A replica's answer to one attempt at a request, or to a read barrier.
@@ -66,4 +75,6 @@ pub enum Refusal {
     Late,
     /// The shard has long had more writes than it can save. Stay away for a while.
     Shed,
+    /// The client has seen something that this log does not have, or that is too old to check.
+    OtherHistory,
 }

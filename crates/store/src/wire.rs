@@ -3,7 +3,7 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::{Epoch, ItemRef, Malformed, View};
+use crate::{Epoch, Holds, ItemRef, Malformed, Seen, View};
 
 /// The most of a value or a request in one message. The largest are a little more, and take two.
 pub const PART_BYTES_MAX: usize = (1 << 20) - 1024;
@@ -48,6 +48,29 @@ impl Known {
     }
 }
 
+/// A [`Seen`], as it travels.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Place {
+    position: U64,
+    span: U64,
+}
+
+impl Place {
+    /// What it stands for.
+    #[inline]
+    pub fn get(self) -> Seen {
+        Seen { position: self.position.get(), span: self.span.get() }
+    }
+}
+
+impl From<Seen> for Place {
+    #[inline]
+    fn from(Seen { position, span }: Seen) -> Self {
+        Self { position: position.into(), span: span.into() }
+    }
+}
+
 /// The start of a read. The key follows.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
@@ -56,8 +79,8 @@ pub struct GetRequest {
     pub shard_id: U64,
     /// What else the caller knows of it.
     pub known: Known,
-    /// The replica must have come this far.
-    pub position: U64,
+    /// The replica must have this in its log.
+    pub seen: Place,
     /// Comes back in the response, so that the caller need remember nothing.
     pub shard: U32,
     /// On the caller's clock. It comes back too, so that further calls get only the time that is
@@ -65,6 +88,8 @@ pub struct GetRequest {
     pub deadline_ns: U64,
     /// Asks for what did not fit in [`FOUND_START`].
     pub wants_rest: u8,
+    /// Asks only for [`VOUCHED`], since the caller has seen more than `seen`.
+    pub only_checks: u8,
 }
 
 /// What follows it depends on `verdict`.
@@ -72,7 +97,7 @@ pub struct GetRequest {
 #[repr(C)]
 pub struct GetResponse {
     /// How far the replica has come.
-    pub position: U64,
+    pub seen: Place,
     /// The value's version.
     pub cas: U64,
     /// The flags that were stored with it.
@@ -94,6 +119,8 @@ pub const FOUND_REST: u8 = 3;
 /// This replica is suspect, behind the caller, or gone. An [`Again`] follows, and then
 /// where the shard is, if it has moved.
 pub const ELSEWHERE: u8 = 4;
+/// The replica has what the request had seen, which `seen` repeats. An [`Again`] follows.
+pub const VOUCHED: u8 = 5;
 
 /// What a caller needs in order to ask again. The key follows.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -120,6 +147,8 @@ pub struct Addressed {
     pub shard_id: U64,
     /// What else the caller knows of it.
     pub known: Known,
+    /// The replica must have both of these in its log.
+    pub seen: [Place; 2],
     /// Random, and the same in a `stage` and its `write`. Zero if nothing is staged.
     pub staged: U64,
 }
@@ -142,23 +171,37 @@ impl<'a> Get<'a> {
         if key.len() > u8::MAX.into() { Err(Malformed) } else { Ok(Self { request, key }) }
     }
 
-    /// Whether `view` is of the shard that the caller means, and has come as far as the caller has seen.
+    /// Whether `view` is of the shard that the caller means, and has what the caller has seen.
     #[inline]
-    pub fn may_read(&self, view: &View) -> bool {
-        self.request.known.is_met_by(view.epoch, view.roster_version)
-            && view.position() >= self.request.position.get()
+    pub fn is_held_by(&self, view: &View) -> Holds {
+        match self.request.known.is_met_by(view.epoch, view.roster_version) {
+            true => view.holds(self.request.seen.get()),
+            false => Holds::NotYet,
+        }
     }
 
-    /// The response of a replica that has this `item` at `position`. `ranks` gives its own rank
+    /// Whether `view` may answer it.
+    #[inline]
+    pub fn may_read(&self, view: &View) -> bool {
+        self.is_held_by(view) == Holds::Yes
+    }
+
+    /// The response to a request that only checks, of a replica that may answer it.
+    pub fn vouch<T>(&self, ranks: [u8; 2], join: impl FnOnce(&[&[u8]]) -> T) -> T {
+        let header = GetResponse { seen: self.request.seen, ..self.header(VOUCHED) };
+        self.with_again(header, ranks, &[], join)
+    }
+
+    /// The response of a replica that has this `item` at `seen`. `ranks` gives its own rank
     /// and its leader's.
     #[inline]
     pub fn respond<T>(
         &self,
-        (position, item): (u64, Option<ItemRef<'_>>),
+        (seen, item): (Seen, Option<ItemRef<'_>>),
         ranks: impl FnOnce() -> [u8; 2],
         join: impl FnOnce(&[&[u8]]) -> T,
     ) -> T {
-        let mut header = GetResponse { position: position.into(), ..self.header(MISSING) };
+        let mut header = GetResponse { seen: seen.into(), ..self.header(MISSING) };
         let Some(item) = item else { return join(&[header.as_bytes()]) };
         (header.cas, header.flags) = (item.cas.into(), item.flags.into());
         let (verdict, part) = match item.value.split_at_checked(PART_BYTES_MAX) {

@@ -50,7 +50,7 @@ impl Barrier {
         }
         self.attempts += 1;
         let routes = Arc::clone(&self.routes);
-        let header = routes.place(self.shard).header(0);
+        let header = routes.header(self.shard, 0);
         let call = (routes.cache.methods.barrier, header.as_bytes().into());
         let deadline = self.deadline.min(now + ATTEMPT_TIME * (1 + self.silences));
         routes.attempt((self.shard, rank), call, deadline, move |outcome| self.hear(rank, outcome));
@@ -69,7 +69,7 @@ impl Barrier {
         self.silences += u32::from(answer == Answer::Unknown);
         let next = match answer {
             Answer::Done(_, progress) => {
-                self.routes.advance(self.shard, progress.position);
+                self.routes.seen(self.shard).advance(progress.seen());
                 let client = self.routes.client.with_deadline(self.deadline);
                 let reader = Reader::new(Arc::clone(&self.routes), self.sink);
                 return reader.start(&client, self.shard, &self.key, 0);

@@ -9,6 +9,7 @@ mod place;
 mod position;
 mod read;
 mod routes;
+mod seen;
 mod session;
 mod write;
 mod writers;

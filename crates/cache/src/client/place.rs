@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use oncue_store::wire::{Addressed, Known};
+use oncue_store::wire::Known;
 use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
 
 use crate::wire::Whereabouts;
@@ -76,11 +76,6 @@ impl ShardPlace {
     #[inline]
     pub(super) fn known(&self) -> Known {
         Known::new(self.epoch(), self.roster_version.load(Relaxed))
-    }
-
-    /// The start of a request for the shard's engine.
-    pub(super) fn header(&self, staged: u64) -> Addressed {
-        Addressed { shard_id: self.id.into(), known: self.known(), staged: staged.into() }
     }
 
     /// Takes what a map says. Addresses may change though the roster does not.

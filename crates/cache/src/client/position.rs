@@ -3,21 +3,23 @@
 use std::fmt;
 use std::str::FromStr;
 
+use oncue_store::Seen;
+
 use crate::Error;
 
 /// Everything that a session has read or saved. A session that [observes](crate::Session::observe)
-/// it reads nothing older. As text it looks like `profiles@0:1812,3:77`.
+/// it reads nothing older. As text it looks like `profiles@0:1812.9f3b,3:77.c05d`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Position {
     pub(super) cache: String,
-    /// The shards that the session has used, and how far each had come.
-    pub(super) shards: Vec<(usize, u64)>,
+    /// The shards that the session has used, how far each had come, and in which log.
+    pub(super) shards: Vec<(usize, Seen)>,
 }
 
 impl fmt::Display for Position {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let shards: Vec<_> =
-            self.shards.iter().map(|(shard, at)| format!("{shard}:{at}")).collect();
+        let show = |(shard, Seen { position, span }): &_| format!("{shard}:{position}.{span:x}");
+        let shards: Vec<_> = self.shards.iter().map(show).collect();
         write!(formatter, "{}@{}", self.cache, shards.join(","))
     }
 }
@@ -27,8 +29,10 @@ impl FromStr for Position {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let shard = |text: &str| {
-            let (shard, position) = text.split_once(':')?;
-            Some((shard.parse().ok()?, position.parse().ok()?))
+            let (shard, seen) = text.split_once(':')?;
+            let (position, span) = seen.split_once('.').unwrap_or((seen, "0"));
+            let span = u64::from_str_radix(span, 16).ok()?;
+            Some((shard.parse().ok()?, Seen { position: position.parse().ok()?, span }))
         };
         let position = text.rsplit_once('@').and_then(|(cache, shards)| {
             let shards = shards.split_terminator(',').map(shard).collect::<Option<_>>()?;

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Refusal, Sink, Time};
-use oncue_store::wire::{GetRequest, GetResponse};
+use oncue_store::wire::{GetRequest, GetResponse, VOUCHED};
 use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -105,13 +105,15 @@ impl Routes {
     }
 
     pub(super) fn read_header(&self, shard: usize, deadline: Time) -> GetRequest {
+        let (latest, unchecked) = (self.seen(shard).latest(), self.seen(shard).unchecked());
         GetRequest {
             shard_id: self.place(shard).id.into(),
             known: self.place(shard).known(),
-            position: self.position(shard).into(),
+            seen: unchecked.unwrap_or(latest).into(),
             shard: (shard as u32).into(),
             deadline_ns: deadline.as_nanos().into(),
             wants_rest: 0,
+            only_checks: unchecked.is_some().into(),
         }
     }
 
@@ -126,8 +128,13 @@ impl Routes {
         let (header, rest) = GetResponse::read_from_prefix(response).ok()?;
         let shard = header.shard.get() as usize;
         let place = self.cache.shards.get(shard)?;
-        place.hear_of_epoch(Epoch::of_position(header.position.get()));
-        self.advance(shard, header.position.get());
+        let seen = header.seen.get();
+        if header.verdict == VOUCHED {
+            self.seen(shard).confirm(seen);
+        } else {
+            place.hear_of_epoch(Epoch::of_position(seen.position));
+            self.seen(shard).advance(seen);
+        }
         let has_moved =
             |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));
         Some((header, reading.hear(&header, rest, has_moved)?))
@@ -146,6 +153,8 @@ impl Routes {
             Heard::Again(NextCall { target, request, key, needs_pause, reading }) => {
                 let deadline = Time::from_nanos(request.deadline_ns.get());
                 let to = (header.shard.get() as usize, target);
+                let wants_rest = request.wants_rest;
+                let request = GetRequest { wants_rest, ..self.read_header(to.0, deadline) };
                 let request = join(&[request.as_bytes(), key]);
                 Progress::Again(Again { to, request, deadline, needs_pause, reading })
             }

@@ -8,8 +8,10 @@ use std::sync::{Arc, OnceLock};
 use arc_swap::ArcSwapOption;
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, RawMethod, Shard, Sink, Time};
 use oncue_store::Target;
+use oncue_store::wire::Addressed;
 use parking_lot::Mutex;
 
+use super::seen::Sightings;
 use super::{Cache, ShardPlace};
 use crate::wire::{Whereabouts, call_error};
 
@@ -25,7 +27,7 @@ pub(super) struct Routes {
 
 #[derive(Default)]
 struct ShardRoutes {
-    position: AtomicU64,
+    seen: Sightings,
     /// For as long as the shard stays where it was when the cache was made.
     first: Ways,
     later: ArcSwapOption<(Arc<Whereabouts>, Ways)>,
@@ -54,14 +56,15 @@ impl Routes {
         &self.cache.shards[shard]
     }
 
-    pub(super) fn position(&self, shard: usize) -> u64 {
-        self.shards[shard].position.load(Ordering::Acquire)
+    pub(super) fn seen(&self, shard: usize) -> &Sightings {
+        &self.shards[shard].seen
     }
 
-    pub(super) fn advance(&self, shard: usize, position: u64) {
-        if position > self.position(shard) {
-            self.shards[shard].position.fetch_max(position, Ordering::AcqRel);
-        }
+    /// The start of a request for the shard's engine.
+    pub(super) fn header(&self, shard: usize, staged: u64) -> Addressed {
+        let (place, seen) = (self.place(shard), self.seen(shard));
+        let seen = [seen.latest(), seen.unchecked().unwrap_or_default()].map(Into::into);
+        Addressed { shard_id: place.id.into(), known: place.known(), seen, staged: staged.into() }
     }
 
     /// The route for a read, which the cache may confine to one server.

@@ -198,19 +198,22 @@ impl Session {
 
     /// Everything that this session has read or saved so far.
     pub fn position(&self) -> Position {
-        let shards = (0..self.shard_count()).map(|shard| (shard, self.routes.position(shard)));
+        let all = |shard| self.routes.seen(shard).all().into_iter().map(move |seen| (shard, seen));
         let cache = self.routes.cache.methods.service.into();
-        Position { cache, shards: shards.filter(|&(_, position)| position > 0).collect() }
+        Position { cache, shards: (0..self.shard_count()).flat_map(all).collect() }
     }
 
     /// From now on, reads nothing older than what another session had seen at `position`.
+    ///
+    /// If a shard has lost that, then calls to it fail for this session and its siblings, until
+    /// the shard has a new epoch. No other session is affected.
     pub fn observe(&self, position: &Position) -> Result<(), Error> {
         let (cache, shards) = (self.routes.cache.methods.service, self.shard_count());
         if position.cache != cache || position.shards.iter().any(|&(shard, _)| shard >= shards) {
             let advice = format!("take it from a session of {cache}, with the same shard map");
             return Err(Error::Invalid(format!("{position} is from another cache; {advice}")));
         }
-        position.shards.iter().for_each(|&(shard, position)| self.routes.advance(shard, position));
+        position.shards.iter().for_each(|&(shard, seen)| self.routes.seen(shard).observe(seen));
         Ok(())
     }
 }

@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::atomic::AtomicCell;
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
-use oncue_store::wire::PART_BYTES_MAX;
+use oncue_store::wire::{Addressed, PART_BYTES_MAX};
 use oncue_store::{Answer, Ending, Refusal, Step, Writer, encode};
 use parking_lot::Mutex;
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::pause;
 use super::routes::Routes;
@@ -133,16 +133,16 @@ impl ShardWriter {
 
     fn hear(&self, writer: &mut Writer<Done>, answer: Answer) {
         writer.handle_answer_choosing(answer, |rank| self.routes.next_rank(self.shard, rank));
-        self.routes.advance(self.shard, writer.progress().position);
+        self.routes.seen(self.shard).advance(writer.progress().seen());
         self.routes.place(self.shard).share(writer.hints());
     }
 
     fn send(self: &Arc<Self>, rank: usize, request: Vec<u8>, deadline: Time) {
-        let place = self.routes.place(self.shard);
         if request.len() <= PART_BYTES_MAX {
-            return self.send_write(rank, join(&[place.header(0).as_bytes(), &request]), deadline);
+            let header = self.routes.header(self.shard, 0);
+            return self.send_write(rank, join(&[header.as_bytes(), &request]), deadline);
         }
-        let header = place.header(rand::random::<u64>() | 1);
+        let header = self.routes.header(self.shard, rand::random::<u64>() | 1);
         let (start, end) = request.split_at(PART_BYTES_MAX);
         let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
         let (this, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
@@ -161,10 +161,16 @@ impl ShardWriter {
 
     fn send_write(self: &Arc<Self>, rank: usize, payload: Buffer, deadline: Time) {
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
+        let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
+        let unchecked = Some(header.seen[1].get()).filter(|seen| seen.span != 0);
         self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
             this.handle(match outcome {
                 Outcome::Response(Ok(bytes)) => {
-                    Input::Answer(this.routes.place(this.shard).read_answer(&bytes))
+                    let answer = this.routes.place(this.shard).read_answer(&bytes);
+                    if let (Answer::Done(..), Some(seen)) = (&answer, unchecked) {
+                        this.routes.seen(this.shard).confirm(seen);
+                    }
+                    Input::Answer(answer)
                 }
                 Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
                     Input::Error(error)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use oncue::Buffer;
-use oncue_store::wire::{Addressed, NO_RANK};
+use oncue_store::wire::{Addressed, NO_RANK, Place};
 use oncue_store::{
     Answer, Conditions, NewEpoch, Refusal, Replica, Surroundings, Time, WriteRequest, decode,
 };
@@ -136,11 +136,15 @@ impl Engine {
             Input::Write { slot, answer, .. } if self.shared.slots[slot].awaits_founded_map() => {
                 answer.answer(Answer::Refused(Refusal::Overloaded))
             }
-            Input::Write { slot, known, payload, deadline, answer } => {
+            Input::Write { slot, header, payload, deadline, answer } => {
                 match self.read_request(&payload) {
                     Ok(request) => {
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
-                            if !replica.turns_away(ticket, known) {
+                            if !replica.turns_away(
+                                ticket,
+                                header.known,
+                                header.seen.map(Place::get),
+                            ) {
                                 replica.handle_write(ticket, request, deadline, now)
                             }
                         })
@@ -148,9 +152,9 @@ impl Engine {
                     Err(refusal) => answer.answer(Answer::Refused(refusal)),
                 }
             }
-            Input::Barrier { slot, known, answer } => {
+            Input::Barrier { slot, header, answer } => {
                 self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
-                    if !replica.turns_away(ticket, known) {
+                    if !replica.turns_away(ticket, header.known, header.seen.map(Place::get)) {
                         replica.handle_barrier(ticket, now)
                     }
                 });

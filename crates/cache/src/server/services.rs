@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
 use oncue_store::wire::{Addressed, Get, Known};
-use oncue_store::{Answer, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
+use oncue_store::{Answer, Holds, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
 use zerocopy::FromBytes;
 
 use super::answers::{self, Waiter};
@@ -34,12 +34,12 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         })
         .handle_async(methods.write, move |context, payload| {
             let deadline = Time::from_nanos(context.deadline().as_nanos());
-            ask_engine(&for_write, payload, &|slot, known, payload, answer| {
+            ask_engine(&for_write, payload, &|slot, header, payload, answer| {
                 if !for_write.slots[slot].admits(payload.len()) {
                     for_write.turned_away.add(Bound::Shed, 1);
                     return Err(Refusal::Shed);
                 }
-                Ok(Input::Write { slot, known, payload, deadline, answer })
+                Ok(Input::Write { slot, header, payload, deadline, answer })
             })
         })
         .handle(methods.stage, move |_, payload| match payload.len() {
@@ -47,8 +47,8 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             _ => Err(malformed(())),
         })
         .handle_async(methods.barrier, move |_, payload| {
-            ask_engine(&for_barrier, payload, &|slot, known, _, answer| {
-                Ok(Input::Barrier { slot, known, answer })
+            ask_engine(&for_barrier, payload, &|slot, header, _, answer| {
+                Ok(Input::Barrier { slot, header, answer })
             })
         })
 }
@@ -84,7 +84,7 @@ fn get(
         if let Some(hook) = hook {
             hook(context, get.key);
         }
-        get.respond((view.position(), view.get(get.key)), || ranks(slot), join)
+        get.respond((view.seen(), view.get(get.key)), || ranks(slot), join)
     })
 }
 
@@ -102,7 +102,7 @@ fn get_batch(
         }
         let (answers, cas) = batch::answer(view, &keys);
         let item = ItemRef { value: &answers, flags: 0, cas };
-        get.respond((view.position(), Some(item)), || ranks(slot), join)
+        get.respond((view.seen(), Some(item)), || ranks(slot), join)
     })
 }
 
@@ -119,7 +119,12 @@ fn read(
 
     // In this order: a view is published before the time that allows it to be read.
     let (readable, view) = (slot.is_readable(), slot.view.load());
-    let Some(view) = view.as_ref().filter(|view| readable && get.may_read(view)) else {
+    let view = view.as_ref().filter(|_| readable);
+    let holds = view.map_or(Holds::NotYet, |view| get.is_held_by(view));
+    let Some(view) = view.filter(|_| holds == Holds::Yes) else {
+        if holds != Holds::NotYet {
+            return Err(other_history());
+        }
         if slot.was_never_here() {
             return Err(not_here());
         }
@@ -129,7 +134,7 @@ fn read(
             join,
         ));
     };
-    Ok(respond(slot, view))
+    Ok(if request.only_checks == 0 { respond(slot, view) } else { get.vouch(ranks(slot), join) })
 }
 
 fn ranks(slot: &Slot) -> [u8; 2] {
@@ -149,7 +154,7 @@ fn whereabouts(shared: &Shared, slot: &Slot, known: Known) -> Vec<u8> {
 fn ask_engine(
     shared: &Arc<Shared>,
     payload: Buffer,
-    input: &dyn Fn(usize, Known, Buffer, Waiter) -> Result<Input, Refusal>,
+    input: &dyn Fn(usize, Addressed, Buffer, Waiter) -> Result<Input, Refusal>,
 ) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
     let (waiter, answer) = answers::wait();
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
@@ -157,7 +162,7 @@ fn ask_engine(
         let slot = shared.find(header.shard_id.get());
         let slot =
             slot.filter(|&slot| !shared.slots[slot].was_never_here()).ok_or_else(not_here)?;
-        match input(slot, header.known, payload, waiter) {
+        match input(slot, header, payload, waiter) {
             Ok(input) => shared.submit(input).map(|()| (slot, header.known, None)),
             Err(refusal) => Ok((slot, header.known, Some(refusal))),
         }
@@ -169,6 +174,9 @@ fn ask_engine(
             None => answer.await,
             Some(refusal) => Answer::Refused(refusal),
         };
+        if answer == Answer::Refused(Refusal::OtherHistory) {
+            return Err(other_history());
+        }
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
             response.extend(whereabouts(&shared, &shared.slots[slot], known));
@@ -194,6 +202,15 @@ async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Fai
 
 fn malformed<Cause>(_: Cause) -> Failure {
     Failure::Error(Malformed.to_string())
+}
+
+fn other_history() -> Failure {
+    Failure::Error(
+        "the shard's log lacks what this client or its token has seen, or that is too old to check; \
+         disks may have gone back, so see `oncue shard status`; to go on without it, start a new \
+         session or restart the gateway"
+            .into(),
+    )
 }
 
 fn not_here() -> Failure {

@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure};
-use oncue_store::wire::Known;
+use oncue_store::wire::Addressed;
 use oncue_store::{Latest, NewEpoch, ReplicaChanged, Time};
 use parking_lot::Mutex;
 
@@ -36,14 +36,14 @@ pub(super) enum Input {
     Stage(Buffer),
     Write {
         slot: usize,
-        known: Known,
+        header: Addressed,
         payload: Buffer,
         deadline: Time,
         answer: Waiter,
     },
     Barrier {
         slot: usize,
-        known: Known,
+        header: Addressed,
         answer: Waiter,
     },
     Latest {

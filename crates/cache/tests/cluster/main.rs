@@ -4,6 +4,7 @@
 mod calls;
 mod disks;
 mod harness;
+mod histories;
 mod identity;
 mod moves;
 mod reads;

@@ -14,7 +14,8 @@ fn read_ahead_of_the_survivors(read: fn(&Session) -> Option<Vec<u8>>) {
         let mut cluster = Cluster::new(3, 1);
         let (writer, reader) = (cluster.session(), cluster.session());
         write(&writer, Write::set("k", "v"));
-        let seen: u64 = writer.position().to_string()["test@0:".len()..].parse().unwrap();
+        let token = writer.position().to_string();
+        let seen: u64 = token["test@0:".len()..token.find('.').unwrap()].parse().unwrap();
         reader.observe(&format!("test@0:{}", seen + WRITES_AHEAD).parse().unwrap()).unwrap();
         cluster.stop(victim);
         std::thread::scope(|scope| {

@@ -42,7 +42,7 @@ struct Client {
     id: u32,
     routes: Routes,
     /// How far it has seen each shard come.
-    positions: Vec<u64>,
+    positions: Vec<oncue_store::Seen>,
     writers: BTreeMap<u32, WriteLane>,
 }
 
@@ -270,7 +270,7 @@ impl Builder {
             self.clients[client] = Some(Client {
                 id: self.new_id(context),
                 routes: Routes::new(world, link, context.random),
-                positions: vec![0; world.services.len() * world.plan.size.servers],
+                positions: vec![Default::default(); world.services.len() * world.plan.size.servers],
                 writers: BTreeMap::new(),
             });
         }

@@ -76,12 +76,12 @@ impl Builder {
         let first = GetRequest {
             shard_id: u64::from(shard_id).into(),
             known: Default::default(),
-            position: self.client(self.pending[pending].client, context).positions
-                [shard_id as usize]
+            seen: self.client(self.pending[pending].client, context).positions[shard_id as usize]
                 .into(),
             shard: (key.shard() as u32).into(),
             deadline_ns: read.deadline.as_nanos().into(),
             wants_rest: 0,
+            only_checks: 0,
         };
         let (target, request) =
             self.rereads.get(&pending).map_or((Target::Any, first), |it| (it.target, it.request));
@@ -165,7 +165,7 @@ impl Builder {
         let Ok((header, rest)) = GetResponse::ref_from_prefix(body) else { return wrong() };
         let positions = &mut self.client(self.pending[pending].client, context).positions;
         let position = &mut positions[context.world.shard_id(read.key) as usize];
-        *position = header.position.get().max(*position);
+        *position = header.seen.get().max(*position);
         let reading = self.rereads.remove(&pending).map(|it| it.reading).unwrap_or_default();
         let (saw, version) = (header.flags.get(), header.cas.get());
         match reading.hear(header, rest, |_| false) {

@@ -137,7 +137,7 @@ impl Builder {
         let lane = self.lane(client, shard_id);
         lane.record_call(outcome, context);
         lane.writer.handle_answer(answer);
-        let seen = lane.writer.progress().position;
+        let seen = lane.writer.progress().seen();
         let position = &mut self.client(client, context).positions[shard_id as usize];
         *position = seen.max(*position);
         self.drive_writer(client, shard_id, context);
@@ -160,6 +160,7 @@ impl Builder {
                 let header = Addressed {
                     shard_id: u64::from(shard_id).into(),
                     known: Default::default(),
+                    seen: Default::default(),
                     staged: u64::from(number).into(),
                 };
                 let payload = join(&[header.as_bytes(), &request]);

@@ -121,7 +121,7 @@ impl Server {
             ItemRef { value: &preloaded, flags: PRELOADED, cas: FIRST_CAS }
         });
         let work_ns = context.world.plan.read_work_ns(service, context.plan_ns());
-        (work_ns, get.respond((view.position(), Some(item)), || ranks, join))
+        (work_ns, get.respond((view.seen(), Some(item)), || ranks, join))
     }
 
     fn engine(&mut self) -> &mut Engine {

@@ -256,7 +256,8 @@ impl Replica {
     /// The position and log time of the last applied entry.
     pub fn progress(&self) -> Progress {
         let position = self.promises.epoch.position(self.state.summary.index);
-        Progress { position, time_ms: self.state.summary.time_ms }
+        let span = self.state.summary.spans.last();
+        Progress { position, span, time_ms: self.state.summary.time_ms }
     }
 
     fn leads(&self) -> bool {

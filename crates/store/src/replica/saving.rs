@@ -166,7 +166,8 @@ impl Replica {
             if let Some(last) = committed.last() {
                 self.saving.flushed_commit = last.index;
             }
-            if !self.life.trusted {
+            // A barrier is answered with a position, and only what is applied has one.
+            if !self.life.trusted || !barriers.is_empty() {
                 self.apply_committed();
             }
             self.pass_barriers(barriers);

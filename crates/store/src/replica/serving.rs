@@ -13,7 +13,7 @@ use super::{Output, Replica};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command};
 use crate::wire::Known;
-use crate::{Answer, Progress, Refusal, Reply, Time, WriteRequest, decode, encode};
+use crate::{Answer, Holds, Refusal, Reply, Seen, Time, WriteRequest, decode, encode};
 
 /// Log time stands still when it is this far past the last entry, so a client's idea of it stays
 /// good while idle.
@@ -72,14 +72,28 @@ impl Replica {
     }
 
     /// Comes before [`Replica::handle_write`] and [`Replica::handle_barrier`]. If the caller means
-    /// another shard than this replica has, or a later one, it answers `ticket` and returns true.
-    pub fn turns_away(&mut self, ticket: u64, known: Known) -> bool {
+    /// another shard than this replica has, or a later one, or has `seen` what its log lacks, it
+    /// answers `ticket` and returns true. Nothing else comes of that, since a client may be wrong.
+    pub fn turns_away(&mut self, ticket: u64, known: Known, seen: [Seen; 2]) -> bool {
         let (epoch, roster_version) = self.lineage();
-        let is_met = known.is_met_by(epoch, roster_version);
-        if !is_met {
-            self.answer(ticket, Err(Refusal::NotLeader(None)));
-        }
-        !is_met
+        let end = self.progress().position;
+        let holds = seen.map(|seen| self.state.summary.spans.holds_seen(end, seen));
+        let refusal = if !known.is_met_by(epoch, roster_version) {
+            Refusal::NotLeader(None)
+        } else if holds == [Holds::Yes; 2] {
+            return false;
+        } else if !self.leads() {
+            Refusal::NotLeader(self.leader())
+        } else if holds.contains(&Holds::Never) || holds.contains(&Holds::Forgotten) {
+            Refusal::OtherHistory
+        } else if seen.iter().all(|it| it.position <= epoch.position(self.log_end().index)) {
+            // A new leader has yet to apply what the last one committed.
+            Refusal::Overloaded
+        } else {
+            Refusal::NotLeader(None)
+        };
+        self.answer(ticket, Err(refusal));
+        true
     }
 
     /// Takes one attempt at a request, whose caller waits until `deadline`. `ticket` comes back in
@@ -263,12 +277,8 @@ impl Replica {
             if let Some(ticket) =
                 decode(&request_ctx).ok().and_then(|number| self.serving.barriers.remove(&number))
             {
-                let applied = self.progress();
-                let progress = Progress {
-                    position: applied.position - self.state.summary.index + index,
-                    ..applied
-                };
-                self.outputs.push_back(Output::Answer(ticket, Answer::Done(Vec::new(), progress)));
+                let is_applied = index <= self.state.summary.index;
+                self.answer(ticket, is_applied.then(Vec::new).ok_or(Refusal::Overloaded));
             }
         }
     }

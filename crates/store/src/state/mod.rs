@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::batch::EntryRef;
+use crate::history::{Holds, Seen, Spans, hash_after};
 use crate::replica::{Admissions, Admitted};
 use crate::table::{FIRST_CAS, NEVER_MS};
 use crate::{
@@ -66,11 +67,14 @@ pub(crate) struct Applied {
     pub(crate) result: Result<Vec<Reply>, Refusal>,
 }
 
-/// The part of the state that has a fixed size.
+/// The part of the state that is small.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub(crate) index: u64,
     pub(crate) term: u64,
+    /// Of all the entries so far.
+    pub(crate) hash: u64,
+    pub(crate) spans: Spans,
     pub(crate) time_ms: u64,
     pub(crate) admitted: Admitted,
     /// By rank, the term of the entry that last admitted it.
@@ -94,6 +98,7 @@ pub(crate) struct State {
 pub struct View {
     table: Table,
     position: u64,
+    spans: Spans,
     time_ms: u64,
     pub(crate) epoch: Epoch,
     pub(crate) roster_version: u32,
@@ -122,6 +127,18 @@ impl View {
     pub fn position(&self) -> u64 {
         self.position
     }
+
+    /// What a client has seen once it is answered from this.
+    #[inline]
+    pub fn seen(&self) -> Seen {
+        Seen { position: self.position, span: self.spans.last() }
+    }
+
+    /// Whether it has what a client has seen.
+    #[inline]
+    pub fn holds(&self, seen: Seen) -> Holds {
+        self.spans.holds_seen(self.position, seen)
+    }
 }
 
 impl State {
@@ -129,6 +146,8 @@ impl State {
         let summary = Summary {
             index: 0,
             term: 0,
+            hash: 0,
+            spans: Spans::default(),
             time_ms: 0,
             admitted: Admitted::default(),
             admission_terms: [0; REPLICAS_MAX],
@@ -141,7 +160,7 @@ impl State {
 
     pub(crate) fn view(&self, position: u64, epoch: Epoch, roster_version: u32) -> View {
         let (table, time_ms) = (self.table.clone(), self.summary.time_ms);
-        View { table, position, time_ms, epoch, roster_version }
+        View { table, position, spans: self.summary.spans.clone(), time_ms, epoch, roster_version }
     }
 
     /// The log time at which something next expires or is flushed.
@@ -163,6 +182,10 @@ impl State {
     ) -> Option<Applied> {
         assert_eq!(entry.index, self.summary.index + 1, "entries are applied in order");
         (self.summary.index, self.summary.term) = (entry.index, entry.term);
+        self.summary.hash = hash_after(self.summary.hash, entry);
+        if command.as_ref().is_none_or(|it| matches!(it.action, Action::Open { .. })) {
+            self.summary.spans.open(entry.index, self.summary.hash);
+        }
         let Command { time_ms, action } = command?;
         self.summary.time_ms = self.summary.time_ms.max(time_ms);
         self.flush_if_due();

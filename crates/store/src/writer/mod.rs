@@ -255,7 +255,8 @@ impl<Tag> Writer<Tag> {
             if flight.attempts < ATTEMPTS_WITHOUT_PAUSE { Phase::Ready } else { Phase::MustPause };
         match answer {
             Answer::Done(replies, progress) if replies.len() == flight.tags.len() => {
-                self.known.position = self.known.position.max(progress.position);
+                let seen = self.known.seen().max(progress.seen());
+                (self.known.position, self.known.span) = (seen.position, seen.span);
                 self.known.time_ms = self.known.time_ms.max(progress.time_ms);
                 self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
                 self.end(replies.into_iter().map(Ending::Saved));
@@ -305,7 +306,7 @@ impl<Tag> Writer<Tag> {
                 }
             }
             Answer::Refused(Refusal::NoRoom) => self.give_up(),
-            Answer::Refused(Refusal::Invalid) => {
+            Answer::Refused(Refusal::Invalid | Refusal::OtherHistory) => {
                 // The fault may be that one server's, so the next write starts with another.
                 self.leader = after(self.leader);
                 self.give_up();

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use oncue_store::{Answer, Change, Ending, Reply, Step, Time, View, Write, Writer};
+use oncue_store::{Answer, Change, Ending, Holds, Reply, Seen, Step, Time, View, Write, Writer};
 use rand::prelude::*;
 
 use crate::network::{CLIENTS, Network, Packet};
@@ -33,7 +33,7 @@ struct Client {
 /// What a read must show at least.
 #[derive(Clone, Default)]
 struct Knowledge {
-    position: u64,
+    seen: Seen,
     lengths: [usize; KEYS],
     /// For each key, the version and number of the latest saved write.
     saved: [Option<(u64, usize)>; KEYS],
@@ -91,7 +91,7 @@ impl Clients {
         if let (Some(knowledge), Answer::Done(_, progress)) =
             (self.barriers.remove(&ticket), &answer)
         {
-            self.passed_barrier = Some(Knowledge { position: progress.position, ..knowledge });
+            self.passed_barrier = Some(Knowledge { seen: progress.seen(), ..knowledge });
         }
         for client in &mut self.clients {
             if client.attempt.take_if(|(awaited, _)| *awaited == ticket).is_some() {
@@ -130,7 +130,7 @@ impl Clients {
             // One client hands its position to another.
             let knowledge = self.clients[0].knowledge.clone();
             let receiver = &mut self.clients[1].knowledge;
-            receiver.position = receiver.position.max(knowledge.position);
+            receiver.seen = receiver.seen.max(knowledge.seen);
             for key in 0..KEYS {
                 receiver.lengths[key] = receiver.lengths[key].max(knowledge.lengths[key]);
                 receiver.saved[key] = receiver.saved[key].max(knowledge.saved[key]);
@@ -163,8 +163,7 @@ impl Clients {
             Step::Pause => client.paused = true,
             Step::Wait => {}
         }
-        client.knowledge.position =
-            client.knowledge.position.max(client.writer.progress().position);
+        client.knowledge.seen = client.knowledge.seen.max(client.writer.progress().seen());
         for (number, ending) in client.writer.take_ended() {
             let sent = &mut self.sent[number];
             assert!(sent.ending.replace((ending, now)).is_none(), "write {number} ended twice");
@@ -189,17 +188,19 @@ impl Clients {
             let missed = knowledge.saved[key]
                 .filter(|(_, saved)| !numbers(value).rev().any(|number| number == *saved));
             assert_eq!(missed, None, "a {what} missed a saved write");
+            assert_eq!(view.holds(knowledge.seen), Holds::Yes, "a sound {what} would be refused");
         };
         if let Some(knowledge) =
-            self.passed_barrier.take_if(|knowledge| knowledge.position <= view.position())
+            self.passed_barrier.take_if(|knowledge| knowledge.seen.position <= view.position())
         {
             check(&knowledge, "linearizable read");
             self.linearizable_reads += 1;
         }
         let knowledge = &mut self.clients[client].knowledge;
-        if knowledge.position <= view.position() {
+        assert_ne!(view.holds(knowledge.seen), Holds::Never, "a sound client would be refused");
+        if knowledge.seen.position <= view.position() {
             check(knowledge, "read");
-            (knowledge.position, knowledge.lengths[key]) = (view.position(), value.len());
+            (knowledge.seen, knowledge.lengths[key]) = (view.seen(), value.len());
             self.everyone.lengths[key] = self.everyone.lengths[key].max(value.len());
             self.reads += 1;
         }

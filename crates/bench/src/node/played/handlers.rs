@@ -7,7 +7,7 @@ use oncue::{Buffer, Time};
 use oncue_proto::{Answer, Status, Target};
 use oncue_sched::{MethodSpec, ServiceSpec};
 use oncue_store::wire::{Addressed, Get};
-use oncue_store::{Refusal, encode};
+use oncue_store::{Refusal, Seen, encode};
 use parking_lot::Mutex;
 use zerocopy::FromBytes;
 
@@ -95,7 +95,11 @@ impl Handlers {
         let (shard, rank) = self.replica(server, key)?;
         let (position, item) = shard.lock().read(key);
         let item = item.unwrap_or_else(|| PlayedShard::first_item(&self.plan, key));
-        let response = get.respond((position, Some((*item).as_ref())), || [rank as u8, 0], join);
+        let response = get.respond(
+            (Seen { position, span: 0 }, Some((*item).as_ref())),
+            || [rank as u8, 0],
+            join,
+        );
         Some(Handled::after(self.plan.read_work_ns(key.service(), self.clock.ns_at(now)), response))
     }
 
