@@ -6,6 +6,6 @@
 
 **Fix.** It is judged by its latest deadline. A call that is late by itself ends by itself.
 
-**Test.** `a_call_that_is_out_of_time_costs_its_page_no_other`.
+**Test.** `a_call_that_is_out_of_time_costs_its_page_no_other`, `a_call_that_is_short_of_time_at_a_busy_caller_costs_its_page_no_other`.
 
 **Cost.** One more pass over a round's calls. Not measured.

@@ -5,6 +5,7 @@ use std::error::Error;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
@@ -93,23 +94,52 @@ async fn serve(
             .serve_connection(TokioIo::new(stream), forward)
     );
     let (moment, mut drained_at) = (patience / MOMENTS, None);
+    let mut idleness = Idleness::new(gateway);
     let reason = loop {
         let look_at = Instant::now() + moment;
-        tokio::select! {
+        let must_leave = tokio::select! {
             ending = &mut connection => return Ok(ending?),
-            _ = leaving.changed(), if drained_at.is_none() => {
-                drained_at = Some(Instant::now() + gateway.limits.drain);
-                connection.as_mut().graceful_shutdown();
+            _ = leaving.changed(), if drained_at.is_none() => true,
+            () = sleep_until(drained_at.map_or(look_at, |at| look_at.min(at))) => {
+                idleness.should_make_way(gateway, client.calls_if_idle())
             }
-            () = sleep_until(drained_at.map_or(look_at, |at| look_at.min(at))) => {}
+        };
+        if must_leave && drained_at.is_none() {
+            drained_at = Some(Instant::now() + gateway.limits.drain);
+            connection.as_mut().graceful_shutdown();
         }
         if client.unsent.has_overdue() {
             break "it does not take its responses";
         } else if drained_at.is_some_and(|at| at <= Instant::now()) {
-            break "its calls have outlasted the gateway";
+            break "it was asked to leave, and has not";
         }
     };
     client.answer_all();
     connection.as_mut().graceful_shutdown();
     Ok(timeout(moment, connection).await.map_err(|_| reason)??)
+}
+
+/// A client's library answers pings for ever. It may keep its place until another wants that.
+struct Idleness {
+    since: Instant,
+    calls: Option<u64>,
+    turned_away: u64,
+}
+
+impl Idleness {
+    fn new(gateway: &Gateway) -> Self {
+        Self { since: Instant::now(), calls: None, turned_away: gateway.turned_away.load(Relaxed) }
+    }
+
+    /// Whether it has long made no call, and a connection was turned away since the last look.
+    fn should_make_way(&mut self, gateway: &Gateway, calls: Option<u64>) -> bool {
+        let is_idle = calls.is_some() && calls == self.calls;
+        let mut next = Self { calls, ..Self::new(gateway) };
+        if is_idle {
+            next.since = self.since;
+        }
+        let is_wanted = next.turned_away != self.turned_away;
+        *self = next;
+        is_wanted && self.since.elapsed() >= gateway.limits.patience
+    }
 }

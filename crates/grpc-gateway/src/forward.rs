@@ -57,6 +57,11 @@ impl Client {
         }
     }
 
+    /// How many calls it has made, if none is open.
+    pub(crate) fn calls_if_idle(&self) -> Option<u64> {
+        self.unsent.all_gone().filter(|_| self.calls.available_permits() == CALLS_MAX)
+    }
+
     /// Answers every open call now. A client takes a closed connection for `UNAVAILABLE` and tries
     /// again, so it must first be told that those may have run.
     pub(crate) fn answer_all(&self) {

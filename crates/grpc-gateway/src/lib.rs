@@ -11,6 +11,8 @@ mod unsent;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_tonic::Channel;
@@ -27,7 +29,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// What a gateway's clients may take between them.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Further connections are closed at once.
+    /// Further connections are closed at once, and those that have long been idle are then asked to
+    /// leave.
     pub connections: usize,
     /// The memory for calls, from a request's first byte until its response has left.
     pub buffer_bytes: usize,
@@ -52,6 +55,8 @@ struct Gateway {
     tls: Option<Tls>,
     limits: Limits,
     memory: Arc<Memory>,
+    /// How many connections have found no place.
+    turned_away: AtomicU64,
 }
 
 /// Forwards the calls of `listener`'s clients through `channel`. Once `stop` comes it tells them to
@@ -65,7 +70,8 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
 ) {
     let memory = Arc::new(Memory::new(limits.buffer_bytes));
-    let gateway = Arc::new(Gateway { channel, tls, limits, memory });
+    let gateway =
+        Arc::new(Gateway { channel, tls, limits, memory, turned_away: AtomicU64::new(0) });
     let (mut connections, mut stop) = (JoinSet::new(), pin!(stop));
     let (leave, leaving) = watch::channel(());
     let mut was_full = false;
@@ -82,7 +88,7 @@ pub async fn serve(
         }
         was_full = is_full;
         match accepted {
-            Ok(_) if is_full => {}
+            Ok(_) if is_full => _ = gateway.turned_away.fetch_add(1, Relaxed),
             Ok((stream, peer)) => {
                 connections.spawn(connection::run(gateway.clone(), stream, peer, leaving.clone()));
             }

@@ -26,6 +26,11 @@ impl Unsent {
         self.due.lock().first().is_some_and(|&(due_at, _)| due_at <= Instant::now())
     }
 
+    /// How many responses have left, if all have.
+    pub(crate) fn all_gone(&self) -> Option<u64> {
+        self.due.lock().is_empty().then(|| self.made.load(Relaxed))
+    }
+
     /// hyper does not say when it has written a response, so its last part is made to own `charge`.
     pub(crate) fn track(
         self: &Arc<Self>,
