@@ -8,6 +8,7 @@ use oncue_store::{Disk, Epoch, Latest, NewEpoch, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{BEGIN_EPOCH, COMPARE, STATUS, call_error, undecodable};
+use crate::{ServerEntry, ShardMap};
 
 /// How one replica is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,28 +108,81 @@ pub struct Capacity {
     pub is_stopping: bool,
 }
 
-/// The status of every replica on a server.
-pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaStatus>> {
-    report(client, server).await.and_then(|(replicas, _)| Ok(replicas))
+/// Who a server says that it is. An address may have gone to a server of another cluster, or to one
+/// that is left over from an earlier founding, and both have the same secret and the same names.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Nameplate {
+    pub(crate) cluster: String,
+    pub(crate) server: String,
+    /// Of the first shard of each cache, since a server may have no replicas.
+    pub(crate) epochs: Vec<(String, Epoch)>,
 }
 
-/// The same, with what the server itself can take.
+impl Nameplate {
+    /// Fails, with what it is instead, unless it is the server that `map` calls `name`.
+    fn check(&self, replicas: &[ReplicaStatus], map: &ShardMap, name: &str) -> Result<(), String> {
+        let Self { cluster, server, epochs } = self;
+        if (cluster.as_str(), server.as_str()) != (&map.cluster, name) {
+            return Err(format!("{server} of the cluster {cluster}"));
+        }
+        let of_replicas = replicas.iter().map(|it| (&it.cache, it.shard, it.latest_epoch));
+        let mut all = epochs.iter().map(|(cache, epoch)| (cache, 0, *epoch)).chain(of_replicas);
+        if all.any(|(cache, shard, epoch)| {
+            map.cache(cache).is_ok_and(|cache| cache.epoch(shard).is_foreign_to(epoch))
+        }) {
+            return Err("a server of another founding of this cluster".into());
+        }
+        let splits_otherwise = |it: &ReplicaStatus| {
+            map.cache(&it.cache).is_ok_and(|cache| map.shard_id(cache, it.shard) != it.shard_id)
+        };
+        match replicas.iter().any(splits_otherwise) {
+            true => Err("a server whose map has another number of shards".into()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// The status of every replica on whichever server has this address. To act on it, use [`report`].
+pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaStatus>> {
+    ask_status(client, server).await.and_then(|(_, replicas, _)| Ok(replicas))
+}
+
+/// The status of every replica on one of a map's servers, and what the server itself can take. It
+/// is an error if anyone else answers at that address.
 pub async fn report(
     client: &Client,
-    server: SocketAddr,
+    map: &ShardMap,
+    server: &ServerEntry,
 ) -> Outcome<(Vec<ReplicaStatus>, Capacity)> {
+    ask_status(client, server.address).await.and_then(|(nameplate, replicas, capacity)| {
+        let stranger = |who| {
+            let advice = "stop that one, or correct the map";
+            call_error(ErrorKind::Service, format!("its address is taken by {who}; {advice}"))
+        };
+        nameplate.check(&replicas, map, &server.name).map_err(stranger)?;
+        Ok((replicas, capacity))
+    })
+}
+
+async fn ask_status(
+    client: &Client,
+    server: SocketAddr,
+) -> Outcome<(Nameplate, Vec<ReplicaStatus>, Capacity)> {
     let outcome = call(client, server, STATUS, &[]).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-/// Tells a server how far some shards have moved on, each by [its id](crate::ShardMap::shard_id).
-/// Its replicas take whatever is news to them, and it answers with whatever is news to the caller.
+/// Tells a server of `cluster` how far some shards have moved on, each by
+/// [its id](crate::ShardMap::shard_id). Its replicas take whatever is news to them, and it answers
+/// with whatever is news to the caller. Anyone else at its address takes nothing, and fails the call.
 pub async fn compare(
     client: &Client,
-    server: SocketAddr,
+    cluster: &str,
+    server: &ServerEntry,
     shards: &[(u64, Latest)],
 ) -> Outcome<Vec<(u64, Latest)>> {
-    let outcome = call(client, server, COMPARE, &encode(&shards)).await;
+    let request = encode(&((cluster, &server.name), shards));
+    let outcome = call(client, server.address, COMPARE, &request).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 

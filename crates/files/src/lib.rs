@@ -9,7 +9,7 @@
 //!
 //! Libraries for this give each draft a random name, and so every crash would leave one behind: for
 //! a snapshot, gigabytes. Here the next writer takes the last one's place. In return, the writers
-//! of one path must take turns.
+//! of one path must take turns, or each use a [`Turn`].
 //!
 //! ```
 //! use std::io::Write;
@@ -23,6 +23,7 @@
 
 mod owners;
 mod private;
+mod rivals;
 
 use std::fs::{self, File, Metadata, OpenOptions, Permissions};
 use std::io;
@@ -30,6 +31,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 
 pub use private::{claim_folder, create, open_lock, open_secret};
+pub use rivals::Turn;
 
 /// Replaces the file at `path`, or makes it, with what `write` writes. If that fails, the old file
 /// stays as it was.

@@ -32,9 +32,6 @@ pub struct Choice {
 }
 
 /// A shard's replicas that answered, and the servers of those that did not.
-///
-/// A replica of another cluster has the same name, but would decline its epoch only after that was
-/// in the map. So it counts as silent.
 fn members<'a>(
     map: &ShardMap,
     survey: &'a Survey,
@@ -44,8 +41,7 @@ fn members<'a>(
     let (mut heard, mut silent) = (Vec::new(), Vec::new());
     let is_member = |id| roster.members.iter().any(|member| member.server == id);
     for server in map.servers.iter().filter(|server| is_member(server.id())) {
-        let replica = survey.replica(&server.name, &cache.name, shard);
-        match replica.filter(|it| it.shard_id == map.shard_id(cache, shard)) {
+        match survey.replica(&server.name, &cache.name, shard) {
             Some(replica) => heard.push(replica),
             None => silent.push(server.name.clone()),
         }

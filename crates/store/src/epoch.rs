@@ -29,6 +29,11 @@ impl Epoch {
         Some(Self { number: self.number.checked_add(1)?, nonce, founding })
     }
 
+    /// The first epoch of a founding.
+    pub(crate) fn first_of(founding: u32) -> Self {
+        Self { number: 1, nonce: founding, founding }
+    }
+
     /// Whether the two are of different foundings. Then neither is the later, and nothing that
     /// comes with one of them says anything of the other's shard.
     pub fn is_foreign_to(self, other: Self) -> bool {

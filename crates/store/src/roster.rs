@@ -38,9 +38,12 @@ pub struct Latest {
 }
 
 impl Latest {
-    /// The later roster of the two, and the later epoch.
+    /// The later roster of the two, and the later epoch. Another founding has neither.
     #[must_use]
     pub fn merge(mut self, other: Self) -> Self {
+        if other.epoch.is_foreign_to(self.epoch) {
+            return self;
+        }
         self.roster.catch_up(other.roster);
         Self { epoch: self.epoch.max(other.epoch), ..self }
     }

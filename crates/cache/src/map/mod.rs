@@ -129,6 +129,16 @@ impl ShardMap {
         xxh3_64(&encode(&(&self.cluster, &cache.name, shard, cache.shards.len())))
     }
 
+    /// Whether the two are of different clusters, or of different foundings of one. Then neither is
+    /// a later version of the other.
+    pub fn is_foreign_to(&self, other: &Self) -> bool {
+        let differs = |cache: &CacheEntry| {
+            let theirs = other.cache(&cache.name).map_or(&[][..], |cache| &cache.epochs);
+            cache.epochs.iter().zip(theirs).any(|(own, theirs)| own.is_foreign_to(*theirs))
+        };
+        self.cluster != other.cluster || self.caches.iter().any(differs)
+    }
+
     pub(crate) fn check(&self) -> Result<(), Error> {
         let check = || {
             distinct("server name", self.servers.iter().map(|server| &server.name))?;

@@ -111,9 +111,11 @@ impl Server {
         }
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &shared.slots, &held)?;
-        // A folder gets its first copy only from etcd, so that having one means something.
-        let had_kept_map = Self::kept_map(&config.data_dir).exists();
-        if had_kept_map {
+        // A folder gets its first copy of etcd's map only from etcd, so that having one means
+        // something.
+        let kept = ShardMap::load(&Self::kept_map(&config.data_dir));
+        let had_kept_map = kept.is_ok_and(|map| map.etcd.is_some());
+        if had_kept_map || config.map.etcd.is_none() {
             disk.keep_map(&config.map)?;
         }
         disk.carry_out(change)?;
@@ -211,7 +213,7 @@ impl Server {
         exit_on_panic("following the map", || self.keeper.lock().follow(&self.config, map))
     }
 
-    /// Where a server keeps the last map that it used, if that map lives in etcd.
+    /// Where a server keeps the last map that it used.
     pub fn kept_map(data_dir: &Path) -> PathBuf {
         data_dir.join(disk::MAP_FILE)
     }

@@ -62,10 +62,14 @@ pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Se
         })
         .handle(STATUS, move |_, _| {
             let capacity = status::capacity(&for_status, memory_limit_bytes);
-            Ok(encode(&(status::describe_all(&for_status), capacity)).into())
+            let replicas = status::describe_all(&for_status);
+            Ok(encode(&(status::nameplate(&for_status), replicas, capacity)).into())
         })
         .handle(COMPARE, move |_, request| {
-            let theirs = decode(&request).map_err(malformed)?;
+            let (meant, theirs): ((&str, &str), _) = decode(&request).map_err(malformed)?;
+            if meant != (&for_witness.cluster, &for_witness.name) {
+                return Err(witness::stranger());
+            }
             Ok(encode(&witness::compare(&for_witness, theirs)?).into())
         })
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))

@@ -74,6 +74,7 @@ impl Input {
 }
 
 pub(super) struct Shared {
+    pub(super) cluster: String,
     pub(super) name: String,
     /// For every shard of the map, in its order. So they stay put as replicas come and go.
     pub(super) slots: Vec<Slot>,
@@ -102,6 +103,7 @@ impl Shared {
             slots.extend((0..cache.shards.len()).map(|shard| Slot::new(map, cache, shard, name)));
         }
         Arc::new(Self {
+            cluster: map.cluster.clone(),
             name: name.into(),
             by_id: slots.iter().enumerate().map(|(index, slot)| (slot.id, index)).collect(),
             slots,

@@ -6,10 +6,15 @@ use oncue_store::{Problem, Status};
 
 use super::shared::Shared;
 use super::slot::Slot;
+use crate::admin::Nameplate;
 use crate::{Capacity, ReplicaStatus};
 
 pub(crate) const STOPPED: &str = "the replica stopped on an internal error; see the server's \
     output, and restart it, with an empty data folder if that happens again";
+
+pub(super) const OTHER_FOUNDING: &str = "the data folder and the map are of different foundings \
+    of the cluster; if it was wiped and founded again, give this server an empty folder, and if \
+    not, the right map";
 
 const UNFOUNDED_MAP: &str = "this server's map is a copy from before the founding; give it the \
     file that `oncue cluster found` changed";
@@ -24,6 +29,12 @@ pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
     let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, slot)).collect();
     statuses.sort_by(|one, other| (&one.cache, one.shard).cmp(&(&other.cache, other.shard)));
     statuses
+}
+
+pub(super) fn nameplate(shared: &Shared) -> Nameplate {
+    let first_shards = shared.slots.iter().filter(|slot| slot.shard == 0);
+    let epochs = first_shards.map(|slot| (slot.cache.into(), slot.latest().epoch)).collect();
+    Nameplate { cluster: shared.cluster.clone(), server: shared.name.clone(), epochs }
 }
 
 pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
@@ -111,6 +122,7 @@ fn explain(
         Problem::RuledOut => {
             "it has moved away, and is set aside once this server gets a map that says so".into()
         }
+        Problem::ForeignMap => OTHER_FOUNDING.into(),
         Problem::CatchingUp => "it is catching up".into(),
         // No operator's command works without etcd either.
         _ if shared.is_map_in_doubt.load(Ordering::Relaxed)

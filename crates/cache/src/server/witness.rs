@@ -27,6 +27,13 @@ pub(super) fn compare(
     shared: &Shared,
     theirs: Vec<(u64, Latest)>,
 ) -> Result<Vec<(u64, Latest)>, Failure> {
+    let is_foreign = |&(shard_id, latest): &(u64, Latest)| {
+        let own = shared.find(shard_id).map(|slot| shared.slots[slot].latest());
+        own.is_some_and(|own| own.epoch.is_foreign_to(latest.epoch))
+    };
+    if theirs.iter().any(is_foreign) {
+        return Err(stranger());
+    }
     let mut news = Vec::new();
     for (shard_id, latest) in theirs {
         let Some(slot) = shared.find(shard_id) else { continue };
@@ -37,6 +44,11 @@ pub(super) fn compare(
         news.extend(own.is_news_to(latest).then_some((shard_id, own)));
     }
     Ok(news)
+}
+
+/// The answer to one who means another server, cluster or founding. It takes that for silence.
+pub(super) fn stranger() -> Failure {
+    Failure::Error("this is not the server that your map means; check that map's addresses".into())
 }
 
 /// Blocks until it is over, or the server stops.
@@ -89,7 +101,7 @@ impl Roll {
             |it: &&ServerEntry| it.name != shared.name && !self.answered.contains(&it.id());
         let mut silent: Vec<_> = directory.values().filter(is_silent).collect();
         let own: Vec<_> = shared.held_slots().map(|slot| (slot.id, slot.latest())).collect();
-        let calls = silent.iter().map(|it| admin::compare(client, it.address, &own));
+        let calls = silent.iter().map(|it| admin::compare(client, &shared.cluster, it, &own));
         let mut answers = block_on(join_all(calls)).into_iter().map(|it| it.into_result().ok());
         silent.retain(|server| {
             let is_heard = answers.next().flatten().is_some_and(|it| compare(shared, it).is_ok());

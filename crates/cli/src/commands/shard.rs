@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -128,19 +129,19 @@ impl Caller {
 }
 
 /// Every replica's status, and each server that did not give its own.
-async fn survey(map: &ShardMap, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<Failure>) {
+async fn survey(map: &Arc<ShardMap>, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<Failure>) {
     let mut calls = JoinSet::new();
     for server in map.servers.clone() {
-        let caller = caller.clone();
+        let (caller, map) = (caller.clone(), Arc::clone(map));
         calls.spawn(async move {
-            let outcome = caller.insist(|| admin::status(&caller.client, server.address)).await;
+            let outcome = caller.insist(|| admin::report(&caller.client, &map, &server)).await;
             outcome.into_result().map_err(|error| (server, error))
         });
     }
     let (mut replicas, mut failures) = (Vec::<ReplicaStatus>::new(), Vec::<Failure>::new());
     for result in calls.join_all().await {
         match result {
-            Ok(statuses) => replicas.extend(statuses),
+            Ok((statuses, _)) => replicas.extend(statuses),
             Err(failure) => failures.push(failure),
         }
     }

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal::SIGTERM;
 use oncue_cache::ShardMap;
 use oncue_fleet::{Error, MapSource};
-use oncue_testing::wait_until;
+use oncue_rig::Process;
+use oncue_testing::{Need, require, wait_until};
 
 use crate::secure_etcd::{BY_CERTIFICATE, BY_PASSWORD, PASSWORD, SecureEtcd, write_secret};
-use crate::support::{Cluster, is_frozen, printed};
+use crate::support::{Cluster, is_frozen, oncue, printed};
 
 fn open(etcd: &SecureEtcd, flags: &str) -> MapSource {
     printed(etcd.use_etcd(&format!("{} {flags}", etcd.url)));
@@ -116,6 +117,53 @@ fn a_follower_outlasts_a_restart_of_etcd_and_the_deletion_of_its_key() {
     etcd.process.restart().unwrap();
     wait_until("etcd is back", || set_repair(&writer, 2).is_ok());
     assert_eq!(next(), 2);
+}
+
+/// An etcd without TLS, and its URL.
+fn plain_etcd(folder: &std::path::Path) -> (Process, String) {
+    let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
+    let (launch, url) = oncue_rig::etcd(ip.into(), folder);
+    (launch.log_to(folder.with_extension("log")).spawn().unwrap(), url)
+}
+
+/// The first freezes, so its watch ends only when it is due for renewal, after half a minute.
+#[test]
+fn a_follower_goes_on_with_an_etcd_that_has_silently_taken_the_place_of_another() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    let [(first, first_url), (second, second_url)] = ["1", "2"].map(|it| plain_etcd(&path(it)));
+    let open = |name: &str, url: &str| {
+        fs::copy(path("map.toml"), path(name)).unwrap();
+        let file = path(name).display().to_string();
+        let use_etcd = || oncue(&["cluster", "use-etcd", url, "--map", &file]).status.success();
+        wait_until("etcd takes the map", use_etcd);
+        MapSource::open(&path(name), None).unwrap()
+    };
+    printed(oncue(&["config", "map", path("map.toml").to_str().unwrap(), "s0=127.0.0.1:1"]));
+    let (early, late) = (open("early.toml", &first_url), open("late.toml", &second_url));
+    (1..20).for_each(|seconds| set_repair(&early, seconds).unwrap());
+    second.pause();
+    let mut map = ShardMap::clone(&early.latest());
+    map.etcd.as_mut().unwrap().endpoints.push(second_url);
+    map.save(&path("follower.toml")).unwrap();
+    let follower = MapSource::open(&path("follower.toml"), None).unwrap();
+    follower.follow(|_| Ok(())).unwrap();
+    // By the second change it is watching.
+    for seconds in [20, 21] {
+        set_repair(&early, seconds).unwrap();
+        wait_until("it follows", || follower.latest().repair_after_seconds == Some(seconds));
+    }
+    first.pause();
+    second.resume();
+    let raise = |map: &mut ShardMap| {
+        (map.version, map.repair_after_seconds) = (100, Some(777));
+        Ok(())
+    };
+    wait_until("the second takes a change", || late.edit(raise).is_ok());
+    wait_until("it follows the second", || follower.latest().repair_after_seconds == Some(777));
 }
 
 /// It runs as a task of tokio, as an embedder's code may.

@@ -11,6 +11,7 @@ mod fleet;
 mod gateway;
 mod grpc_gateway;
 mod hostile;
+mod identity;
 mod meta;
 mod pipelines;
 mod readiness;

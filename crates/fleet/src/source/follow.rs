@@ -79,17 +79,18 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
     }
 
     fn follow_etcd(&mut self, etcd: &Etcd) -> Result<std::convert::Infallible, Error> {
-        let stored = etcd.get()?;
-        let mut since = stored.seen_at;
-        let mut result = self.source.learn_stored(&stored).and_then(|_| self.hand_over());
+        // Each watch starts from a new reading. Another etcd may have taken the address during the
+        // last, without a word, and a revision of the one before would mean nothing to it.
         loop {
-            result?;
-            result = Ok(());
-            etcd.watch(since, |stored| {
-                since = stored.seen_at;
+            let stored = etcd.get()?;
+            self.source.learn_stored(&stored)?;
+            self.hand_over()?;
+            let mut result = Ok(());
+            etcd.watch(stored.seen_at, |stored| {
                 result = self.source.learn_stored(&stored).and_then(|_| self.hand_over());
                 result.is_ok()
             })?;
+            result?;
         }
     }
 }

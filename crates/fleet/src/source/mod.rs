@@ -1,9 +1,11 @@
 //! Where the map lives.
 
 mod etcd;
+mod file;
 mod follow;
+#[cfg(test)]
+mod tests;
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -66,8 +68,16 @@ impl MapSource {
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
         let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
         let source = Self::of(path, own)?;
-        let _lock = source.lock()?;
-        source.edit_in_etcd(|_| Ok(()))?.save(path)?;
+        let stored = source.edit_in_etcd(|_| Ok(()))?;
+        file::swap(path, |kept| {
+            if kept.version > stored.version || kept.is_foreign_to(&stored) {
+                return Err(invalid(format!(
+                    "{} has just changed; run this again",
+                    path.display()
+                )));
+            }
+            Ok(ShardMap::clone(&stored))
+        })?;
         Ok(source)
     }
 
@@ -103,10 +113,7 @@ impl MapSource {
     /// The way to etcd is each machine's own, and is not part of what is stored there.
     fn learn(&self, map: ShardMap) -> Result<(), Error> {
         let mut latest = self.0.latest.lock();
-        if map.cluster != latest.cluster {
-            let advice = "give each cluster a file and a key in etcd of its own";
-            return Err(invalid(format!("the map's place holds another cluster's map; {advice}")));
-        }
+        check_kin(&map, &latest)?;
         if map.version > latest.version {
             let etcd = self.0.etcd.as_ref().map(|etcd| etcd.entry().clone());
             *latest = Arc::new(ShardMap { etcd, ..map });
@@ -128,8 +135,8 @@ impl MapSource {
 
     /// Changes the map in one step, and raises its version unless `change` leaves it as it was.
     ///
-    /// `change` runs again if another writer comes first. It may also be shown its own result, if
-    /// etcd's answer was lost.
+    /// `change` may run more than once, as when another writer comes first. It may also be shown
+    /// its own result, if etcd's answer was lost.
     pub fn edit(
         &self,
         mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
@@ -138,13 +145,10 @@ impl MapSource {
             self.edit_in_etcd(change)?;
             self.keep_copy();
         } else {
-            let _lock = self.lock()?;
-            let before = ShardMap::load(&self.0.path)?;
-            let after = changed(&before, &mut change)?;
-            if after != before {
-                after.save(&self.0.path)?;
-            }
-            self.learn(after)?;
+            self.learn(file::swap(&self.0.path, |before| {
+                check_kin(before, &self.latest())?;
+                changed(before, &mut change)
+            })?)?;
         }
         Ok(self.latest())
     }
@@ -169,23 +173,26 @@ impl MapSource {
 
     /// A copy that cannot be kept only makes a start without etcd use an older one.
     fn keep_copy(&self) {
-        let keep = || {
-            let (_lock, latest) = (self.lock()?, self.latest());
-            let kept = ShardMap::load(&self.0.path)?;
-            if kept.version < latest.version && kept.etcd == latest.etcd {
-                latest.save(&self.0.path)?;
-            }
-            Ok::<_, Error>(())
-        };
-        drop(keep().inspect_err(|error| tracing::info!("cannot keep a copy of the map: {error}")));
+        let latest = self.latest();
+        let result = file::swap(&self.0.path, |kept| {
+            let is_behind = kept.version < latest.version && kept.etcd == latest.etcd;
+            Ok(if is_behind && !kept.is_foreign_to(&latest) { &latest } else { kept }.clone())
+        });
+        drop(result.inspect_err(|error| tracing::info!("cannot keep a copy of the map: {error}")));
     }
+}
 
-    /// The file itself is replaced by each write, so the lock is on another.
-    fn lock(&self) -> Result<File, Error> {
-        let path = self.0.path.with_added_extension("lock");
-        let locked = oncue_files::open_lock(&path).and_then(|file| file.lock().map(|()| file));
-        Ok(locked.map_err(|cause| oncue_cache::Error::File { path, cause })?)
-    }
+/// Fails unless `found` is a version of the map `own`.
+fn check_kin(found: &ShardMap, own: &ShardMap) -> Result<(), Error> {
+    let problem = if found.cluster != own.cluster {
+        "another cluster's map; give each cluster a file and a key in etcd of its own"
+    } else if found.is_foreign_to(own) {
+        "the map of another founding of this cluster; if that was wiped and founded again, restart \
+         this process with a copy of the new map"
+    } else {
+        return Ok(());
+    };
+    Err(invalid(format!("the map's place holds {problem}")))
 }
 
 fn describe_lag(stored: Option<u64>, own: u64) -> String {

@@ -24,7 +24,7 @@ pub async fn reasons_not_to_stop(
     involved.sort_unstable();
     involved.dedup();
     let servers: Vec<_> = involved.into_iter().map(|server| &map.servers[server]).collect();
-    shards_that_need(map, &Survey::ask(client, &servers, time).await, name)
+    shards_that_need(map, &Survey::ask(client, map, &servers, time).await, name)
 }
 
 pub(super) fn shards_that_need(map: &ShardMap, survey: &Survey, name: &str) -> Vec<String> {

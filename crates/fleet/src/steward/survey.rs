@@ -14,7 +14,7 @@ use super::health::CatchUps;
 const ATTEMPTS: usize = 2;
 const CALL_TIME: Duration = Duration::from_millis(200);
 
-/// The replicas of every server that answered.
+/// The replicas of every server that answered. Anyone else at its address counts as its silence.
 #[derive(Default)]
 pub struct Survey {
     /// By name.
@@ -31,14 +31,19 @@ impl Survey {
 
     /// The same, with this much time for each of two attempts.
     pub fn take_within(client: &Client, map: &ShardMap, time: Duration) -> Self {
-        block_on(Self::ask(client, &Vec::from_iter(&map.servers), time))
+        block_on(Self::ask(client, map, &Vec::from_iter(&map.servers), time))
     }
 
-    pub(super) async fn ask(client: &Client, servers: &[&ServerEntry], time: Duration) -> Self {
+    pub(super) async fn ask(
+        client: &Client,
+        map: &ShardMap,
+        servers: &[&ServerEntry],
+        time: Duration,
+    ) -> Self {
         let (client, mut survey) = (client.with_timeout(time), Self::default());
         for _ in 0..ATTEMPTS {
             let silent: Vec<_> = servers.iter().filter(|it| !survey.hears(&it.name)).collect();
-            let calls = Vec::from_iter(silent.iter().map(|it| admin::report(&client, it.address)));
+            let calls = Vec::from_iter(silent.iter().map(|it| admin::report(&client, map, it)));
             for (server, answer) in silent.into_iter().zip(join_all(calls).await) {
                 if let Ok((replicas, capacity)) = answer.into_result() {
                     survey.servers.insert(server.name.clone(), replicas);
@@ -63,7 +68,7 @@ impl Survey {
             let shards: Vec<_> = replicas.filter_map(news).collect();
             if !shards.is_empty() {
                 // If it is lost, the next survey shows that.
-                drop(admin::compare(&client, server.address, &shards).await);
+                drop(admin::compare(&client, &map.cluster, server, &shards).await);
             }
         };
         block_on(join_all(map.servers.iter().map(tell)));

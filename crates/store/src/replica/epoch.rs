@@ -4,7 +4,11 @@
 //! from the map and gives it to one replica, whose log becomes the truth. The others set their data
 //! aside and are filled from it. No replica ever makes an epoch up, so empty disks found nothing.
 //!
-//! Anyone's word of a later epoch stops a replica. Only the operator's lets it give up its data.
+//! A server's word of a later epoch stops a replica. Only the operator's lets it give up its data.
+//!
+//! A cluster that was wiped and founded again has the names and addresses of the one before, so only
+//! the founding in each epoch tells the two apart. All that a replica knows is of one founding, and
+//! it takes no word from another.
 
 use std::task::Poll;
 
@@ -46,14 +50,49 @@ impl Replica {
     /// Takes the epoch that the map names, which the replica may join. A map that lacks the epoch
     /// which the replica awaits is an old copy, and does not undo that.
     pub fn handle_epoch(&mut self, epoch: Epoch) {
+        if epoch.is_foreign_to(self.promises.epoch) {
+            self.epoch_in_map = epoch;
+            return;
+        }
+        if epoch.is_foreign_to(self.latest_epoch()) {
+            // It has been part of no shard, so all that it knew was hearsay.
+            let Promises { term, vote, disk_id, .. } = self.promises;
+            let roster = self.settings.roster;
+            self.promises = Promises {
+                term,
+                vote,
+                disk_id,
+                roster,
+                disk: self.promises.disk,
+                ..Promises::default()
+            };
+            self.peers = Default::default();
+        }
         self.epoch_in_map = epoch.max(self.promises.awaited_epoch);
         self.hear_of_epoch(self.epoch_in_map);
     }
 
-    /// Takes anyone's word that the shard has reached `epoch`. A replica of an earlier one takes no
-    /// more part, even after a restart, and keeps its data.
-    pub fn hear_of_epoch(&mut self, epoch: Epoch) {
-        if epoch > self.promises.heard_epoch {
+    pub(super) fn founding(&self) -> Option<u32> {
+        Some(self.latest_epoch()).filter(|it| it.number > 0).map(|it| it.founding)
+    }
+
+    /// Whether its map is of another founding than its disk. Then it takes nothing from that map.
+    pub(super) fn has_foreign_map(&self) -> bool {
+        self.epoch_in_map.is_foreign_to(self.promises.epoch)
+    }
+
+    /// Whether the sender may be of this founding. A replica that knew of none takes the sender's
+    /// first, so that it never passes on a roster without saying whose that is.
+    pub(super) fn meets(&mut self, sender: &Standing) -> bool {
+        let Some(theirs) = sender.founding else { return true };
+        self.hear_of_epoch(Epoch::first_of(theirs));
+        self.founding() == Some(theirs)
+    }
+
+    /// Takes another server's word that the shard has reached `epoch`. A replica of an earlier one
+    /// takes no more part, even after a restart, and keeps its data.
+    pub(super) fn hear_of_epoch(&mut self, epoch: Epoch) {
+        if epoch > self.promises.heard_epoch && !epoch.is_foreign_to(self.latest_epoch()) {
             self.promises.heard_epoch = epoch;
             self.save_promises();
             self.stop_if_overruled();
@@ -62,8 +101,10 @@ impl Replica {
 
     /// Takes what another server knows of the shard.
     pub fn hear_of(&mut self, Latest { roster, epoch }: Latest) {
-        self.adopt(roster);
-        self.hear_of_epoch(epoch);
+        if !epoch.is_foreign_to(self.latest_epoch()) {
+            self.adopt(roster);
+            self.hear_of_epoch(epoch);
+        }
     }
 
     /// The latest epoch that it has had or heard of.
@@ -90,7 +131,7 @@ impl Replica {
     /// The result is pending until the promise is on disk. Repeat the order to learn when it is.
     pub fn await_epoch(&mut self, order: NewEpoch) -> Poll<Result<(), ReplicaChanged>> {
         let NewEpoch { epoch, seen, .. } = order;
-        if self.promises.epoch != seen.0 || epoch < self.promises.heard_epoch {
+        if self.promises.epoch != seen.0 || !self.could_be_latest(epoch) {
             return Poll::Ready(Err(ReplicaChanged));
         }
         if self.promises.awaited_epoch != epoch {
@@ -106,7 +147,7 @@ impl Replica {
     pub fn begin_epoch(&mut self, order: NewEpoch, now: Time) -> Result<(), ReplicaChanged> {
         let NewEpoch { epoch, roster, seen } = order;
         self.now = now;
-        let is_new = epoch > self.promises.epoch && epoch >= self.promises.heard_epoch;
+        let is_new = epoch > self.promises.epoch && self.could_be_latest(epoch);
         // The order may be late, and from a map that has since been replaced by a backup.
         let is_as_seen = self.promises.epoch == seen.0 && self.status(now).log_end() >= seen;
         if !is_new || !is_as_seen || !self.is_member() {
@@ -133,6 +174,10 @@ impl Replica {
         self.peers = Default::default();
         self.save_epoch();
         Ok(())
+    }
+
+    fn could_be_latest(&self, epoch: Epoch) -> bool {
+        epoch >= self.promises.heard_epoch && !epoch.is_foreign_to(self.latest_epoch())
     }
 
     /// Joins the sender's epoch if that is later. A replica that has data does so only if its own

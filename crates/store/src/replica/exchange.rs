@@ -30,7 +30,7 @@ impl Replica {
         now: Time,
     ) {
         self.now = now;
-        if from >= self.settings.replicas || from == self.settings.rank {
+        if from >= self.settings.replicas || from == self.settings.rank || !self.meets(&sender) {
             return;
         }
         // What the sender knows of the shard comes first, whoever it is and whoever it addresses.
@@ -243,6 +243,7 @@ impl Replica {
             incarnation: self.life.incarnation,
             number: self.envelopes_sent,
             epoch: self.promises.epoch,
+            founding: self.founding(),
             trusted: self.life.trusted,
             confirmed: self.confirmation.is_given && self.is_in_current_epoch(),
             led: self.is_led_within(PRESENCE),

@@ -59,6 +59,8 @@ pub(super) struct Standing {
     /// Orders the standings of one incarnation.
     pub(super) number: u64,
     pub(super) epoch: Epoch,
+    /// That of its latest epoch. One with an empty disk has no epoch yet, but it has a roster.
+    pub(super) founding: Option<u32>,
     pub(super) trusted: bool,
     /// This start has heard from whoever would know if the shard had gone on without it.
     pub(super) confirmed: bool,

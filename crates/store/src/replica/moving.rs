@@ -32,8 +32,11 @@ pub(super) struct Moving {
 }
 
 impl Replica {
-    /// Takes what the shard map says: a roster, and a move that is wanted.
+    /// Takes what the shard map says: a roster, and a move that is wanted. Give it the epoch first.
     pub fn handle_map(&mut self, roster: Roster, wish: Option<Move>) {
+        if self.has_foreign_map() {
+            return;
+        }
         self.adopt(roster);
         if wish != self.moving.wish {
             self.moving.wish = wish;

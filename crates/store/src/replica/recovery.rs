@@ -73,6 +73,11 @@ impl Promises {
         Self { disk: Disk::Damaged, ..self.unproved() }
     }
 
+    /// The epoch of the replica's log.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     /// Whether the replica has seen a term. If not, it has never voted or acknowledged an entry.
     pub fn has_term(&self) -> bool {
         self.term > 0

@@ -59,6 +59,8 @@ pub enum Problem {
     WaitingForEpoch,
     /// It has data, and has heard of a later epoch, which its map does not name.
     MapLacksEpoch,
+    /// Its disk is of one founding of the shard, and its map of another.
+    ForeignMap,
     /// It has what it needs, and will soon be ready.
     CatchingUp,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
@@ -87,7 +89,7 @@ impl Problem {
     pub fn needs_operator(&self) -> bool {
         use Problem::{DisksLost, Diverged, MapLacksEpoch, WaitingFor, WaitingForEpoch};
         matches!(self, WaitingFor(_) | DisksLost(_) | Diverged | WaitingForEpoch | MapLacksEpoch)
-            || matches!(self, Self::Unconfirmed(_))
+            || matches!(self, Self::Unconfirmed(_) | Self::ForeignMap)
     }
 }
 
@@ -131,7 +133,9 @@ impl Replica {
         let attendance = self.attendance();
         let healthy = self.has_healthy_majority(&attendance);
         let is_map_behind = self.latest_epoch() > self.promises.epoch.max(self.epoch_in_map);
-        if self.roster().rules_out(self.settings.member) {
+        if self.has_foreign_map() {
+            Some(Problem::ForeignMap)
+        } else if self.roster().rules_out(self.settings.member) {
             Some(Problem::RuledOut)
         } else if !self.is_member() {
             Some(Problem::Joining)

@@ -20,6 +20,10 @@ pub(crate) struct World {
     pub(crate) roster: Roster,
     /// The share of crashes that end only the process, so that the next can prove its disk current.
     pub(crate) proof_odds: f64,
+    /// The nonce of every epoch, and so the founding.
+    nonce: u32,
+    /// If set, it gets a copy of each envelope that arrives.
+    pub(crate) overheard: Option<Vec<Packet>>,
 }
 
 impl World {
@@ -32,12 +36,25 @@ impl World {
     }
 
     pub(crate) fn unformed(seed: u64, replicas: usize) -> Self {
+        Self::of_founding(seed, replicas, 0)
+    }
+
+    pub(crate) fn of_founding(seed: u64, replicas: usize, nonce: u32) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let servers = (0..replicas).map(|rank| Server::new(rank, replicas)).collect();
         let clients = Clients::new(replicas, &mut random);
         let (network, roster) = (Network::default(), Roster::founding(0..replicas as u32));
-        let mut world =
-            Self { now: Time::ZERO, random, network, servers, clients, roster, proof_odds: 0.0 };
+        let mut world = Self {
+            now: Time::ZERO,
+            random,
+            network,
+            servers,
+            clients,
+            roster,
+            proof_odds: 0.0,
+            nonce,
+            overheard: None,
+        };
         (0..replicas).for_each(|rank| world.start(rank));
         world.force(0);
         world
@@ -71,7 +88,7 @@ impl World {
     /// What an operator does to found the shard, or to force it to go on from this server's log.
     pub(crate) fn force(&mut self, index: usize) {
         let latest = self.servers.iter().map(|server| server.epoch).max().unwrap();
-        let (epoch, status) = (latest.next(0).unwrap(), self.status(index).unwrap());
+        let (epoch, status) = (latest.next(self.nonce).unwrap(), self.status(index).unwrap());
         let (recorded, wish) = self.servers[index].map;
         let map = (wish.map_or(recorded, |wish| status.roster.cancelling(wish, epoch)), None);
         let (clock, seen) = (self.clock(index), status.log_end());
@@ -102,7 +119,10 @@ impl World {
             while let Some((to, packet)) = self.network.receive(self.now) {
                 match packet {
                     Packet::Answer { ticket, answer } => self.clients.deliver(ticket, answer),
-                    Packet::Envelope { to, .. } => self.servers[to].deliver(packet, self.now),
+                    Packet::Envelope { to, .. } => {
+                        self.overheard.iter_mut().for_each(|copies| copies.push(packet.clone()));
+                        self.servers[to].deliver(packet, self.now);
+                    }
                     packet => {
                         let to = self.believed_holder(to);
                         self.servers[to].deliver(packet, self.now);

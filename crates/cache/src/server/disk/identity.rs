@@ -6,6 +6,7 @@ use std::path::Path;
 use oncue_store::{Member, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::MAP_FILE;
 use super::stamp::{FORMAT, other_format};
 use crate::server::holdings::Holding;
 use crate::server::slot::Slot;
@@ -90,7 +91,8 @@ impl Identity {
         }
         if *map_version > self.map_version {
             return Err(format!(
-                "has been used with version {map_version} of the map; use that or a later one"
+                "has been used with version {map_version} of the map; use that or a later one, \
+                 such as the latest {MAP_FILE} in the servers' data folders"
             ));
         }
         let departed =

@@ -5,7 +5,7 @@
 //! log/         one log for all the shards, so that they share its flushes
 //! snapshots/   one file for each shard
 //! spare        holds blocks back, for when the disk has no others
-//! last.toml    the last map used, if that lives in etcd, so that a start does not need etcd
+//! last.toml    the last map used: for a start without etcd, or an operator who has lost the map
 //! damaged/     the logs and snapshots that were found corrupt; nothing reads them
 //! set-aside/   a folder like this one for each replica that gave up its data; see `export`
 //! ```
@@ -54,6 +54,7 @@ use self::stamp::Stamp;
 use super::ServerConfig;
 use super::holdings::Holding;
 use super::slot::Slot;
+use super::status::OTHER_FOUNDING;
 use crate::{Error, ShardMap};
 
 /// A server that was just killed may take a moment to let go of its folder.
@@ -150,13 +151,22 @@ impl Disk {
     ) -> Result<Change, Error> {
         let identity = Identity::new(server, map, slots, holdings);
         let departures = identity.check(self.log.identity().as_deref(), map, &self.folder)?;
+        // Every shard is looked at, since the map of another founding could also send one away.
+        let is_foreign = |slot: &Slot| {
+            let in_map = map.cache(slot.cache).map(|cache| cache.epoch(slot.shard));
+            let promises = self.log.promises(slot.id).unwrap_or_default();
+            in_map.is_ok_and(|epoch| epoch.is_foreign_to(promises.epoch()))
+        };
+        if slots.iter().any(is_foreign) {
+            return Err(Error::Invalid(format!("in {}, {OTHER_FOUNDING}", self.folder.display())));
+        }
         Ok(Change { identity, departures })
     }
 
     /// Comes before [`Disk::carry_out`], or the next start might have only an older map.
     pub(super) fn keep_map(&self, map: &ShardMap) -> Result<(), Error> {
         let copy = self.folder.join(MAP_FILE);
-        if map.etcd.is_some() && !ShardMap::load(&copy).is_ok_and(|kept| kept == *map) {
+        if !ShardMap::load(&copy).is_ok_and(|kept| kept == *map) {
             map.save(&copy)?;
         }
         Ok(())

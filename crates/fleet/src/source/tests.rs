@@ -1,0 +1,94 @@
+//! A map in a file, with rival writers and wrong files.
+
+use std::path::PathBuf;
+use std::sync::mpsc::channel;
+use std::time::Duration;
+use std::{fs, thread};
+
+use oncue_cache::{Epoch, ServerEntry, ShardMap};
+use tempfile::TempDir;
+
+use crate::{Error, MapSource};
+
+fn founded(nonce: u32) -> ShardMap {
+    let server = ServerEntry::new("s0", ([10, 0, 0, 1], 1).into());
+    let mut map = ShardMap { cluster: "own".into(), ..ShardMap::spread(vec![server], &["a"], 1) };
+    map.caches[0].epochs = Vec::from_iter(Epoch::default().next(nonce));
+    map
+}
+
+fn saved() -> (TempDir, PathBuf) {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("map.toml");
+    founded(1).save(&path).unwrap();
+    (folder, path)
+}
+
+fn count(map: &mut ShardMap) -> Result<(), Error> {
+    *map.repair_after_seconds.get_or_insert(0) += 1;
+    Ok(())
+}
+
+/// The frozen one stops each time that it has read the map, until the other has made a change.
+#[test]
+fn a_frozen_writer_holds_nobody_up_and_undoes_nothing_when_it_wakes() {
+    let (folder, path) = saved();
+    let [frozen, other] = [(); 2].map(|()| MapSource::open(&path, None).unwrap());
+    let ((report, reports), (wake, wakings)) = (channel(), channel());
+    let frozen = thread::spawn(move || {
+        frozen.edit(|map| {
+            if report.send(()).is_ok() {
+                let is_woken = wakings.recv_timeout(Duration::from_secs(20)).is_ok();
+                assert!(is_woken, "the other writer waits for this one");
+            }
+            count(map)
+        })
+    });
+    let mut changes = 1;
+    for () in reports.iter().take(2) {
+        other.edit(count).unwrap();
+        changes += 1;
+        wake.send(()).unwrap();
+    }
+    (0..10).for_each(|_| _ = wake.send(()));
+    frozen.join().unwrap().unwrap();
+    assert_eq!(ShardMap::load(&path).unwrap().repair_after_seconds, Some(changes));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+}
+
+#[test]
+fn rival_writers_lose_no_change() {
+    let (_folder, path) = saved();
+    thread::scope(|scope| {
+        for source in [(); 8].map(|()| MapSource::open(&path, None).unwrap()) {
+            scope.spawn(move || (0..10).for_each(|_| drop(source.edit(count).unwrap())));
+        }
+    });
+    let map = ShardMap::load(&path).unwrap();
+    assert_eq!((map.repair_after_seconds, map.version), (Some(80), 81));
+}
+
+#[test]
+fn an_edit_writes_through_no_link_beside_the_map() {
+    let (folder, path) = saved();
+    let precious = folder.path().join("precious");
+    fs::write(&precious, "precious").unwrap();
+    for extension in ["lock", "new", "draft.0"] {
+        std::os::unix::fs::symlink(&precious, path.with_added_extension(extension)).unwrap();
+    }
+    MapSource::open(&path, None).unwrap().edit(count).unwrap();
+    assert_eq!(fs::read_to_string(precious).unwrap(), "precious");
+}
+
+#[test]
+fn the_map_of_another_cluster_or_founding_is_neither_edited_nor_followed() {
+    for foreign in [ShardMap { cluster: "other".into(), ..founded(1) }, founded(2)] {
+        let (_folder, path) = saved();
+        let (source, foreign) =
+            (MapSource::open(&path, None).unwrap(), ShardMap { version: 9, ..foreign });
+        foreign.save(&path).unwrap();
+        assert!(source.edit(count).is_err() && source.refresh().is_err());
+        assert_eq!(ShardMap::load(&path).unwrap(), foreign);
+        assert_eq!(*source.latest(), founded(1));
+    }
+}
