@@ -74,6 +74,7 @@ const GARBAGE_MAX: usize = 4;
 const MESSAGE_BYTES_MAX: usize = 48 << 10;
 
 /// What a [`Replica`] asks of its host.
+#[allow(clippy::large_enum_variant, reason = "most are envelopes, which a box would allocate")]
 pub enum Output {
     /// Send this to that member, and say that it is from our rank.
     Send(Member, Envelope),

@@ -284,9 +284,9 @@ fn send(cluster: &Cluster, shard: usize, request: &WriteRequest) -> Vec<Reply> {
     let (cache, client) = (&cluster.map.caches[0], cluster.host.client());
     let leader = cluster.address(number(&cluster.map.servers[cache.shards[shard][0]]));
     let (client, route) = (client.with_timeout(PATIENT_TIMEOUT), client.shard(&[leader]).unwrap());
-    let message =
-        [&cluster.map.shard_id(cache, shard).to_le_bytes()[..], &[0; 10], &encode(request)]
-            .concat();
+    let mut message = cluster.map.shard_id(cache, shard).to_le_bytes().to_vec();
+    message.resize(size_of::<oncue_store::wire::Addressed>(), 0);
+    message.extend(encode(request));
     let mut replies = Vec::new();
     oncue_testing::wait_until("the request is saved", || {
         let call = client.call(&route, Method::raw_write(CACHE, "write"), message.clone().into());
