@@ -14,21 +14,15 @@ use crate::line;
 use crate::messages::{Content, Outgoing, ToHost, ToService};
 use crate::os;
 
-/// Sends on `socket` a file whose last close takes a minute, or until what this returns is dropped.
-/// `None` if the file is not taken.
-fn send_lingering(socket: &UnixStream) -> Option<TcpStream> {
+/// A file whose last close takes a minute, and its peer, which ends that wait when it is dropped.
+fn lingering() -> (TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut file = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let (peer, _) = listener.accept().unwrap();
-    // It is sent first, so that it is soon on its way.
-    os::send_file(socket, file.as_fd()).ok()?;
     file.set_nonblocking(true).unwrap();
     while file.write(&[0; 1 << 16]).is_ok() {}
     setsockopt(&file, sockopt::Linger, &libc::linger { l_onoff: 1, l_linger: 60 }).unwrap();
-    // The host may have closed its copy already, and then this close would be the one to wait.
-    std::thread::spawn(move || drop(file));
-    std::thread::sleep(PATIENCE / 1000);
-    Some(peer)
+    (file, peer)
 }
 
 #[test]
@@ -80,7 +74,8 @@ fn a_service_cannot_send_a_file_where_its_host_never_reads() {
     let path = folder.path().join("socket");
     let (_host, (socket, ..)) = (start_host(&path), attach(&path, 0).unwrap());
     let recalls = UnixStream::from(os::receive_file(&socket).unwrap());
-    assert!(send_lingering(&recalls).is_none());
+    let folder_file = std::fs::File::open(&folder).unwrap();
+    assert!(os::send_file(&recalls, folder_file.as_fd()).is_err());
 }
 
 #[test]
@@ -91,15 +86,17 @@ fn a_stranger_cannot_keep_the_door_waiting() {
     let binding = Host::bind(config()).unwrap();
     let _host = binding.attachments(AttachConfig::new(&path, [theirs])).start().unwrap();
     let knock = || UnixStream::connect(&path).unwrap();
-    let mut peers = Vec::new();
     for _ in 0..10 {
+        let (file, _peer) = lingering();
         // They keep the door busy, so that the file is there before the door comes to it.
         std::thread::scope(|scope| {
             for _ in 0..4 {
                 scope.spawn(|| (0..2000).for_each(|_| drop(knock())));
             }
             std::thread::sleep(PATIENCE / 10_000);
-            peers.push(send_lingering(&knock()));
+            let _ = os::send_file(&knock(), file.as_fd());
+            // The host may have no copy, and then this close is the one to wait.
+            std::thread::spawn(move || drop(file));
         });
         let socket = knock();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
@@ -111,7 +108,9 @@ fn a_stranger_cannot_keep_the_door_waiting() {
 #[test]
 fn a_socket_with_a_lingering_file_in_it_is_closed_without_a_wait() {
     let (ours, theirs) = UnixStream::pair().unwrap();
-    let mut peer = send_lingering(&theirs).unwrap();
+    let (file, mut peer) = lingering();
+    os::send_file(&theirs, file.as_fd()).unwrap();
+    drop(file);
     let since = Instant::now();
     os::discard(ours);
     assert!(since.elapsed() < PATIENCE);

@@ -4,7 +4,6 @@
 
 use std::fs::File;
 use std::net::IpAddr;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
@@ -82,10 +81,9 @@ fn read(path: &Path) -> Result<String, String> {
 }
 
 fn read_secret(path: &Path) -> Result<String, String> {
-    if path.metadata().is_ok_and(|metadata| metadata.mode() & 0o077 != 0) {
-        return Err(format!("others can use {}; run `chmod 600` on it", path.display()));
-    }
-    read(path)
+    oncue_files::open_secret(path).and_then(std::io::read_to_string).map_err(|error| {
+        format!("cannot read {} ({error}); put the file there, for this user", path.display())
+    })
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Folders that stand for disks.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -29,7 +30,10 @@ impl Scratch {
         }
         let path = parent.join(owned_name());
         let mut owned = OWNED.lock();
-        fs::create_dir(&path).to(format!("make {}; point TMPDIR elsewhere", path.display()))?;
+        fs::DirBuilder::new()
+            .mode(0o700)
+            .create(&path)
+            .to(format!("make {}; point TMPDIR elsewhere", path.display()))?;
         owned.folders.insert(path.clone());
         Ok(Scratch(path))
     }
