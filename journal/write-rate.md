@@ -68,11 +68,11 @@ So such a server saves about 40,000 of its own and refuses the rest. An engine f
 - Two rounds under way, always. At a round trip of 2 ms that took `peak`'s writes within 18 ms from 99.97% to 98.8%, in simulation. Four gave 99.91% and eight 99.96%, so now any number may go while they are small.
 - That the generator's lateness at 120,000 came from its record. It recorded writes in memory that it had not touched, and is at times 8 ms late. It now touches that first, which did not cure it. We did not see the reported outcome of 580 ms again: the slowest on a slice was 45 ms.
 
-**A very slow core is not handled.** With the window's floor at 16 writes, a core that needs 0.2 ms for each saves them late, and 16% time out. We first eased that test. It is back as it was, and marked as a known failure.
+**A very slow core was not handled** [until later](bugs/slow-core-times-out.md). With the window's floor at 16 writes, a core that needs 0.2 ms for each saves them late, and 16% time out. We first eased that test. It is back as it was.
 A floor of 4 passes it, but slowed writes too much beside a follower that catches up, and floors of 6 and 8 each failed one test or the other. In turn, at 60,000 a second, 16 saved 99.95 and 100% within 10 ms, and 4 saved 99.99 and 99.20%.
 We guess that a probe of so few writes causes the refusals that call for the next probe. The floor should be a time and not a count.
 
-**On small machines it still collapses.** An audit on four servers of two cores, with the default of 40 shards and a floor of 16, saved 1,560 to 1,850 pipelined writes a second with 17 to 25% of timeouts, and no shard ever shed.
+**On small machines it collapsed,** [until writes waited at their sender](bugs/write-flood-collapses.md). An audit on four servers of two cores, with the default of 40 shards and a floor of 16, saved 1,560 to 1,850 pipelined writes a second with 17 to 25% of timeouts, and no shard ever shed.
 A slightly earlier build fell to 75 a second at 252 connections, with elections. Our guess is that the host was full while no shard's line was, which is the case that the first option above would have seen. No answer was wrong.
 
 ## A replica that catches up

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use oncue::{Buffer, CallError, ErrorKind, MESSAGE_BYTES_MAX, Method, RawMethod};
 use oncue_store::wire::PART_BYTES_MAX;
@@ -86,4 +87,16 @@ pub(crate) fn call_error(kind: ErrorKind, message: impl ToString) -> CallError {
 
 pub(crate) fn undecodable() -> CallError {
     call_error(ErrorKind::Undecodable, oncue_store::Malformed)
+}
+
+/// Ends the response to a write or a barrier with the time for which its replica held it. The rest
+/// of an attempt's time shows its sender the queues on the way.
+pub(crate) fn add_held_time(response: &mut Vec<u8>, held: Duration) {
+    response.extend(u32::try_from(held.as_micros()).unwrap_or(u32::MAX).to_le_bytes());
+}
+
+/// Undoes [`add_held_time`].
+pub(crate) fn split_held_time(response: &[u8]) -> (&[u8], Duration) {
+    let (start, held_us) = response.split_last_chunk().unwrap_or((&[], &[0; 4]));
+    (start, Duration::from_micros(u32::from_le_bytes(*held_us).into()))
 }

@@ -13,6 +13,7 @@ mod codec;
 mod edit;
 mod engine;
 mod epoch;
+pub mod gate;
 mod history;
 pub mod link;
 mod reading;

@@ -3,6 +3,7 @@
 
 mod barrier;
 mod batch;
+mod gates;
 mod page;
 mod pause;
 mod place;
@@ -24,6 +25,7 @@ pub use position::Position;
 pub use read::{Item, ReadSink, Reader};
 pub use session::Session;
 
+use self::gates::Gates;
 use self::place::ShardPlace;
 use crate::wire::{Methods, Whereabouts};
 use crate::{Error, ShardMap};
@@ -37,6 +39,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_millis(22);
 pub struct Cache {
     methods: Methods,
     shards: Arc<[ShardPlace]>,
+    gates: Arc<Gates>,
     /// For reads and for writes, if they were chosen.
     timeouts: Option<(Duration, Duration)>,
 }
@@ -67,6 +70,7 @@ impl Cache {
         Ok(Self {
             methods: Methods::of(name),
             shards: (0..cache.shards.len()).map(place).collect(),
+            gates: Arc::default(),
             timeouts: None,
         })
     }

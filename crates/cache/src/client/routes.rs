@@ -11,6 +11,7 @@ use oncue_store::Target;
 use oncue_store::wire::Addressed;
 use parking_lot::Mutex;
 
+use super::gates::ServerGate;
 use super::seen::Sightings;
 use super::{Cache, ShardPlace};
 use crate::wire::{Whereabouts, call_error};
@@ -105,10 +106,21 @@ impl Routes {
     /// passed over: if it leads after all, the others will say so.
     pub(super) fn next_rank(&self, shard: usize, rank: usize) -> usize {
         let replicas = self.place(shard).replicas;
-        let is_away =
-            |rank| self.to(shard, Target::Only(rank), None).is_ok_and(|route| route.is_away());
         let mut others = (1..replicas).map(|step| (rank + step) % replicas);
-        others.find(|&other| !is_away(other)).unwrap_or((rank + 1) % replicas)
+        others.find(|&other| !self.is_away(shard, other)).unwrap_or((rank + 1) % replicas)
+    }
+
+    pub(super) fn is_away(&self, shard: usize, rank: usize) -> bool {
+        self.to_replica(shard, rank).is_some_and(|route| route.is_away())
+    }
+
+    pub(super) fn to_replica(&self, shard: usize, rank: usize) -> Option<Route<'_>> {
+        self.to(shard, Target::Only(rank), None).ok()
+    }
+
+    /// The gate to the server of a replica.
+    pub(super) fn gate(&self, shard: usize, rank: usize) -> Arc<ServerGate> {
+        self.cache.gates.to(self.place(shard).whereabouts.load().addresses[rank])
     }
 
     /// Makes exactly one attempt, on one replica.

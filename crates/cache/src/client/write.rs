@@ -1,19 +1,24 @@
 //! One session's writes to one shard: a [`Writer`], put on the transport.
 
+use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
+use oncue_store::gate::{Sample, Sign, Verdict, Want};
 use oncue_store::wire::{Addressed, PART_BYTES_MAX};
-use oncue_store::{Answer, Ending, Refusal, Step, Writer, encode};
+use oncue_store::{Answer, Attempt, Ending, Refusal, Step, Writer, encode};
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::gates::ServerGate;
 use super::pause;
 use super::routes::Routes;
 use super::writers::Writers;
-use crate::wire::join;
+use crate::wire::{join, split_held_time};
 use crate::{Reply, Write};
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
@@ -26,22 +31,41 @@ pub(super) struct ShardWriter {
     writer: Mutex<Writer<Done>>,
     /// Why the latest attempt did not run, which is what a write that is given up is told.
     last_refusal: AtomicCell<oncue::Refusal>,
+    /// The time that its latest write was given.
+    timeout_us: AtomicU32,
 }
 
 enum Input {
     Write(Write, Time, Done),
-    Answer(Answer),
+    /// With the time for which the replica held the attempt, if the answer is the replica's own.
+    Answer(Answer, Option<Duration>),
+    /// It had no answer in time, from a server that is saving other writes.
+    Overdue,
     /// The attempt did not reach the replica's log.
     Undelivered(oncue::Refusal),
     /// The server declined the call itself, so asking again will not help.
     Error(CallError),
+    Verdict(Verdict, Arc<ServerGate>),
     Resume,
 }
 
 enum Next {
-    Send { rank: usize, request: Vec<u8>, deadline: Time },
+    Send(Sending, Vec<u8>),
+    /// It waits at this gate, for the replica of this rank.
+    Queue(Arc<ServerGate>, usize),
+    /// It has no use for the place that this gate gave it.
+    Leave(Arc<ServerGate>),
     Pause,
     Wait,
+}
+
+/// An attempt, which holds a place at its server's gate.
+struct Sending {
+    gate: Arc<ServerGate>,
+    rank: usize,
+    deadline: Time,
+    sent_at: oncue_store::Time,
+    size_time: Duration,
 }
 
 impl Drop for ShardWriter {
@@ -60,6 +84,7 @@ impl ShardWriter {
                 shard,
                 writer: Mutex::new(writer),
                 last_refusal: AtomicCell::new(oncue::Refusal::Deadline),
+                timeout_us: AtomicU32::new(0),
             })
         })
     }
@@ -68,12 +93,24 @@ impl ShardWriter {
         self.handle(Input::Write(write, deadline, done));
     }
 
+    pub(super) fn take_verdict(self: &Arc<Self>, verdict: Verdict, gate: &Arc<ServerGate>) {
+        self.handle(Input::Verdict(verdict, Arc::clone(gate)));
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_micros(self.timeout_us.load(Relaxed).into())
+    }
+
     fn handle(self: &Arc<Self>, input: Input) {
         let error = if let Input::Error(error) = &input { Some(error.clone()) } else { None };
         let (next, ended) = self.decide(input);
         // The lock is released by now: a call may end, and come back here, before it has started.
         match next {
-            Next::Send { rank, request, deadline } => self.send(rank, request, deadline),
+            Next::Send(sending, request) => self.send(sending, request),
+            Next::Queue(gate, rank) => gate.watch(&self.routes.client, || {
+                self.routes.to_replica(self.shard, rank).map(Cow::into_owned)
+            }),
+            Next::Leave(gate) => gate.leave(None),
             Next::Pause => {
                 let this = Arc::clone(self);
                 pause::then(&self.routes.client, move || this.handle(Input::Resume));
@@ -90,10 +127,11 @@ impl ShardWriter {
         }
     }
 
-    fn decide(&self, input: Input) -> (Next, Vec<(Done, Ending)>) {
+    fn decide(self: &Arc<Self>, input: Input) -> (Next, Vec<(Done, Ending)>) {
         let place = self.routes.place(self.shard);
+        let crowd = &self.routes.cache.gates.crowd;
         let mut writer = self.writer.lock();
-        let now = crate::now();
+        let (now, mut passed, mut queue) = (crate::now(), None, None);
         match input {
             Input::Write(write, deadline, done) => {
                 writer.learn(place.hints());
@@ -102,30 +140,56 @@ impl ShardWriter {
                     self.last_refusal.store(oncue::Refusal::CallerOverloaded);
                 }
                 let (_, deadline) = self.routes.cache.deadlines(deadline);
+                let timeout_us = (deadline - oncue::now()).as_micros();
+                self.timeout_us.store(timeout_us.try_into().unwrap_or(u32::MAX), Relaxed);
                 writer.push(write, oncue_store::Time::from_nanos(deadline.as_nanos()), done);
             }
-            Input::Answer(answer) => {
+            Input::Answer(answer, _) => {
                 self.last_refusal.store(refusal_of(&answer));
                 self.hear(&mut writer, answer);
             }
+            Input::Overdue => {
+                self.last_refusal.store(oncue::Refusal::Deadline);
+                writer.handle_answer_choosing(Answer::Unknown, |rank| rank);
+            }
             Input::Undelivered(why) => {
                 self.last_refusal.store(why);
-                self.hear(&mut writer, Answer::Refused(Refusal::NotLeader(None)));
+                self.hear(&mut writer, Answer::Refused(as_if_by_replica(why)));
             }
             Input::Error(_) => {
                 writer.handle_answer(Answer::Refused(Refusal::Invalid));
                 place.share(writer.hints());
             }
+            Input::Verdict(verdict, gate) => {
+                crowd.fetch_sub(1, Relaxed);
+                self.note_verdict(verdict, gate, &mut passed);
+                writer.handle_verdict(verdict);
+            }
             Input::Resume => writer.resume(),
         }
-        let next = match writer.poll(now) {
-            Step::Send(attempt) => Next::Send {
-                rank: attempt.replica,
-                request: encode(attempt.request),
-                deadline: Time::from_nanos(attempt.deadline.as_nanos() as u64),
-            },
+        let step = writer.poll_through(now, |rank, deadline| {
+            let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
+            let want =
+                Want { shard, deadline, timeout: self.timeout(), crowd: crowd.load(Relaxed) };
+            let verdict = gate.enter(self, want, self.routes.is_away(shard, rank));
+            match verdict {
+                Some(verdict) => self.note_verdict(verdict, gate, &mut passed),
+                None => {
+                    crowd.fetch_add(1, Relaxed);
+                    queue = Some(Next::Queue(gate, rank));
+                }
+            }
+            verdict
+        });
+        let next = match step {
+            Step::Send(Attempt { replica: rank, request, deadline, size_time }) => {
+                let gate = passed.expect("it sends only with a place");
+                let deadline = Time::from_nanos(deadline.as_nanos() as u64);
+                let sending = Sending { gate, rank, deadline, sent_at: now, size_time };
+                Next::Send(sending, encode(request))
+            }
             Step::Pause => Next::Pause,
-            Step::Wait => Next::Wait,
+            Step::Wait => queue.or(passed.map(Next::Leave)).unwrap_or(Next::Wait),
         };
         self.writers.note_sequence(writer.sequence());
         (next, writer.take_ended())
@@ -137,48 +201,99 @@ impl ShardWriter {
         self.routes.place(self.shard).share(writer.hints());
     }
 
-    fn send(self: &Arc<Self>, rank: usize, request: Vec<u8>, deadline: Time) {
+    fn note_verdict(
+        &self,
+        verdict: Verdict,
+        gate: Arc<ServerGate>,
+        passed: &mut Option<Arc<ServerGate>>,
+    ) {
+        match verdict {
+            Verdict::Go { .. } => *passed = Some(gate),
+            Verdict::Refuse { .. } => self.last_refusal.store(oncue::Refusal::Overloaded),
+        }
+    }
+
+    fn send(self: &Arc<Self>, sending: Sending, request: Vec<u8>) {
         if request.len() <= PART_BYTES_MAX {
             let header = self.routes.header(self.shard, 0);
-            return self.send_write(rank, join(&[header.as_bytes(), &request]), deadline);
+            return self.send_write(sending, join(&[header.as_bytes(), &request]));
         }
         let header = self.routes.header(self.shard, rand::random::<u64>() | 1);
         let (start, end) = request.split_at(PART_BYTES_MAX);
         let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
         let (this, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
-        self.routes.attempt(
-            (self.shard, rank),
-            (stage, end),
-            deadline,
-            move |outcome| match outcome {
-                Outcome::Response(Ok(_)) => this.send_write(rank, start, deadline),
-                Outcome::Response(Err(error)) => this.handle(Input::Error(error)),
-                Outcome::Busy(why) => this.handle(Input::Undelivered(why)),
-                Outcome::Timeout => this.handle(Input::Undelivered(oncue::Refusal::Unreachable)),
-            },
-        );
+        let Sending { rank, deadline, .. } = sending;
+        self.routes.attempt((self.shard, rank), (stage, end), deadline, move |outcome| {
+            let input = match outcome {
+                Outcome::Response(Ok(_)) => return this.send_write(sending, start),
+                Outcome::Response(Err(error)) => Input::Error(error),
+                Outcome::Busy(why) => Input::Undelivered(why),
+                Outcome::Timeout => Input::Undelivered(oncue::Refusal::Unreachable),
+            };
+            this.finish(sending, input);
+        });
     }
 
-    fn send_write(self: &Arc<Self>, rank: usize, payload: Buffer, deadline: Time) {
+    fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let unchecked = Some(header.seen[1].get()).filter(|seen| seen.span != 0);
+        let Sending { rank, deadline, .. } = sending;
         self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
-            this.handle(match outcome {
+            let input = match outcome {
                 Outcome::Response(Ok(bytes)) => {
                     let answer = this.routes.place(this.shard).read_answer(&bytes);
                     if let (Answer::Done(..), Some(seen)) = (&answer, unchecked) {
                         this.routes.seen(this.shard).confirm(seen);
                     }
-                    Input::Answer(answer)
+                    Input::Answer(answer, Some(split_held_time(&bytes).1))
                 }
                 Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
                     Input::Error(error)
                 }
                 Outcome::Busy(why) => Input::Undelivered(why),
-                Outcome::Response(Err(_)) | Outcome::Timeout => Input::Answer(Answer::Unknown),
-            });
+                Outcome::Response(Err(_)) | Outcome::Timeout => {
+                    Input::Answer(Answer::Unknown, None)
+                }
+            };
+            this.finish(sending, input);
         });
+    }
+
+    fn finish(self: &Arc<Self>, Sending { gate, sent_at, size_time, .. }: Sending, input: Input) {
+        let timeout = self.timeout();
+        gate.leave(sign_of(&input).map(|sign| Sample {
+            sign,
+            shard: self.shard,
+            sent_at,
+            size_time,
+            timeout,
+        }));
+        self.handle(match input {
+            Input::Answer(_, None) if gate.has_saved_since(sent_at) => Input::Overdue,
+            input => input,
+        });
+    }
+}
+
+/// What a writer makes of the transport's refusal. One for load says nothing of who leads.
+fn as_if_by_replica(why: oncue::Refusal) -> Refusal {
+    match why {
+        oncue::Refusal::Deadline => Refusal::Late,
+        oncue::Refusal::Overloaded | oncue::Refusal::CallerOverloaded => Refusal::Overloaded,
+        _ => Refusal::NotLeader(None),
+    }
+}
+
+/// What the end of an attempt says of the queues on its way, if anything.
+fn sign_of(input: &Input) -> Option<Sign> {
+    match input {
+        Input::Answer(answer, Some(held)) => Some(Sign::of(answer, *held)),
+        Input::Answer(_, None) => Some(Sign::Silence),
+        Input::Undelivered(why) if as_if_by_replica(*why) != Refusal::NotLeader(None) => {
+            Some(Sign::Unstarted)
+        }
+        _ => None,
     }
 }
 

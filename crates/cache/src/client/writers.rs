@@ -16,7 +16,7 @@ pub(super) struct Writers {
     pub(super) client: u128,
     /// No writer that has gone used a later one.
     sequence: AtomicU64,
-    /// By shard. What keeps a writer alive is its attempt or its pause.
+    /// By shard. What keeps a writer alive is its attempt, its pause or its turn at a gate.
     live: Mutex<BTreeMap<usize, Weak<ShardWriter>>>,
 }
 

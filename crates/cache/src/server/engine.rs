@@ -139,6 +139,7 @@ impl Engine {
             Input::Write { slot, header, payload, deadline, answer } => {
                 match self.read_request(&payload) {
                     Ok(request) => {
+                        let answer = answer.taken_at(now);
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             if !replica.turns_away(
                                 ticket,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
@@ -14,7 +15,9 @@ use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::turned_away::Bound;
 use super::{ReadHook, status, witness};
-use crate::wire::{BEGIN_EPOCH, COMPARE, Methods, REPLICATE, STATUS, STORE_SERVICE, join};
+use crate::wire::{
+    BEGIN_EPOCH, COMPARE, Methods, REPLICATE, STATUS, STORE_SERVICE, add_held_time, join,
+};
 
 /// More than the end of the largest request.
 const STAGED_BYTES_MAX: usize = 4096;
@@ -174,9 +177,9 @@ fn ask_engine(
     let shared = Arc::clone(shared);
     async move {
         let (slot, known, refusal) = submitted?;
-        let answer = match refusal {
+        let (answer, held) = match refusal {
             None => answer.await,
-            Some(refusal) => Answer::Refused(refusal),
+            Some(refusal) => (Answer::Refused(refusal), Duration::ZERO),
         };
         if answer == Answer::Refused(Refusal::OtherHistory) {
             return Err(other_history());
@@ -185,6 +188,7 @@ fn ask_engine(
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
             response.extend(whereabouts(&shared, &shared.slots[slot], known));
         }
+        add_held_time(&mut response, held);
         Ok(response.into())
     }
 }

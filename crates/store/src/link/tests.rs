@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -174,4 +176,21 @@ fn a_frame_that_waits_behind_a_gap_keeps_the_time_of_its_own_arrival() {
     pair.now += CALL_TIMEOUT;
     pair.arrive(&first[0]);
     assert_eq!(pair.arrivals, [START + CALL_TIMEOUT, START]);
+}
+
+#[test]
+fn a_receiver_that_is_slow_to_start_calls_gets_few_frames_and_all_envelopes_soon() {
+    const START_TIME: Duration = Duration::from_millis(1);
+    let (mut pair, mut queue, mut free_at) = (Pair::new(), VecDeque::new(), START);
+    for number in 0..2_000_u32 {
+        pair.now += START_TIME / 10;
+        queue.extend(pair.send(Urgency::Entries, &number.to_le_bytes()));
+        if let Some(call) = queue.pop_front_if(|_| free_at <= pair.now) {
+            pair.arrive(&call);
+            pair.end(&call, true);
+            free_at = pair.now + START_TIME;
+        }
+        let behind = number + 1 - pair.envelopes.len() as u32;
+        assert!(behind <= 80, "{behind} envelopes wait, in {} frames", queue.len());
+    }
 }

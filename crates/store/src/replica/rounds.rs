@@ -55,13 +55,17 @@ pub(super) struct Rounds {
     under_way: VecDeque<Round>,
     window: Window,
     backlog: Option<Backlog>,
+    finished_at: Time,
 }
 
 impl Rounds {
     /// Puts a request in line. Its caller waits until `deadline`.
     pub(super) fn push(&mut self, request: Queued, deadline: Time, now: Time) {
-        // An idle shard always tries, or it would never learn that its rounds are short again.
-        let is_idle = self.line.is_empty() && self.under_way.is_empty();
+        // An idle shard always tries, or it would never learn that its rounds are short again. On a
+        // full host a shard is between rounds most of the time, and that is not idle.
+        let is_idle = self.line.is_empty()
+            && self.under_way.is_empty()
+            && self.finished_at + OVERLOAD_TIME < now;
         let saving = if is_idle { Duration::ZERO } else { self.window.time_to_answer() };
         let answering = deadline.saturating_sub(now) / ANSWER_TIME_DIVISOR;
         let start_by = deadline.saturating_sub(saving + answering);
@@ -79,8 +83,18 @@ impl Rounds {
         self.line.into_iter().map(|(_, request)| request.id)
     }
 
+    /// Notes that this many entries are being applied.
+    pub(super) fn note_applying(&mut self, entries: usize, now: Time) {
+        // Without more to do, the replica would not be given a turn as soon as there could be one.
+        if !self.line.is_empty() || !self.under_way.is_empty() {
+            self.window.note_applying(entries, now);
+        }
+    }
+
     fn finish(&mut self, committed: u64, now: Time) {
+        self.window.note_turn(now);
         while let Some(round) = self.under_way.pop_front_if(|it| it.last_index <= committed) {
+            self.finished_at = now;
             self.window.learn(round.fill, now.saturating_sub(round.started_at), now);
         }
         let patience = OVERLOAD_TIME + self.window.time_to_answer();

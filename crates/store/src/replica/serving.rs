@@ -247,6 +247,7 @@ impl Replica {
     pub(super) fn apply(&mut self, entries: &[Entry]) {
         let commands = entries.iter().map(Command::of).collect::<Result<Vec<_>, _>>();
         let commands = commands.expect("a committed entry was encoded by a leader");
+        self.rounds.note_applying(entries.len(), self.now);
         self.state.table.prefetch(commands.iter().flatten().flat_map(Command::keys));
         for (entry, command) in entries.iter().zip(commands) {
             let time_before_ms = self.state.summary.time_ms;

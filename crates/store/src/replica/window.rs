@@ -21,6 +21,10 @@ const BYTES_MAX: usize = 8 << 20;
 const GROWTH_BYTES: usize = 2 * WRITE_WEIGHT_BYTES;
 /// A full round may take this much longer than a small one, or half as long again if that is more.
 const DELAY_ALLOWED: Duration = Duration::from_millis(1);
+/// A round that takes longer than this to apply says nothing of the disks and the network.
+const SMALL_APPLY_TIME_MAX: Duration = Duration::from_micros(800);
+/// Fewer entries would be charged for all the rest of a turn.
+const TIMED_ENTRIES_MIN: usize = 8;
 /// Probes fall on multiples of this, so that a server's shards do not measure each other's rounds.
 const PROBE_INTERVAL: Duration = Duration::from_millis(240);
 /// The window is held down for this long after a refusal.
@@ -41,6 +45,10 @@ pub(super) struct Fill {
 /// The most that the next round may weigh, and how long it will take.
 pub(super) struct Window {
     bytes: usize,
+    /// What the core needs for one entry, at most.
+    apply_time: Duration,
+    /// The entries that the last turn applied, and when that began.
+    applying: Option<(usize, Time)>,
     /// What a small round takes.
     base: Duration,
     latest_times: [Duration; 3],
@@ -55,6 +63,8 @@ impl Default for Window {
             Default::default();
         Self {
             bytes: BYTES_FIRST,
+            apply_time: Duration::ZERO,
+            applying: None,
             base,
             latest_times,
             probe_rounds_left,
@@ -67,14 +77,37 @@ impl Default for Window {
 impl Window {
     /// The limit for a round that starts now. A first request goes whatever it weighs.
     pub(super) fn bytes(&self) -> usize {
-        if self.probe_rounds_left > 0 { BYTES_MIN } else { self.bytes }
+        if self.probe_rounds_left > 0 { self.small_bytes() } else { self.bytes }
+    }
+
+    /// The most that a small round weighs. It is less on a slow core.
+    fn small_bytes(&self) -> usize {
+        let writes = SMALL_APPLY_TIME_MAX.div_duration_f64(self.apply_time) as usize;
+        writes.saturating_mul(WRITE_WEIGHT_BYTES).min(BYTES_MIN)
+    }
+
+    pub(super) fn note_applying(&mut self, entries: usize, now: Time) {
+        self.applying = (entries >= TIMED_ENTRIES_MIN).then_some((entries, now));
+    }
+
+    /// Applying took no longer than the time until the next turn. That may be far too much, so the
+    /// estimate falls at once and rises slowly.
+    pub(super) fn note_turn(&mut self, now: Time) {
+        if let Some((entries, began_at)) = self.applying.take_if(|(_, at)| *at < now) {
+            let most = self.apply_time.mul_f64(1.5) + Duration::from_micros(10);
+            self.apply_time = most.min((now - began_at).div_f64(entries as f64));
+        }
     }
 
     /// Notes the start of a round, and returns what [`Window::learn`] needs to know of it.
     pub(super) fn begin(&mut self, requests: usize, weight_bytes: usize, has_rest: bool) -> Fill {
         let is_full = has_rest && self.probe_rounds_left == 0;
         self.probe_rounds_left = self.probe_rounds_left.saturating_sub(1);
-        Fill { weight_bytes, is_small: requests == 1 || weight_bytes <= BYTES_MIN, is_full }
+        Fill {
+            weight_bytes,
+            is_small: requests == 1 || weight_bytes <= self.small_bytes(),
+            is_full,
+        }
     }
 
     /// How long from the start of the next round until its answers leave.

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::gate::Verdict;
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::{Answer, Progress, Refusal, Reply, Time, Write, WriteRequest};
 
@@ -58,6 +59,8 @@ pub struct Attempt<'a> {
     pub request: &'a WriteRequest,
     /// When to stop waiting and report [`Answer::Unknown`].
     pub deadline: Time,
+    /// The part of its time that it was given for its size.
+    pub size_time: Duration,
 }
 
 /// What the caller of [`Writer::poll`] does next.
@@ -74,6 +77,9 @@ pub enum Step<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     Ready,
+    AtGate,
+    /// It has a place at the gate, and that much patience.
+    Admitted(Duration),
     Sent,
     MustPause,
     Paused,
@@ -188,7 +194,7 @@ impl<Tag> Writer<Tag> {
     pub fn learn(&mut self, hints: Hints) {
         self.known.time_ms = self.known.time_ms.max(hints.time_ms);
         self.time_heard_at = self.time_heard_at.max(hints.heard_at);
-        if self.flight.is_none() && hints.leader < self.replicas {
+        if self.flight.is_none() && self.phase == Phase::Ready && hints.leader < self.replicas {
             self.leader = hints.leader;
         }
     }
@@ -205,33 +211,89 @@ impl<Tag> Writer<Tag> {
 
     /// Says what to do next. Call it after each of the other calls, then [`Writer::take_ended`].
     pub fn poll(&mut self, now: Time) -> Step<'_> {
-        if matches!(self.phase, Phase::Sent | Phase::Paused) {
-            return Step::Wait;
-        }
-        if self.flight.as_ref().is_some_and(|flight| flight.deadline < now + ATTEMPT_TIME_MIN) {
-            self.give_up();
-        }
+        self.poll_through(now, |_, _| Some(Verdict::Go { patience: Duration::ZERO }))
+    }
+
+    /// The same, but each attempt must pass a gate, which is told its replica and its deadline. If
+    /// the gate has no verdict yet, nothing is sent until [`Writer::handle_verdict`].
+    pub fn poll_through(
+        &mut self,
+        now: Time,
+        mut gate: impl FnMut(usize, Time) -> Option<Verdict>,
+    ) -> Step<'_> {
+        let mut verdict = match self.phase {
+            Phase::Sent | Phase::Paused | Phase::AtGate => return Step::Wait,
+            Phase::Admitted(patience) => {
+                self.phase = Phase::Ready;
+                Some(Verdict::Go { patience })
+            }
+            Phase::Ready | Phase::MustPause => None,
+        };
+        self.end_until(now + ATTEMPT_TIME_MIN - Duration::from_nanos(1));
         let is_held = self.flight.as_ref().is_some_and(|flight| now < flight.held_until);
         if self.phase == Phase::MustPause || is_held {
             self.phase = Phase::Paused;
             return Step::Pause;
         }
+        while let Some(deadline) = self.first_deadline() {
+            match verdict.take().or_else(|| gate(self.leader, deadline)) {
+                Some(Verdict::Go { patience }) => return Step::Send(self.send(patience, now)),
+                Some(Verdict::Refuse { until }) => self.end_until(until.max(deadline)),
+                None => {
+                    self.phase = Phase::AtGate;
+                    break;
+                }
+            }
+        }
+        Step::Wait
+    }
+
+    /// Takes the verdict for which it has waited at a gate. If the next step is not to send, a
+    /// place that this gave it is not used.
+    pub fn handle_verdict(&mut self, verdict: Verdict) {
+        assert_eq!(self.phase, Phase::AtGate);
+        self.phase = Phase::Ready;
+        match verdict {
+            Verdict::Go { patience } => self.phase = Phase::Admitted(patience),
+            Verdict::Refuse { until } => self.end_until(until),
+        }
+    }
+
+    fn first_deadline(&self) -> Option<Time> {
+        let first_waiting = || self.waiting.front().map(|(_, deadline, _)| *deadline);
+        self.flight.as_ref().map(|flight| flight.deadline).or_else(first_waiting)
+    }
+
+    /// Gives up the first writes, as far as they must end by `time`. No attempt is under way.
+    fn end_until(&mut self, time: Time) {
+        if self.flight.as_ref().is_some_and(|flight| flight.deadline <= time) {
+            self.give_up();
+        }
+        while self.flight.is_none()
+            && let Some((_, _, tag)) = self.waiting.pop_front_if(|(_, it, _)| *it <= time)
+        {
+            self.ended.push((tag, Ending::Busy));
+        }
+    }
+
+    fn send(&mut self, patience: Duration, now: Time) -> Attempt<'_> {
         if self.flight.is_none() {
             self.flight = self.next_flight(now);
         }
-        let Some(flight) = &mut self.flight else { return Step::Wait };
+        let flight = self.flight.as_mut().expect("a write waits");
         self.phase = Phase::Sent;
         flight.attempts += 1;
         flight.sent_at = now;
-        let (request, time) = match &flight.probe {
-            Some(probe) => (probe, PROBE_TIME),
+        let (request, time, size_time) = match &flight.probe {
+            Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
             None => {
-                (&flight.request, ATTEMPT_TIME + ATTEMPT_TIME_PER_KIB * (flight.bytes >> 10) as u32)
+                (&flight.request, ATTEMPT_TIME, ATTEMPT_TIME_PER_KIB * (flight.bytes >> 10) as u32)
             }
         };
-        let deadline = flight.deadline.min(now + time * (1 + flight.extensions));
+        let time = (time + size_time) * (1 + flight.extensions) + patience;
+        let deadline = flight.deadline.min(now + time);
         flight.is_last_attempt = deadline == flight.deadline;
-        Step::Send(Attempt { replica: self.leader, request, deadline })
+        Attempt { replica: self.leader, request, deadline, size_time }
     }
 
     /// Ends a [`Step::Pause`].
@@ -241,7 +303,7 @@ impl<Tag> Writer<Tag> {
     }
 
     /// Takes the end of the attempt last sent. The transport's own definite refusal is
-    /// `NotLeader(None)`.
+    /// `NotLeader(None)`, unless it is for load.
     pub fn handle_answer(&mut self, answer: Answer) {
         let replicas = self.replicas;
         self.handle_answer_choosing(answer, |replica| (replica + 1) % replicas);
@@ -339,11 +401,6 @@ impl<Tag> Writer<Tag> {
     }
 
     fn next_flight(&mut self, now: Time) -> Option<Flight<Tag>> {
-        while let Some((_, _, tag)) =
-            self.waiting.pop_front_if(|(_, deadline, _)| *deadline < now + ATTEMPT_TIME_MIN)
-        {
-            self.ended.push((tag, Ending::Busy));
-        }
         let deadline = self.waiting.front()?.1;
         self.sequence += 1;
         let expires_ms = self.known.time_ms + REQUEST_LIFE_MS;

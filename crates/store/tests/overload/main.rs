@@ -43,7 +43,6 @@ fn a_shard_whose_cores_are_full_refuses_the_excess_and_saves_the_rest_promptly()
 }
 
 #[test]
-#[ignore = "a known failure: see docs/promises.md and journal/write-rate.md"]
 fn so_does_one_whose_cores_are_very_slow() {
     expect_refusals_and_no_collapse(Costs { apply: Duration::from_micros(200), ..FAST }, 5_000);
 }

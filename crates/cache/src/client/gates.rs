@@ -1,0 +1,109 @@
+//! Puts the store's [`Gate`]s, one for each server, on the host's cores and timers.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use arc_swap::ArcSwap;
+use oncue::{Client, Shard};
+use oncue_store::gate::{Gate, Sample, Verdict, Want};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::pause;
+use super::write::ShardWriter;
+
+/// Shared by all the sessions of a [`Cache`](crate::Cache). It has only servers that a map named.
+#[derive(Default)]
+pub(super) struct Gates {
+    by_server: ArcSwap<BTreeMap<SocketAddr, Arc<ServerGate>>>,
+    /// The writers that wait at any of them.
+    pub(super) crowd: AtomicUsize,
+}
+
+impl Gates {
+    pub(super) fn to(&self, address: SocketAddr) -> Arc<ServerGate> {
+        loop {
+            if let Some(gate) = self.by_server.load().get(&address) {
+                return Arc::clone(gate);
+            }
+            self.by_server.rcu(|known| {
+                let mut gates = BTreeMap::clone(known);
+                gates.entry(address).or_default();
+                gates
+            });
+        }
+    }
+}
+
+/// A writer may take this lock while it holds its own, so no writer is called under this one.
+#[derive(Default)]
+pub(super) struct ServerGate(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    gate: Gate<Arc<ShardWriter>>,
+    /// A thread is handing out verdicts. An attempt can end as it starts, so that must not nest.
+    is_serving: bool,
+    has_timer: bool,
+}
+
+impl ServerGate {
+    /// Without a verdict the `writer` waits, and must call [`ServerGate::watch`].
+    pub(super) fn enter(
+        &self,
+        writer: &Arc<ShardWriter>,
+        want: Want,
+        is_away: bool,
+    ) -> Option<Verdict> {
+        let gate = &mut self.0.lock().gate;
+        gate.set_away(is_away);
+        gate.enter(want, crate::now(), || Arc::clone(writer))
+    }
+
+    /// Gives back a place, and lets the next have it.
+    pub(super) fn leave(self: &Arc<Self>, sample: Option<Sample>) {
+        let mut state = self.0.lock();
+        state.gate.leave(sample, crate::now());
+        self.serve(&mut state);
+    }
+
+    pub(super) fn has_saved_since(&self, sent_at: oncue_store::Time) -> bool {
+        self.0.lock().gate.has_saved_since(sent_at)
+    }
+
+    /// Keeps one timer going for as long as any writer waits. `route` leads to the server.
+    pub(super) fn watch(self: &Arc<Self>, client: &Client, route: impl FnOnce() -> Option<Shard>) {
+        if !std::mem::replace(&mut self.0.lock().has_timer, true) {
+            Arc::clone(self).tick_soon(client.clone(), route());
+        }
+    }
+
+    fn tick_soon(self: Arc<Self>, client: Client, route: Option<Shard>) {
+        pause::then(&client.clone(), move || {
+            let mut state = self.0.lock();
+            state.gate.set_away(route.as_ref().is_some_and(Shard::is_away));
+            self.serve(&mut state);
+            state.has_timer = state.gate.has_waiters();
+            if state.has_timer {
+                drop(state);
+                self.tick_soon(client, route);
+            }
+        });
+    }
+
+    fn serve(self: &Arc<Self>, state: &mut MutexGuard<State>) {
+        if !state.gate.has_waiters() || std::mem::replace(&mut state.is_serving, true) {
+            return;
+        }
+        // The clock stands still, or a flood could keep this core here for as long as it lasts.
+        let now = crate::now();
+        while let Some((writer, verdict)) = state.gate.poll(now) {
+            let tell = AssertUnwindSafe(move || writer.take_verdict(verdict, self));
+            // It may end a write, and a caller's callback that panics must not strand the others.
+            MutexGuard::unlocked(state, || _ = catch_unwind(tell));
+        }
+        state.is_serving = false;
+    }
+}

@@ -1,0 +1,187 @@
+//! Limits the attempts at writes that one process has open at one server.
+//!
+//! An attempt that has left can end as a timeout, and costs both hosts work even if it is refused.
+//! So the excess of a flood waits here, where giving up is cheap and is a clean `Busy`. Each shard
+//! has a line of its own and they take turns, so one that is stuck holds up no other.
+
+mod pace;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use self::pace::Pace;
+pub use self::pace::{Sample, Sign};
+use crate::Time;
+
+/// A writer needs this much of its timeout for each that already waits in its process, which must
+/// be able to refuse them all in time.
+const TIMEOUT_A_WAITING_WRITER: Duration = Duration::from_micros(15);
+/// So many of a shard's may wait in any case, or another's flood would shut it out.
+const LINE_WRITERS_MIN: usize = 4;
+/// For this long after one has waited in vain, those with the most time left go first.
+const OVERLOAD_MEMORY: Duration = Duration::from_millis(100);
+/// A shard's writes cost its servers less if they come together, so a turn is for this many.
+const TURN_ATTEMPTS: usize = 8;
+/// Attempts at a server that is away cost it nothing, but this host must still end them in time.
+const AWAY_OPEN_MAX: u32 = 1024;
+
+/// A writer that has an attempt to make.
+#[derive(Clone, Copy, Debug)]
+pub struct Want {
+    /// Any number that tells its shard from the others.
+    pub shard: usize,
+    /// When its first write must end.
+    pub deadline: Time,
+    /// The whole time that its writes are given.
+    pub timeout: Duration,
+    /// How many writers wait at all of its process's gates.
+    pub crowd: usize,
+}
+
+/// What a [`Gate`] tells a writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It has a place, which it must give back to [`Gate::leave`].
+    Go {
+        /// How much longer than usual its attempt should be given.
+        patience: Duration,
+    },
+    /// Its writes that must end by then are not to be sent.
+    Refuse {
+        /// It is never before the deadline that it came with.
+        until: Time,
+    },
+}
+
+/// One shard's writers, by the time after which each is refused.
+struct Line<Waiter> {
+    shard: usize,
+    waiters: BTreeMap<(Time, u64), (Time, Waiter)>,
+}
+
+/// The way to one server, for all of a process's [`Writer`](crate::Writer)s.
+pub struct Gate<Waiter> {
+    pace: Pace,
+    /// None is empty, and the first has the turn.
+    lines: VecDeque<Line<Waiter>>,
+    turn_taken: usize,
+    last_number: u64,
+    /// Nobody is due to be refused before this.
+    review_at: Time,
+    overloaded_until: Time,
+    is_away: bool,
+}
+
+impl<Waiter> Default for Gate<Waiter> {
+    fn default() -> Self {
+        let (pace, lines, turn_taken, last_number, review_at, overloaded_until) =
+            Default::default();
+        let is_away = false;
+        Self { pace, lines, turn_taken, last_number, review_at, overloaded_until, is_away }
+    }
+}
+
+impl<Waiter> Gate<Waiter> {
+    /// Gives a verdict, or keeps the `waiter` until [`Gate::poll`] has one for it.
+    pub fn enter(
+        &mut self,
+        want: Want,
+        now: Time,
+        waiter: impl FnOnce() -> Waiter,
+    ) -> Option<Verdict> {
+        let needed = self.pace.time_needed(want.timeout);
+        let send_by = want.deadline.saturating_sub(needed);
+        let may_go = self.lines.is_empty() && self.has_room(now);
+        // With nothing open it always tries, or it would never learn that attempts are quick again.
+        if may_go && (now < send_by || self.pace.open_count() == 0) {
+            return Some(self.admit());
+        }
+        if send_by <= now {
+            return Some(Verdict::Refuse { until: now + needed });
+        }
+        let place = self.lines.iter().position(|line| line.shard == want.shard);
+        let is_long = place.is_some_and(|it| self.lines[it].waiters.len() >= LINE_WRITERS_MIN);
+        if is_long && TIMEOUT_A_WAITING_WRITER * want.crowd as u32 > want.timeout {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+            return Some(Verdict::Refuse { until: want.deadline });
+        }
+        let place = place.unwrap_or_else(|| {
+            self.lines.push_back(Line { shard: want.shard, waiters: BTreeMap::new() });
+            self.lines.len() - 1
+        });
+        self.last_number += 1;
+        self.lines[place].waiters.insert((send_by, self.last_number), (want.deadline, waiter()));
+        self.review_at = self.review_at.min(send_by);
+        None
+    }
+
+    /// Says whether the server has long been silent. One that has is given many places, since only
+    /// the end of an attempt sends a writer on to another.
+    pub fn set_away(&mut self, is_away: bool) {
+        if std::mem::replace(&mut self.is_away, is_away) && !is_away {
+            self.pace.forget();
+        }
+    }
+
+    /// Takes back a place, with how its attempt ended if one was made.
+    pub fn leave(&mut self, sample: Option<Sample>, now: Time) {
+        self.pace.close(sample, self.has_waiters(), now);
+    }
+
+    /// If the server has saved any write since an attempt was sent, that one's silence is no reason
+    /// to try another replica.
+    pub fn has_saved_since(&self, sent_at: Time) -> bool {
+        self.pace.saved_at > sent_at
+    }
+
+    /// While it has, [`Gate::poll`] is due after each [`Gate::leave`] and every [`PAUSE`].
+    ///
+    /// [`PAUSE`]: crate::PAUSE
+    pub fn has_waiters(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
+    /// Takes out a waiter that has its verdict. Call it until there is none.
+    pub fn poll(&mut self, now: Time) -> Option<(Waiter, Verdict)> {
+        if now >= self.review_at {
+            let send_by = |line: &Line<Waiter>| line.waiters.keys().next().map(|key| key.0);
+            let first = self.lines.iter().enumerate().min_by_key(|(_, line)| send_by(line));
+            self.review_at = first.and_then(|(_, line)| send_by(line)).unwrap_or(Time::MAX);
+            if let Some((place, _)) = first.filter(|_| self.review_at <= now) {
+                self.overloaded_until = now + OVERLOAD_MEMORY;
+                let (until, waiter) = self.take(place, false);
+                return Some((waiter, Verdict::Refuse { until }));
+            }
+        }
+        if self.lines.is_empty() || !self.has_room(now) {
+            return None;
+        }
+        if self.turn_taken >= TURN_ATTEMPTS {
+            self.lines.rotate_left(1);
+            self.turn_taken = 0;
+        }
+        self.turn_taken += 1;
+        // If some must be refused, it is those that are the most likely to time out.
+        let (_, waiter) = self.take(0, now < self.overloaded_until);
+        Some((waiter, self.admit()))
+    }
+
+    fn has_room(&self, now: Time) -> bool {
+        self.pace.has_room(now) || self.is_away && self.pace.open_count() < AWAY_OPEN_MAX
+    }
+
+    fn take(&mut self, place: usize, wants_last: bool) -> (Time, Waiter) {
+        let waiters = &mut self.lines[place].waiters;
+        let taken = if wants_last { waiters.pop_last() } else { waiters.pop_first() };
+        if waiters.is_empty() {
+            self.lines.remove(place);
+            self.turn_taken *= usize::from(place > 0);
+        }
+        taken.expect("no line is empty").1
+    }
+
+    fn admit(&mut self) -> Verdict {
+        self.pace.open();
+        Verdict::Go { patience: self.pace.patience() }
+    }
+}

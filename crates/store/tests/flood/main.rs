@@ -1,0 +1,118 @@
+//! Floods of writes that fill the cores of servers or of their caller, and no one shard.
+
+mod world;
+
+use std::time::Duration;
+
+use world::{SHARDS, Setup, Tally, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Three such servers can save [`CAPACITY`] writes a second.
+const USUAL: Setup = Setup {
+    callers: 1,
+    has_gates: true,
+    timeout: Duration::from_millis(22),
+    caller_cost: Duration::from_micros(2),
+    server_cost: Duration::from_micros(100),
+    trip: Duration::from_micros(50),
+    flush: Duration::from_micros(500),
+    value_bytes: 1,
+};
+const CAPACITY: u32 = 30_000;
+
+fn sum(tallies: impl IntoIterator<Item = Tally>) -> Tally {
+    tallies.into_iter().fold(Tally::default(), |sum, it| Tally {
+        offered: sum.offered + it.offered,
+        saved: sum.saved + it.saved,
+        timeouts: sum.timeouts + it.timeouts,
+        attempts: sum.attempts + it.attempts,
+    })
+}
+
+fn expect_whole(tally: Tally) {
+    assert!(tally.offered > 0 && tally.saved == tally.offered, "{tally:?}");
+}
+
+/// More may time out just as an overload begins, so `onset` is not judged.
+fn expect_refusals_and_no_collapse(setup: Setup, onset: Duration) {
+    let mut world = World::new(setup);
+    world.run(CAPACITY / 2, SECOND);
+    expect_whole(sum(world.run(CAPACITY * 9 / 10, SECOND)));
+    for rate in [CAPACITY * 6 / 5, 2 * CAPACITY, 5 * CAPACITY] {
+        world.run(rate, onset);
+        let tally = sum(world.run(rate, SECOND));
+        println!("{} callers, {rate}: {tally:?}", setup.callers);
+        assert!(tally.saved >= CAPACITY * 8 / 10, "{rate}: {tally:?}");
+        assert!(tally.timeouts <= tally.offered * 4 / 1000, "{rate}: {tally:?}");
+    }
+    world.run(CAPACITY / 2, SECOND);
+    expect_whole(sum(world.run(CAPACITY / 2, SECOND)));
+}
+
+#[test]
+fn without_gates_a_flood_leaves_next_to_nothing_saved() {
+    let mut world = World::new(Setup { has_gates: false, ..USUAL });
+    let tally = sum(world.run(2 * CAPACITY, SECOND));
+    assert!(tally.saved < CAPACITY / 10 && tally.timeouts > tally.offered / 2, "{tally:?}");
+}
+
+#[test]
+fn a_flood_that_fills_the_servers_is_refused_and_the_rest_is_saved() {
+    for timeout in [22, 40].map(Duration::from_millis) {
+        expect_refusals_and_no_collapse(Setup { timeout, ..USUAL }, SECOND / 10);
+    }
+}
+
+#[test]
+fn so_is_a_flood_from_many_callers_with_a_few_writes_each() {
+    for callers in [10, 100, 300] {
+        expect_refusals_and_no_collapse(Setup { callers, ..USUAL }, SECOND);
+    }
+}
+
+#[test]
+fn so_is_a_flood_that_fills_only_its_caller() {
+    let (caller_cost, server_cost) = (SECOND / CAPACITY, Duration::from_micros(2));
+    expect_refusals_and_no_collapse(Setup { caller_cost, server_cost, ..USUAL }, SECOND / 10);
+}
+
+#[test]
+fn disks_that_turn_slow_close_no_gate() {
+    let mut world = World::new(USUAL);
+    world.run(CAPACITY * 2 / 3, SECOND / 4);
+    world.setup.flush = Duration::from_millis(8);
+    let tally = sum(world.run(CAPACITY * 2 / 3, SECOND));
+    assert!(tally.saved >= tally.offered * 999 / 1000, "{tally:?}");
+}
+
+#[test]
+fn a_stuck_shard_costs_the_others_no_write() {
+    for rate in [CAPACITY / 100, CAPACITY * 2 / 3] {
+        let mut world = World::new(USUAL);
+        world.stuck_shard = Some(0);
+        expect_whole(sum(world.run(rate, SECOND).into_iter().skip(1)));
+    }
+}
+
+#[test]
+fn a_dead_server_costs_the_others_shards_no_write_and_its_own_only_the_election() {
+    for (callers, rate) in [(1, CAPACITY / 100), (1, CAPACITY / 4), (100, CAPACITY / 4)] {
+        let mut world = World::new(Setup { callers, ..USUAL });
+        world.run(rate, SECOND / 4);
+        world.kill(0);
+        let tallies = world.run(rate, Duration::from_millis(130));
+        expect_whole(sum((0..SHARDS).filter(|shard| shard % 3 > 0).map(|shard| tallies[shard])));
+        let tally = sum(world.run(rate, SECOND));
+        assert!(tally.saved >= tally.offered * 99 / 100, "{callers}, {rate}: {tally:?}");
+    }
+}
+
+#[test]
+fn a_large_write_on_a_long_path_needs_only_one_attempt() {
+    let (trip, timeout) = (Duration::from_micros(2_500), Duration::from_millis(40));
+    let mut world = World::new(Setup { trip, timeout, value_bytes: 32 << 10, ..USUAL });
+    world.run(1_000, SECOND);
+    let tally = sum(world.run(100, SECOND));
+    expect_whole(tally);
+    assert!(tally.attempts <= tally.offered + 5, "{tally:?}");
+}
