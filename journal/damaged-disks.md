@@ -36,5 +36,4 @@ behind, one rotten write destroyed the last copy of all that followed it. Now a 
 first damaged one, and all after it, in `damaged/`. We could have kept only files with a sound batch after the bad one, to spare a power cut the copy. But that is
 the search that we rejected above, and a wrong guess would destroy data. So every start reads the whole log once more, and a torn write costs a copy of one file.
 
-**Still open.** No command reads back what is in `damaged/`. A log file that is not the last, and is cut exactly between
-two batches, is noticed only if that leaves a gap in some shard's entries.
+**Later,** [`shard export` learned to read `damaged/`](bugs/a-last-copy-is-deleted-or-cannot-be-read.md), and [cut files came to be noticed](bugs/the-scrub-misses-deleted-and-cut-files.md).

@@ -210,7 +210,7 @@ pub async fn await_epoch(
     outcome.and_then(|response| Ok(matches!(decode(&response), Ok(true))))
 }
 
-async fn call(
+pub(crate) async fn call(
     client: &Client,
     server: SocketAddr,
     method: RawMethod,

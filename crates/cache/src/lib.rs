@@ -47,10 +47,10 @@ pub use oncue_store::{
     Marks, NewEpoch, REPLICAS_MAX, Reply, Roster, Table, Ttl, VALUE_BYTES_MAX, Value, Write,
     shard_of,
 };
+pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, snapshots};
-pub use server::disk::{import, read_set_aside};
 pub use server::{ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
 
 /// The host's clock, as the store's core takes it.

@@ -26,9 +26,6 @@ pub struct ServerConfig {
     pub disk_reserve_bytes: u64,
     /// The rest between two readings of the whole data folder, which find and mend damage.
     pub scrub_interval: Duration,
-    /// How long data that a replica gave up stays in `set-aside/`. It is counted while the server
-    /// runs, from each start anew, so that neither an outage nor a wrong clock deletes anything.
-    pub set_aside_time: Duration,
     /// By service: each cache's name, and `store` for replication.
     pub guaranteed_cores: BTreeMap<String, f64>,
     /// Where its own threads may run; best not on the host's polling cores. Empty: wherever the
@@ -51,8 +48,7 @@ pub struct ServerConfig {
 }
 
 impl ServerConfig {
-    /// A memory limit of 4 GiB, a disk reserve of 64 MiB, an hour between scrubs, and a week for
-    /// what is set aside.
+    /// A memory limit of 4 GiB, a disk reserve of 64 MiB, and an hour between scrubs.
     pub fn new(map: ShardMap, name: &str, data_dir: impl Into<PathBuf>) -> Self {
         Self {
             map,
@@ -61,7 +57,6 @@ impl ServerConfig {
             memory_limit_bytes: 4 << 30,
             disk_reserve_bytes: 64 << 20,
             scrub_interval: Duration::from_secs(3600),
-            set_aside_time: Duration::from_secs(7 * 24 * 3600),
             guaranteed_cores: BTreeMap::new(),
             background_cpus: Vec::new(),
             memory_dir: "/dev/shm".into(),

@@ -23,7 +23,7 @@
 //! | `links` | replication, as calls to other servers |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
 //! | `housekeeper` | keeping the data folder within its budget |
-//! | `scrubber` | finding and mending damage on the disk, and pruning what was set aside |
+//! | `scrubber`, `pruner` | finding and mending damage on the disk; deleting needless copies |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
 //! | `witness` | learning from other servers, and telling them, that a shard has moved on |
@@ -43,6 +43,7 @@ mod housekeeper;
 mod interleavings;
 mod links;
 mod outlets;
+mod pruner;
 mod scrubber;
 mod services;
 mod shared;
@@ -149,8 +150,9 @@ impl Server {
             shared: Arc::clone(&shared),
             disk: Arc::clone(&disk),
             orders: order.clone(),
+            client: client.clone(),
         };
-        let ServerConfig { scrub_interval, set_aside_time, .. } = config;
+        let scrub_interval = config.scrub_interval;
         let (asker, wait) = (Arc::clone(&shared), config.steward_wait);
         let keeper =
             Keeper { shared: Arc::clone(&shared), disk: Arc::clone(&disk), orders: order, held };
@@ -169,7 +171,7 @@ impl Server {
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
         server.spawn("store-space", move || housekeeper.run())?;
-        server.spawn("store-scrub", move || scrubber.run(scrub_interval, set_aside_time))?;
+        server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
         server.spawn("store-roll-call", move || witness::call_roll(&asker, &client, wait))?;
         Ok(server)
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, Pruner};
+use super::disk::Disk;
 use super::holdings::Order;
 use super::shared::Shared;
 
@@ -25,7 +25,7 @@ pub struct ScrubStats {
     pub passes: u64,
     /// How much it has read from the device.
     pub read_bytes: u64,
-    /// How many times it has found a snapshot, or the log, damaged.
+    /// How many times it has found a snapshot, the log or the stamp damaged.
     pub found: u64,
     /// How many of those it has mended. It tries again for the others in its next pass.
     pub mended: u64,
@@ -35,13 +35,13 @@ pub(super) struct Scrubber {
     pub(super) shared: Arc<Shared>,
     pub(super) disk: Arc<Disk>,
     pub(super) orders: Sender<Order>,
+    pub(super) client: oncue::Client,
 }
 
 impl Scrubber {
-    pub(super) fn run(self, interval: Duration, set_aside_time: Duration) {
-        let mut pruner = Pruner::new(set_aside_time);
+    pub(super) fn run(self, interval: Duration) {
         while self.sleep(interval).is_ok() {
-            pruner.prune(&self.disk);
+            super::pruner::prune(&self.shared, &self.disk, &self.client);
             match self.pass() {
                 Ok(()) => self.shared.scrub.lock().passes += 1,
                 Err(_) if self.shared.is_stopping() => {}
@@ -56,8 +56,9 @@ impl Scrubber {
             self.sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND))
         };
         for (slot, shard_id) in self.held() {
-            if let Some(inode) = self.disk.scrub_snapshot(shard_id, &pace)? {
-                let is_replaced = || self.disk.snapshot_inode(shard_id) != Some(inode);
+            let inode = self.disk.snapshot_inode(shard_id);
+            if self.disk.scrub_snapshot(shard_id, &pace)? {
+                let is_replaced = || self.disk.snapshot_inode(shard_id) != inode;
                 self.shared.scrub.lock().found += 1;
                 self.save_snapshot(slot, is_replaced)?;
                 self.shared.scrub.lock().mended += u64::from(is_replaced());
@@ -67,6 +68,10 @@ impl Scrubber {
             self.shared.scrub.lock().found += 1;
             self.mend_log()?;
             self.shared.scrub.lock().mended += 1;
+        }
+        if self.disk.scrub_stamp()? {
+            let mut stats = self.shared.scrub.lock();
+            (stats.found, stats.mended) = (stats.found + 1, stats.mended + 1);
         }
         Ok(())
     }

@@ -24,6 +24,7 @@ pub(super) struct Slot {
     pub(super) id: u64,
     pub(super) cache: &'static str,
     pub(super) shard: usize,
+    pub(super) replicas: usize,
     /// The map put it on other servers when this one started, and that map is the only one.
     is_foreign: bool,
     pub(super) in_map: ArcSwap<Latest>,
@@ -51,6 +52,7 @@ impl Slot {
             id: map.shard_id(cache, shard),
             cache: Methods::of(&cache.name).service,
             shard,
+            replicas: cache.shards[shard].len(),
             in_map: ArcSwap::from_pointee(map.latest(cache, shard)),
             rank: AtomicU8::new(NO_RANK),
             view: ArcSwapOption::empty(),

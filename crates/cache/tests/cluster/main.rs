@@ -2,6 +2,7 @@
 //! elsewhere.
 
 mod calls;
+mod copies;
 mod disks;
 mod harness;
 mod histories;

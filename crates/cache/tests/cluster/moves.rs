@@ -134,8 +134,29 @@ fn a_second_shard_that_is_given_the_map_of_each_move_in_turn_keeps_its_write() {
     assert!(copies_of_a_second_shards_write(|maps| maps) >= 2);
 }
 
-/// Runs a shard's former servers on old disks, and then gives them `some` of the maps of its moves.
+#[test]
+fn a_second_shards_copy_outlives_every_scrub() {
+    let mut cluster = second_shard_set_aside(|maps| maps);
+    // The true log grows longer than the second shard's.
+    cluster.stop_all();
+    cluster.configure = |config| config.scrub_interval = Duration::from_millis(10);
+    cluster.start_all();
+    (0..20).for_each(|_| read_and_write(&cluster.session()));
+    let passes = || cluster.server(0).scrub_stats().passes;
+    let before = passes();
+    wait_until("it has looked more than once", || passes() > before + 2);
+    assert_eq!(folders_set_aside(&cluster, 0).len(), 1);
+}
+
 fn copies_of_a_second_shards_write(some: fn(&[ShardMap]) -> &[ShardMap]) -> usize {
+    let cluster = second_shard_set_aside(some);
+    let folders = (0..3).flat_map(|server| folders_set_aside(&cluster, server));
+    let values = folders.flat_map(|folder| Vec::from_iter(read_set_aside(&folder).unwrap()));
+    values.filter(|(key, _)| key == b"second").count()
+}
+
+/// Runs a shard's former servers on old disks, and then gives them `some` of the maps of its moves.
+fn second_shard_set_aside(some: fn(&[ShardMap]) -> &[ShardMap]) -> Cluster {
     let (mut cluster, _) = cluster();
     let mut first_map = cluster.map.clone();
     first_map.servers[3..].iter_mut().for_each(|server| server.state = ServerState::Gone);
@@ -164,9 +185,7 @@ fn copies_of_a_second_shards_write(some: fn(&[ShardMap]) -> &[ShardMap]) -> usiz
         cluster.publish();
     }
     assert!((0..3).all(|server| !holds_it(&cluster, server)));
-    let folders = (0..3).flat_map(|server| folders_set_aside(&cluster, server));
-    let values = folders.flat_map(|folder| Vec::from_iter(read_set_aside(&folder).unwrap()));
-    values.filter(|(key, _)| key == b"second").count()
+    cluster
 }
 
 /// Its peers are members still, but their disks are lost before it learns that it has left.
@@ -187,19 +206,17 @@ fn a_leaver_keeps_what_may_be_the_last_copy() {
 }
 
 #[test]
-fn what_is_set_aside_is_deleted_only_when_its_time_is_up() {
-    let mut cluster = Cluster::configured(4, 1, |config| config.scrub_interval = Duration::ZERO);
+fn what_is_set_aside_is_deleted_only_once_every_replica_shows_that_it_has_it_all() {
+    let mut cluster = Cluster::new(4, 1);
     write(&cluster.session(), Write::set("key", "value"));
     make_move(&mut cluster, 0, 3);
-    let passes = || cluster.server(0).scrub_stats().passes;
-    let before = passes();
-    wait_until("it has looked more than once", || passes() > before + 2);
+    cluster.stop_process(0);
+    cluster.stop_process(3);
+    cluster.configure = |config| config.scrub_interval = Duration::from_millis(10);
+    cluster.try_start(0).unwrap();
+    wait_until("it has looked more than once", || cluster.server(0).scrub_stats().passes > 2);
     assert_eq!(folders_set_aside(&cluster, 0).len(), 1);
-    cluster.configure = |config| {
-        (config.scrub_interval, config.set_aside_time) = (Duration::ZERO, Duration::from_millis(50))
-    };
-    cluster.stop(0);
-    cluster.start_stopped();
+    cluster.start_all();
     wait_until("it is deleted", || folders_set_aside(&cluster, 0).is_empty());
 }
 

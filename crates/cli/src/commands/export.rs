@@ -1,19 +1,22 @@
-//! `oncue shard export`.
+//! `oncue shard export` and `oncue shard discard`.
 
+use std::fs;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
-use oncue_cache::Value;
+use anyhow::{Context, Result, ensure};
+use oncue_cache::{Export, Value};
 
 /// To memcached, a greater expiry is a date.
 const RELATIVE_SECONDS_MAX: u64 = 30 * 24 * 3600;
 
-pub(super) fn run(folder: &Path) -> Result<()> {
+pub(super) fn run(path: &Path, cache: Option<&str>) -> Result<()> {
+    let mut export = Export::read(path, cache)?;
+    let gaps = std::mem::take(&mut export.gaps);
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
     let (mut output, mut left_out) = (BufWriter::new(io::stdout().lock()), 0);
-    for (key, value) in oncue_cache::read_set_aside(folder)? {
+    for (key, value) in export.into_values() {
         if !write_set(&mut output, &key, &value, unix_time)? {
             eprintln!("left out: {}", key.escape_ascii());
             left_out += 1;
@@ -23,9 +26,32 @@ pub(super) fn run(folder: &Path) -> Result<()> {
     ensure!(
         left_out == 0,
         "{left_out} keys cannot be written as memcached text; get them with \
-         `oncue_cache::read_set_aside`. All the others were printed"
+         `oncue_cache::Export`. All the others were printed"
+    );
+    ensure!(
+        gaps.is_empty(),
+        "{}. All that could be read was printed, but keys may be missing or out of date, so \
+         compare it with the other copies",
+        gaps.join("; ")
     );
     Ok(())
+}
+
+pub(super) fn discard(path: &Path, force: bool) -> Result<()> {
+    let shown = path.display();
+    let path = &path.canonicalize().with_context(|| format!("cannot find {shown}"))?;
+    let is_kept = |parent: &Path| parent.ends_with("set-aside") || parent.ends_with("damaged");
+    ensure!(
+        path.parent().is_some_and(is_kept) && !path.ends_with("draft"),
+        "{shown} is no copy that a server has kept; name something inside set-aside/ or damaged/"
+    );
+    ensure!(
+        force,
+        "{shown} may hold the last copy of saved writes, which `oncue shard export` prints. \
+         Nothing was changed; add --force to delete it"
+    );
+    let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    removed.with_context(|| format!("cannot delete {shown}"))
 }
 
 /// Returns false for a key that a gateway would read as something else, such as another command.

@@ -39,11 +39,23 @@ pub(crate) enum Command {
         #[command(flatten)]
         cluster: Cluster,
     },
-    /// Prints the keys of a replica that was set aside, as memcached `set` commands. Sent to a
-    /// gateway, they overwrite whatever those keys hold now, so pick the ones that you want.
+    /// Prints the keys in any copy that a server keeps, as memcached `set` commands. Sent to a
+    /// gateway, they overwrite whatever those keys hold now, so pick the ones that you want. If the
+    /// copy is damaged, it prints what it can read, and fails.
     Export {
-        /// One of the folders in a server's set-aside/.
-        folder: PathBuf,
+        /// A stopped server's data folder, or something inside its set-aside/ or damaged/.
+        path: PathBuf,
+        /// The cache to print, if the copy has several.
+        #[arg(long, value_name = "NAME")]
+        cache: Option<String>,
+    },
+    /// Deletes a copy that a server has kept. It may be the last one of some saved writes.
+    Discard {
+        /// Something inside a server's set-aside/ or damaged/.
+        path: PathBuf,
+        /// Accepts the loss.
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -85,7 +97,8 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let choice = epochs::choose(&map, &survey, (&cache, shard), &server)?;
             trust(&source, &host.client(), choice, force)
         }
-        Command::Export { folder } => super::export::run(&folder),
+        Command::Export { path, cache } => super::export::run(&path, cache.as_deref()),
+        Command::Discard { path, force } => super::export::discard(&path, force),
     }
 }
 

@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use oncue_rig::{Scratch, ServerEntry};
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, is_gone, respawn, signal};
+use crate::support::{Cluster, is_gone, oncue, respawn, signal};
 
 fn kill(server: &ServerEntry) {
     signal(server.pid, Signal::SIGKILL);
@@ -143,7 +143,15 @@ fn rot_in_the_open_log_file_destroys_no_sound_write_after_it() {
         fs::write(&path, bytes).unwrap();
         start();
         assert!(holds(&damaged, b"precious"), "harm {number} left no copy");
-        fs::remove_dir_all(&damaged).unwrap();
+        let copy = files(server, "damaged").pop().unwrap().display().to_string();
+        let export = oncue(&["shard", "export", &copy]);
+        let keys = String::from_utf8(export.stdout).unwrap();
+        assert!(keys.contains("set precious 0 0 1\r\nx\r\n"), "harm {number} left {keys}");
+        assert!(!export.status.success(), "it did not say that something is missing");
+        assert!(!oncue(&["shard", "discard", &copy]).status.success());
+        assert!(holds(&damaged, b"precious"));
+        assert!(oncue(&["shard", "discard", &copy, "--force"]).status.success());
+        fs::remove_dir(&damaged).unwrap();
     }
 }
 

@@ -379,7 +379,7 @@ fn writes_that_are_given_up_are_set_aside_and_can_be_exported() {
     client.expect(&commands, &"STORED\r\n".repeat(story.saved.len() + 1));
     story.assert_all_are_read();
     let own_folder = story.disk(0).path().display().to_string();
-    assert!(complaint(oncue(&["shard", "export", &own_folder])).contains("inside a server's"));
+    assert!(complaint(oncue(&["shard", "export", &own_folder])).contains("stop it first"));
 }
 
 #[test]

@@ -1,20 +1,56 @@
 //! Getting the keys out of data that no replica will run on again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Promises, Recovery};
-use crate::Value;
-use crate::table::NEVER_MS;
+use raft::eraftpb::Entry;
 
-impl Promises {
-    /// Makes a [`Recovery`] apply every entry. No replica may be started from that one.
-    #[must_use]
-    pub fn with_all_committed(self) -> Self {
-        Self { commit: u64::MAX, ..self }
+use super::{Promises, Recovery, Settings};
+use crate::table::NEVER_MS;
+use crate::{Epoch, Seen, Snapshot, Value};
+
+impl Snapshot {
+    /// Whether these entries, which are by their indices, go on from it.
+    pub fn leads_to(&self, entries: &BTreeMap<u64, Entry>, promises: Option<Promises>) -> bool {
+        let summary = &self.state.summary;
+        promises.is_some_and(|promises| promises.epoch >= self.epoch)
+            && entries.contains_key(&(summary.index + 1))
+            && entries.get(&summary.index).is_none_or(|entry| entry.term == summary.term)
     }
 }
 
 impl Recovery {
+    /// Applies every entry that there is, committed or not, and says whether none was missing. No
+    /// replica may be started from the result.
+    pub fn salvage(
+        settings: Settings,
+        promises: Option<Promises>,
+        snapshot: Option<Snapshot>,
+        mut entries: BTreeMap<u64, Entry>,
+    ) -> (Self, bool) {
+        let mut recovery = Self::new(settings, promises, snapshot);
+        let state = &mut recovery.state;
+        let later = entries.split_off(&(state.summary.index + 1));
+        // A crash can leave a snapshot from the leader beside the log that it was to replace.
+        let last = entries.get(&state.summary.index);
+        if recovery.log_is_void || last.is_some_and(|last| last.term != state.summary.term) {
+            return (recovery, later.is_empty() && last.is_none());
+        }
+        let mut is_whole = true;
+        for (index, entry) in later {
+            is_whole &= std::mem::replace(&mut state.summary.index, index - 1) == index - 1;
+            is_whole &= entry.index == index && state.apply(&entry).is_ok();
+        }
+        is_whole &= state.summary.index >= recovery.promises.last_index;
+        (recovery, is_whole)
+    }
+
+    /// Its epoch, and what a client would have seen that had read all of it.
+    pub fn end(&self) -> (Epoch, Seen) {
+        let (epoch, summary) = (self.promises.epoch, &self.state.summary);
+        (epoch, Seen { position: epoch.position(summary.index), span: summary.spans.last() })
+    }
+
     /// Every key that is still there, with the time that it has left to live.
     pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
         let time_ms = self.state.summary.time_ms;

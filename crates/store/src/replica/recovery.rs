@@ -179,11 +179,6 @@ impl Recovery {
         self.mark_damaged();
     }
 
-    /// Whether entries were left out, because they or an earlier one could not be used.
-    pub fn is_broken(&self) -> bool {
-        self.broken
-    }
-
     /// Takes the next entry of the log on disk.
     pub fn push(&mut self, entry: Entry) {
         if self.log_is_void || self.broken {

@@ -83,6 +83,16 @@ impl SnapshotReader {
         self.snapshot.state.table
     }
 
+    /// Takes the news that a chunk is lost. What is left is only for [`Self::into_remains`].
+    pub fn skip(&mut self) {
+        self.pieces = self.pieces.max(1);
+    }
+
+    /// The keys of the chunks so far.
+    pub fn into_remains(self) -> Snapshot {
+        self.snapshot
+    }
+
     /// Takes the next chunk, and returns the snapshot if that was the last.
     pub fn push(&mut self, mut chunk: &[u8]) -> Result<Option<Snapshot>, Malformed> {
         while !chunk.is_empty() {

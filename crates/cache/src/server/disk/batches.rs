@@ -17,13 +17,13 @@ pub(super) fn file_number(path: &Path) -> u64 {
 
 /// The two parts of a batch that passes its checksums.
 pub(super) struct Batch<'a> {
-    entries: &'a [u8],
+    pub(super) entries: &'a [u8],
     pub(super) index: &'a [u8],
 }
 
 impl<'a> Batch<'a> {
     /// The one that `bytes` start with, if it is sound.
-    fn at(bytes: &'a [u8], signature: u32) -> Option<Self> {
+    pub(super) fn at(bytes: &'a [u8], signature: u32) -> Option<Self> {
         // The low byte says how the batch is compressed, and ours are not.
         let length = (word(bytes).filter(|word| word & 0xff == 0)? >> 8) as usize;
         let index_at = word(bytes.get(8..)?)? as usize;
@@ -33,7 +33,7 @@ impl<'a> Batch<'a> {
         is_sound.then_some(Self { entries, index })
     }
 
-    fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         BATCH_HEADER_BYTES + self.entries.len() + self.index.len()
     }
 }

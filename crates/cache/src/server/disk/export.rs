@@ -1,47 +1,173 @@
-//! Reading back what a replica set aside.
+//! Reading the keys out of any copy that the store keeps. Nothing in it is changed.
 
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use oncue_store::{Limits, Recovery, Settings, Table, Value};
+use oncue_store::{Epoch, Limits, Recovery, Seen, Settings, Snapshot, Table, Value};
 
-use super::{Log, rescue, snapshots};
+use super::log::SERVER_GROUP;
+use super::salvage::{Salvage, ShardLog, log_files};
+use super::{identity, snapshot_path, snapshots, stamp};
 use crate::Error;
 
-/// The keys that a replica held when it gave up its data, from one folder of `set-aside/`.
+/// The keys in a stopped server's data folder, or in one of the things inside its `set-aside/` or
+/// `damaged/`.
 ///
-/// Its whole log is applied, since a replica learns only later that an entry was saved. So the last
+/// The whole log is applied, since a replica learns only later that an entry was saved. So the last
 /// few writes may be ones that no client saw acknowledged. Each value has the time to live that it
 /// had left then.
-pub fn read_set_aside(folder: &Path) -> Result<impl Iterator<Item = (Vec<u8>, Value)>, Error> {
-    let not_set_aside = || {
-        Error::Invalid(format!(
-            "{} is not a replica that was set aside; name a folder inside a server's set-aside/",
-            folder.display()
-        ))
-    };
-    // Opening a log changes it, which must not happen to a server's own.
-    if !folder.join("log").is_dir() || folder.join("stamp").exists() {
-        return Err(not_set_aside());
-    }
-    rescue::keep_damaged_log(folder, None)?;
-    let log = Log::open(&folder.join("log")).map_err(Error::at(folder))?;
-    let [shard_id] = log.shard_ids()[..] else { return Err(not_set_aside()) };
-    let recovery = replay(&log, shard_id, folder).map_err(Error::at(folder))?;
-    Ok(recovery.into_values())
+#[derive(Default)]
+pub struct Export {
+    /// What could not be read, in an operator's words. Unless this is empty, keys may be missing,
+    /// or have values that were later changed.
+    pub gaps: Vec<String>,
+    shards: Vec<Recovery>,
+    /// Only the log's history is wanted, so most of a snapshot need not be read.
+    skips_keys: bool,
+    caches: BTreeMap<u64, String>,
 }
 
-fn replay(log: &Log, shard_id: u64, folder: &Path) -> io::Result<Recovery> {
-    let initial = Table::new(rand::random());
-    let path = folder.join("snapshots").join(format!("{shard_id:016x}"));
-    let snapshot = snapshots::read(&path, shard_id, initial.seed())?;
-    let (member, roster, limits) = (Default::default(), Default::default(), Limits::default());
-    let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
-    let promises = log.promises(shard_id).unwrap_or_default().with_all_committed();
-    let mut recovery = Recovery::new(settings, Some(promises), snapshot);
-    log.replay(shard_id, |entry| recovery.push(entry))?;
-    if recovery.is_broken() {
-        return Err(io::Error::other("its log does not continue its snapshot; try another copy"));
+impl Export {
+    /// A server's folder or log has all its caches, and `cache` must then say which one to read.
+    pub fn read(path: &Path, cache: Option<&str>) -> Result<Self, Error> {
+        let mut export = Self::default();
+        let path = &path.canonicalize().map_err(Error::at(path))?;
+        let shards = if path.join("log").is_dir() || path.join("snapshots").is_dir() {
+            export.read_folder(path)?
+        } else if path.is_dir() {
+            export.read_damaged_log(path).map_err(Error::at(path))?
+        } else {
+            let snapshot = shard_of(path).map(|id| Ok((id, export.read_snapshot(path, id)?)));
+            let snapshot = snapshot.transpose().map_err(Error::at(path))?;
+            snapshot.into_iter().map(|(id, it)| (id, it, ShardLog::default())).collect()
+        };
+        if shards.is_empty() {
+            return Err(Error::Invalid(format!(
+                "{} has no replica; name a stopped server's data folder, or something inside its \
+                 set-aside/ or damaged/",
+                path.display()
+            )));
+        }
+        let caches = std::mem::take(&mut export.caches);
+        let mut names = Vec::from_iter(caches.values().map(String::as_str));
+        names.sort_unstable();
+        names.dedup();
+        if cache.map_or(names.len() > 1, |cache| !names.is_empty() && !names.contains(&cache)) {
+            let (path, names) = (path.display(), names.join(", "));
+            return Err(Error::Invalid(format!("{path} has the caches {names}; name one of them")));
+        }
+        for (shard_id, snapshot, log) in shards {
+            if cache.zip(caches.get(&shard_id)).is_none_or(|(wanted, its)| wanted == its) {
+                export.replay(shard_id, snapshot, log);
+            }
+        }
+        Ok(export)
     }
-    Ok(recovery)
+
+    /// Where the log of one folder in `set-aside/` ends, unless any of it is missing.
+    pub(in crate::server) fn end_of(folder: &Path) -> Option<(Epoch, Seen)> {
+        let mut export = Self { skips_keys: true, ..Self::default() };
+        let [(shard_id, snapshot, log)] = export.read_folder(folder).ok()?.try_into().ok()?;
+        export.replay(shard_id, snapshot, log);
+        export.gaps.is_empty().then(|| export.shards[0].end())
+    }
+
+    /// Every key that is still there.
+    pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
+        self.shards.into_iter().flat_map(Recovery::into_values)
+    }
+
+    fn read_folder(&mut self, folder: &Path) -> Result<Vec<Shard>, Error> {
+        let lock = File::open(folder).map_err(Error::at(folder))?;
+        if lock.try_lock_shared().is_err() {
+            let folder = folder.display();
+            return Err(Error::Invalid(format!("a server is using {folder}; stop it first")));
+        }
+        let (stamped, log) = (stamp::read(folder)?, folder.join("log"));
+        let paths = if log.exists() { log_files(&log) } else { Ok(Vec::new()) };
+        let salvage = paths.and_then(|paths| Salvage::read(&paths)).map_err(Error::at(&log))?;
+        let flushes = salvage.last_tally.map(|tally| tally.flushes);
+        if flushes.is_none() || flushes < stamped {
+            self.gaps.push(format!("{} has lost its end", log.display()));
+        }
+        let is_torn = salvage.may_be_torn && stamped.is_some();
+        let mut logs = self.take_log(salvage, is_torn);
+        let snapshots = folder.join("snapshots").read_dir().into_iter().flatten().flatten();
+        let paths = snapshots.map(|entry| entry.path()).filter(|path| path.extension().is_none());
+        paths.filter_map(|path| shard_of(&path)).for_each(|id| _ = logs.entry(id).or_default());
+        let with_snapshot = |(id, log)| {
+            let path = snapshot_path(folder, id);
+            Ok((id, self.read_snapshot(&path, id).map_err(Error::at(&path))?, log))
+        };
+        logs.into_iter().map(with_snapshot).collect()
+    }
+
+    /// Such a copy begins at the damage. What came before is in its server's own folder, for as
+    /// long as the shards stay stopped.
+    fn read_damaged_log(&mut self, copy: &Path) -> io::Result<Vec<Shard>> {
+        let (kept, folder) = (log_files(copy)?, copy.join("../.."));
+        let first_kept = Salvage::read(kept.get(..1).unwrap_or_default())?.first_tally;
+        let is_earlier = |path: &PathBuf| {
+            let last = Salvage::read(std::slice::from_ref(path)).map(|it| it.last_tally);
+            let pair = last.ok().flatten().zip(first_kept);
+            pair.is_some_and(|(it, kept)| it.log_id == kept.log_id && it.flushes < kept.flushes)
+        };
+        let own = log_files(&folder.join("log")).unwrap_or_default();
+        let paths = Vec::from_iter(own.into_iter().filter(is_earlier).chain(kept));
+        let logs = self.take_log(Salvage::read(&paths)?, false);
+        let with_snapshot = |(id, log): (u64, ShardLog)| {
+            let snapshot = snapshots::read(&snapshot_path(&folder, id), id, rand::random());
+            (id, snapshot.ok().flatten().filter(|it| it.leads_to(&log.entries, log.promises)), log)
+        };
+        Ok(logs.into_iter().map(with_snapshot).collect())
+    }
+
+    fn take_log(&mut self, mut salvage: Salvage, is_torn: bool) -> BTreeMap<u64, ShardLog> {
+        let damaged = salvage.damaged.iter().filter(|_| !is_torn);
+        self.gaps.extend(damaged.map(|path| format!("{} is damaged", path.display())));
+        self.caches = salvage.identity.map(|saved| identity::caches(&saved)).unwrap_or_default();
+        let is_used = |log: &ShardLog| log.promises.is_some() || !log.entries.is_empty();
+        salvage.shards.retain(|&id, log| id != SERVER_GROUP && is_used(log));
+        salvage.shards
+    }
+
+    fn read_snapshot(&mut self, path: &Path, shard_id: u64) -> io::Result<Option<Snapshot>> {
+        let chunks_max = if self.skips_keys { 1 } else { usize::MAX };
+        match snapshots::read_start(path, (shard_id, rand::random()), chunks_max) {
+            Err(error) if super::is_corruption(&error) => {
+                self.gaps.push(format!("{} is damaged", path.display()));
+                snapshots::salvage(path).map(Some)
+            }
+            result => result,
+        }
+    }
+
+    fn replay(&mut self, shard_id: u64, snapshot: Option<Snapshot>, log: ShardLog) {
+        let (initial, limits) = (Table::new(rand::random()), Limits::default());
+        let (member, roster) = Default::default();
+        let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
+        let (recovery, is_whole) = Recovery::salvage(settings, log.promises, snapshot, log.entries);
+        if !is_whole {
+            self.gaps.push(format!("some of the log of the shard {shard_id:016x} is missing"));
+        }
+        self.shards.push(recovery);
+    }
+}
+
+type Shard = (u64, Option<Snapshot>, ShardLog);
+
+/// A snapshot, and any copy of a replica, is named after its shard.
+pub(super) fn shard_of(path: &Path) -> Option<u64> {
+    u64::from_str_radix(path.file_name()?.to_str()?.get(..16)?, 16).ok()
+}
+
+/// The keys of an [`Export`] of one folder in `set-aside/`. It is an error if that has gaps.
+pub fn read_set_aside(folder: &Path) -> Result<impl Iterator<Item = (Vec<u8>, Value)>, Error> {
+    let export = Export::read(folder, None)?;
+    match export.gaps.first() {
+        Some(gap) => Err(Error::Invalid(format!("{gap}; `oncue shard export` reads the rest"))),
+        None => Ok(export.into_values()),
+    }
 }

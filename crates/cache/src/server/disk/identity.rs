@@ -1,6 +1,7 @@
 //! Whose data a folder holds, so that a wrong folder or a wrong map is an error and not a wrong
 //! answer, and so that nothing is given up without proof that the shard has let it go.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use oncue_store::{Member, Roster, decode, encode};
@@ -29,6 +30,12 @@ pub(super) fn check_owner(saved: Option<&[u8]>, config: &ServerConfig) -> Result
         _ => return Ok(()),
     };
     Err(Error::Invalid(format!("{} {problem}", folder.display())))
+}
+
+/// The cache of each shard that a folder was last used for, by the shard's id.
+pub(super) fn caches(saved: &[u8]) -> BTreeMap<u64, String> {
+    let replicas = decode::<Identity>(saved).into_iter().flat_map(|identity| identity.replicas);
+    replicas.map(|replica| (replica.shard_id, replica.cache)).collect()
 }
 
 /// The server and the replicas that a folder was last used for. It is kept in the log.

@@ -14,18 +14,19 @@ use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::ledger::Ledger;
 use super::proof::{FlushCount, Proof};
 use super::purge::Pins;
 use super::tally::Tally;
 use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::{exit, exit_on_panic};
 
-const PROMISES: &[u8] = b"promises";
+pub(super) const PROMISES: &[u8] = b"promises";
 const FLUSHES: &[u8] = b"flushes";
 const TALLY: &[u8] = b"tally";
-const IDENTITY: &[u8] = b"identity";
+pub(super) const IDENTITY: &[u8] = b"identity";
 /// The group that holds what is not about one shard. A shard's id is a hash, and is never this.
-const SERVER_GROUP: u64 = 0;
+pub(super) const SERVER_GROUP: u64 = 0;
 
 /// A file is closed once it has this much.
 pub(in crate::server) const LOG_FILE_BYTES: u64 = 16 << 20;
@@ -51,6 +52,7 @@ pub struct Log {
     /// entries, or it could keep copies of them and drop the record of their erasure.
     pub(super) purging: Mutex<()>,
     pub(super) pins: Mutex<Pins>,
+    pub(super) ledger: Mutex<Ledger>,
     /// Held for each write, which keeps the counts in order.
     written: Mutex<Written>,
     /// The library has dropped a file that held a shard's latest promises.
@@ -111,11 +113,13 @@ impl Log {
         let count = FlushCount { series, flushes };
         let written = Written { log_id, count, hashes, digest, proof: None, has_been_used };
         let pins = Mutex::new(Pins::at_start(&engine));
+        let ledger = Mutex::new(Ledger::new(folder, &engine));
         let (engine, purging) = (ArcSwap::from_pointee(engine), Mutex::default());
         Ok(Self {
             engine,
             purging,
             pins,
+            ledger,
             written: Mutex::new(written),
             has_a_hole: digest != saved_digest,
         })
@@ -162,6 +166,7 @@ impl Log {
             .map_err(convert)?;
         (written.count, written.digest) = (count, digest);
         written.hashes.extend(hashes);
+        self.ledger.lock().note_flush(&self.engine.load());
         // A start on an empty folder must leave the record of the disk that belongs there.
         let proof = written.proof.as_ref().filter(|_| written.has_been_used);
         proof.map_or(Ok(()), |proof| proof.write(count))
@@ -198,10 +203,6 @@ impl Log {
         let (mut batch, _purging) = (LogBatch::default(), self.purging.lock());
         batch.add_command(shard_id, Command::Clean);
         self.flush(batch, [(shard_id, None)].into())
-    }
-
-    pub(super) fn shard_ids(&self) -> Vec<u64> {
-        self.engine.load().raft_groups().into_iter().filter(|&id| id != SERVER_GROUP).collect()
     }
 
     /// What was last saved for a shard, besides its entries.
@@ -309,6 +310,7 @@ impl Log {
         let new = new.unwrap_or_else(|error| exit(&format!("cannot open the new log ({error})")));
         self.engine.store(new.engine.into_inner());
         *self.pins.lock() = new.pins.into_inner();
+        *self.ledger.lock() = new.ledger.into_inner();
         Ok(())
     }
 }

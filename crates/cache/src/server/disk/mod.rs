@@ -6,7 +6,7 @@
 //! snapshots/   one file for each shard
 //! spare        holds blocks back, for when the disk has no others
 //! last.toml    the last map used: for a start without etcd, or an operator who has lost the map
-//! damaged/     the logs and snapshots that were found corrupt; nothing reads them
+//! damaged/     the logs and snapshots that were found corrupt; see `export`
 //! set-aside/   a folder like this one for each replica that gave up its data; see `export`
 //! ```
 //!
@@ -21,11 +21,13 @@ mod given_up;
 mod headers;
 mod identity;
 mod import;
+mod ledger;
 mod log;
 mod proof;
 mod purge;
 mod rescue;
 mod room;
+mod salvage;
 mod scrub;
 pub mod snapshots;
 mod stamp;
@@ -34,6 +36,7 @@ mod tally;
 mod tests;
 mod zeroing;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -42,8 +45,7 @@ use std::time::{Duration, Instant, SystemTime};
 use oncue_store::{Promises, Recovery, Settings, Snapshot};
 
 pub(super) use self::budget::{Sizes, Verdict};
-pub use self::export::read_set_aside;
-pub(super) use self::given_up::Pruner;
+pub use self::export::{Export, read_set_aside};
 use self::identity::Identity;
 pub use self::import::import;
 pub(super) use self::log::LOG_FILE_BYTES;
@@ -74,7 +76,9 @@ pub(super) struct Disk {
     pub(super) log: Log,
     folder: PathBuf,
     reserve_bytes: u64,
-    stamp: Stamp,
+    stamp: parking_lot::Mutex<Stamp>,
+    /// The shards that should have a snapshot on the disk.
+    with_snapshots: parking_lot::Mutex<BTreeSet<u64>>,
     log_was_damaged: bool,
     setting_aside: parking_lot::Mutex<()>,
     /// The folder itself, locked. It is the last field, so it is held until the log is closed.
@@ -128,7 +132,8 @@ impl Disk {
             log,
             folder,
             reserve_bytes,
-            stamp,
+            stamp: stamp.into(),
+            with_snapshots: Default::default(),
             log_was_damaged,
             setting_aside: ().into(),
             lock,
@@ -138,7 +143,7 @@ impl Disk {
     /// Records how far the log has come. Nothing in it may be acknowledged before this, since its
     /// loss would pass for a write that a power cut tore.
     pub(super) fn stamp(&self) -> io::Result<()> {
-        self.stamp.save(self.log.flushes())
+        self.stamp.lock().save(self.log.flushes())
     }
 
     /// Checks that the folder may be used with `map`, and changes nothing.
@@ -180,6 +185,7 @@ impl Disk {
             if path.exists() || self.log.first_index(shard_id).is_some() {
                 self.set_replica_aside(shard_id).map_err(Error::at(&self.folder))?;
             }
+            self.with_snapshots.lock().remove(&shard_id);
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;
             if path.exists() {
                 fs::remove_file(&path).map_err(Error::at(&path))?;
@@ -201,6 +207,7 @@ impl Disk {
             }
             snapshot => (snapshot.map_err(Error::at(&path))?, self.log_was_damaged),
         };
+        self.with_snapshots.lock().extend(snapshot.as_ref().map(|_| shard_id));
         let mut recovery = Recovery::new(settings, self.log.promises(shard_id), snapshot);
         if damaged {
             recovery.mark_damaged();
@@ -227,13 +234,10 @@ impl Disk {
         if self.free_bytes() < snapshot.size_bytes() + self.reserve_bytes / 16 {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        snapshots::write_paced(
-            &self.snapshot_path(shard_id),
-            shard_id,
-            snapshot,
-            is_called_off,
-            is_urgent,
-        )
+        let path = self.snapshot_path(shard_id);
+        snapshots::write_paced(&path, shard_id, snapshot, is_called_off, is_urgent)?;
+        self.with_snapshots.lock().insert(shard_id);
+        Ok(())
     }
 
     fn free_bytes(&self) -> u64 {

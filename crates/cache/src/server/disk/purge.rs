@@ -76,8 +76,7 @@ impl Log {
         if !(*self.files().start()..*self.files().end()).contains(&last) {
             return Ok(());
         }
-        let engine = self.engine.load();
-        trying(|| engine.purge_manager().must_rewrite_append_queue(Some(last), None))?;
+        self.trying(|engine| engine.purge_manager().must_rewrite_append_queue(Some(last), None))?;
         for pins in self.pins.lock().0.values_mut() {
             let copied = std::iter::from_fn(|| pins.pop_front_if(|(file, _)| *file <= last)).last();
             copied.into_iter().for_each(|(_, last_index)| pins.push_front((COPIES, last_index)));
@@ -88,18 +87,21 @@ impl Log {
     /// Replaces the files of copies with what is still needed of them.
     pub(super) fn purge_copies(&self) -> io::Result<()> {
         let _purging = self.purging.lock();
-        trying(|| self.engine.load().purge_manager().must_rewrite_rewrite_queue())
+        self.trying(|engine| engine.purge_manager().must_rewrite_rewrite_queue())
     }
-}
 
-/// The library reports these errors as panics, once it has put itself in order. It deletes nothing
-/// after an error, but a flush that has failed may seem to succeed when it is tried again.
-fn trying(work: impl FnOnce()) -> io::Result<()> {
-    catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
-        let text = panic.downcast::<String>().map_or_else(|_| String::new(), |text| *text);
-        if text.contains("sync") {
-            exit(&format!("a flush of the log failed ({text})"));
-        }
-        io::Error::other(text)
-    })
+    /// The library reports these errors as panics, once it has put itself in order. It deletes
+    /// nothing after an error, but a failed flush may seem to succeed when it is tried again.
+    fn trying(&self, work: impl FnOnce(&Engine<ZeroingFileSystem>)) -> io::Result<()> {
+        let engine = self.engine.load_full();
+        let result = catch_unwind(AssertUnwindSafe(|| work(&engine)));
+        self.ledger.lock().note_purge(&engine);
+        result.map_err(|panic| {
+            let text = panic.downcast::<String>().map_or_else(|_| String::new(), |text| *text);
+            if text.contains("sync") {
+                exit(&format!("a flush of the log failed ({text})"));
+            }
+            io::Error::other(text)
+        })
+    }
 }

@@ -48,7 +48,7 @@ impl Disk {
     /// Returns whether it did.
     pub(in crate::server) fn purge_to(&self, last: u64) -> bool {
         let files = *self.log.files().start()..=last;
-        let path = |file| self.folder.join(format!("log/{file:016}.raftlog"));
+        let path = |file| super::ledger::path(&self.folder.join("log"), file, "raftlog");
         let sizes = files.clone().filter_map(|file| Some(path(file).metadata().ok()?.len()));
         let copied_bytes = if self.log.shards_in(files).is_empty() { 0 } else { sizes.sum() };
         self.purge_if_room(copied_bytes, || self.log.purge_to(last))

@@ -1,5 +1,6 @@
 //! Finding damage in a data folder that is in use, and setting it aside.
 
+use std::cell::Cell;
 use std::fs;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -8,6 +9,8 @@ use std::path::{Path, PathBuf};
 use nix::errno::Errno;
 
 use super::device::{DeviceReader, Pace};
+use super::stamp::Stamp;
+use super::tally::Tally;
 use super::{Disk, batches, is_corruption, snapshots};
 use crate::Error;
 
@@ -28,47 +31,86 @@ impl Disk {
         fs::metadata(self.snapshot_path(shard_id)).ok().map(|file| file.ino())
     }
 
-    /// If the snapshot is damaged, gives it a second name in `damaged/`, and returns its inode.
-    pub(in crate::server) fn scrub_snapshot(
-        &self,
-        shard_id: u64,
-        pace: Pace,
-    ) -> io::Result<Option<u64>> {
+    /// Whether the snapshot is damaged or gone. A damaged one gets a second name in `damaged/`.
+    pub(in crate::server) fn scrub_snapshot(&self, shard_id: u64, pace: Pace) -> io::Result<bool> {
+        let is_expected = self.with_snapshots.lock().contains(&shard_id);
         let (path, inode) = (self.snapshot_path(shard_id), self.snapshot_inode(shard_id));
+        if inode.is_none() && is_expected {
+            tracing::warn!("{} is gone, and is written anew", path.display());
+            return self.restore_folder("snapshots").map(|()| true);
+        }
         let check = || snapshots::check(DeviceReader::open(&path, pace)?, shard_id);
         let checked = check();
         // One that was replaced meanwhile may have been cut short.
         if inode != self.snapshot_inode(shard_id) || !is_damaged(&path, checked)? {
-            return Ok(None);
+            return Ok(false);
         }
         match fs::hard_link(&path, self.place_aside(&path)?) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-            _ => Ok(inode),
+            _ => Ok(true),
         }
     }
 
-    /// Whether any of the log's files is damaged. Even one whose entries are no longer needed
-    /// would condemn the whole log at the next start.
+    /// Writes the stamp anew, to whichever file has its name now. Returns whether it was damaged.
+    pub(in crate::server) fn scrub_stamp(&self) -> io::Result<bool> {
+        let mut stamp = self.stamp.lock();
+        let (renewed, flushes) = Stamp::open(&self.folder).map_err(io::Error::other)?;
+        renewed.save(self.log.flushes())?;
+        *stamp = renewed;
+        self.lock.sync_all().map(|()| flushes.is_none())
+    }
+
+    fn restore_folder(&self, name: &str) -> io::Result<()> {
+        match fs::create_dir(self.folder.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            made => made.and_then(|()| self.lock.sync_all()),
+        }
+    }
+
+    /// Whether any of the log's files is damaged, cut short or gone. Even one whose entries are no
+    /// longer needed would condemn the whole log at the next start.
     pub(in crate::server) fn scrub_log(&self, pace: Pace) -> io::Result<bool> {
+        let find_loss = |_purging| self.log.ledger.lock().find_loss();
+        if let Some(path) = find_loss(self.log.purging.lock()) {
+            tracing::warn!("{} is gone or cut short, and is written anew", path.display());
+            return self.restore_folder("log").map(|()| true);
+        }
+        let (flushes, open_file) = (self.log.flushes(), *self.log.files().end());
+        let seen_flushes = Cell::new(0);
         for kind in ["raftlog", "rewrite"] {
             let paths = files(&self.folder.join("log"), kind)?;
             // On a full disk the library can leave an empty file after the one that it writes to.
             let open = paths.iter().rposition(|path| path.metadata().is_ok_and(|it| it.len() > 0));
             for (index, path) in paths.iter().enumerate() {
-                if is_damaged(path, self.check_log_file(path, Some(index) >= open, pace))? {
+                let is_open = Some(index) >= open;
+                if is_damaged(path, self.check_log_file(path, is_open, &seen_flushes, pace))? {
                     return Ok(true);
                 }
             }
         }
-        Ok(false)
+        // A purge may have moved the last tally to a file that was not listed.
+        let has_lost_end = seen_flushes.get() < flushes && *self.log.files().end() == open_file;
+        if has_lost_end {
+            tracing::warn!("the log in {} has lost its end", self.folder.display());
+        }
+        Ok(has_lost_end)
     }
 
-    fn check_log_file(&self, path: &Path, is_open: bool, pace: Pace) -> io::Result<()> {
+    fn check_log_file(
+        &self,
+        path: &Path,
+        is_open: bool,
+        seen_flushes: &Cell<u64>,
+        pace: Pace,
+    ) -> io::Result<()> {
         let number = batches::file_number(path);
         let first_fault = || -> io::Result<Option<usize>> {
             let mut bytes = Vec::new();
             DeviceReader::open(path, pace)?.read_to_end(&mut bytes)?;
-            let end = batches::sound_bytes(&bytes, number);
+            let end = batches::walk(&bytes, number, |batch| {
+                let flushes = Tally::find_all(batch.index).map(|tally| tally.flushes);
+                seen_flushes.set(flushes.fold(seen_flushes.get(), u64::max));
+            });
             let is_whole = end > 0 && end == bytes.len();
             let has_only_room_left = is_open && bytes[end..].iter().all(|&byte| byte == 0);
             Ok((!is_whole && !has_only_room_left).then_some(end))

@@ -1,10 +1,11 @@
-//! A snapshot's file: its chunks, each after its length and its checksum. The first is the format.
+//! A snapshot's file: its chunks, each after its length and its checksum. The first is the format,
+//! and the last is empty.
 //!
 //! Each checksum goes on from the one before, and the first from the shard's id. So a chunk is
 //! sound only in its own place, in its own snapshot, of its own shard.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::iter::once;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -45,7 +46,8 @@ pub(super) fn write_paced(
     oncue_files::replace(path, |file| {
         let mut unflushed_bytes = 0;
         let mut checksum = crc32fast::hash(&shard_id.to_le_bytes());
-        for chunk in once(FORMAT.to_le_bytes().into()).chain(snapshot.into_chunks()) {
+        let chunks = once(FORMAT.to_le_bytes().into()).chain(snapshot.into_chunks());
+        for chunk in chunks.chain([Vec::new()]) {
             if is_called_off() {
                 return Err(io::ErrorKind::Interrupted.into());
             }
@@ -84,6 +86,15 @@ fn free_gradually(file: &File, is_called_off: impl Fn() -> bool) -> io::Result<(
 
 /// Returns `None` if there is no file. One of another format is `Unsupported`, and not corrupt.
 pub fn read(path: &Path, shard_id: u64, table_seed: u64) -> io::Result<Option<Snapshot>> {
+    read_start(path, (shard_id, table_seed), usize::MAX)
+}
+
+/// The same, but only with the keys of this many chunks.
+pub(super) fn read_start(
+    path: &Path,
+    (shard_id, table_seed): (u64, u64),
+    chunks_max: usize,
+) -> io::Result<Option<Snapshot>> {
     let mut file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => BufReader::new(file?),
@@ -95,23 +106,46 @@ pub fn read(path: &Path, shard_id: u64, table_seed: u64) -> io::Result<Option<Sn
         return Err(io::Error::new(io::ErrorKind::Unsupported, other_format(path, format)));
     }
     let mut reader = SnapshotReader::new(table_seed);
-    loop {
+    for _ in 0..chunks_max {
         let chunk = read_chunk(&mut file, &mut checksum)?;
         if let Some(snapshot) = reader.push(&chunk).map_err(|_| io::ErrorKind::InvalidData)? {
             return Ok(Some(snapshot));
         }
     }
+    Ok(Some(reader.into_remains()))
 }
 
 /// Checks every checksum, and keeps nothing.
 pub(super) fn check(file: impl Read, shard_id: u64) -> io::Result<()> {
     let (mut file, mut checksum) = (BufReader::new(file), crc32fast::hash(&shard_id.to_le_bytes()));
-    loop {
-        read_chunk(&mut file, &mut checksum)?;
-        if file.fill_buf()?.is_empty() {
-            return Ok(());
+    while !read_chunk(&mut file, &mut checksum)?.is_empty() {}
+    Ok(())
+}
+
+/// The keys in those chunks of a damaged file that go on from the checksum before them.
+pub(super) fn salvage(path: &Path) -> io::Result<Snapshot> {
+    let (bytes, mut reader, mut at) =
+        (std::fs::read(path)?, SnapshotReader::new(rand::random()), 0);
+    // Its checksum, its bytes, and where the next one starts.
+    let chunk_at = |at: usize| {
+        let [length, checksum] =
+            bytes.get(at..)?.as_chunks().0.first_chunk()?.map(u32::from_le_bytes);
+        let end = at + 8 + Some(length).filter(|&length| length <= CHUNK_BYTES_MAX)? as usize;
+        Some((checksum, bytes.get(at + 8..end)?, end))
+    };
+    let sound_chunk_after = |at| {
+        let (before, _, next) = chunk_at(at)?;
+        let (checksum, chunk, _) = chunk_at(next).filter(|(_, chunk, _)| !chunk.is_empty())?;
+        (extend(before, chunk) == checksum).then_some((chunk, next))
+    };
+    while at < bytes.len() {
+        let found = sound_chunk_after(at);
+        if found.is_none_or(|(chunk, _)| reader.push(chunk).is_err()) {
+            reader.skip();
         }
+        at = found.map_or(at + 1, |(_, next)| next);
     }
+    Ok(reader.into_remains())
 }
 
 fn read_chunk(file: &mut impl Read, checksum: &mut u32) -> io::Result<Vec<u8>> {

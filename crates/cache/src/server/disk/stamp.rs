@@ -33,12 +33,7 @@ impl Stamp {
     pub(super) fn open(folder: &Path) -> Result<(Self, Option<u64>), Error> {
         let path = folder.join("stamp");
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        let (file, mut line) = (file.map_err(Error::at(&path))?, line(FORMAT, 0).into_bytes());
-        match file.read_exact_at(&mut line, 0).ok().and_then(|()| parse(&line)) {
-            None => Ok((Self(file), None)),
-            Some((FORMAT, flushes)) => Ok((Self(file), Some(flushes))),
-            Some((format, _)) => Err(other_format(folder, format)),
-        }
+        Ok((Self(file.map_err(Error::at(&path))?), read(folder)?))
     }
 
     /// In place and within one sector, so that it needs no space and is not torn. It is written
@@ -46,6 +41,17 @@ impl Stamp {
     pub(super) fn save(&self, flushes: u64) -> io::Result<()> {
         self.0.write_all_at(line(FORMAT, flushes).as_bytes(), 0)?;
         self.0.sync_data()
+    }
+}
+
+/// The count of flushes in a folder's stamp, if it has a sound one.
+pub(super) fn read(folder: &Path) -> Result<Option<u64>, Error> {
+    let mut line = line(FORMAT, 0).into_bytes();
+    let read = File::open(folder.join("stamp")).and_then(|file| file.read_exact_at(&mut line, 0));
+    match read.ok().and_then(|()| parse(&line)) {
+        None => Ok(None),
+        Some((FORMAT, flushes)) => Ok(Some(flushes)),
+        Some((format, _)) => Err(other_format(folder, format)),
     }
 }
 

@@ -3,7 +3,7 @@
 //! The first flush of a block must also flush the file system's record of it, which is slow, and
 //! with a journal waits for everyone else's writes. With zeros ahead, one flush pays for hundreds.
 
-use std::io::{Result, Seek, SeekFrom, Write};
+use std::io::{ErrorKind, Result, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -39,7 +39,11 @@ impl FileSystem for ZeroingFileSystem {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
-        DefaultFileSystem.delete(path)
+        match DefaultFileSystem.delete(path) {
+            // Someone else has, and the library would leave all the later files.
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> Result<()> {

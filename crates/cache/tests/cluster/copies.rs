@@ -1,0 +1,101 @@
+//! Files that go missing under a running server, and what can be read from those that are left.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use oncue_cache::{Cache, Export, Write};
+use oncue_testing::wait_until;
+
+use crate::harness::{Cluster, get, write};
+
+fn files(folder: PathBuf, ending: &str) -> Vec<PathBuf> {
+    let mut paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
+    paths.retain(|path| path.extension().unwrap_or_default() == ending);
+    paths.sort();
+    paths
+}
+
+/// One server, with a snapshot and a log of two files, of which both are needed.
+fn filled(configure: fn(&mut oncue_cache::ServerConfig)) -> Cluster {
+    let cluster = Cluster::configured(1, 1, configure);
+    let (session, other) = (cluster.session(), Cache::new(&cluster.map, "other").unwrap());
+    write(&cluster.session_of(other), Write::set("other", "value"));
+    (0..20).for_each(|key| _ = write(&session, Write::set(format!("k{key}"), vec![key; 900_000])));
+    wait_until("it has a snapshot", || !files(cluster.folder(0).join("snapshots"), "").is_empty());
+    write(&session, Write::set("late", "value"));
+    cluster
+}
+
+fn cut(path: &Path, length: u64) {
+    File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+}
+
+#[test]
+fn a_scrub_mends_files_that_are_deleted_or_cut_where_no_checksum_shows_it() {
+    const HEADER_BYTES: u64 = 69;
+    let harms: [fn(PathBuf); 8] = [
+        |folder| fs::remove_dir_all(folder.join("snapshots")).unwrap(),
+        // After the chunk that names the format.
+        |folder| cut(&files(folder.join("snapshots"), "")[0], 12),
+        |folder| fs::remove_file(&files(folder.join("log"), "raftlog")[0]).unwrap(),
+        |folder| fs::remove_file(&files(folder.join("log"), "raftlog")[1]).unwrap(),
+        |folder| cut(&files(folder.join("log"), "raftlog")[0], HEADER_BYTES),
+        |folder| cut(&files(folder.join("log"), "raftlog")[1], HEADER_BYTES),
+        |folder| fs::remove_dir_all(folder.join("log")).unwrap(),
+        |folder| fs::remove_file(folder.join("stamp")).unwrap(),
+    ];
+    std::thread::scope(|scope| {
+        for harm in harms {
+            scope.spawn(move || {
+                let mut cluster =
+                    filled(|config| config.scrub_interval = Duration::from_millis(100));
+                assert_eq!(cluster.server(0).scrub_stats().found, 0);
+                harm(cluster.folder(0));
+                wait_until("it is mended", || cluster.server(0).scrub_stats().mended > 0);
+                cluster.stop_process(0);
+                cluster.start_all();
+                let session = cluster.session();
+                assert!(["k0", "k19", "late"].iter().all(|key| get(&session, key).is_some()));
+            });
+        }
+    });
+}
+
+fn export(path: &Path, cache: &str) -> (BTreeMap<Vec<u8>, Vec<u8>>, bool) {
+    let export = Export::read(path, Some(cache)).unwrap();
+    let is_whole = export.gaps.is_empty();
+    (export.into_values().map(|(key, value)| (key, value.bytes)).collect(), is_whole)
+}
+
+#[test]
+fn a_stopped_servers_folder_and_its_damaged_files_can_be_exported() {
+    let mut cluster = filled(|_| {});
+    let folder = cluster.folder(0);
+    let problem = |cache| Export::read(&folder, cache).err().unwrap().to_string();
+    assert!(problem(Some("test")).contains("stop it first"));
+    write(&cluster.session(), Write::delete("k1"));
+    cluster.stop(0);
+    assert!(problem(None).contains("the caches other, test"));
+    let (keys, is_whole) = export(&folder, "test");
+    assert!(is_whole && keys.len() == 20 && keys[&b"k7"[..]] == [7; 900_000]);
+    assert_eq!(export(&folder, "other"), ([("other".into(), "value".into())].into(), true));
+
+    let [snapshot, log] = [("snapshots", ""), ("log", "raftlog")]
+        .map(|(part, ending)| files(folder.join(part), ending).pop().unwrap());
+    for (path, at) in [(&snapshot, 2_000_000), (&log, 69)] {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[at..][..50].fill(0xaa);
+        fs::write(path, bytes).unwrap();
+    }
+    cluster.start_stopped();
+    cluster.stop(0);
+    let mut found = BTreeMap::new();
+    for copy in files(folder.join("damaged"), "") {
+        let (keys, is_whole) = export(&copy, "test");
+        assert!(!is_whole && keys.len() > 15, "{} has {} keys", copy.display(), keys.len());
+        found.extend(keys);
+    }
+    assert!(found.contains_key(&b"late"[..]) && found[&b"k7"[..]] == [7; 900_000]);
+}
