@@ -71,7 +71,9 @@ impl Usage<'_> {
         } else {
             Intake::All
         };
-        let excess_bytes = if has_room { waste.saturating_sub(waste_max / 2) } else { waste };
+        // On a disk that is smaller than its allowance, the log should go before it fills that.
+        let left = self.free_bytes.saturating_sub(held_back + self.reserve_bytes);
+        let excess_bytes = waste.saturating_sub(left.min(waste_max / 2));
         Verdict { has_room, intake, excess_bytes, is_urgent: excess_bytes > waste_max / 8 }
     }
 }

@@ -62,10 +62,11 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
     if server.may_lack_replicas() {
         return Err(unavailable("waiting for etcd to say which replicas belong here\n".into()));
     }
-    let behind = server.status().into_iter().filter(|replica| !replica.ready);
-    let full =
-        (!server.has_disk_room()).then(|| "its disk is full; delete keys, or free space\n".into());
-    Err(unavailable(full.into_iter().chain(behind.map(|replica| format!("{replica}\n"))).collect()))
+    // On a full disk they may all still answer reads.
+    let is_full = !server.has_disk_room();
+    let troubled = server.status().into_iter().filter(|replica| is_full || !replica.ready);
+    let full = is_full.then(|| "its disk is full; delete keys, or free space\n".into());
+    Err(unavailable(full.into_iter().chain(troubled.map(|it| format!("{it}\n"))).collect()))
 }
 
 async fn can_stop(State(running): State<Shared>) -> Result<&'static str, Unavailable> {
