@@ -227,11 +227,19 @@ impl Replica {
         let (anchor_ms, anchored_at) = self.serving.anchor;
         let running_ms = anchor_ms + self.now.saturating_sub(anchored_at).as_millis() as u64;
         let applied_ms = self.state.summary.time_ms;
-        let time_ms = running_ms.clamp(applied_ms, applied_ms + IDLE_ADVANCE_MAX_MS);
+        // A new leader's clock may be ahead of the one that timed the entries it has yet to apply.
+        let is_settled = self.state.summary.term == self.term();
+        let advance_ms = if is_settled { IDLE_ADVANCE_MAX_MS } else { 0 };
+        let time_ms = running_ms.clamp(applied_ms, applied_ms + advance_ms);
         if time_ms != running_ms {
             self.serving.anchor = (time_ms, self.now);
         }
         time_ms
+    }
+
+    /// Has log time go on from what is applied, which another replica's clock has timed.
+    pub(super) fn set_clock(&mut self) {
+        self.serving.anchor = (self.state.summary.time_ms, self.now);
     }
 
     /// As leader, moves log time on when something depends on it and no write has.
@@ -250,13 +258,14 @@ impl Replica {
         self.rounds.note_applying(entries.len(), self.now);
         self.state.table.prefetch(commands.iter().flatten().flat_map(Command::keys));
         for (entry, command) in entries.iter().zip(commands) {
-            let time_before_ms = self.state.summary.time_ms;
+            let is_timed_elsewhere =
+                command.is_some() && !(self.leads() && entry.term == self.term());
             let applied = self.state.run_command(entry, command);
             self.node.mut_store().applied = applied_end(&self.state);
             self.count_applied(entry);
             self.notice_admission();
-            if !self.leads() && self.state.summary.time_ms > time_before_ms {
-                self.serving.anchor = (self.state.summary.time_ms, self.now);
+            if is_timed_elsewhere {
+                self.set_clock();
             }
             if let Some(Applied { client, sequence, result }) = applied {
                 self.end_request((client, sequence), result);

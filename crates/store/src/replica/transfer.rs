@@ -224,6 +224,7 @@ impl Replica {
             *self.node.mut_store() = Log::new(self.settings.replicas, end);
             (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
             self.promises.inherited = None;
+            self.set_clock();
             self.notice_admission();
         }
         self.drain_library();
