@@ -64,6 +64,7 @@ fn writes_that_no_replica_could_apply_never_reach_the_log() {
         vec![Write::set([b'k'; KEY_BYTES_MAX + 1], "value")],
         vec![Write::set("key", vec![0; VALUE_BYTES_MAX + 1])],
         vec![Write::delete("key"); 100_000],
+        vec![Write::set("key", vec![0; VALUE_BYTES_MAX]); 3],
     ] {
         assert!(!shard.takes(1, 3000, writes));
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use oncue::Buffer;
-use oncue_store::wire::{Addressed, NO_RANK, Place};
+use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
 use oncue_store::{
     Answer, Conditions, NewEpoch, Refusal, Replica, Surroundings, Time, WriteRequest, decode,
 };
@@ -181,6 +181,9 @@ impl Engine {
 
     fn read_request(&mut self, payload: &[u8]) -> Result<WriteRequest, Refusal> {
         let (header, start) = Addressed::ref_from_prefix(payload).map_err(|_| Refusal::Invalid)?;
+        if start.len() > PART_BYTES_MAX {
+            return Err(Refusal::Invalid);
+        }
         if header.staged == 0 {
             return decode(start).map_err(|_| Refusal::Invalid);
         }

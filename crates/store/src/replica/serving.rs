@@ -13,7 +13,9 @@ use super::{Output, Replica};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command};
 use crate::wire::Known;
-use crate::{Answer, Holds, Refusal, Reply, Seen, Time, WriteRequest, decode, encode};
+use crate::{
+    Answer, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Write, WriteRequest, decode, encode,
+};
 
 /// Log time stands still when it is this far past the last entry, so a client's idea of it stays
 /// good while idle.
@@ -161,6 +163,8 @@ impl Replica {
     fn check_write(&mut self, request: &WriteRequest) -> Result<(), Refusal> {
         if request.writes.len() > REQUEST_WRITES_MAX
             || request.writes.iter().any(|write| write.check().is_err())
+            // No link would carry the entry.
+            || request.writes.iter().map(Write::value_bytes).sum::<usize>() > VALUE_BYTES_MAX
         {
             Err(Refusal::Invalid)
         } else if let Err(refusal) = self.check_room(&request.writes) {
