@@ -89,6 +89,8 @@ impl Engine {
                 Order::SaveSnapshot { slot } => {
                     self.replicas.with_replica(slot, Replica::save_snapshot_soon)
                 }
+                #[cfg(test)]
+                Order::Panic(slot) => self.replicas.with_replica(slot, |_| panic!("an invariant")),
                 Order::Heed(holdings) => {
                     for holding in &holdings {
                         self.replicas.with_replica(holding.slot, |replica| holding.inform(replica));

@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
 
 use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, Settings, Table};
+use parking_lot::Mutex;
 
 use super::ServerConfig;
 use super::disk::Disk;
+use super::fatal::exit;
 use super::shared::Shared;
 use super::slot::{self, Slot};
 use crate::{Error, ShardMap};
+
+const REVIVAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A replica that the map gives to this server, or is moving to it.
 #[derive(Clone, Copy)]
@@ -52,6 +57,8 @@ pub(super) enum Order {
     },
     /// What the map says of each replica that stays.
     Heed(Vec<Holding>),
+    #[cfg(test)]
+    Panic(usize),
     /// The orders so far are all those of a map that came from where it lives.
     EndDoubt,
     /// Begins the first epoch of the shard in this slot.
@@ -120,6 +127,7 @@ impl Keeper {
         }
         let (staying, coming): (Vec<_>, Vec<_>) =
             wanted.into_iter().partition(|holding| is_in(&self.held, holding));
+        self.held.clone_from(&staying);
         self.order(Order::Heed(staying));
         drop(done);
         // Nothing is ever sent: this waits until every sender is dropped.
@@ -139,9 +147,75 @@ impl Keeper {
         first_replicas.for_each(|holding| self.order(Order::Found(holding.slot)));
     }
 
+    /// Starts each replica that has panicked again from the disk. To its shard that is a process
+    /// that has restarted with its proof.
+    pub(super) fn revive(&self) -> Result<(), Error> {
+        for &holding in &self.held {
+            let slot = &self.shared.slots[holding.slot];
+            if slot.is_held() && slot.status.load().is_none() {
+                tracing::error!("{}/{} has panicked, and is loaded again", slot.cache, slot.shard);
+                let (done, all_done) = mpsc::channel();
+                self.order(Order::Leave { slot: holding.slot, done });
+                let _ = all_done.recv();
+                if !self.shared.is_stopping() {
+                    self.order(load(&self.disk, slot, holding)?);
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn order(&self, order: Order) {
         // The engine is gone only when the server is stopping.
         drop(self.orders.send(order));
         self.shared.wake_engine();
+    }
+}
+
+/// The thread that does [`Keeper::revive`]. A server that cannot load a replica would not have
+/// started, so it does not go on either.
+pub(super) fn watch_for_panics(shared: &Shared, keeper: &Mutex<Keeper>) {
+    while !shared.is_stopping() {
+        if let Err(error) = keeper.lock().revive() {
+            exit(&format!("cannot load a replica that has panicked ({error})"));
+        }
+        std::thread::park_timeout(REVIVAL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_lite::future::block_on;
+    use oncue::{Binding, Config, Host};
+    use oncue_testing::wait_until;
+
+    use super::*;
+    use crate::{Cache, Server, ServerEntry, Write};
+
+    #[test]
+    fn a_replica_that_panics_starts_again_from_its_disk() {
+        let (folder, memory) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let (path, patience) = (folder.path().join("s0"), Duration::from_secs(20));
+        let config = Config { core_wait_max: patience, ..Config::new(([127, 0, 0, 1], 0).into()) };
+        let binding = Host::bind(config).unwrap();
+        let map = ShardMap::spread(vec![ServerEntry::new("s0", binding.address())], &["test"], 1);
+        crate::import(&map, std::slice::from_ref(&path), |_, _, _| Ok(())).unwrap();
+        let config = ServerConfig::new(map.clone(), "s0", path);
+        let config = ServerConfig { memory_dir: memory.path().into(), ..config };
+        let server = Server::start(config, binding.client()).unwrap();
+        let host = server.services().into_iter().fold(binding, Binding::service).start().unwrap();
+        let cache = Cache::new(&map, "test").unwrap().with_timeouts(patience, patience);
+        let session = cache.session(host.client());
+        let set = |key| block_on(session.write(Write::set(key, "value"))).into_result().is_ok();
+        wait_until("it saves", || set("before"));
+
+        let keeper = server.keeper.lock();
+        keeper.order(Order::Panic(0));
+        wait_until("it has stopped", || server.status()[0].has_stopped());
+        drop(keeper);
+        wait_until("it is back", || server.status().first().is_some_and(|it| it.ready));
+        wait_until("it saves again", || set("after"));
+        wait_until("it has both", || server.status()[0].keys == 2);
     }
 }

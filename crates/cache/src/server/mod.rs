@@ -92,7 +92,7 @@ pub struct Server {
     shared: Arc<Shared>,
     config: ServerConfig,
     had_kept_map: bool,
-    keeper: Mutex<Keeper>,
+    keeper: Arc<Mutex<Keeper>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -130,12 +130,8 @@ impl Server {
                 loaded.map(|join| drop(order.send(join)))
             })
         })?;
-        if !config.allows_huge_pages
-            && let Err(error) = set_thp_disable(true)
-        {
-            tracing::warn!(
-                "cannot turn huge pages off, so writes may stall as memory grows: {error}"
-            );
+        if !config.allows_huge_pages {
+            turn_huge_pages_off();
         }
 
         let (saves, save_queue) = mpsc::channel();
@@ -163,14 +159,16 @@ impl Server {
             shared: Arc::clone(&shared),
             config,
             had_kept_map,
-            keeper: keeper.into(),
+            keeper: Arc::new(keeper.into()),
             threads: Vec::new(),
         };
+        let (watcher, keeper) = (Arc::clone(&shared), Arc::clone(&server.keeper));
         server.spawn("store-engine", move || shared.driver.run(engine, || shared.is_stopping()))?;
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
         server.spawn("store-space", move || housekeeper.run())?;
+        server.spawn("store-revive", move || holdings::watch_for_panics(&watcher, &keeper))?;
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
         server.spawn("store-roll-call", move || witness::call_roll(&asker, &client, wait))?;
         Ok(server)
@@ -292,6 +290,12 @@ impl Drop for Server {
             let _ = thread.join();
         }
         while self.shared.take_input().is_some() {}
+    }
+}
+
+fn turn_huge_pages_off() {
+    if let Err(error) = set_thp_disable(true) {
+        tracing::warn!("cannot turn huge pages off, so writes may stall as memory grows: {error}");
     }
 }
 

@@ -9,8 +9,8 @@ use super::slot::Slot;
 use crate::admin::Nameplate;
 use crate::{Capacity, ReplicaStatus};
 
-pub(crate) const STOPPED: &str = "the replica stopped on an internal error; see the server's \
-    output, and restart it, with an empty data folder if that happens again";
+pub(crate) const STOPPED: &str = "the replica stopped on an internal error, and is about to be \
+    loaded again; see the server's output, and give it an empty data folder if that keeps happening";
 
 pub(super) const OTHER_FOUNDING: &str = "the data folder and the map are of different foundings \
     of the cluster; if it was wiped and founded again, give this server an empty folder, and if \
