@@ -58,6 +58,7 @@ impl Replica {
                 self.handle_recovery_vote_request(from, term, log_end, attendees)
             }
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
+            Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),
             Body::Chunk(chunk) => self.handle_chunk(from, chunk),
             Body::ChunkTaken { transfer, next } => self.handle_chunk_taken(from, transfer, next),
         }

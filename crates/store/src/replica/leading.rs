@@ -181,9 +181,12 @@ impl Replica {
     /// The map spreads leaders by making each shard's first replica lead. And a leader needs a disk
     /// that works.
     fn should_hand_over_to(&mut self, rank: usize) -> bool {
-        let must_go =
-            !self.own_room().disk || self.stopping || self.is_due_to_leave(self.settings.rank);
-        (rank == 0 || must_go) && !self.is_due_to_leave(rank) && self.is_in_step(rank)
+        let can_wait = self.are_snapshots_behind() || self.own_room().disk;
+        let must_go = !can_wait || self.stopping || self.is_due_to_leave(self.settings.rank);
+        // Another leader would begin the snapshot again.
+        let is_catching_up = self.peers.iter().any(|peer| peer.catch_up.is_some());
+        let had_better_go = (rank == 0 || !self.own_room().disk) && !is_catching_up;
+        (must_go || had_better_go) && !self.is_due_to_leave(rank) && self.is_in_step(rank)
     }
 
     /// As leader, whether this peer follows closely, and can save what comes next.

@@ -21,7 +21,10 @@ pub(super) fn concerns_learners(body: &Body) -> bool {
         Body::Raft(it) => {
             matches!(it.kind, Append | AppendResponse | Heartbeat | HeartbeatResponse)
         }
-        body => matches!(body, Body::Hello | Body::Chunk(_) | Body::ChunkTaken { .. }),
+        body => matches!(
+            body,
+            Body::Hello | Body::Chunk(_) | Body::ChunkTaken { .. } | Body::TransferLost(_)
+        ),
     }
 }
 

@@ -116,6 +116,8 @@ pub(super) enum Body {
         transfer: TransferId,
         next: Option<u64>,
     },
+    /// The follower has dropped what it had of this snapshot.
+    TransferLost(TransferId),
 }
 
 /// Names one sending of a snapshot. A later one is greater, and replaces an earlier.
@@ -131,6 +133,8 @@ pub(super) struct Chunk {
     pub(super) transfer: TransferId,
     pub(super) number: u64,
     pub(super) bytes: Bytes,
+    /// It was cut from a chunk with a large value, and is of no use without the next.
+    pub(super) is_partial: bool,
 }
 
 /// The Raft messages that cross the network. Proposals and reads are never forwarded.

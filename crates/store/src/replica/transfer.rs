@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 
@@ -16,17 +17,35 @@ use super::recovery::applied_end;
 use super::saving::SnapshotJob;
 use super::settings::GIVE_UP_AFTER;
 use super::{Output, Replica, raft_id};
-use crate::{Snapshot, SnapshotReader, Time};
+use crate::{Snapshot, SnapshotReader, Time, VALUE_BYTES_MAX};
 
+/// The least wait for an answer to a chunk.
 const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// A transfer between replicas that hear each other is given up if no chunk gets through for this
+/// long. On a slow link each waits behind those of all the other shards.
+const STALL_MAX: Duration = Duration::from_secs(30);
+/// A larger chunk is cut, so that one large value does not fill the link's queue.
+const CHUNK_BYTES_MAX: usize = 64 << 10;
+/// Twice the largest value.
+const JOINED_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
 
 /// A snapshot that the leader is sending to one peer.
 pub(super) struct Outgoing {
-    chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    /// Each with whether it is partial.
+    chunks: Box<dyn Iterator<Item = (Bytes, bool)> + Send>,
     current: Chunk,
     is_large: bool,
-    sent_at: Time,
+    first_sent_at: Time,
+    resend_at: Time,
     answered_at: Time,
+}
+
+fn cut(chunk: Vec<u8>) -> impl Iterator<Item = (Bytes, bool)> {
+    let mut rest = Bytes::from(chunk);
+    std::iter::from_fn(move || {
+        let part = rest.split_to(rest.len().min(CHUNK_BYTES_MAX));
+        (!part.is_empty()).then_some((part, !rest.is_empty()))
+    })
 }
 
 struct Incoming {
@@ -34,6 +53,8 @@ struct Incoming {
     from: usize,
     next: u64,
     heard_at: Time,
+    /// The partial chunks that wait for their end.
+    start: Vec<u8>,
     stage: Stage,
 }
 
@@ -81,15 +102,13 @@ impl Replica {
         self.begin_catch_up(to);
         self.transfers.started += 1;
         let transfer = TransferId { term: self.term(), number: self.transfers.started };
-        let mut chunks = Box::new(self.snapshot().into_chunks());
-        let current = Chunk {
-            transfer,
-            number: 0,
-            bytes: chunks.next().expect("a snapshot has a chunk").into(),
-        };
-        self.send(to, Body::Chunk(current.clone()));
+        let mut chunks = Box::new(self.snapshot().into_chunks().flat_map(cut));
+        let (bytes, is_partial) = chunks.next().expect("a snapshot has a chunk");
+        let (current, now) = (Chunk { transfer, number: 0, bytes, is_partial }, self.now);
+        let (first_sent_at, resend_at, answered_at) = (now, now, now);
         self.peers[to].transfer =
-            Some(Outgoing { chunks, current, is_large, sent_at: self.now, answered_at: self.now });
+            Some(Outgoing { chunks, current, is_large, first_sent_at, resend_at, answered_at });
+        self.send_chunk(to);
     }
 
     pub(super) fn handle_chunk_taken(&mut self, from: usize, id: TransferId, next: Option<u64>) {
@@ -97,23 +116,36 @@ impl Replica {
         let Some(outgoing) = outgoing.filter(|outgoing| outgoing.current.transfer == id) else {
             return;
         };
-        outgoing.answered_at = self.now;
         let Some(number) = next else {
             self.peers[from].transfer = None;
             return self.node.report_snapshot(raft_id(from), SnapshotStatus::Finish);
         };
-        if number == outgoing.current.number + 1
-            && let Some(bytes) = outgoing.chunks.next()
-        {
-            outgoing.current = Chunk { transfer: id, number, bytes: bytes.into() };
-            self.send_chunk(from);
+        if number != outgoing.current.number + 1 {
+            return;
         }
+        outgoing.answered_at = self.now;
+        if let Some((bytes, is_partial)) = outgoing.chunks.next() {
+            outgoing.current = Chunk { transfer: id, number, bytes, is_partial };
+            self.send_chunk(from);
+        } else {
+            // While the follower saves it, a copy only asks whether it is still at work.
+            outgoing.resend_at = self.now + RESEND_AFTER;
+        }
+        self.peers[from].transfer.iter_mut().for_each(|it| it.first_sent_at = self.now);
     }
 
-    /// Sends the chunk that a peer is to take next, if it is being sent a snapshot.
+    /// The library is told of the failure at the next beat, and asks again.
+    pub(super) fn handle_transfer_lost(&mut self, from: usize, id: TransferId) {
+        self.peers[from].transfer.take_if(|outgoing| outgoing.current.transfer == id);
+    }
+
+    /// Sends the chunk that a peer is to take next, if it is being sent a snapshot. A chunk that is
+    /// late is most likely still in the link's queue, and a copy would only add to that. So it is
+    /// given twice as long as it, or the one before it, has taken.
     fn send_chunk(&mut self, to: usize) {
         let Some(outgoing) = &mut self.peers[to].transfer else { return };
-        outgoing.sent_at = self.now;
+        let taken = self.now.saturating_sub(outgoing.first_sent_at);
+        outgoing.resend_at = self.now + (2 * taken).clamp(RESEND_AFTER, STALL_MAX / 4);
         let chunk = outgoing.current.clone();
         self.send(to, Body::Chunk(chunk));
     }
@@ -123,21 +155,21 @@ impl Replica {
         let now = self.now;
         for rank in self.followers() {
             let wanted = self.leads() && self.progress_of(rank).state == ProgressState::Snapshot;
-            self.peers[rank]
-                .transfer
-                .take_if(|outgoing| !wanted || outgoing.answered_at + GIVE_UP_AFTER < now);
-            match &self.peers[rank].transfer {
+            let peer = &mut self.peers[rank];
+            let is_gone = peer.heard_at + GIVE_UP_AFTER < now;
+            peer.transfer.take_if(|it| !wanted || is_gone || it.answered_at + STALL_MAX < now);
+            match &peer.transfer {
                 None if wanted => self.node.report_snapshot(raft_id(rank), SnapshotStatus::Failure),
-                Some(outgoing) if outgoing.sent_at + RESEND_AFTER <= now => self.send_chunk(rank),
+                Some(outgoing) if outgoing.resend_at <= now => self.send_chunk(rank),
                 _ => {}
             }
         }
-        if self
-            .transfers
-            .incoming
-            .as_ref()
-            .is_some_and(|incoming| incoming.heard_at + GIVE_UP_AFTER < now)
-        {
+        let is_dead = |it: &Incoming| {
+            let is_gone = self.peers[it.from].heard_at + GIVE_UP_AFTER < now;
+            let is_over = it.id.term != self.term() || matches!(it.stage, Stage::Done);
+            is_gone || it.heard_at + if is_over { GIVE_UP_AFTER } else { STALL_MAX } < now
+        };
+        if self.transfers.incoming.as_ref().is_some_and(is_dead) {
             self.abandon_incoming();
         }
         self.save_if_whole();
@@ -158,7 +190,7 @@ impl Replica {
     pub(super) fn handle_chunk(
         &mut self,
         from: usize,
-        Chunk { transfer: id, number, bytes }: Chunk,
+        Chunk { transfer: id, number, bytes, is_partial }: Chunk,
     ) {
         if id.term != self.term() || self.leads() {
             return;
@@ -167,18 +199,24 @@ impl Replica {
             self.abandon_incoming();
             let stage = Stage::Reading(SnapshotReader::new(self.settings.initial.seed()));
             self.transfers.incoming =
-                Some(Incoming { id, from, next: 0, heard_at: self.now, stage });
+                Some(Incoming { id, from, next: 0, heard_at: self.now, start: Vec::new(), stage });
         }
-        let Some(incoming) = self.transfers.incoming.as_mut().filter(|incoming| incoming.id == id)
-        else {
-            return;
+        let incoming = self.transfers.incoming.as_mut();
+        let Some(incoming) = incoming.filter(|it| it.id == id && number <= it.next) else {
+            return self.send(from, Body::TransferLost(id));
         };
         incoming.heard_at = self.now;
         if let Stage::Reading(reader) = &mut incoming.stage
             && number == incoming.next
         {
             incoming.next += 1;
-            match reader.push(&bytes) {
+            incoming.start.extend_from_slice(&bytes);
+            let is_awaited = is_partial && incoming.start.len() < JOINED_BYTES_MAX;
+            match if is_awaited {
+                Ok(None)
+            } else {
+                reader.push(&std::mem::take(&mut incoming.start))
+            } {
                 Ok(None) => {}
                 Ok(Some(snapshot)) => incoming.stage = Stage::Whole(snapshot),
                 Err(_) => return self.abandon_incoming(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_store::{Change, Write, WriteRequest};
+use oncue_store::{Change, Room, Write, WriteRequest};
 
 use crate::network::{Packet, Speeds};
 use crate::world::World;
@@ -151,4 +151,42 @@ fn a_large_snapshot_waits_for_its_turn() {
     load.run_ms(&mut world, 200);
     assert!(world.replica(0).snapshot_recipients().eq([2]));
     assert!(load.run_until(&mut world, "it is ready", is_back) > 0.99);
+}
+
+/// Each value takes longer than the silence after which a peer is given up.
+#[test]
+fn large_values_cross_a_slow_link_about_once() {
+    let mut world = World::new(1, 3);
+    world.crash(2);
+    for sequence in 1..=3 {
+        let writes = vec![Write::set([b'k', sequence as u8], vec![7; 500_000])];
+        let request = WriteRequest { client: 1, sequence, expires_ms: u64::MAX / 2, writes };
+        let time = Duration::from_secs(1);
+        world.servers[0].deliver(Packet::Write { ticket: 0, request, time }, world.now);
+        world.run_ms(100);
+    }
+    world.clients.writing = false;
+    world.network.speeds = Some(Speeds { snapshot_bytes_per_ms: 200, ..SPEEDS });
+    world.start(2);
+    let took = world.run_until("it is ready", is_back);
+    assert!((7.5..9.0).contains(&took.as_secs_f64()), "{took:?}");
+}
+
+#[test]
+fn the_lead_does_not_return_while_that_would_begin_a_snapshot_again() {
+    let mut world = World::new(1, 3);
+    let mut load = Load::start(&mut world, 300);
+    let leads = |world: &World, rank| world.status(rank).unwrap().leads;
+    let chunks = |world: &World| world.status(2).unwrap().chunks_received;
+    world.kill(2);
+    world.servers[2].snapshots_installed = 0;
+    load.run_ms(&mut world, 1_000);
+    world.replica(0).set_room(Room { disk: false, memory: true });
+    load.run_until(&mut world, "the second leads", |world| leads(world, 1));
+    world.start(2);
+    load.run_until(&mut world, "a snapshot is under way", |world| chunks(world) > 5);
+    world.replica(0).set_room(Room { disk: true, memory: true });
+    load.run_until(&mut world, "the first leads", |world| leads(world, 0));
+    assert_eq!(world.servers[2].snapshots_installed, 1);
+    world.check();
 }
