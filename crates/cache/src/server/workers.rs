@@ -104,11 +104,13 @@ impl Worker {
         }
     }
 
+    /// It keeps its share of a crowded CPU, since writes and catching up both wait for it.
     pub(super) fn write_snapshots(self, queue: &Receiver<(usize, Box<Snapshot>)>) {
-        give_way();
-        let is_urgent = || self.shared.disk_verdict.load().is_urgent;
         while let Ok((slot, snapshot)) = queue.recv() {
             let Slot { id, chunks_written, is_saving_snapshot, .. } = &self.shared.slots[slot];
+            let is_urgent = || {
+                self.shared.disk_verdict.load().is_urgent || !self.shared.slots[slot].is_readable()
+            };
             let working_since = Cell::new(Instant::now());
             let is_called_off = || {
                 if !is_urgent() {

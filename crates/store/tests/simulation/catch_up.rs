@@ -190,3 +190,17 @@ fn the_lead_does_not_return_while_that_would_begin_a_snapshot_again() {
     assert_eq!(world.servers[2].snapshots_installed, 1);
     world.check();
 }
+
+#[test]
+#[ignore = "known bug: a-new-leader-begins-a-snapshot-again"]
+fn a_replica_catches_up_while_its_leaders_keep_being_unseated() {
+    let (mut world, mut load) = returned(1, 100);
+    for _ in 0..20 {
+        load.run_ms(&mut world, 1_200);
+        if let Some(leader) = (0..2).find(|&rank| world.status(rank).unwrap().leads) {
+            world.kill(leader);
+            world.start(leader);
+        }
+    }
+    assert!(world.servers[2].snapshots_installed > 0);
+}

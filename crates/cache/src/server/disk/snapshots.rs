@@ -18,7 +18,7 @@ use super::stamp::{FORMAT, other_format};
 
 /// Flushing this often keeps the log's flushes from waiting behind a long one of ours.
 const UNFLUSHED_BYTES_MAX: usize = 256 << 10;
-/// The same, while writes are refused for want of snapshots.
+/// The same, while writes or a replica that is catching up wait for it.
 const URGENT_UNFLUSHED_BYTES_MAX: usize = 2 << 20;
 const FREED_BYTES_MAX: u64 = 8 << 20;
 const FREEING_PAUSE: Duration = Duration::from_millis(4);
