@@ -5,7 +5,12 @@ use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::link::{Delivery, Link, receive};
-use crate::{Answer, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time};
+use crate::{
+    Answer, Headroom, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time,
+};
+
+/// Log in memory and snapshots on their way in may take a server this far past its memory limit.
+const HEADROOM_BYTES: u64 = 256 << 20;
 
 /// What an [`Engine`] needs from the server around it. A *slot* is the server's number for a shard.
 pub trait Surroundings {
@@ -62,6 +67,8 @@ struct Resident<Waiter> {
     /// As of when it last advanced, so that a turn does not read the memory of idle replicas.
     wake_at: Time,
     memory_bytes: u64,
+    log_bytes: u64,
+    incoming_bytes: u64,
     snapshot_recipients: Vec<u32>,
     /// By ticket.
     waiting: BTreeMap<u64, Waiter>,
@@ -90,6 +97,8 @@ impl<Waiter> Resident<Waiter> {
         self.is_stirred = false;
         self.wake_at = replica.map_or(Time::MAX, Replica::wake_at);
         self.memory_bytes = replica.map_or(0, Replica::memory_bytes);
+        self.log_bytes = replica.map_or(0, Replica::log_bytes);
+        self.incoming_bytes = replica.map_or(0, Replica::incoming_bytes);
         self.snapshot_recipients =
             replica.into_iter().flat_map(Replica::snapshot_recipients).collect();
     }
@@ -151,6 +160,8 @@ impl<Waiter> Engine<Waiter> {
             is_leaving: false,
             wake_at: Time::ZERO,
             memory_bytes,
+            log_bytes: 0,
+            incoming_bytes: 0,
             snapshot_recipients: Vec::new(),
             waiting: BTreeMap::new(),
             answers: Vec::new(),
@@ -250,13 +261,20 @@ impl<Waiter> Engine<Waiter> {
         let residents = self.residents.values();
         let mut recipients: Vec<_> =
             residents.clone().flat_map(|it| &it.snapshot_recipients).copied().collect();
-        let memory_bytes: u64 = residents.map(|resident| resident.memory_bytes).sum();
-        let memory = memory_bytes < conditions.memory_limit_bytes;
+        let sum = |part: fn(&Resident<Waiter>) -> u64| residents.clone().map(part).sum::<u64>();
+        let (memory_bytes, incoming_bytes) =
+            (sum(|it| it.memory_bytes), sum(|it| it.incoming_bytes));
+        let bytes_max = conditions.memory_limit_bytes.saturating_add(HEADROOM_BYTES);
+        let is_used_up = memory_bytes + incoming_bytes + sum(|it| it.log_bytes) > bytes_max;
+        let memory = memory_bytes < conditions.memory_limit_bytes && !is_used_up;
         let room = Room { disk: conditions.disk_has_room, memory };
         let mut wake_at = Time::MAX;
         self.residents.retain(|&slot, resident| {
             if resident.is_stirred || resident.wake_at <= now {
+                let snapshot_bytes_max =
+                    bytes_max.saturating_sub(incoming_bytes - resident.incoming_bytes);
                 resident.run(|replica| {
+                    replica.set_headroom(Headroom { is_used_up, snapshot_bytes_max });
                     replica.set_room(room);
                     replica.set_intake(conditions.intake);
                     if conditions.is_handing_over {

@@ -75,7 +75,9 @@ impl Replica {
         let finished = peer.round.take_if(|(goal, _)| matched >= *goal);
         peer.round.get_or_insert((end, now));
         peer.has_caught_up = finished.is_some_and(|(_, began_at)| now <= began_at + PRESENCE);
-        let is_over = peer.has_caught_up || peer.heard_at + GIVE_UP_AFTER < now;
+        // Or a follower that is stuck would have writes refused for its sake.
+        let is_stuck = self.headroom.is_used_up && peer.standing.is_some_and(|it| !it.room.disk);
+        let is_over = peer.has_caught_up || is_stuck || peer.heard_at + GIVE_UP_AFTER < now;
         peer.catch_up.take_if(|catch_up| {
             is_over || backlog_bytes.is_none_or(|bytes| bytes > 3 * catch_up.allowance_bytes)
         });
@@ -110,6 +112,9 @@ impl Replica {
             {
                 held_by_present = held_by_present.min(held);
             }
+        }
+        if self.headroom.is_used_up {
+            held_by_all = held_by_catching_up;
         }
         let limits = self.settings.limits;
         self.node.mut_store().trim_gradually([

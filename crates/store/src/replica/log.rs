@@ -60,6 +60,10 @@ impl Log {
         self.end_offset
     }
 
+    pub(super) fn held_bytes(&self) -> u64 {
+        self.entries.front().map_or(0, |(offset, _)| self.end_offset - offset)
+    }
+
     /// The offset at which the entries after `index` start, unless some of them are trimmed.
     pub(super) fn offset_after(&self, index: u64) -> Option<u64> {
         let next = self.entries.get(index.checked_sub(self.trimmed.index)? as usize);
@@ -96,7 +100,7 @@ impl Log {
         for (index_max, bytes_max) in bounds {
             self.trim(index_max, bytes_max.max(bytes_min));
         }
-        self.bytes_after_last_trim = self.entries.front().map_or(0, |it| self.end_offset - it.0);
+        self.bytes_after_last_trim = self.held_bytes();
         if self.entries.capacity() > 8 * self.entries.len() {
             self.entries.shrink_to(2 * self.entries.len());
         }

@@ -18,6 +18,7 @@
 //! | `spans` | naming each leader's stretch of the log |
 //! | `saving` | flushes, what waits for them, and compaction |
 //! | `space` | what is taken on while disks are full, or snapshots are behind |
+//! | `headroom` | the memory that it holds besides its keys |
 //! | `transfer` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
 
@@ -27,6 +28,7 @@ mod confirmation;
 mod epoch;
 mod exchange;
 mod export;
+mod headroom;
 mod leading;
 mod learner;
 mod log;
@@ -52,6 +54,7 @@ use std::collections::VecDeque;
 
 pub(crate) use admission::{Admissions, Admitted};
 pub use epoch::{NewEpoch, ReplicaChanged};
+pub use headroom::Headroom;
 pub use message::{Envelope, Urgency};
 use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};
@@ -100,6 +103,7 @@ pub struct Replica {
     promises: Promises,
     room: Room,
     intake: Intake,
+    headroom: Headroom,
     stopping: bool,
     now: Time,
     next_beat: Time,
@@ -146,6 +150,7 @@ impl Replica {
             promises,
             room: Room { disk: true, memory: true },
             intake: Intake::All,
+            headroom: Headroom::default(),
             stopping: false,
             now,
             next_beat: now,

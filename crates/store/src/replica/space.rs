@@ -31,7 +31,7 @@ pub(super) struct Space {
     is_full: bool,
     is_stalled: bool,
     intake: Intake,
-    memory_bytes: u64,
+    pub(super) memory_bytes: u64,
 }
 
 impl Space {

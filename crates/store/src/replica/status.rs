@@ -164,6 +164,8 @@ impl Replica {
             })
         } else if self.are_snapshots_behind() {
             Some(Problem::SnapshotsBehind)
+        } else if !ready && self.is_shard_too_large() {
+            Some(Problem::MemoryFull)
         } else if !ready {
             Some(Problem::CatchingUp)
         } else if self.leads() && !self.has_disk_room() {

@@ -175,6 +175,16 @@ impl Replica {
         self.save_if_whole();
     }
 
+    /// The size so far of the snapshot that it is receiving.
+    pub fn incoming_bytes(&self) -> u64 {
+        match (self.transfers.incoming.as_ref().map(|it| &it.stage), &self.saving.snapshot_job) {
+            (Some(Stage::Reading(reader)), _) => reader.memory_bytes(),
+            (Some(Stage::Whole(snapshot)), _) => snapshot.size_bytes(),
+            (_, Some(SnapshotJob::Received(snapshot))) => snapshot.size_bytes(),
+            _ => 0,
+        }
+    }
+
     pub(super) fn chunks_received(&self) -> u64 {
         self.transfers.incoming.as_ref().map_or(0, |incoming| incoming.next)
     }
@@ -194,6 +204,10 @@ impl Replica {
     ) {
         if id.term != self.term() || self.leads() {
             return;
+        }
+        if self.is_shard_too_large() || self.incoming_bytes() > self.headroom.snapshot_bytes_max {
+            self.abandon_incoming();
+            return self.send(from, Body::TransferLost(id));
         }
         if number == 0 && self.transfers.incoming.as_ref().is_none_or(|incoming| incoming.id < id) {
             self.abandon_incoming();

@@ -9,6 +9,8 @@ use crate::{Epoch, Malformed, Table, encode};
 
 /// A chunk ends with the piece that takes it past this.
 const CHUNK_BYTES: usize = 48 << 10;
+/// Roughly what a client's last result takes in memory.
+const RECORD_BYTES: u64 = 128;
 
 /// A shard's state at one committed index. Taking one copies no keys.
 #[derive(Clone)]
@@ -77,6 +79,10 @@ impl SnapshotReader {
             snapshot: Snapshot { state: State::new(Table::new(seed)), epoch: Epoch::default() },
             pieces: 0,
         }
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.snapshot.size_bytes() + RECORD_BYTES * self.snapshot.state.results.len() as u64
     }
 
     pub(crate) fn into_table(self) -> Table {

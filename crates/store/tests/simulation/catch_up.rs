@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_store::{Change, Room, Write, WriteRequest};
+use oncue_store::{Change, Headroom, Problem, Room, Write, WriteRequest};
 
 use crate::network::{Packet, Speeds};
 use crate::world::World;
@@ -203,4 +203,34 @@ fn a_replica_catches_up_while_its_leaders_keep_being_unseated() {
         }
     }
     assert!(world.servers[2].snapshots_installed > 0);
+}
+
+#[test]
+fn a_snapshot_is_charged_as_it_comes_and_one_that_cannot_fit_is_refused() {
+    let (mut world, mut load) = returned(1, 100);
+    let snapshot_bytes_max = KEYS * VALUE_BYTES / 2;
+    world.replica(2).set_headroom(Headroom { snapshot_bytes_max, is_used_up: false });
+    load.run_ms(&mut world, 4_000);
+    assert_eq!(world.replica(2).incoming_bytes(), 0);
+    assert_eq!(world.status(2).unwrap().problem, Some(Problem::MemoryFull));
+    world.replica(2).set_headroom(Headroom::default());
+    load.run_ms(&mut world, 1_500);
+    assert!(world.replica(2).incoming_bytes() > snapshot_bytes_max);
+    load.run_until(&mut world, "it is ready", is_back);
+    assert_eq!(world.replica(2).incoming_bytes(), 0);
+}
+
+#[test]
+fn a_server_that_is_out_of_memory_keeps_no_log_for_a_follower_that_is_stuck() {
+    let (mut world, mut load) = returned(1, 600);
+    load.run_ms(&mut world, 500);
+    world.replica(2).set_room(Room { disk: false, memory: true });
+    load.run_ms(&mut world, 500);
+    assert!(world.replica(0).log_bytes() > 500_000);
+    world.replica(0).set_headroom(Headroom { is_used_up: true, ..Headroom::default() });
+    load.run_ms(&mut world, 200);
+    assert!(world.replica(0).log_bytes() < 50_000);
+    world.replica(0).set_headroom(Headroom::default());
+    world.replica(2).set_room(Room { disk: true, memory: true });
+    load.run_until(&mut world, "it is ready", is_back);
 }
