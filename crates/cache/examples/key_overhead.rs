@@ -23,10 +23,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     let binding = Host::bind(Config::new("127.0.0.1:0".parse()?))?;
     let entry = ServerEntry::new("s0", binding.address());
     let (map, folder) = (ShardMap::spread(vec![entry], &["keys"], 3), tempfile::tempdir()?);
+    let map_file = folder.path().join("map.toml");
+    map.save(&map_file)?;
     let server =
-        Server::start(ServerConfig::new(map.clone(), "s0", folder.path()), binding.client())?;
-    server.found();
+        Server::start(ServerConfig::new(map, "s0", folder.path().join("s0")), binding.client())?;
     let host = server.services().into_iter().fold(binding, Binding::service).start()?;
+    let source = oncue_fleet::MapSource::open(&map_file, None)?;
+    oncue_fleet::found(&source, &host.client(), Default::default())?;
+    let map = source.latest();
+    server.follow(&map)?;
     let session =
         Cache::new(&map, "keys")?.with_timeouts(PATIENCE, PATIENCE).session(host.client());
 

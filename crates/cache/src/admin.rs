@@ -2,12 +2,13 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
 use oncue_store::{Disk, Epoch, Latest, NewEpoch, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{BEGIN_EPOCH, COMPARE, STATUS, call_error, undecodable};
+use crate::wire::{BEGIN_EPOCH, COMPARE, RESERVE, STATUS, call_error, undecodable};
 use crate::{ServerEntry, ShardMap};
 
 /// How one replica is doing.
@@ -31,6 +32,8 @@ pub struct ReplicaStatus {
     pub epoch: Epoch,
     /// The latest epoch that its server's map, or anyone else, has named.
     pub latest_epoch: Epoch,
+    /// Its server's map names an epoch. Until then the replica serves no client.
+    pub is_map_founded: bool,
     /// It is stopped, and stays so unless a server or a disk comes back, or an operator acts.
     pub needs_operator: bool,
     /// The term and index of its last entry. Within an epoch, the greatest is the most advanced.
@@ -106,6 +109,8 @@ pub struct Capacity {
     pub has_disk_room: bool,
     /// It has been told to stop.
     pub is_stopping: bool,
+    /// Somebody has just [asked whether it can stop](reserve), and may be about to stop it.
+    pub is_reserved: bool,
 }
 
 /// Who a server says that it is. An address may have gone to a server of another cluster, or to one
@@ -184,6 +189,21 @@ pub async fn compare(
     let request = encode(&((cluster, &server.name), shards));
     let outcome = call(client, server.address, COMPARE, &request).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// How long a server stays reserved. That is time enough to send it a signal.
+pub const RESERVATION_TIME: Duration = Duration::from_secs(10);
+
+/// Has a server of `cluster` report that it may be about to stop, or no longer. That ends after
+/// [`RESERVATION_TIME`], or when it restarts.
+pub async fn reserve(
+    client: &Client,
+    cluster: &str,
+    server: &ServerEntry,
+    is_reserved: bool,
+) -> Outcome<()> {
+    let request = encode(&((cluster, &server.name), is_reserved));
+    call(client, server.address, RESERVE, &request).await.and_then(|_| Ok(()))
 }
 
 /// Makes a server's replica the start of a new epoch of its shard, so **writes that only the other

@@ -14,10 +14,15 @@
 //! # let config = Config { core_wait_max: patience, ..config };
 //! let binding = Host::bind(config)?;
 //! let map = ShardMap::spread(vec![ServerEntry::new("s0", binding.address())], &["profiles"], 1);
-//! let config = ServerConfig::new(map.clone(), "s0", folder.path());
+//! let map_file = folder.path().join("map.toml");
+//! map.save(&map_file)?; // Once. Keep it apart from the data, and read it at each later start.
+//! let config = ServerConfig::new(map, "s0", folder.path().join("s0"));
 //! let server = Server::start(config, binding.client())?;
-//! server.found(); // Only when the cluster is new.
 //! let host = server.services().into_iter().fold(binding, Binding::service).start()?;
+//! let source = oncue_fleet::MapSource::open(&map_file, None)?;
+//! oncue_fleet::found(&source, &host.client(), Default::default())?;
+//! let map = source.latest();
+//! server.follow(&map)?;
 //! # oncue_testing::wait_until("it is ready", || server.is_ready());
 //!
 //! let cache = Cache::new(&map, "profiles")?;

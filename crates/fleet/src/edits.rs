@@ -21,6 +21,10 @@ pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), E
         let advice = "to keep the name, just start it with an empty data folder";
         return Err(invalid(format!("{old} cannot replace itself; {advice}")));
     }
+    let is_heir = |it: &ServerEntry| (&it.name, it.address) == (&new.name, new.address);
+    if map.server_index(old).is_err() && map.servers.iter().any(is_heir) {
+        return Ok(());
+    }
     let domain = new.domain.clone().or(map.servers[map.server_index(old)?].domain.clone());
     put(map, ServerEntry { domain, state: ServerState::Active, ..new.clone() })?;
     vacate(map, old, ServerState::ReplacedBy(new.name.clone()))

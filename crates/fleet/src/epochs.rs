@@ -1,7 +1,8 @@
 //! Founding shards, and forcing one that has stopped to go on.
 //!
-//! Both take a new [`Epoch`] from the map, in one atomic change, and then give it to one replica.
-//! If the second step is lost, the shard stays stopped until the command is run again.
+//! A shard that has had an epoch takes a new [`Epoch`] from the map, in one atomic change, and that
+//! is then given to one replica. If the second step is lost, the shard stays stopped until the
+//! command is run again. A new shard takes the steps in the other order: see [`found`](crate::found).
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use crate::steward::Survey;
 use crate::{Error, MapSource, invalid};
 
 /// How long a server has to take an epoch.
-const ORDER_TIME: Duration = Duration::from_secs(2);
+pub(crate) const ORDER_TIME: Duration = Duration::from_secs(2);
 
 /// A replica whose log can be made the start of a new epoch, by [`begin`].
 pub struct Choice {
@@ -28,7 +29,7 @@ pub struct Choice {
     others: Vec<ReplicaStatus>,
     /// What the map said of the shard. The choice is void if that changes.
     in_map: (Epoch, Roster),
-    epoch: Epoch,
+    pub(crate) epoch: Epoch,
 }
 
 /// A shard's replicas that answered, and the servers of those that did not.
@@ -50,7 +51,7 @@ fn members<'a>(
 }
 
 /// Every replica of a shard that answered, whether or not the map lists it.
-fn all_replicas<'a>(
+pub(crate) fn all_replicas<'a>(
     survey: &'a Survey,
     (cache, shard): (&str, usize),
 ) -> impl Iterator<Item = &'a ReplicaStatus> + Clone {
@@ -58,7 +59,10 @@ fn all_replicas<'a>(
 }
 
 /// Even the map in etcd may be from a backup, so all who could know of a later move must answer.
-fn silent_witnesses<'a>(map: &'a ShardMap, survey: &Survey) -> impl Iterator<Item = &'a String> {
+pub(crate) fn silent_witnesses<'a>(
+    map: &'a ShardMap,
+    survey: &Survey,
+) -> impl Iterator<Item = &'a String> {
     let witnesses = map.servers.iter().filter(|it| it.state.takes_shards());
     witnesses.map(|it| &it.name).filter(|name| !survey.hears(name))
 }
@@ -130,6 +134,14 @@ pub fn choose(
     if let Some(better) = heard.iter().find(|it| merit(it) > merit(chosen)) {
         return decline(format!("has a more advanced log on {}; trust that one", better.server));
     }
+    // One that is moving in or out has no vote, but it may have the last copy of a write.
+    let mut others = all.clone().filter(|it| heard.iter().all(|member| member.server != it.server));
+    if let Some(ReplicaStatus { server: other, .. }) = others.find(|it| merit(it) > merit(chosen)) {
+        return decline(format!(
+            "has a more advanced log on {other}, which it is moving to or from; stop {other}, save \
+             its keys with `oncue shard export`, and run `oncue cluster drain {other} --no-wait`"
+        ));
+    }
     if heard.len() <= replicas / 2 || chosen.log_end.1 == 0 && !silent.is_empty() {
         let silent = silent.join(" or ");
         return decline(format!(
@@ -179,7 +191,7 @@ impl Choice {
     }
 
     /// The chosen replica comes last, so that no majority is left in the old epoch when it begins.
-    async fn tell_all(&self, map: &ShardMap, client: &Client) -> Result<(), Error> {
+    pub(crate) async fn tell_all(&self, map: &ShardMap, client: &Client) -> Result<(), Error> {
         for replica in self.others.iter().chain([&self.replica]) {
             self.tell(replica, map, client).await?;
         }
@@ -214,9 +226,10 @@ impl Choice {
                 Outcome::Busy(_) | Outcome::Timeout => break "it did not answer".into(),
             }
         };
+        let flag = if self.is_lossy { " with --force" } else { "" };
         Err(invalid(format!(
             "{server} may not have taken the new epoch of {name}/{shard} ({why}); \
-             if `oncue shard status` shows it stopped, run this again with --force"
+             if `oncue shard status` shows it stopped, run this again{flag}"
         )))
     }
 }
@@ -259,6 +272,7 @@ mod tests {
                 disk: if index == 0 { Disk::Empty } else { Disk::Whole },
                 epoch: Epoch { number, ..Epoch::FIRST },
                 latest_epoch: Epoch::FIRST,
+                is_map_founded: true,
                 needs_operator: true,
                 log_end: (index.min(1), index),
                 applied: index,
@@ -285,6 +299,18 @@ mod tests {
         survey.servers.insert("s3".into(), Vec::new());
         let accepted = ["s0", "s1", "s2"].map(|it| choose(&map, &survey, ("a", 0), it).is_ok());
         assert_eq!(accepted, [false, false, true]);
+    }
+
+    /// s0 and s1 lost their disks while s3, which was filled, waited for s2.
+    #[test]
+    fn a_replica_is_not_trusted_over_a_newcomer_that_has_more() {
+        let map = map();
+        let trust = |newcomer| {
+            let survey = survey(&map, &[(0, 0), (0, 0), (1, 50), (1, newcomer)]);
+            choose(&map, &survey, ("a", 0), "s2").map(drop).map_err(|error| error.to_string())
+        };
+        assert!(trust(51).unwrap_err().contains("more advanced log on s3"));
+        assert_eq!(trust(50), Ok(()));
     }
 
     #[test]

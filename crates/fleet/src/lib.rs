@@ -18,9 +18,11 @@
 
 pub mod edits;
 pub mod epochs;
+mod founding;
 mod source;
 pub mod steward;
 
+pub use founding::{Founded, Terms, found};
 pub use source::MapSource;
 
 /// Why the map could not be read or changed.

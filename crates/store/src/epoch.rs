@@ -20,7 +20,7 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// For a shard that is founded without a change to its map.
+    /// For a shard that is imported without a change to its map, or has no map.
     pub const FIRST: Self = Self { number: 1, nonce: 0, founding: 0 };
 
     /// An epoch that is later than this one, unless the numbers are used up.

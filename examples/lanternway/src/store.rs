@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use oncue::{Binding, Host};
 use oncue_cache::{Server, ServerConfig, ShardMap};
+use oncue_fleet::MapSource;
 use oncue_operate::Operator;
 
 use crate::place::{MAP_FILE, Place};
@@ -26,13 +27,14 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(Arguments { place, name, memory_dir }: Arguments) -> Result<()> {
-    let (map, binding) =
-        (ShardMap::load(&place.folder.join(MAP_FILE))?, Host::bind(place.config()?)?);
+    let source = MapSource::open(&place.folder.join(MAP_FILE), None)?;
+    let (map, binding) = (ShardMap::clone(&source.latest()), Host::bind(place.config()?)?);
     let config =
         ServerConfig { memory_dir, ..ServerConfig::new(map, &name, place.folder.join(&name)) };
     let server = Arc::new(Server::start(config, binding.client())?);
-    // Only because every run of the example is a new cluster.
-    server.found();
+    // It serves once the map says that the store has been founded.
+    let follower = Arc::clone(&server);
+    source.follow(move |map| follower.follow(map))?;
     let host = server.services().into_iter().fold(binding, Binding::service).start()?;
 
     let check = move || server.is_ready().then_some(()).ok_or("waiting for its peers".into());

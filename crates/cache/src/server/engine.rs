@@ -7,9 +7,7 @@ use std::sync::atomic::Ordering;
 
 use oncue::Buffer;
 use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
-use oncue_store::{
-    Answer, Conditions, NewEpoch, Refusal, Replica, Surroundings, Time, WriteRequest, decode,
-};
+use oncue_store::{Answer, Conditions, Refusal, Replica, Surroundings, Time, WriteRequest, decode};
 use zerocopy::FromBytes;
 
 use super::ServerConfig;
@@ -100,10 +98,6 @@ impl Engine {
                         .prune(|server| holdings.iter().any(|it| it.involves(server)));
                 }
                 Order::EndDoubt => self.shared.is_map_in_doubt.store(false, Ordering::Release),
-                // A replica that has an epoch declines.
-                Order::Found(slot) => {
-                    self.replicas.with_replica(slot, |it| it.begin_epoch(NewEpoch::FIRST, now))
-                }
             }
         }
     }

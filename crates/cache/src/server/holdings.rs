@@ -61,8 +61,6 @@ pub(super) enum Order {
     Panic(usize),
     /// The orders so far are all those of a map that came from where it lives.
     EndDoubt,
-    /// Begins the first epoch of the shard in this slot.
-    Found(usize),
 }
 
 /// A cache that was added since the server started has no slots, and is left out.
@@ -140,11 +138,6 @@ impl Keeper {
         }
         self.order(Order::EndDoubt);
         Ok(())
-    }
-
-    pub(super) fn found(&self) {
-        let first_replicas = self.held.iter().filter(|holding| holding.rank == 0);
-        first_replicas.for_each(|holding| self.order(Order::Found(holding.slot)));
     }
 
     /// Starts each replica that has panicked again from the disk. To its shard that is a process

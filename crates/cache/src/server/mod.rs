@@ -76,6 +76,7 @@ use self::links::Links;
 use self::outlets::Queues;
 use self::scrubber::Scrubber;
 use self::shared::Shared;
+use self::slot::Slot;
 pub(crate) use self::status::STOPPED;
 use self::workers::Worker;
 use crate::wire::STORE_SERVICE;
@@ -112,13 +113,12 @@ impl Server {
         }
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &shared.slots, &held)?;
-        // A folder gets its first copy of etcd's map only from etcd, so that having one means
-        // something.
+        // A copy names etcd only if it came from there, and the disk has provably not gone back
+        // since. So a start can tell whether it has the last map that this server used.
         let kept = ShardMap::load(&Self::kept_map(&config.data_dir));
-        let had_kept_map = kept.is_ok_and(|map| map.etcd.is_some());
-        if had_kept_map || config.map.etcd.is_none() {
-            disk.keep_map(&config.map)?;
-        }
+        let had_kept_map = disk.is_proved && kept.is_ok_and(|map| map.etcd.is_some());
+        let etcd = config.map.etcd.clone().filter(|_| had_kept_map);
+        disk.keep_map(&ShardMap { etcd, ..config.map.clone() })?;
         disk.carry_out(change)?;
         disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();
@@ -192,15 +192,6 @@ impl Server {
         })
     }
 
-    /// Founds the shards that this server is the first replica of, unless they have an epoch. It is
-    /// for programs whose map does not change; `oncue cluster found` does it for any other.
-    ///
-    /// **Call it once in a cluster's life**, on each server. Called at every start, it would take
-    /// three lost disks for a new cluster, and answer "not found" for every key that was saved.
-    pub fn found(&self) {
-        self.keeper.lock().found();
-    }
-
     /// Takes a later map: takes up the replicas that are moving here, and sets aside those that
     /// have moved away. It blocks while it uses the disk. A new cache, or a new address of its own,
     /// needs a restart. After an error it goes on as it was, and may be called again.
@@ -233,7 +224,11 @@ impl Server {
 
     /// Whether it has its replicas, and every one has caught up, answers reads and can save.
     pub fn is_ready(&self) -> bool {
-        let mut members = self.shared.held_slots().filter(|slot| status::is_member(slot));
+        // A cache that is added can be founded only once all its servers have restarted.
+        let is_founded = |slot: &Slot| slot.latest().epoch.number > 0;
+        let is_cluster_new = self.shared.slots.iter().all(|it| it.in_map.load().epoch.number == 0);
+        let awaited = self.shared.held_slots().filter(|slot| is_cluster_new || is_founded(slot));
+        let mut members = awaited.filter(|slot| status::is_member(slot));
         !self.may_lack_replicas()
             && self.has_disk_room()
             && members.all(|slot| status::is_ready(&self.shared, slot))

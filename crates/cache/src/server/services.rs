@@ -8,6 +8,7 @@ use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
 use oncue_store::wire::{Addressed, Get, Known};
 use oncue_store::{Answer, Holds, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
+use serde::de::DeserializeOwned;
 use zerocopy::FromBytes;
 
 use super::answers::{self, Waiter};
@@ -15,8 +16,9 @@ use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::turned_away::Bound;
 use super::{ReadHook, status, witness};
+use crate::admin::RESERVATION_TIME;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, Methods, REPLICATE, STATUS, STORE_SERVICE, add_held_time, join,
+    BEGIN_EPOCH, COMPARE, Methods, REPLICATE, RESERVE, STATUS, STORE_SERVICE, add_held_time, join,
 };
 
 /// More than the end of the largest request.
@@ -57,7 +59,8 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
 }
 
 pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Service {
-    let [for_frames, for_status, for_witness, for_epochs] = [(); 4].map(|()| Arc::clone(shared));
+    let [for_frames, for_status, for_witness, for_epochs, for_stops] =
+        [(); 5].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -69,13 +72,23 @@ pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Se
             Ok(encode(&(status::nameplate(&for_status), replicas, capacity)).into())
         })
         .handle(COMPARE, move |_, request| {
-            let (meant, theirs): ((&str, &str), _) = decode(&request).map_err(malformed)?;
-            if meant != (&for_witness.cluster, &for_witness.name) {
-                return Err(witness::stranger());
-            }
+            let theirs = addressed_here(&for_witness, &request)?;
             Ok(encode(&witness::compare(&for_witness, theirs)?).into())
         })
+        .handle(RESERVE, move |_, request| {
+            let is_reserved: bool = addressed_here(&for_stops, &request)?;
+            let until_ns =
+                if is_reserved { (oncue::now() + RESERVATION_TIME).as_nanos() } else { 0 };
+            for_stops.reserved_until_ns.store(until_ns, Ordering::SeqCst);
+            Ok(Buffer::new())
+        })
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
+}
+
+/// Reads a request that starts with the cluster and the server that it is meant for.
+fn addressed_here<T: DeserializeOwned>(shared: &Shared, request: &[u8]) -> Result<T, Failure> {
+    let (meant, body): ((&str, &str), T) = decode(request).map_err(malformed)?;
+    if meant == (&shared.cluster, &shared.name) { Ok(body) } else { Err(witness::stranger()) }
 }
 
 /// The read path: no lock, no allocation, and no write to memory that another core reads.

@@ -86,7 +86,7 @@ impl Slot {
     /// Whether an operator has founded the shard, and this server's map is a copy from before that.
     ///
     /// If its disks are lost, only the servers' maps show that the shard is not new. So the replica
-    /// answers no client meanwhile. [`Epoch::FIRST`] is for programs whose map never changes.
+    /// answers no client meanwhile. [`Epoch::FIRST`] is that of an imported shard.
     pub(super) fn awaits_founded_map(&self) -> bool {
         self.in_map.load().epoch == Epoch::default()
             && self.status.load().as_ref().is_some_and(|status| status.epoch > Epoch::FIRST)

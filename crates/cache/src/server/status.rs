@@ -17,7 +17,7 @@ pub(super) const OTHER_FOUNDING: &str = "the data folder and the map are of diff
     not, the right map";
 
 const UNFOUNDED_MAP: &str = "this server's map is a copy from before the founding; give it the \
-    file that `oncue cluster found` changed";
+    file that `oncue cluster found` changed, or run that again if it failed";
 
 const DISK_FULL: &str =
     "a disk is full or does not respond; delete keys, or free space on the shard's servers";
@@ -42,6 +42,7 @@ pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
         memory_limit_bytes,
         has_disk_room: shared.disk_verdict.load().has_room && !shared.is_log_blocked(),
         is_stopping: shared.is_handing_over.load(Ordering::Relaxed),
+        is_reserved: oncue::now().as_nanos() < shared.reserved_until_ns.load(Ordering::SeqCst),
     }
 }
 
@@ -87,6 +88,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         disk: status.disk,
         epoch: status.epoch,
         latest_epoch: status.latest_epoch,
+        is_map_founded: slot.in_map.load().epoch.number > 0,
         needs_operator: status.problem.as_ref().is_some_and(Problem::needs_operator),
         log_end: (status.last_term, status.last_index),
         applied: status.applied,

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use futures_lite::future::block_on;
 use oncue::Outcome;
-use oncue_cache::{Epoch, NewEpoch, Session, Write, admin};
+use oncue_cache::{NewEpoch, Session, Write, admin};
 use oncue_testing::{Need, require, wait_until};
 
 use crate::harness::{Cluster, get, insist, write};
@@ -109,17 +109,17 @@ fn two_empty_disks_wait_for_an_operator() {
         block_on(cluster.session_at(0, &cluster.session()).get(b"k0")),
         Outcome::Busy(oncue::Refusal::Declined)
     );
-    let epoch = Epoch::FIRST.next(7).unwrap();
-    cluster.map.caches.iter_mut().for_each(|cache| cache.epochs = vec![epoch]);
+    cluster.map.caches.iter_mut().for_each(|it| it.epochs[0] = it.epoch(0).next(7).unwrap());
     cluster.publish();
     for replica in cluster.server(2).status() {
-        let shard_id = cluster.map.shard_id(cluster.map.cache(&replica.cache).unwrap(), 0);
+        let cache = cluster.map.cache(&replica.cache).unwrap();
+        let (shard_id, epoch) = (cluster.map.shard_id(cache, 0), cache.epoch(0));
         let begin = |server: usize, epoch| {
             let order = NewEpoch { epoch, roster: None, seen: replica.last_entry() };
             let address = cluster.map.servers[server].address;
             block_on(admin::begin_epoch(&client, address, shard_id, order)).into_result().is_ok()
         };
-        assert!(!begin(2, Epoch::FIRST), "an epoch was begun twice");
+        assert!(!begin(2, replica.epoch), "an epoch was begun twice");
         assert!(!begin(0, epoch), "an empty replica passed for the one that was chosen");
         wait_until("it is trusted", || begin(2, epoch));
     }

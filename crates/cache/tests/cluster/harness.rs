@@ -8,6 +8,7 @@ use oncue::{Binding, Client, Config, Cores, Host, Outcome};
 use oncue_cache::{
     Cache, Error, Item, Reply, Server, ServerConfig, ServerEntry, Session, ShardMap, Write,
 };
+use oncue_fleet::{Founded, MapSource, Terms};
 use oncue_testing::{rebind, wait_until};
 use tempfile::TempDir;
 
@@ -95,9 +96,20 @@ impl Cluster {
     pub(crate) fn start_all(&mut self) {
         self.start_stopped();
         if !std::mem::replace(&mut self.is_founded, true) {
-            self.nodes.iter().flatten().for_each(|(_, server)| server.found());
+            self.found().unwrap();
         }
         self.await_ready();
+    }
+
+    /// Does what `oncue cluster found` does, and gives the servers the changed map.
+    pub(crate) fn found(&mut self) -> Result<Founded, oncue_fleet::Error> {
+        let path = self.folder.path().join("map.toml");
+        self.map.save(&path)?;
+        let source = MapSource::open(&path, None)?;
+        let founded = oncue_fleet::found(&source, &self.client(), Terms::default())?;
+        (self.map, self.is_founded) = (ShardMap::clone(&source.latest()), true);
+        self.nodes.iter().flatten().for_each(|(_, server)| server.follow(&self.map).unwrap());
+        Ok(founded)
     }
 
     /// Founds it with the key `k` in every shard, whose value is the cache's name and the shard.
@@ -107,6 +119,11 @@ impl Cluster {
         oncue_cache::import(&self.map, &folders, |cache, shard, table| {
             table.insert(b"k", format!("{cache}{shard}").as_bytes())
         })
+    }
+
+    pub(crate) fn reasons_not_to_stop(&self, server: usize) -> Vec<String> {
+        let (name, time) = (&self.map.servers[server].name, Duration::from_secs(2));
+        block_on(oncue_fleet::steward::reasons_not_to_stop(&self.client(), &self.map, name, time))
     }
 
     pub(crate) fn await_ready(&self) {

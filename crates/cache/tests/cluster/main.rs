@@ -4,6 +4,7 @@
 mod calls;
 mod copies;
 mod disks;
+mod founding;
 mod harness;
 mod histories;
 mod identity;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Output;
 
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
-use oncue_rig::{Launch, Process};
+use oncue_rig::{Disk, DiskState, Launch, Process};
 use oncue_testing::{Need, require, wait_until};
 
 use crate::support::{Cluster, ONCUE, http, is_gone, oncue, printed, respawn, signal};
@@ -25,9 +25,13 @@ fn serve(cluster: &Cluster, number: u16) -> Process {
 }
 
 fn launch(cluster: &Cluster, number: u16) -> Launch {
+    launch_with(cluster, number, &cluster.map)
+}
+
+fn launch_with(cluster: &Cluster, number: u16, map: &str) -> Launch {
     let (name, ip) = (format!("s{number}"), cluster.nodes.servers[0].udp.ip());
     Launch::new(ONCUE)
-        .args(["serve", "--log-level=warn", "--core-wait-max-ms=5000", "--map", &cluster.map])
+        .args(["serve", "--log-level=warn", "--core-wait-max-ms=5000", "--map", map])
         .args(["--name", &name, "--http", &format!("{ip}:{}", 7600 + number), "--data-dir"])
         .args([Path::new(&cluster.map).with_file_name(&name)])
 }
@@ -223,6 +227,73 @@ fn a_server_that_lost_its_disk_is_not_ready_until_etcd_says_what_it_holds() {
     let _etcd = respawn(&etcd.command);
     wait_until("it is ready", || http(address, "/ready").starts_with("HTTP/1.0 200"));
     await_line(&cluster, "s3 _ - active 2 2");
+}
+
+#[test]
+fn a_server_on_an_old_disk_is_not_ready_until_etcd_says_what_it_holds() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--etcd"]);
+    let address = (cluster.nodes.servers[0].udp.ip(), 7603).into();
+    let is_ready = || http(address, "/ready").starts_with("HTTP/1.0 200");
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    printed(run(&cluster, "drain s3"));
+    let mut added = serve(&cluster, 3);
+    wait_until("it is ready with nothing", is_ready);
+    added.kill();
+    let (disk, early_map) =
+        (Disk::create(folder.path().join("s3")).unwrap(), std::fs::read(&cluster.map));
+    disk.keep_copy().unwrap();
+    added.restart().unwrap();
+    printed(run(&cluster, &format!("add {}", entry(&cluster, 3))));
+
+    let etcd = cluster.nodes.etcd.clone().unwrap();
+    kill(etcd.pid);
+    added.kill();
+    disk.restore(DiskState::Old).unwrap();
+    // A file of its own, which the other servers do not bring up to date.
+    let old_map = folder.path().join("old.toml").display().to_string();
+    std::fs::write(&old_map, early_map.unwrap()).unwrap();
+    let mut added = launch_with(&cluster, 3, &old_map).spawn().unwrap();
+    // The second time, it can prove that its disk is as it left it.
+    for _ in 0..2 {
+        wait_until("it says what it waits for", || {
+            assert!(!is_ready(), "it is ready without its replicas");
+            http(address, "/ready").contains("etcd")
+        });
+        added.restart().unwrap();
+    }
+    let _etcd = respawn(&etcd.command);
+    wait_until("it is ready", is_ready);
+}
+
+/// The new server never starts, so nothing moves and each command waits.
+#[test]
+fn a_change_that_is_undone_meanwhile_fails_and_one_that_is_done_may_be_repeated() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let (own, new) = (format!("s0={}", cluster.nodes.servers[0].udp), entry(&cluster, 3));
+    for (command, state, undoing) in [
+        (format!("add {new}"), "filling", "remove s3".to_string()),
+        (format!("replace s0 {new}"), "replaced_by", format!("add {own} --no-wait")),
+        ("drain s0".into(), "draining", format!("add {own} --no-wait")),
+    ] {
+        let words = ["cluster", "--map", &cluster.map];
+        let launch =
+            Launch::new(ONCUE).args(&words[..1]).args(command.split(' ')).args(&words[1..]);
+        let mut waiting = launch.spawn().unwrap();
+        wait_until(state, || std::fs::read_to_string(&cluster.map).unwrap().contains(state));
+        printed(run(&cluster, &undoing));
+        wait_until("it ends", || waiting.exit_status().is_some());
+        assert_eq!(waiting.wait().code(), Some(1), "{command}");
+    }
+    let _heir = serve(&cluster, 3);
+    for _ in 0..2 {
+        printed(run(&cluster, &format!("replace s0 {new}")));
+        printed(run(&cluster, "remove s0"));
+    }
 }
 
 #[test]

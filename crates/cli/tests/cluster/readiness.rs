@@ -4,6 +4,7 @@ use std::thread;
 use std::time::Instant;
 
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use oncue_cache::admin::RESERVATION_TIME;
 use oncue_faults::Volume;
 use oncue_rig::Scratch;
 use oncue_testing::{Need, require, wait_until};
@@ -78,4 +79,21 @@ fn a_follower_cannot_stop_while_the_other_is_away() {
         (fault == SIGSTOP).then(|| signal(away, SIGCONT));
     }
     assert!(String::from_utf8_lossy(&can_stop("s9").stderr).contains("s9"));
+}
+
+#[test]
+fn of_two_servers_of_a_shard_only_one_is_told_that_it_can_stop() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let can_stop = |server| is_ok(&cluster.http(server, "/can-stop"));
+    wait_until("one passes, and the other is asked in time", || {
+        let asked_at = Instant::now();
+        let passed = thread::scope(|scope| {
+            [0, 1].map(|it| scope.spawn(move || can_stop(it))).map(|it| it.join().unwrap())
+        });
+        let is_prompt = asked_at.elapsed() < RESERVATION_TIME;
+        assert!(passed != [true, true] || !is_prompt, "both can stop");
+        is_prompt && passed.contains(&true)
+    });
+    wait_until("the reservation ends by itself", || can_stop(2));
 }

@@ -12,8 +12,7 @@ use futures_lite::future::block_on;
 use oncue::{Config, Host};
 use oncue_cache::{Cache, ReplicaStatus, ShardMap, admin};
 use oncue_faults::{Nodes, Volume, now_ns};
-use oncue_fleet::steward::Survey;
-use oncue_fleet::{MapSource, epochs};
+use oncue_fleet::{MapSource, Terms};
 use oncue_rig::{Disk, DiskState, Launch, Link, Network, Node, Role, Scratch};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -126,14 +125,13 @@ impl Cluster {
 
     /// Does what `oncue cluster found` does.
     fn found(&mut self, map_path: &Path) {
-        let (client, mut choices) = (self.host.client(), Vec::new());
-        self.nodes.wait_until("the servers are up", || {
-            (choices, _) = epochs::empty_shards(&self.map, &Survey::take(&client, &self.map));
-            choices.len() == SHARDS
-        });
+        let client = self.host.client();
         let found = || {
             let source = MapSource::open(map_path, None)?;
-            epochs::begin(&source, &client, &choices).map(|()| source.latest())
+            oncue_fleet::found(&source, &client, Terms::default()).map(|it| {
+                assert_eq!(it.shards, SHARDS);
+                source.latest()
+            })
         };
         let map = self.home().enter(found).unwrap().unwrap();
         self.map = ShardMap::clone(&map);

@@ -1,10 +1,10 @@
 //! Whether shards can do without a server, and whether a server holds its shards back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use oncue::Client;
-use oncue_cache::{CacheEntry, ReplicaStatus, ServerEntry, ShardMap};
+use oncue_cache::{CacheEntry, ReplicaStatus, ServerEntry, ShardMap, admin};
 
 use super::survey::Survey;
 
@@ -13,29 +13,74 @@ use super::survey::Survey;
 ///
 /// It asks those servers, since two followers hear nothing of each other. Each has `time` for each
 /// of two attempts. `name` itself need not be running.
+///
+/// A server that passes stays [reserved](admin::reserve), and the others do not count on it. It is
+/// reserved before they are asked, so of two that ask together at least one sees the other.
 pub async fn reasons_not_to_stop(
     client: &Client,
     map: &ShardMap,
     name: &str,
     time: Duration,
 ) -> Vec<String> {
+    let Ok(index) = map.server_index(name) else { return Vec::new() };
+    let client = client.with_timeout(time);
+    let reserve = |is_on| admin::reserve(&client, &map.cluster, &map.servers[index], is_on);
+    let is_reserved = reserve(true).await.into_result().is_ok();
     let involved = shards_of(map, name).flat_map(|(cache, shard)| holders(cache, shard));
-    let mut involved: Vec<_> = involved.collect();
-    involved.sort_unstable();
-    involved.dedup();
-    let servers: Vec<_> = involved.into_iter().map(|server| &map.servers[server]).collect();
-    shards_that_need(map, &Survey::ask(client, map, &servers, time).await, name)
+    let involved = BTreeSet::from_iter(involved.chain([index]));
+    // If it does not say what it holds, only the others can show that this map is old.
+    let asked = (0..map.servers.len()).filter(|server| !is_reserved || involved.contains(server));
+    let servers: Vec<_> = asked.map(|server| &map.servers[server]).collect();
+    let survey = Survey::ask(&client, map, &servers, time).await;
+    let mut reasons = shards_that_need(map, &survey, name);
+    if reasons.is_empty() && survey.servers.is_empty() {
+        reasons.push("no server answers; check the map and the secret".into());
+    } else if reasons.is_empty() && is_reserved != survey.hears(name) {
+        reasons.push(format!("{name} answers only at times; ask again"));
+    }
+    if is_reserved && !reasons.is_empty() {
+        // If this is lost, the reservation ends by itself.
+        drop(reserve(false).await);
+    }
+    reasons
 }
 
 pub(super) fn shards_that_need(map: &ShardMap, survey: &Survey, name: &str) -> Vec<String> {
     let explain = |(cache, shard): (&CacheEntry, usize)| {
-        let lacks = match &missing_beside(map, survey, name, cache, shard)?[..] {
+        let lacks = match &missing_beside(map, survey, name, (cache, shard), true)?[..] {
             [] => "it has too few replicas to spare one".into(),
             missing => missing.join(", and "),
         };
         Some(format!("{}/{shard} would stop: {lacks}", cache.name))
     };
-    shards_of(map, name).filter_map(explain).collect()
+    let founded = shards_of(map, name).filter(|&shard| !is_new(map, survey, shard));
+    founded.filter_map(explain).chain(unlisted_shards(map, survey, name)).collect()
+}
+
+/// Whether the shard was never founded, as in a cache that waits for its servers to restart.
+fn is_new(map: &ShardMap, survey: &Survey, (cache, shard): (&CacheEntry, usize)) -> bool {
+    let knows_no_epoch = |server: usize| {
+        let name = &map.servers[server].name;
+        let replica = survey.replica(name, &cache.name, shard);
+        survey.hears(name) && replica.is_none_or(|it| it.latest_epoch.number == 0)
+    };
+    cache.epoch(shard).number == 0 && holders(cache, shard).all(knows_no_epoch)
+}
+
+/// A line for each shard that has the server as a member, although the map does not say so.
+fn unlisted_shards(map: &ShardMap, survey: &Survey, name: &str) -> BTreeSet<String> {
+    let id = map.server_index(name).ok().map(|index| map.servers[index].id());
+    let listed = BTreeSet::from_iter(shards_of(map, name).map(|(it, shard)| (&it.name, shard)));
+    let is_unlisted = |it: &&ReplicaStatus| {
+        let in_map = map.cache(&it.cache).ok().filter(|cache| it.shard < cache.shards.len());
+        it.roster.members.iter().any(|member| Some(member.server) == id)
+            && !listed.contains(&(&it.cache, it.shard))
+            && in_map.is_none_or(|cache| it.roster.version > map.roster(cache, it.shard).version)
+    };
+    let explain = |ReplicaStatus { cache, shard, .. }: &ReplicaStatus| {
+        format!("{cache}/{shard} is on {name}, which this map does not show; get the latest map")
+    };
+    survey.servers.values().flatten().filter(is_unlisted).map(explain).collect()
 }
 
 /// A shard's servers in the map, and the one that it is moving to.
@@ -55,8 +100,8 @@ fn missing_beside(
     map: &ShardMap,
     survey: &Survey,
     name: &str,
-    cache: &CacheEntry,
-    shard: usize,
+    (cache, shard): (&CacheEntry, usize),
+    heeds_reservations: bool,
 ) -> Option<Vec<String>> {
     let servers = || holders(cache, shard).map(|server| &map.servers[server]);
     let replica = |server: &ServerEntry| survey.replica(&server.name, &cache.name, shard);
@@ -74,6 +119,9 @@ fn missing_beside(
             Some(capacity) if capacity.is_stopping => "is stopping",
             Some(capacity) if !capacity.has_disk_room => "has a disk that is full or hangs",
             Some(_) if !replica(server).is_some_and(|replica| replica.ready) => "is not ready",
+            Some(capacity) if capacity.is_reserved && heeds_reservations => {
+                "has just been told that it can stop"
+            }
             Some(_) => return None,
         };
         Some(format!("{} {trouble}", server.name))
@@ -98,7 +146,8 @@ pub(super) fn is_well(survey: &Survey, name: &str) -> bool {
 pub(super) fn is_behind(map: &ShardMap, survey: &Survey, name: &str) -> bool {
     unready(survey, name).any(|&ReplicaStatus { ref cache, shard, .. }| {
         let cache = map.cache(cache).ok().filter(|cache| shard < cache.shards.len());
-        cache.is_some_and(|cache| missing_beside(map, survey, name, cache, shard).is_none())
+        cache
+            .is_some_and(|cache| missing_beside(map, survey, name, (cache, shard), false).is_none())
     })
 }
 

@@ -12,8 +12,12 @@ use super::survey::{Ages, Survey};
 use crate::edits;
 
 const REPAIR_SECONDS: u32 = 60;
-const CAPACITY: Capacity =
-    Capacity { memory_limit_bytes: 1000, has_disk_room: true, is_stopping: false };
+const CAPACITY: Capacity = Capacity {
+    memory_limit_bytes: 1000,
+    has_disk_room: true,
+    is_stopping: false,
+    is_reserved: false,
+};
 
 struct Fleet {
     map: ShardMap,
@@ -87,6 +91,7 @@ impl Fleet {
                         disk: Disk::Whole,
                         epoch: oncue_cache::Epoch::FIRST,
                         latest_epoch: oncue_cache::Epoch::FIRST,
+                        is_map_founded: true,
                         needs_operator: false,
                         log_end: (1, 1),
                         applied: 1,
@@ -382,4 +387,17 @@ fn a_server_can_stop_only_if_the_others_are_a_majority_of_each_of_its_shards() {
     let pair = ShardMap::spread(vec![server(0, 2), server(1, 2)], &["a"], 1);
     let fleet = Fleet { map: pair, ..Fleet::new(2, 2) };
     assert_eq!(reasons(&fleet, "s0"), ["a/0 would stop: it has too few replicas to spare one"]);
+}
+
+#[test]
+fn a_server_cannot_stop_by_a_map_from_before_it_was_given_its_shards() {
+    let mut fleet = Fleet::new(3, 3);
+    edits::replace(&mut fleet.map, "s0", &server(3, 3)).unwrap();
+    let old_map = fleet.map.clone();
+    fleet.run(60);
+    for silent in ["s1", "s3"] {
+        fleet.hidden = [silent.into()].into();
+        let reasons = shards_that_need(&old_map, &fleet.survey(), "s3");
+        assert!(reasons.len() == 12 && reasons[0].contains("get the latest map"), "{reasons:?}");
+    }
 }

@@ -33,7 +33,7 @@ pub struct NewEpoch {
 }
 
 impl NewEpoch {
-    /// For a shard that is founded without a change to its map.
+    /// For a shard that has no map, as in a simulation.
     pub const FIRST: Self = Self {
         epoch: Epoch::FIRST,
         roster: None,
@@ -147,6 +147,11 @@ impl Replica {
     pub fn begin_epoch(&mut self, order: NewEpoch, now: Time) -> Result<(), ReplicaChanged> {
         let NewEpoch { epoch, roster, seen } = order;
         self.now = now;
+        if epoch == self.promises.epoch && self.is_half_founded() {
+            self.recovery_election.forced_quorum = Some(self.settings.replicas);
+            self.confirmation.is_given = true;
+            return Ok(());
+        }
         let is_new = epoch > self.promises.epoch && self.could_be_latest(epoch);
         // The order may be late, and from a map that has since been replaced by a backup.
         let is_as_seen = self.promises.epoch == seen.0 && self.status(now).log_end() >= seen;
@@ -174,6 +179,13 @@ impl Replica {
         self.peers = Default::default();
         self.save_epoch();
         Ok(())
+    }
+
+    /// Whether it began a shard, and has restarted before that formed. No client is served until
+    /// the map names an epoch, so the founding can be taken up again with nothing lost.
+    fn is_half_founded(&self) -> bool {
+        let is_begun = self.promises.disk == Disk::Whole && self.is_in_current_epoch();
+        is_begun && self.log_end().index == 0 && self.epoch_in_map == Epoch::default()
     }
 
     fn could_be_latest(&self, epoch: Epoch) -> bool {

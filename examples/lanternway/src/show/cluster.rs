@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use oncue::Secret;
+use oncue::{Config, Host, Secret};
 use oncue_cache::{ServerEntry, ShardMap};
+use oncue_fleet::{MapSource, Terms};
 use oncue_rig::{Launch, Process, Scratch};
 
 use crate::leaf::SHARD_COUNT;
@@ -53,6 +54,7 @@ impl Cluster {
         for _ in 0..SHARD_COUNT {
             cluster.add_leaf()?;
         }
+        cluster.found_store()?;
         cluster.stores.iter_mut().try_for_each(Member::wait_until_ready)?;
         Ok(cluster)
     }
@@ -92,6 +94,15 @@ impl Cluster {
             let process = launch.args([self.memory.path()]).spawn()?;
             self.stores.push(Member { ip: address.ip(), process });
         }
+        Ok(())
+    }
+
+    /// Does what `oncue cluster found` does.
+    fn found_store(&self) -> Result<()> {
+        let secret = Secret::follow(self.folder.path().join(SECRET_FILE))?;
+        let host = Host::bind(Config { secret, ..Config::new((self.ip(3), 0).into()) })?.start()?;
+        let source = MapSource::open(&self.folder.path().join(MAP_FILE), None)?;
+        oncue_fleet::found(&source, &host.client(), Terms::default())?;
         Ok(())
     }
 

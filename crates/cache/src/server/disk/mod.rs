@@ -74,6 +74,8 @@ pub(super) struct Change {
 /// An open data folder. No other process can open it meanwhile.
 pub(super) struct Disk {
     pub(super) log: Log,
+    /// It is just as the last process left it.
+    pub(super) is_proved: bool,
     folder: PathBuf,
     reserve_bytes: u64,
     stamp: parking_lot::Mutex<Stamp>,
@@ -114,7 +116,7 @@ impl Disk {
         };
         identity::check_owner(log.identity().as_deref(), config)?;
         let flushes = stamped.map(|stamped| stamped.max(findings.flushes_min));
-        let has_lost =
+        let (has_lost, is_proved) =
             compare_with_records(&log, flushes, config).map_err(Error::at(&log_folder))?;
         let log_was_damaged = has_lost || was_set_aside;
         // What a killed process wrote may not be on the disk yet, so only a flush makes it count.
@@ -130,6 +132,7 @@ impl Disk {
         let reserve_bytes = config.disk_reserve_bytes;
         Ok(Self {
             log,
+            is_proved,
             folder,
             reserve_bytes,
             stamp: stamp.into(),
@@ -258,12 +261,13 @@ fn snapshot_path(folder: &Path, shard_id: u64) -> PathBuf {
 /// | not in the stamp, though the log was used | perhaps cut short | the same |
 /// | anything else | unknown | are suspect |
 ///
-/// The verdict is flushed before the proof is renewed. Returns whether a loss is known.
+/// The verdict is flushed before the proof is renewed. Returns whether a loss is known, and
+/// whether the disk is proved current.
 fn compare_with_records(
     log: &Log,
     stamped_flushes: Option<u64>,
     config: &ServerConfig,
-) -> io::Result<bool> {
+) -> io::Result<(bool, bool)> {
     let proof = Proof::open(&config.memory_dir, &config.map.cluster, &config.name);
     let proof = proof.inspect_err(|error| {
         tracing::warn!(
@@ -278,15 +282,16 @@ fn compare_with_records(
     let has_lost = log.has_a_hole
         || count.flushes < proved_flushes
         || stamped_flushes.map_or(log.has_been_used(), |stamped| count.flushes < stamped);
+    let is_proved = !has_lost && proof.as_ref().is_some_and(|proof| proof.covers(count));
     if has_lost {
         let folder = config.data_dir.display();
         tracing::warn!("{folder} is damaged or is an old copy, and has lost writes");
         log.begin_series(Promises::damaged)?;
-    } else if !proof.as_ref().is_some_and(|proof| proof.covers(count)) {
+    } else if !is_proved {
         log.begin_series(Promises::unproved)?;
     }
     proof.into_iter().for_each(|proof| log.record_flushes_in(proof));
-    Ok(has_lost)
+    Ok((has_lost, is_proved))
 }
 
 /// Fails with `ResourceBusy` if another process keeps the lock.

@@ -1,20 +1,16 @@
 //! `oncue cluster found`: the one way in which empty disks become a cluster.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use oncue::Config;
-use oncue_cache::ShardMap;
-use oncue_fleet::epochs::{self, Choice};
-use oncue_fleet::steward::Survey;
+use oncue_fleet::{Founded, Terms};
 
 use crate::flags::MapFlag;
 use crate::node;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
-/// An error names this many shards or servers at most.
-const NAMES_MAX: usize = 10;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -36,64 +32,25 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let source = arguments.map.open(None)?;
     let map = source.refresh()?;
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
-    let choices = await_servers(&map, &host.client(), arguments)?;
-    let lossy = choices.iter().filter(|choice| choice.is_lossy);
-    let lossy: Vec<_> =
-        lossy.map(|it| format!("{}/{}", it.replica.cache, it.replica.shard)).collect();
-    ensure!(
-        lossy.is_empty() || arguments.force,
-        "these shards were founded before, and all their disks are empty now: {}. Check that the \
-         servers' disks are mounted. Nothing was changed; to give up every write that was saved in \
-         them, add --force",
-        some_of(&lossy)
-    );
-    epochs::begin(&source, &host.client(), &choices)?;
+    let shown_at = Cell::new(Instant::now());
+    let on_wait = &|what: &str| {
+        if shown_at.get().elapsed() >= PROGRESS_INTERVAL && !arguments.quiet {
+            eprintln!("waiting for {what}");
+            shown_at.set(Instant::now());
+        }
+    };
+    let wait = Duration::from_secs(arguments.wait_seconds.min(u32::MAX.into()));
+    let terms = Terms { force: arguments.force, wait, on_wait };
+    let Founded { shards: founded, given_up } = oncue_fleet::found(&source, &host.client(), terms)?;
     if !arguments.quiet {
-        let shards: usize = map.caches.iter().map(|cache| cache.shards.len()).sum();
-        println!(
-            "founded {} of {shards} shards; {} were founded already",
-            choices.len(),
-            shards - choices.len()
-        );
-        if !choices.is_empty() && map.etcd.is_none() {
+        let shards: usize = source.latest().caches.iter().map(|cache| cache.shards.len()).sum();
+        println!("founded {founded} of {shards} shards; {} were founded already", shards - founded);
+        if founded > 0 && map.etcd.is_none() {
             println!("if the servers read copies of the map, give them the changed file now");
         }
-        if !lossy.is_empty() {
-            println!("the earlier writes of these are given up: {}", some_of(&lossy));
+        if let Some(names) = given_up {
+            println!("the earlier writes of these are given up: {names}");
         }
     }
     Ok(())
-}
-
-/// The shards that are empty, once every server that could hold their data has answered.
-fn await_servers(
-    map: &ShardMap,
-    client: &oncue::Client,
-    arguments: &Arguments,
-) -> Result<Vec<Choice>> {
-    let (started, mut progress_at) = (Instant::now(), PROGRESS_INTERVAL);
-    loop {
-        let (choices, awaited) = epochs::empty_shards(map, &Survey::take(client, map));
-        if awaited.is_empty() {
-            return Ok(choices);
-        }
-        let awaited = some_of(&awaited);
-        ensure!(
-            started.elapsed().as_secs() < arguments.wait_seconds,
-            "no answer from {awaited}, or only for another map; start them with this map and this \
-             secret. Nothing was changed"
-        );
-        if started.elapsed() >= progress_at && !arguments.quiet {
-            eprintln!("waiting for {awaited}");
-            progress_at += PROGRESS_INTERVAL;
-        }
-        std::thread::sleep(POLL_INTERVAL);
-    }
-}
-
-fn some_of(names: &[String]) -> String {
-    match names.split_at_checked(NAMES_MAX) {
-        Some((some, rest @ [_, ..])) => format!("{} and {} more", some.join(", "), rest.len()),
-        _ => names.join(", "),
-    }
 }

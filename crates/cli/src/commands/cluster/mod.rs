@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use oncue_cache::{ServerEntry, ShardMap};
 use oncue_fleet::edits;
 
+use self::progress::Goal;
 use crate::flags::MapFlag;
 
 pub(crate) const DEFAULT_KEY: &str = "/oncue/map";
@@ -95,19 +96,22 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Status(arguments) => return status::run(&arguments),
         Command::CanStop(arguments) => can_stop::run(&arguments)?,
         Command::Add { server, change } => {
-            change.make(&server.name, |map| edits::add(map, &server))?
+            change.make(&server.name, Goal::Added, |map| edits::add(map, &server))?
         }
         Command::Drain { server, change } => {
-            change.make(&server, |map| edits::drain(map, &server))?
+            change.make(&server, Goal::Drained, |map| edits::drain(map, &server))?
         }
         Command::Replace { old, new, change } => {
-            change.make(&old, |map| edits::replace(map, &old, &new))?
+            change.make(&old, Goal::Replaced(&new.name), |map| edits::replace(map, &old, &new))?
         }
         Command::Remove { server, map } => {
             let source = map.open(None)?;
-            source.latest().server_index(&server)?;
+            let was_there = source.latest().server_index(&server).is_ok();
             source.edit(|map| edits::remove(map, &server))?;
-            format!("{server} is out of the map")
+            format!(
+                "{server} {}",
+                if was_there { "is out of the map" } else { "was not in the map" }
+            )
         }
         Command::Repair { after_seconds, map } => {
             let map = map.open(None)?.edit(|map| {
@@ -125,6 +129,7 @@ impl Change {
     fn make(
         &self,
         server: &str,
+        goal: Goal,
         edit: impl FnMut(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
     ) -> Result<String> {
         let source = self.map.open(None)?;
@@ -132,6 +137,6 @@ impl Change {
         if self.no_wait {
             return Ok(format!("the map is at version {version}; see `oncue cluster status`"));
         }
-        progress::wait(&self.map, &source, server)
+        progress::wait(&self.map, &source, server, goal)
     }
 }

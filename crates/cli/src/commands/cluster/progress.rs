@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use oncue::Config;
 use oncue_cache::{ServerState, ShardMap};
 use oncue_fleet::MapSource;
@@ -15,13 +15,26 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// After so long without a change, it says what may be in the way.
 const STALL: Duration = Duration::from_secs(5);
 
-/// Returns what came of it.
-pub(super) fn wait(flag: &MapFlag, source: &MapSource, server: &str) -> Result<String> {
+/// What a command wants of a server.
+#[derive(Clone, Copy)]
+pub(super) enum Goal<'a> {
+    Added,
+    Drained,
+    /// By the server of this name.
+    Replaced(&'a str),
+}
+
+/// Returns what came of it, and fails if that is not the goal.
+pub(super) fn wait(flag: &MapFlag, source: &MapSource, server: &str, goal: Goal) -> Result<String> {
     let host = node::calling_host(&source.latest(), flag.secret()?, Config::new)?;
     let (mut shown, mut shown_at) = (String::new(), Instant::now());
     loop {
-        let line = match source.refresh().map(|map| describe(&map, server)) {
+        let line = match source.refresh().map(|map| describe(&map, server, goal)) {
             Ok(Stage::Done(result)) => return Ok(result),
+            Ok(Stage::Undone(state)) => bail!(
+                "{server} is {state}: the map was changed meanwhile, by another command or from a \
+                 copy; see `oncue cluster status`, and run this again"
+            ),
             Ok(Stage::UnderWay(line)) => line,
             Err(error) => error.to_string(),
         };
@@ -41,22 +54,44 @@ pub(super) fn wait(flag: &MapFlag, source: &MapSource, server: &str) -> Result<S
 enum Stage {
     UnderWay(String),
     Done(String),
+    Undone(String),
 }
 
-fn describe(map: &ShardMap, server: &str) -> Stage {
+fn describe(map: &ShardMap, server: &str, goal: Goal) -> Stage {
+    let takes_shards =
+        |name| map.server_index(name).is_ok_and(|it| map.servers[it].state.takes_shards());
     let Ok(index) = map.server_index(server) else {
-        return Stage::Done(format!("{server} is out of the map; stop it"));
+        return match goal {
+            Goal::Added => Stage::Undone("out of the map".into()),
+            Goal::Replaced(heir) if !takes_shards(heir) => {
+                Stage::Undone(format!("out of the map, but {heir} is not active in it"))
+            }
+            _ => Stage::Done(format!("{server} is out of the map; stop it")),
+        };
     };
     let count = map.replica_counts()[index];
     let moves: usize = map.caches.iter().map(|cache| cache.moves.len()).sum();
-    match (&map.servers[index].state, count) {
-        (ServerState::Active, _) => {
+    let under_way =
+        Stage::UnderWay(format!("replicas on {server}: {count}; moves under way: {moves}"));
+    match (goal, &map.servers[index].state) {
+        (Goal::Added, ServerState::Active) => {
             Stage::Done(format!("{server} is active, with {count} replicas"))
         }
-        (ServerState::Draining, 0) => Stage::Done(format!(
+        (Goal::Drained, ServerState::Draining) if count == 0 => Stage::Done(format!(
             "{server} is drained; stop it, and run `oncue cluster remove {server}`"
         )),
-        _ => Stage::UnderWay(format!("replicas on {server}: {count}; moves under way: {moves}")),
+        (Goal::Added, ServerState::Filling | ServerState::Gone)
+        | (Goal::Drained, ServerState::Draining | ServerState::ReplacedBy(_)) => under_way,
+        (Goal::Replaced(heir), ServerState::ReplacedBy(name)) if name == heir => under_way,
+        (_, state) => {
+            let state = match state {
+                ServerState::Active | ServerState::Filling => "active".into(),
+                ServerState::Draining => "draining".into(),
+                ServerState::ReplacedBy(name) => format!("being replaced by {name}"),
+                ServerState::Gone => "gone".into(),
+            };
+            Stage::Undone(format!("{state}, with {count} replicas"))
+        }
     }
 }
 

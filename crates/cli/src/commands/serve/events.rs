@@ -42,7 +42,7 @@ fn log_role(replica: &ReplicaStatus, is_starting: bool) {
     let ReplicaStatus { cache, shard, leads, log_end, problem, .. } = replica;
     match problem {
         Some(news) if !replica.is_member => tracing::info!(cache, shard, news, "a replica moves"),
-        // Neither its log nor its map has an epoch, so its cluster has yet to be founded.
+        // Neither it nor its map knows of an epoch, so its cluster has yet to be founded.
         Some(news) if is_starting || replica.latest_epoch == Epoch::default() => {
             tracing::info!(cache, shard, news, "a replica is starting");
         }

@@ -59,14 +59,16 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
     if server.is_ready() {
         return Ok("ready\n");
     }
-    if server.may_lack_replicas() {
-        return Err(unavailable("waiting for etcd to say which replicas belong here\n".into()));
-    }
+    let doubt = server
+        .may_lack_replicas()
+        .then(|| "waiting for etcd to say which replicas belong here\n".into());
     // On a full disk they may all still answer reads.
     let is_full = !server.has_disk_room();
     let troubled = server.status().into_iter().filter(|replica| is_full || !replica.ready);
     let full = is_full.then(|| "its disk is full; delete keys, or free space\n".into());
-    Err(unavailable(full.into_iter().chain(troubled.map(|it| format!("{it}\n"))).collect()))
+    Err(unavailable(
+        doubt.into_iter().chain(full).chain(troubled.map(|it| format!("{it}\n"))).collect(),
+    ))
 }
 
 async fn can_stop(State(running): State<Shared>) -> Result<&'static str, Unavailable> {

@@ -1,0 +1,214 @@
+//! The one way in which empty disks become a cluster.
+//!
+//! A new shard is formed first, and its epoch is written in the map last. A server answers no client
+//! until its map has that epoch. So a founding that fails half way has saved nothing and can be run
+//! again, and empty disks under a map that has an epoch always mean that writes may be lost.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use futures_lite::future::block_on;
+use futures_util::future::join_all;
+use oncue::Client;
+use oncue_cache::{CacheEntry, Disk, Epoch, ReplicaStatus, ShardMap};
+
+use crate::epochs::{self, Choice, ORDER_TIME, all_replicas};
+use crate::steward::Survey;
+use crate::{Error, MapSource, invalid};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// What shards have to form once they have been told to, however short the wait for servers is.
+const FORMING_TIME: Duration = Duration::from_secs(30);
+/// An error names this many shards or servers at most.
+const NAMES_MAX: usize = 10;
+
+/// What an operator allows [`found`].
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    /// It also begins again each shard that was founded before, and whose replicas are all empty.
+    /// **Every write that was ever saved in those is given up**, even if its disk comes back.
+    pub force: bool,
+    /// How long it waits for servers that have not started.
+    pub wait: Duration,
+    /// Is told what it waits for, many times a second.
+    pub on_wait: &'a dyn Fn(&str),
+}
+
+impl Default for Terms<'_> {
+    /// No force, and a minute's wait.
+    fn default() -> Self {
+        Self { force: false, wait: Duration::from_secs(60), on_wait: &|_| {} }
+    }
+}
+
+/// What [`found`] did.
+#[derive(Debug, Default)]
+pub struct Founded {
+    /// How many shards it founded. The others were founded already.
+    pub shards: usize,
+    /// Names those whose earlier writes are given up, if there are any.
+    pub given_up: Option<String>,
+}
+
+/// Founds every shard of the map that is new, once its servers run, as `oncue cluster found` does.
+/// They serve once they have the changed map.
+///
+/// It is safe to call at every start, so long as the map outlives the disks: shards that were
+/// founded before and are empty now are an error.
+pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founded, Error> {
+    let (mut done, mut give_up_at) = (Founded::default(), Instant::now() + terms.wait);
+    let (mut told, mut failure) = (BTreeSet::new(), None);
+    loop {
+        let map = source.refresh()?;
+        let survey = Survey::take(client, &map);
+        let (choices, mut awaited) = epochs::empty_shards(&map, &survey);
+        let shards = map.caches.iter().flat_map(|it| (0..it.shards.len()).map(move |at| (it, at)));
+        let stages: Vec<_> = shards.map(|shard| (shard, stage(&map, &survey, shard))).collect();
+        if stages.iter().any(|(_, stage)| !matches!(stage, Stage::Founded)) {
+            awaited = epochs::silent_witnesses(&map, &survey).cloned().chain(awaited).collect();
+            awaited = Vec::from_iter(BTreeSet::from_iter(awaited));
+        }
+        let mut forming = Vec::new();
+        if awaited.is_empty() {
+            stages.iter().try_for_each(|(shard, _)| check_not_moved(&map, &survey, *shard))?;
+            let choices = choices.into_iter().map(|choice| resume(&map, &survey, choice));
+            let (mut lossy, new): (Vec<_>, Vec<_>) = choices.partition(|choice| choice.is_lossy);
+            // Servers answer at different moments, so one that was just begun can look like that.
+            lossy.retain(|choice| !told.contains(&choice.replica.shard_id));
+            let count = told.len();
+            told.extend(lossy.iter().chain(&new).map(|choice| choice.replica.shard_id));
+            if told.len() > count {
+                give_up_at = give_up_at.max(Instant::now() + FORMING_TIME);
+            }
+            if !lossy.is_empty() {
+                done.given_up = Some(begin_again(source, client, &lossy, terms.force)?);
+                done.shards += lossy.len();
+                continue;
+            }
+            let client = client.with_timeout(ORDER_TIME);
+            let results = block_on(join_all(new.iter().map(|it| it.tell_all(&map, &client))));
+            failure = results.into_iter().find_map(Result::err).or(failure);
+            let pending = stages.iter().filter(|(_, stage)| matches!(stage, Stage::Forming));
+            forming.extend(pending.map(|((cache, shard), _)| format!("{}/{shard}", cache.name)));
+            if forming.is_empty() {
+                done.shards += record(source, &stages)?;
+                return Ok(done);
+            }
+        }
+        let is_late = Instant::now() >= give_up_at;
+        if is_late && awaited.is_empty() {
+            return Err(failure.unwrap_or_else(|| {
+                let advice = "see `oncue shard status`, and run this again";
+                invalid(format!("these shards have not formed: {}; {advice}", some_of(&forming)))
+            }));
+        } else if is_late {
+            let next =
+                if told.is_empty() { ". Nothing was changed" } else { ", and run this again" };
+            return Err(invalid(format!(
+                "no answer from {}, or only for another map; start them with this map and this \
+                 secret{next}",
+                some_of(&awaited)
+            )));
+        }
+        (terms.on_wait)(&some_of(&[awaited, forming].concat()));
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+type Shard<'a> = (&'a CacheEntry, usize);
+
+enum Stage {
+    /// The map has its epoch, or some server's copy of the map does.
+    Founded,
+    Forming,
+    /// All its replicas have a log of this epoch, which no map names.
+    Formed(Epoch),
+}
+
+fn stage(map: &ShardMap, survey: &Survey, (cache, shard): Shard) -> Stage {
+    let all = all_replicas(survey, (&cache.name, shard));
+    if cache.epoch(shard).number > 0 || all.clone().any(|it| it.is_map_founded) {
+        return Stage::Founded;
+    }
+    let latest = all.map(|it| it.latest_epoch).max().unwrap_or_default();
+    let has_log = |&server: &usize| {
+        let replica = survey.replica(&map.servers[server].name, &cache.name, shard);
+        replica.is_some_and(|it| it.epoch == latest && it.log_end.1 > 0)
+    };
+    if cache.shards[shard].iter().all(has_log) { Stage::Formed(latest) } else { Stage::Forming }
+}
+
+/// Such a shard is neither founded here, nor can be.
+fn check_not_moved(map: &ShardMap, survey: &Survey, (cache, shard): Shard) -> Result<(), Error> {
+    let mut all = all_replicas(survey, (&cache.name, shard));
+    let (has_log, version) =
+        (all.clone().any(|it| it.log_end.1 > 0), map.roster(cache, shard).version);
+    let Some(witness) = all.find(|it| !has_log && it.roster.version > version) else {
+        return Ok(());
+    };
+    Err(invalid(format!(
+        "{}/{shard} has moved, as {} knows; get the latest map. If the cluster was wiped, stop all \
+         its former servers, and empty these again",
+        cache.name, witness.server
+    )))
+}
+
+/// Takes up the epoch of a founding that failed half way. Only an operator's order leaves a whole
+/// disk with an empty log, and no client was served under it if no map names an epoch.
+fn resume(map: &ShardMap, survey: &Survey, mut choice: Choice) -> Choice {
+    let &ReplicaStatus { ref cache, shard, disk, epoch, .. } = &choice.replica;
+    let is_unnamed = map.cache(cache).is_ok_and(|cache| cache.epoch(shard).number == 0);
+    let agrees = |it: &ReplicaStatus| !it.is_map_founded && it.latest_epoch <= epoch;
+    let is_begun = disk == Disk::Whole && epoch.number > 0;
+    if is_begun && is_unnamed && all_replicas(survey, (cache, shard)).all(agrees) {
+        (choice.epoch, choice.is_lossy) = (epoch, false);
+    }
+    choice
+}
+
+/// Returns their names.
+fn begin_again(
+    source: &MapSource,
+    client: &Client,
+    choices: &[Choice],
+    force: bool,
+) -> Result<String, Error> {
+    let name = |it: &Choice| format!("{}/{}", it.replica.cache, it.replica.shard);
+    let names = some_of(&Vec::from_iter(choices.iter().map(name)));
+    if !force {
+        return Err(invalid(format!(
+            "these shards were founded before, and all their disks are empty now: {names}. Check \
+             that the servers' disks are mounted. Nothing was changed; to give up every write that \
+             was saved in them, add --force"
+        )));
+    }
+    epochs::begin(source, client, choices).map(|()| names)
+}
+
+/// Writes the epochs of the shards that have formed in the map, and returns how many they are.
+fn record(source: &MapSource, stages: &[(Shard, Stage)]) -> Result<usize, Error> {
+    let formed = stages.iter().filter_map(|((cache, shard), stage)| match stage {
+        Stage::Formed(epoch) => Some((&cache.name, *shard, *epoch)),
+        _ => None,
+    });
+    let count = formed.clone().count();
+    let write = |map: &mut ShardMap| {
+        for (name, shard, epoch) in formed.clone() {
+            let changed =
+                || invalid(format!("{name}/{shard} has just changed in the map; look again"));
+            let cache = map.caches.iter_mut().find(|it| it.name == *name).ok_or_else(changed)?;
+            cache.epochs.resize(cache.shards.len(), Epoch::default());
+            let is_free = |it: &&mut Epoch| it.number == 0 || **it == epoch;
+            *cache.epochs.get_mut(shard).filter(is_free).ok_or_else(changed)? = epoch;
+        }
+        Ok(())
+    };
+    source.edit(write).map(|_| count)
+}
+
+fn some_of(names: &[String]) -> String {
+    match names.split_at_checked(NAMES_MAX) {
+        Some((some, rest @ [_, ..])) => format!("{} and {} more", some.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
