@@ -15,8 +15,8 @@ the servers before the founding, and never again. With their volumes unmounted a
 | **a server answers no client until its map names an epoch** | The install has one more step. |
 
 We chose the last. Only a leader with the founded map takes a write, and `found` hears from every replica. So once a write is saved, any later `found` meets a map that names
-an epoch. The replicas elect and replicate meanwhile, and each is ready as soon as it has the file. A shared file or etcd needs no step. `Server::found` is
-exempt, since its map never changes; its epoch has the nonce 0, which an operator's now never has.
+an epoch. The replicas elect and replicate meanwhile, and each is ready as soon as it has the file. A shared file or etcd needs no step. An imported shard is
+exempt; its epoch has the nonce 0, which an operator's now never has. `found` has since come to [change the map last](bugs/half-finished-founding-needs-force.md).
 
 **A founding that could not succeed.** `found` writes the epochs in the map, and only then tells the servers. It knew their replicas by cache and number, which are the
 same in every cluster. So servers with another map passed for empty replicas, declined their epochs, and left a map that needed `--force` before it had held a key.

@@ -9,13 +9,19 @@ use std::time::{Duration, Instant};
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
 use oncue::{Client, Outcome};
-use oncue_cache::{CacheEntry, Epoch, NewEpoch, ReplicaStatus, Roster, ShardMap, admin};
+use oncue_cache::{
+    CacheEntry, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
+};
 
 use crate::steward::Survey;
 use crate::{Error, MapSource, invalid};
 
 /// How long a server has to take an epoch.
 pub(crate) const ORDER_TIME: Duration = Duration::from_secs(2);
+
+/// A shard that begins again with nothing may do so from an early copy of its map. Its roster skips
+/// this many versions, so that no server which is left over from before can know of a later one.
+const MOVES_OUTRANKED: u32 = 1 << 16;
 
 /// A replica whose log can be made the start of a new epoch, by [`begin`].
 pub struct Choice {
@@ -184,6 +190,11 @@ impl Choice {
         let index = map.caches.iter().position(|it| it.name == *name).expect("it was just found");
         wish.into_iter()
             .for_each(|wish| map.record(index, *shard, roster.cancelling(wish, self.epoch)));
+        if self.replica.log_end.1 == 0 && map.caches[index].shards[*shard].len() == REPLICAS_MAX {
+            let latest = std::cmp::max_by_key(*roster, self.in_map.1, |it| it.version);
+            let version = latest.version.saturating_add(MOVES_OUTRANKED);
+            map.record(index, *shard, Roster { version, epoch: self.epoch, ..latest });
+        }
         let cache = &mut map.caches[index];
         cache.epochs.resize(cache.shards.len(), Epoch::default());
         cache.epochs[*shard] = self.epoch;

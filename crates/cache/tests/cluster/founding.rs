@@ -2,9 +2,10 @@
 
 use futures_lite::future::block_on;
 use oncue_cache::{CacheEntry, Epoch, NewEpoch, RosterEntry, Write, admin};
+use oncue_fleet::Terms;
 use oncue_testing::wait_until;
 
-use crate::harness::{Cluster, get, write};
+use crate::harness::{Cluster, get, insist, write};
 
 #[test]
 fn a_program_that_founds_at_every_start_does_not_take_empty_disks_for_a_new_store() {
@@ -67,6 +68,28 @@ fn founding_fails_for_an_empty_shard_that_is_known_to_have_moved() {
     cluster.start_stopped();
     cluster.map = first_map;
     assert!(cluster.found().unwrap_err().to_string().contains("test/0 has moved"));
+}
+
+/// The map is the one that the first founding wrote. The leftover knows of later moves.
+#[test]
+fn a_leftover_server_does_not_stop_a_cluster_that_was_begun_again_by_force() {
+    let mut cluster = Cluster::new(3, 1);
+    let (map, cache) = (cluster.map.clone(), cluster.map.caches[0].clone());
+    let mut news = map.latest(&cache, 0);
+    news.roster.version = 3;
+    news.roster.members.iter_mut().zip(1..).for_each(|(member, since)| member.since = since);
+    (0..3).for_each(|server| cluster.empty(server));
+    cluster.start_stopped();
+    cluster.found_on(Terms { force: true, ..Terms::default() }).unwrap();
+    let (client, shards) = (cluster.client(), [(map.shard_id(&cache, 0), news)]);
+    for server in &map.servers {
+        insist(|| admin::compare(&client, &map.cluster, server, &shards));
+    }
+    wait_until("it serves", || {
+        let mut replicas = (0..3).flat_map(|server| cluster.server(server).status());
+        assert!(replicas.all(|it| it.is_member), "the leftover was believed");
+        block_on(cluster.session().write(Write::set("key", "value"))).into_result().is_ok()
+    });
 }
 
 #[test]

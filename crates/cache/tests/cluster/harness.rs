@@ -103,10 +103,14 @@ impl Cluster {
 
     /// Does what `oncue cluster found` does, and gives the servers the changed map.
     pub(crate) fn found(&mut self) -> Result<Founded, oncue_fleet::Error> {
+        self.found_on(Terms::default())
+    }
+
+    pub(crate) fn found_on(&mut self, terms: Terms) -> Result<Founded, oncue_fleet::Error> {
         let path = self.folder.path().join("map.toml");
         self.map.save(&path)?;
         let source = MapSource::open(&path, None)?;
-        let founded = oncue_fleet::found(&source, &self.client(), Terms::default())?;
+        let founded = oncue_fleet::found(&source, &self.client(), terms)?;
         (self.map, self.is_founded) = (ShardMap::clone(&source.latest()), true);
         self.nodes.iter().flatten().for_each(|(_, server)| server.follow(&self.map).unwrap());
         Ok(founded)

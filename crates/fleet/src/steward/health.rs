@@ -25,7 +25,9 @@ pub async fn reasons_not_to_stop(
     let Ok(index) = map.server_index(name) else { return Vec::new() };
     let client = client.with_timeout(time);
     let reserve = |is_on| admin::reserve(&client, &map.cluster, &map.servers[index], is_on);
-    let is_reserved = reserve(true).await.into_result().is_ok();
+    // A server that is busy refuses at once, so it is asked again.
+    let is_reserved =
+        reserve(true).await.into_result().is_ok() || reserve(true).await.into_result().is_ok();
     let involved = shards_of(map, name).flat_map(|(cache, shard)| holders(cache, shard));
     let involved = BTreeSet::from_iter(involved.chain([index]));
     // If it does not say what it holds, only the others can show that this map is old.
