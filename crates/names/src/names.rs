@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use oncue::{Client, Serving};
 
@@ -74,7 +75,7 @@ impl Names {
     ) -> Result<Announcement, Error> {
         check_name(service).and(shards.check())?;
         let served = || shards.served.iter().map(|&shard| shard as u32).collect();
-        let serve = || Serving::new(address, service, shards.count as u32, served());
+        let serve = || Arc::new(Serving::new(address, service, shards.count as u32, served()));
         let Source::Etcd(registry) = &self.0 else {
             return Ok(Announcement { _lease: None, _serving: serve() });
         };
@@ -84,7 +85,8 @@ impl Names {
         }
         // The host must answer before any caller can hear of it.
         let _serving = serve();
-        Ok(Announcement { _lease: Some(registry.announce(service, address, shards)?), _serving })
+        let lease = registry.announce(service, address, shards, Arc::clone(&_serving))?;
+        Ok(Announcement { _lease: Some(lease), _serving })
     }
 }
 
@@ -94,7 +96,7 @@ impl Names {
 #[must_use = "dropping an announcement withdraws it"]
 pub struct Announcement {
     _lease: Option<Lease>,
-    _serving: Serving,
+    _serving: Arc<Serving>,
 }
 
 fn check_name(service: &str) -> Result<(), Error> {

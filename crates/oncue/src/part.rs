@@ -72,7 +72,9 @@ impl Part {
             warn_if_lasting();
         }
         (own.peek().is_none() && !self.needs_announcing)
-            || own.any(|it| it.count == self.count && it.served.contains(&self.number))
+            || own.any(|it| {
+                !it.is_paused && it.count == self.count && it.served.contains(&self.number)
+            })
     }
 }
 
@@ -97,6 +99,7 @@ struct Entry {
     count: u32,
     served: Arc<BTreeSet<u32>>,
     is_kept: bool,
+    is_paused: bool,
 }
 
 impl Entry {
@@ -122,12 +125,19 @@ impl Serving {
     pub fn new(address: SocketAddr, name: &str, count: u32, served: BTreeSet<u32>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, name, served) = (NEXT_ID.fetch_add(1, Relaxed), hash(name), Arc::new(served));
-        let new = Entry { id, address, name, count, served, is_kept: true };
+        let new = Entry { id, address, name, count, served, is_kept: true, is_paused: false };
         change(|entries| {
             entries.retain(|it| it.is_kept || !it.is_beside(&new));
             entries.push(new.clone());
         });
         Self(id)
+    }
+
+    /// While it is paused, the host declines calls for these parts too.
+    pub fn pause(&self, is_paused: bool) {
+        change(|entries| {
+            entries.iter_mut().filter(|it| it.id == self.0).for_each(|it| it.is_paused = is_paused);
+        });
     }
 }
 

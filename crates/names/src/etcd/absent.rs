@@ -1,7 +1,9 @@
 //! Takes the registry's place in a build without the `etcd` feature. None can be made.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use oncue::Serving;
 use oncue_etcd::EtcdEntry;
 
 use crate::hosts::Feed;
@@ -21,7 +23,13 @@ impl Registry {
         match *self {}
     }
 
-    pub(crate) fn announce(&self, _: &str, _: SocketAddr, _: Shards) -> Result<Lease, Error> {
+    pub(crate) fn announce(
+        &self,
+        _: &str,
+        _: SocketAddr,
+        _: Shards,
+        _: Arc<Serving>,
+    ) -> Result<Lease, Error> {
         match *self {}
     }
 }

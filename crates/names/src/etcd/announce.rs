@@ -2,9 +2,11 @@
 
 use std::cell::Cell;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use oncue::Serving;
 use oncue_etcd::api::{self, Client, Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
 
 use super::division::{Division, Occasion};
@@ -33,6 +35,7 @@ impl Registry {
         service: &str,
         address: SocketAddr,
         shards: Shards,
+        serving: Arc<Serving>,
     ) -> Result<Lease, Error> {
         let prefix = self.prefix(service);
         let mut keeper = Keeper {
@@ -40,6 +43,8 @@ impl Registry {
             key: format!("{prefix}{address}"),
             prefix,
             shards,
+            serving,
+            was_in_use: false,
             lease: Cell::default(),
             has_written: Cell::default(),
             division: Cell::default(),
@@ -65,6 +70,9 @@ struct Keeper {
     prefix: String,
     key: String,
     shards: Shards,
+    serving: Arc<Serving>,
+    /// Whether callers have ever been told to use its number of shards.
+    was_in_use: bool,
     /// It is noted before it is used, since a write that times out may still be applied.
     lease: Cell<Option<i64>>,
     /// Until then, another's key at this address is that of a host which had it earlier.
@@ -90,6 +98,13 @@ impl Keeper {
             self.has_written.set(true);
             Ok(())
         });
+        if result.is_ok() {
+            // A caller that cannot reach etcd may still use a division that the others have left.
+            // A host that is waiting for its turn must answer, since callers hear of that first.
+            let is_in_use = self.division.get().allows(self.shards.count);
+            self.was_in_use |= is_in_use;
+            self.serving.pause(self.was_in_use && !is_in_use);
+        }
         match (&result, std::mem::replace(&mut self.is_troubled, result.is_err())) {
             (Err(error), false) => {
                 tracing::warn!(

@@ -54,6 +54,11 @@ pub(super) struct Division {
 }
 
 impl Division {
+    /// Whether callers use this number of shards, as far as this host has heard.
+    pub(super) fn allows(self, count: usize) -> bool {
+        self.agreed.is_none_or(|agreed| agreed.count == count)
+    }
+
     /// Makes or changes the key if it should be. `own` is this host's number of shards.
     pub(super) async fn settle(
         &mut self,
