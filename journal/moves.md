@@ -88,4 +88,4 @@ that has been silent for two seconds is therefore put out at once, and the fill 
 old roster and was ignored. With the chunk sent again, a replacement takes 2.53 to 2.57 s, and a restart with an empty disk 2.50 to 2.56 s.
 
 **Still open.** A stayer that dies for good in the moment after the swap still needs an operator. The other could go on with a newcomer that it knows was never
-trusted, since it then holds every saved write. That changes the rule, so the model comes first.
+trusted, since it then holds every saved write. That changes the rule, and [the model refuted a first attempt](bugs/one-death-in-a-move-stops-a-shard.md).

@@ -65,14 +65,17 @@ pub(crate) struct Admitted {
     pub(super) last: Admissions,
     /// By rank, the index of the last entry that puts another disk in the place of the one before.
     pub(super) replaced_at: [u64; REPLICAS_MAX],
+    /// By rank, the name of the disk before.
+    pub(super) former: [Option<u64>; REPLICAS_MAX],
 }
 
 impl Admitted {
     pub(crate) fn add(&mut self, index: u64, admissions: Admissions) {
         for (rank, next) in admissions.into_iter().enumerate() {
             let Some(next) = next else { continue };
-            if self.last[rank].replace(next).is_none_or(|last| last.disk_id != next.disk_id) {
-                self.replaced_at[rank] = index;
+            let former = self.last[rank].replace(next).map(|last| last.disk_id);
+            if former != Some(next.disk_id) {
+                (self.replaced_at[rank], self.former[rank]) = (index, former);
             }
         }
     }
@@ -158,7 +161,7 @@ impl Replica {
         if admitted == Some(self.life.incarnation) && !self.life.admitted {
             self.life.admitted = true;
             self.recovery_election.forced_quorum = None;
-            (self.promises.disk, self.promises.attendees) = (Disk::Whole, Default::default());
+            (self.promises.disk, self.promises.voted_out) = (Disk::Whole, Default::default());
             self.save_then(AfterFlush::BecomeTrusted);
         }
     }

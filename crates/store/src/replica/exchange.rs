@@ -54,8 +54,8 @@ impl Replica {
             Body::Hello => {}
             Body::Raft(message) => self.handle_raft(from, message, &sender, arrived_at),
             Body::RecoveryVoteRequest { is_forced: false, .. } if self.doubts_roster() => {}
-            Body::RecoveryVoteRequest { term, log_end, attendees, .. } => {
-                self.handle_recovery_vote_request(from, term, log_end, attendees)
+            Body::RecoveryVoteRequest { term, log_end, formers, .. } => {
+                self.handle_recovery_vote_request(from, term, log_end, formers)
             }
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
             Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),
@@ -261,7 +261,7 @@ impl Replica {
             applied: self.state.summary.index,
             replaced_at: self.state.summary.admitted.replaced_at,
             marks: self.promises.marks,
-            successors: self.successors(),
+            formers: self.formers(),
         }
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::admission::Incarnation;
 use super::marks::Marks;
 use super::space::Space;
-use super::successors::{Attendees, Successors};
+use super::successors::Formers;
 use super::{Disk, Room};
 use crate::{Epoch, Member, REPLICAS_MAX, Roster};
 
@@ -84,7 +84,7 @@ pub(super) struct Standing {
     /// By rank, the last of its applied entries that admitted another disk.
     pub(super) replaced_at: [u64; REPLICAS_MAX],
     pub(super) marks: Marks,
-    pub(super) successors: [Successors; 2],
+    pub(super) formers: [Formers; 2],
 }
 
 /// The last entry of a log. The greater of two is the more advanced.
@@ -103,7 +103,7 @@ pub(super) enum Body {
     RecoveryVoteRequest {
         term: u64,
         log_end: LogEnd,
-        attendees: Attendees,
+        formers: Formers,
         /// An operator began this epoch with the sender, and so has vouched for its roster.
         is_forced: bool,
     },

@@ -202,6 +202,7 @@ impl Replica {
             self.beat();
         }
         self.campaign_if_due();
+        self.move_if_ready();
         self.admit_newcomers();
         self.tend_rounds();
         self.drain_library();
@@ -211,7 +212,7 @@ impl Replica {
     fn beat(&mut self) {
         if self.leads() {
             self.lead();
-            self.move_if_due();
+            self.prepare_move_if_due();
             self.tick_if_due();
         } else {
             self.look_through_log();

@@ -16,7 +16,7 @@ use raft::StateRole;
 
 use super::Replica;
 use super::learner::{LEARNER, concerns_learners};
-use super::message::{Body, Standing};
+use super::message::{Body, LogEnd, Standing};
 use super::settings::GIVE_UP_AFTER;
 use crate::state::Action;
 use crate::{Move, REPLICAS_MAX, Roster};
@@ -29,6 +29,8 @@ pub(super) struct Moving {
     /// A roster that was in the log, and not known to be committed, when it last looked or proposed
     /// one.
     proposed: Option<Roster>,
+    /// An entry that the other stayer must have flushed before the roster is proposed.
+    probe: Option<LogEnd>,
 }
 
 impl Replica {
@@ -155,19 +157,35 @@ impl Replica {
         self.replaces(next, rank)
     }
 
-    /// As leader, proposes the roster that settles the map's wish, once that would be committed at
-    /// once.
-    pub(super) fn move_if_due(&mut self) {
-        let Some(wish) = self.moving.wish else { return };
-        let Some(next) = self.roster().after(wish) else { return };
+    /// As leader, the map's wish and the roster that settles it, if that could be committed now.
+    fn due_move(&mut self) -> Option<(Move, Roster)> {
+        let wish = self.moving.wish?;
+        let next = self.roster().after(wish)?;
         let settled = self.life.trusted
             && self.state.summary.term == self.term()
             && self.moving.proposed.is_none_or(|last| last.version <= self.roster().version);
-        if self.leads()
-            && settled
-            && (wish.is_called_off || self.can_spare(wish.rank))
-            && self.propose(Action::Seat(next))
-        {
+        (self.leads() && settled && (wish.is_called_off || self.can_spare(wish.rank)))
+            .then_some((wish, next))
+    }
+
+    /// A roster that is proposed to a dead stayer stops the shard, and one that died just now still
+    /// seems to be in step. So it must first flush another entry.
+    pub(super) fn prepare_move_if_due(&mut self) {
+        if self.moving.probe.is_none() && self.due_move().is_some() && self.propose(Action::Tick) {
+            self.moving.probe = Some(self.log_end());
+        }
+    }
+
+    pub(super) fn move_if_ready(&mut self) {
+        let Some(probe) = self.moving.probe.take() else { return };
+        let Some((wish, next)) = self.due_move().filter(|_| probe.term == self.term()) else {
+            return;
+        };
+        let mut stayers =
+            self.peer_ranks().filter(|&rank| rank != wish.rank && !wish.is_called_off);
+        if stayers.any(|rank| self.progress_of(rank).matched < probe.index) {
+            self.moving.probe = Some(probe);
+        } else if self.propose(Action::Seat(next)) {
             self.moving.proposed = Some(next);
         }
     }

@@ -8,7 +8,7 @@ use super::admission::Incarnation;
 use super::log::{Log, entry_bytes};
 use super::marks::Marks;
 use super::message::LogEnd;
-use super::successors::Successors;
+use super::successors::Formers;
 use crate::state::State;
 use crate::{Epoch, Roster, Snapshot};
 
@@ -44,8 +44,8 @@ pub struct Promises {
     /// The latest that it has heard of.
     pub(super) roster: Roster,
     pub(super) marks: Marks,
-    /// Of the last recovery election that it voted in, unless it has been admitted since.
-    pub(super) attendees: Successors,
+    /// What its last recovery vote was to replace, unless it has been admitted since.
+    pub(super) voted_out: Formers,
     /// The latest that anyone has told it of. It takes no more part in an earlier one.
     pub(super) heard_epoch: Epoch,
     /// An operator has said that this epoch is about to begin, so the replica may join it although
@@ -149,8 +149,8 @@ impl Recovery {
         promises.inherited.take_if(|_| epoch >= promises.epoch);
         let log_is_void = epoch > promises.epoch;
         if log_is_void {
-            let (marks, attendees) = Default::default();
-            promises = Promises { epoch, commit: 0, marks, attendees, ..promises.damaged() };
+            let (marks, voted_out) = Default::default();
+            promises = Promises { epoch, commit: 0, marks, voted_out, ..promises.damaged() };
         }
         let state = snapshot
             .map_or_else(|| State::new(settings.initial.clone()), |snapshot| snapshot.state);

@@ -11,7 +11,7 @@ use raft::StateRole;
 
 use super::message::{Body, LogEnd, Standing};
 use super::saving::AfterFlush;
-use super::successors::Attendees;
+use super::successors::Formers;
 use super::{Disk, Replica, raft_id};
 use crate::Time;
 
@@ -68,7 +68,11 @@ impl Replica {
             return;
         }
         let is_forced = self.recovery_election.forced_quorum.is_some();
-        let is_safe = !self.has_lost_majority(&attendance) && !is_in_doubt(&attendance);
+        // A bare greeting may be from a life that is over, and the vote would name its successor as
+        // a former disk.
+        let are_alive = self.peer_ranks().all(|rank| self.peers[rank].has_answered(self.now));
+        let is_safe =
+            are_alive && !self.has_lost_majority(&attendance) && !is_in_doubt(&attendance);
         if self.now < self.recovery_election.next_at
             || !self.is_member()
             || !self.is_in_current_epoch()
@@ -90,9 +94,8 @@ impl Replica {
 
     fn stand_for_recovery(&mut self, attendance: &Attendance) {
         let term = attendance.iter().map(|(_, standing)| standing.term).fold(0, u64::max) + 1;
-        let mut attendees = Attendees::default();
-        attendance.iter().for_each(|(rank, it)| attendees[*rank] = Some(it.incarnation.disk_id));
-        self.prepare_recovery_vote(term, self.log_end(), attendees);
+        let formers = self.formers_of(attendance, term);
+        self.prepare_recovery_vote(term, self.log_end(), formers);
         self.node.raft.become_candidate();
         let election = &mut self.recovery_election;
         (election.next_at, election.wait) =
@@ -101,7 +104,7 @@ impl Replica {
         // Only the incarnations that are here now are asked, and only once. One that starts later
         // may have led a higher term since the first vote was cast, and forgotten it.
         for &(rank, _) in attendance {
-            let request = Body::RecoveryVoteRequest { term, log_end, attendees, is_forced };
+            let request = Body::RecoveryVoteRequest { term, log_end, formers, is_forced };
             self.save_then(match rank == self.settings.rank {
                 true => AfterFlush::OwnVote(term),
                 false => AfterFlush::Post(self.letter(rank, request)),
@@ -110,12 +113,12 @@ impl Replica {
     }
 
     /// Comes before a vote in `term`, for a candidate whose log ends at `best`.
-    fn prepare_recovery_vote(&mut self, term: u64, best: LogEnd, attendees: Attendees) {
+    fn prepare_recovery_vote(&mut self, term: u64, best: LogEnd, formers: Formers) {
         // A voter may never learn how the election ended. If it stayed trusted, it could later
         // elect a leader together with a disk that this election has replaced.
         self.node.raft.become_follower(term - 1, raft::INVALID_ID);
         self.become_suspect();
-        self.note_attendees(term, attendees);
+        self.promises.voted_out = formers;
         // If the best log is empty, an empty disk lacks nothing. Otherwise a crash just after a
         // shard's first entry would look like the loss of two disks.
         if best.index == 0 && self.promises.disk == Disk::Empty {
@@ -132,7 +135,7 @@ impl Replica {
         from: usize,
         term: u64,
         log_end: LogEnd,
-        attendees: Attendees,
+        formers: Formers,
     ) {
         // Not even a repeat gets a second vote: the candidate may have led this very term in a life
         // that it forgot.
@@ -144,7 +147,7 @@ impl Replica {
         if log_end < self.log_end() && !self.lacks_admission() {
             return;
         }
-        self.prepare_recovery_vote(term, log_end, attendees);
+        self.prepare_recovery_vote(term, log_end, formers);
         self.node.raft.become_follower(term, raft::INVALID_ID);
         self.node.raft.vote = raft_id(from);
         self.recovery_election.next_at = self.now + WAIT_MIN;

@@ -22,7 +22,7 @@ pub struct Snapshot {
 
 #[derive(Serialize, Deserialize)]
 enum Piece<'a> {
-    Start { summary: Summary, epoch: Epoch },
+    Start { summary: Box<Summary>, epoch: Epoch },
     Record(Record),
     Item(Header, #[serde(with = "serde_bytes")] &'a [u8]),
     End { pieces: u64 },
@@ -45,7 +45,7 @@ impl Snapshot {
     /// Encodes the snapshot a chunk at a time, for a [`SnapshotReader`].
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
         let State { summary, results, table } = self.state;
-        let start = encode(&Piece::Start { summary, epoch: self.epoch });
+        let start = encode(&Piece::Start { summary: Box::new(summary), epoch: self.epoch });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let items = table.items().map(|item| encode(&Piece::Item(*item.header(), item.body())));
         let mut rest = Some(std::iter::once(start).chain(records).chain(items));
@@ -107,7 +107,7 @@ impl SnapshotReader {
             let state = &mut self.snapshot.state;
             match (piece, self.pieces) {
                 (Piece::Start { summary, epoch }, 0) => {
-                    (state.summary, self.snapshot.epoch) = (summary, epoch);
+                    (state.summary, self.snapshot.epoch) = (*summary, epoch);
                 }
                 (Piece::Record(record), 1..) => state.results.insert(record),
                 (Piece::Item(header, body), 1..) => {

@@ -1,7 +1,7 @@
 //! One rule for disks: evidence that the shard has moved on without a disk stops its replica,
 //! whether or not the disk is proved. Stopping erases nothing.
 
-use crate::log::{Entry, Epoch, Message, Successors};
+use crate::log::{Entry, Epoch, Formers, Message, former_of};
 use crate::marks::{Applied, Marks};
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
@@ -33,28 +33,28 @@ impl Replica {
         }
     }
 
-    pub(crate) fn note_attendees(&mut self, attendees: Successors) {
-        self.attendees = self.attendees.and(Some(attendees));
+    pub(crate) fn note_voted_out(&mut self, voted_out: Formers) {
+        self.voted_out = self.voted_out.and(Some(voted_out));
     }
 
-    /// The other disks that its log admits, beyond what it has applied.
-    pub(crate) fn open_admissions(&self) -> Successors {
-        if self.attendees.is_none() || self.role == Role::Leader {
-            return Successors::default();
+    /// The disks that its log replaces, beyond what it has applied.
+    pub(crate) fn open_admissions(&self) -> Formers {
+        if self.voted_out.is_none() || self.role == Role::Leader {
+            return Formers::default();
         }
         let replaced_at = Applied::of(&self.log).replaced_at;
         [0, 1, 2].map(|rank| {
             let index = Some(replaced_at[rank]).filter(|&index| index > self.applied.index)?;
             let entry = self.log[usize::from(index) - 1];
-            Some(((entry.term, index), entry.admits(rank)?))
+            Some(((entry.term, index), former_of(&self.log, rank, entry.admits(rank)?)?))
         })
     }
 
     /// Whether it goes on from a disk that the sender has seen succeeded.
     pub(crate) fn is_succeeded(&self, witness: &Message, rule: Rule) -> bool {
-        let attendees = witness.attendees.filter(|_| rule != Rule::VotesLeaveNoRecord);
-        let mut both = attendees.into_iter().chain([witness.logged]).filter_map(|it| it[self.rank]);
-        self.trusted && both.any(|(from, disk)| disk != self.disk && self.log_end() < from)
+        let voted_out = witness.voted_out.filter(|_| rule != Rule::VotesLeaveNoRecord);
+        let mut both = voted_out.into_iter().chain([witness.logged]).filter_map(|it| it[self.rank]);
+        self.trusted && both.any(|(from, disk)| disk == self.disk && self.log_end() < from)
     }
 
     fn disown_disk(&mut self) {

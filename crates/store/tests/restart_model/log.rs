@@ -32,8 +32,8 @@ impl DiskName {
 /// A disk for each of some ranks.
 pub(crate) type Disks = [Option<DiskName>; 3];
 
-/// By rank, a disk that may have been admitted, and where in the log at the earliest.
-pub(crate) type Successors = [Option<(LogEnd, DiskName)>; 3];
+/// By rank, a disk whose successor may have been admitted, and where in the log at the earliest.
+pub(crate) type Formers = [Option<(LogEnd, DiskName)>; 3];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Command {
@@ -66,6 +66,12 @@ pub(crate) type LogEnd = (u8, u8);
 
 pub(crate) fn prefix(log: &[Entry], length: u8) -> Log {
     log[..length.into()].iter().copied().collect()
+}
+
+/// The last disk other than `successor` that these entries admit for a rank.
+pub(crate) fn former_of(log: &[Entry], rank: usize, successor: DiskName) -> Option<DiskName> {
+    let names = log.iter().rev().filter_map(|entry| entry.admits(rank));
+    names.chain([DiskName::first_of(rank)]).find(|&disk| disk != successor)
 }
 
 /// The disk that these entries admit last for a rank.
@@ -148,6 +154,6 @@ pub(crate) struct Message {
     pub(crate) term: u8,
     pub(crate) marks: Option<Marks>,
     pub(crate) applied: Applied,
-    pub(crate) attendees: Option<Successors>,
-    pub(crate) logged: Successors,
+    pub(crate) voted_out: Option<Formers>,
+    pub(crate) logged: Formers,
 }

@@ -6,8 +6,8 @@
 //! replica knows more, and knowing less only makes it count fewer peers.
 
 use crate::log::{
-    Body, Command, DiskName, Disks, Entry, Epoch, Log, LogEnd, Map, Message, Roster, Successors,
-    last_admitted, prefix,
+    Body, Command, DiskName, Disks, Entry, Epoch, Formers, Log, LogEnd, Map, Message, Roster,
+    former_of, last_admitted, prefix,
 };
 use crate::marks::{Applied, Marks};
 use crate::rule::Rule;
@@ -52,8 +52,8 @@ pub(crate) struct Replica {
     pub(crate) marks: Option<Marks>,
     /// Kept only together with marks.
     pub(crate) applied: Applied,
-    /// Those of its last recovery election. Only the searches with a rollback have them.
-    pub(crate) attendees: Option<Successors>,
+    /// What its last recovery vote was to replace. Only the searches with a rollback have them.
+    pub(crate) voted_out: Option<Formers>,
     // In memory.
     pub(crate) role: Role,
     pub(crate) chosen: Option<Chosen>,
@@ -83,7 +83,7 @@ impl Replica {
             log: Log::new(),
             marks: has_marks.then(Marks::default),
             applied: Applied::default(),
-            attendees: None,
+            voted_out: None,
             role: Role::Follower,
             chosen: None,
             recovery_voters: Disks::default(),
@@ -98,7 +98,7 @@ impl Replica {
 
     pub(crate) fn message(&self, to: DiskName, body: Body) -> Message {
         let Self { disk: from, rank, trusted, whole, epoch, roster, term, .. } = *self;
-        let Self { marks, applied, attendees, .. } = *self;
+        let Self { marks, applied, voted_out, .. } = *self;
         let (confirmed, logged) = (self.is_confirmed(), self.open_admissions());
         Message {
             to,
@@ -113,7 +113,7 @@ impl Replica {
             term,
             marks,
             applied,
-            attendees,
+            voted_out,
             logged,
         }
     }
@@ -155,7 +155,7 @@ impl Replica {
         if self.takes_part(rule) && applied.iter().any(admits) {
             (self.trusted, self.admission_term_min, self.whole, self.chosen) =
                 (true, 0, true, None);
-            self.note_attendees(Successors::default());
+            self.note_voted_out(Formers::default());
         }
         self.note_applied(applied);
         self.stop_if_outdated(rule);
@@ -321,7 +321,8 @@ impl Replica {
         self.vote_for(self.rank, term);
         self.role = Role::Recovering(disks);
         disks[self.rank] = Some(self.disk);
-        self.note_attendees(disks.map(|disk| Some(((term, 0), disk?))));
+        let former = |rank: usize| Some(((term, 0), former_of(&self.log, rank, disks[rank]?)?));
+        self.note_voted_out([0, 1, 2].map(former));
     }
 
     /// Comes before a vote in a recovery election, whose candidate's log ends at `best`.
@@ -346,7 +347,7 @@ impl Replica {
         }
         if recovery {
             self.demote(ask.term, end, rule);
-            self.note_attendees(ask.attendees.unwrap_or_default());
+            self.note_voted_out(ask.voted_out.unwrap_or_default());
             self.chosen.take_if(|_| rule != Rule::ChosenOutlastsVote);
         }
         self.vote_for(ask.rank, ask.term);

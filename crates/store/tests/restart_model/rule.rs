@@ -87,7 +87,7 @@ pub(crate) enum Rule {
     // Starts.
     /// Two replicas that have both just started go on without the third.
     PairGoesOnAlone,
-    /// A voter in a recovery election does not remember which disks attended.
+    /// A voter in a recovery election does not remember which disks that was to replace.
     VotesLeaveNoRecord,
 
     // The shipped rule, beyond what it promises.

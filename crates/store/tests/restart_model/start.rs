@@ -34,8 +34,8 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
         let role = if trusted && rank == 0 { Role::Leader } else { Role::Follower };
         let whole = has_epoch && machine != NEWCOMER;
         let log = if trusted { log.clone() } else { Log::new() };
-        let attendees = bounds.has_rollback.then_some([None; 3]);
-        Replica { epoch, whole, trusted, role, term: trusted.into(), log, attendees, ..empty }
+        let voted_out = bounds.has_rollback.then_some([None; 3]);
+        Replica { epoch, whole, trusted, role, term: trusted.into(), log, voted_out, ..empty }
     };
     let [first, second, third] = [0, 1, 2].map(|rank| Some(replica(rank, rank)));
     let newcomer = leaver.map(|rank| replica(rank.into(), NEWCOMER));

@@ -317,8 +317,8 @@ impl State {
 /// The replica that starts from what it finds of another's disk, and has no proof.
 fn restart(old: &Replica, disk: DiskName, found: Found, rule: Rule) -> Replica {
     let Replica { rank, epoch, whole, roster, .. } = *old;
-    let attendees = old.attendees.map(|it| if found == Found::Everything { it } else { [None; 3] });
-    let empty = Replica { attendees, ..Replica::new(rank, disk, old.marks.is_some()) };
+    let voted_out = old.voted_out.map(|it| if found == Found::Everything { it } else { [None; 3] });
+    let empty = Replica { voted_out, ..Replica::new(rank, disk, old.marks.is_some()) };
     match found {
         Found::Everything => {
             let roster = if rule == Rule::RosterIsNotSaved { Roster::default() } else { roster };

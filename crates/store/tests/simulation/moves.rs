@@ -290,3 +290,39 @@ fn trusting_the_longest_log_gets_past_a_stayer_that_dies_at_any_moment_of_a_move
     }
     assert!((1..50).contains(&stops), "{stops}");
 }
+
+/// Runs a move up to `moment`, and then for `delay_ms` more. There a stayer dies for good.
+fn lose_stayer(
+    (leaver, dead): (usize, usize),
+    delay_ms: u64,
+    moment: impl Fn(&World, usize) -> bool,
+) {
+    let (mut world, mut mover, newcomer) = started(delay_ms, leaver);
+    mover.tell_all(&mut world);
+    world.run_until("the moment has come", |world| moment(world, newcomer));
+    world.run_ms(delay_ms);
+    world.crash(dead);
+    // The newcomer is slow as well, so that the other stayer gives up any lead.
+    world.servers[newcomer].paused_until = world.now + Duration::from_millis(delay_ms % 2 * 600);
+    world.await_write();
+    world.start(dead);
+    mover.await_settled(&mut world);
+    world.check();
+}
+
+const CASTS: [(usize, usize); 6] = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
+
+#[test]
+fn a_move_is_not_proposed_to_a_stayer_that_has_just_died() {
+    for cast in CASTS {
+        lose_stayer(cast, 0, |world, newcomer| world.status(newcomer).unwrap().applied > 0);
+    }
+}
+
+#[test]
+#[ignore = "known bug: one-death-in-a-move-stops-a-shard"]
+fn a_shard_goes_on_by_itself_if_a_stayer_dies_at_any_moment_of_a_move() {
+    for (cast, delay_ms) in CASTS.into_iter().flat_map(|it| (0..150).map(move |ms| (it, ms))) {
+        lose_stayer(cast, delay_ms, |_, _| true);
+    }
+}
