@@ -32,6 +32,7 @@ The first two begin from a healthy shard, and are kept as tests that the old rul
 
 It also showed two limits of the protection against a fork. A third replica that knows only how much the twins have flushed, and not of their admission, follows the fork's leader.
 So does one that voted in a recovery election of the former machines before it heard of the twins.
+Both are [mended](bugs/the-third-replica-follows-a-fork.md), and two further searches let the pair fork although the third knows of no admission.
 
 One clause is now only a precaution. A roster carries its epoch, and without that the model lost a write. Now it does not, in 35 million states, because an old copy of the map no longer undoes the news of an epoch. With that put back, it fails again.
 

@@ -7,7 +7,7 @@ The same followed `found --force`, and two old disks that nobody noticed.
 
 **Fix.** Before a leader proposes anything, it appends an entry with a random number, which opens a *span* of the log. Applying it raises the counter to the epoch's number × 2⁴⁷, and then skips up to 2³⁶ versions.
 The first keeps a new epoch's versions above the old one's, if that had fewer than about 4,000 spans. The second covers the rest, and what no number can: an epoch's number that is handed out twice, and a lost tail within one epoch.
-There a stale `cas` has one chance in 2³⁶ of matching. A leader that is restored from an image of its memory, and not told, goes on counting until its next span.
+There a stale `cas` has one chance in 2³⁶ of matching. A leader that is restored from an image of its memory, and not told, goes on counting until its next span, which it opens when it finds a follower away.
 
 **Test.** The three tests of `crates/store/tests/simulation/versions.rs`.
 

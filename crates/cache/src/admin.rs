@@ -36,6 +36,8 @@ pub struct ReplicaStatus {
     pub is_map_founded: bool,
     /// It is stopped, and stays so unless a server or a disk comes back, or an operator acts.
     pub needs_operator: bool,
+    /// Another replica has a log that differs from its own, so neither is the more advanced.
+    pub has_diverged: bool,
     /// The term and index of its last entry. Within an epoch, the greatest is the most advanced.
     pub log_end: (u64, u64),
     /// The index of the last entry that it applied.

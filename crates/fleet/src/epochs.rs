@@ -101,6 +101,7 @@ pub fn empty_shards(map: &ShardMap, survey: &Survey) -> (Vec<Choice>, Vec<String
 }
 
 /// Checks that a shard has stopped, and that `server` has the best of the replicas that answer.
+/// Of logs that have diverged, any may be chosen.
 pub fn choose(
     map: &ShardMap,
     survey: &Survey,
@@ -132,12 +133,18 @@ pub fn choose(
     let Some(chosen) = heard.iter().find(|it| it.server == server) else {
         return decline(format!("has no running replica on {server}; see `oncue shard status`"));
     };
-    if all.clone().any(|it| it.ready) || heard.iter().any(|it| !it.needs_operator) {
+    // The others may go on beside a log that differs, and it may still be the one to keep.
+    let can_go_on = all.clone().any(|it| it.ready) || heard.iter().any(|it| !it.needs_operator);
+    if can_go_on && !chosen.has_diverged {
         return decline("can go on by itself; wait, and look at its status again".into());
     }
     // A replica that has joined an epoch, and was never filled, is ahead of none that has data.
     let merit = |it: &ReplicaStatus| (it.log_end.1 > 0, it.last_entry());
-    if let Some(better) = heard.iter().find(|it| merit(it) > merit(chosen)) {
+    // Of two logs that differ, each has writes that the other lacks.
+    let is_rival = |it: &ReplicaStatus| {
+        (it.has_diverged || chosen.has_diverged) && it.epoch == chosen.epoch && merit(chosen).0
+    };
+    if let Some(better) = heard.iter().find(|it| merit(it) > merit(chosen) && !is_rival(it)) {
         return decline(format!("has a more advanced log on {}; trust that one", better.server));
     }
     // One that is moving in or out has no vote, but it may have the last copy of a write.
@@ -285,6 +292,7 @@ mod tests {
                 latest_epoch: Epoch::FIRST,
                 is_map_founded: true,
                 needs_operator: true,
+                has_diverged: false,
                 log_end: (index.min(1), index),
                 applied: index,
                 lag: 0,
@@ -322,6 +330,28 @@ mod tests {
         };
         assert!(trust(51).unwrap_err().contains("more advanced log on s3"));
         assert_eq!(trust(50), Ok(()));
+    }
+
+    #[test]
+    fn either_of_two_logs_that_differ_can_be_trusted_but_not_an_empty_one() {
+        let map = map();
+        let accepted = |logs: &[(u16, u64)], diverged: &[&str], others_are_ready: bool| {
+            let mut survey = survey(&map, logs);
+            for replica in survey.servers.values_mut().flatten() {
+                replica.has_diverged = diverged.contains(&&*replica.server);
+                replica.ready = others_are_ready && !replica.has_diverged;
+            }
+            survey.servers.insert("s3".into(), Vec::new());
+            ["s0", "s1", "s2"].map(|it| choose(&map, &survey, ("a", 0), it).is_ok())
+        };
+        let logs = [(1, 90), (1, 80), (1, 50)];
+        assert_eq!(accepted(&logs, &["s0", "s1"], false), [true; 3]);
+        assert_eq!(accepted(&logs, &["s2"], false), [true, false, true]);
+        assert_eq!(accepted(&logs, &["s2"], true), [false, false, true]);
+        assert_eq!(
+            accepted(&[(1, 90), (1, 0), (1, 50)], &["s0", "s2"], false),
+            [true, false, true]
+        );
     }
 
     #[test]

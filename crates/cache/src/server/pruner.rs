@@ -1,4 +1,4 @@
-//! Deletes a copy in `set-aside/` once its shard is shown to have all of it.
+//! Deletes a leaver's copy in `set-aside/` once its shard is shown to have all of it.
 //!
 //! Each of the shard's present replicas must answer a read from a client that has seen the copy's
 //! last entry. That takes a replica that is ready, and whose log has the same history up to there.
@@ -22,7 +22,7 @@ const CALL_TIME: Duration = Duration::from_secs(1);
 
 pub(super) fn prune(shared: &Shared, disk: &Disk, client: &Client) {
     let client = client.with_timeout(CALL_TIME);
-    for (path, shard_id) in disk.copies_set_aside() {
+    for (path, shard_id) in disk.copies_of_leavers() {
         let Some(slot) = shared.find(shard_id).map(|slot| &shared.slots[slot]) else { continue };
         let end = Export::end_of(&path).filter(|_| !shared.is_stopping());
         if end.is_some_and(|end| is_held_by_all(shared, slot, end, &client)) {

@@ -90,6 +90,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         latest_epoch: status.latest_epoch,
         is_map_founded: slot.in_map.load().epoch.number > 0,
         needs_operator: status.problem.as_ref().is_some_and(Problem::needs_operator),
+        has_diverged: status.problem == Some(Problem::Diverged),
         log_end: (status.last_term, status.last_index),
         applied: status.applied,
         lag: status.lag,
@@ -171,9 +172,9 @@ fn explain(
             names(ranks)
         ),
         Problem::Diverged => format!(
-            "it went on from an old disk, so its log differs from the shard's, and both may have \
-             saved writes; keep its data folder and start it with an empty one, or choose a log \
-             with {trust}"
+            "its log differs from another replica's, since old disks or images went on by \
+             themselves, and both may have saved writes; choose either log with {trust}, which \
+             sets the other aside for `oncue shard export`"
         ),
         Problem::DiskFull => DISK_FULL.into(),
         Problem::SnapshotsBehind => SNAPSHOTS_BEHIND.into(),

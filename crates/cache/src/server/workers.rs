@@ -69,7 +69,7 @@ impl Worker {
             }
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slots[*slot].id, save));
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
-            if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id)))
+            if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))
                 || !self.insist(|| self.disk.log.write(by_id.clone()))
                 || !self.insist(|| self.disk.stamp())
             {

@@ -382,6 +382,50 @@ fn writes_that_are_given_up_are_set_aside_and_can_be_exported() {
     assert!(complaint(oncue(&["shard", "export", &own_folder])).contains("stop it first"));
 }
 
+/// All three disks go back and go on, and then s2 gets back the one from the first, shorter log.
+#[test]
+fn of_two_logs_that_meet_the_shorter_can_be_trusted_and_the_other_exported() {
+    let mut story = Story::begin("early");
+    let copy = |story: &Story, server: usize, name: &str| {
+        let (from, to) = (story.disk(server), story.folder.path().join(format!("{name}{server}")));
+        assert!(Command::new("cp").arg("-r").arg(from.path()).arg(to).status().unwrap().success());
+    };
+    let put_back = |story: &Story, server: usize, name: &str| {
+        let folder = story.disk(server).path().to_owned();
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(story.folder.path().join(format!("{name}{server}")), folder).unwrap();
+    };
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    (0..3).for_each(|server| copy(&story, server, "old"));
+    (0..3).for_each(|server| story.reboot(server, Kept));
+    story.save("first", "kept");
+    story.stop(2, SIGTERM);
+    story.restart(2, Kept);
+    story.await_ready(2);
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    copy(&story, 2, "first");
+    (0..3).for_each(|server| put_back(&story, server, "old"));
+    (0..3).for_each(|server| story.reboot(server, Kept));
+    let (gateway, mut client) = story.new_gateway();
+    for _ in 0..100 {
+        wait_until("it is saved", || {
+            client.first_line("set second 0 0 1\r\nx\r\n") == "STORED\r\n"
+        });
+    }
+    drop(gateway);
+
+    story.stop(2, SIGKILL);
+    put_back(&story, 2, "first");
+    story.reboot(2, Kept);
+    wait_until("the status says so", || {
+        String::from_utf8_lossy(&story.run("shard status").stdout).contains("its log differs")
+    });
+    story.trust_one_of(&[2]);
+    story.assert_all_are_read();
+    story.await_ready(0);
+    assert!(story.export(0).contains("set second "));
+}
+
 #[test]
 fn three_empty_disks_deny_no_key_and_are_founded_again_only_by_force() {
     let mut story = Story::begin("old");

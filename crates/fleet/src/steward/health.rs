@@ -144,9 +144,10 @@ pub(super) fn is_well(survey: &Survey, name: &str) -> bool {
 }
 
 /// Whether it has a replica that is not ready, in a shard that works without it. In any other shard
-/// it may only be waiting for its peers.
+/// it may only be waiting for its peers. One whose log differs waits for an operator to choose.
 pub(super) fn is_behind(map: &ShardMap, survey: &Survey, name: &str) -> bool {
-    unready(survey, name).any(|&ReplicaStatus { ref cache, shard, .. }| {
+    let mut behind = unready(survey, name).filter(|it| !it.has_diverged);
+    behind.any(|&ReplicaStatus { ref cache, shard, .. }| {
         let cache = map.cache(cache).ok().filter(|cache| shard < cache.shards.len());
         cache
             .is_some_and(|cache| missing_beside(map, survey, name, (cache, shard), false).is_none())

@@ -26,6 +26,8 @@ struct Fleet {
     hidden: BTreeSet<String>,
     /// These answer, but their replicas are not ready, and have this many chunks of a snapshot.
     unready: BTreeMap<String, u64>,
+    /// Whether that is because their logs differ from the others'.
+    have_diverged: bool,
     shard_bytes: u64,
     /// Those that are not the default.
     capacities: BTreeMap<String, Capacity>,
@@ -54,6 +56,7 @@ impl Fleet {
             shard_bytes,
             capacities,
             are_fills_slow: false,
+            have_diverged: false,
             ages,
             now: Instant::now(),
         }
@@ -93,6 +96,8 @@ impl Fleet {
                         latest_epoch: oncue_cache::Epoch::FIRST,
                         is_map_founded: true,
                         needs_operator: false,
+                        has_diverged: self.have_diverged
+                            && self.unready.contains_key(&name(server)),
                         log_end: (1, 1),
                         applied: 1,
                         lag: 0,
@@ -327,6 +332,14 @@ fn a_server_that_waits_for_its_peers_is_left_alone() {
     fleet.capacities.insert("s2".into(), Capacity { has_disk_room: false, ..CAPACITY });
     fleet.run(3 * REPAIR_SECONDS);
     assert_eq!(fleet.state("s1"), &ServerState::Active);
+}
+
+#[test]
+fn a_replica_whose_log_differs_is_left_for_an_operator() {
+    let mut fleet = Fleet { have_diverged: true, ..Fleet::new(12, 4) };
+    fleet.unready.insert("s5".into(), 0);
+    fleet.run(3 * REPAIR_SECONDS);
+    assert_eq!(fleet.state("s5"), &ServerState::Active);
 }
 
 #[test]

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use super::marks::keep_hashes;
 use super::settings::{GIVE_UP_AFTER, PRESENCE};
 use crate::Time;
 
@@ -117,6 +118,7 @@ impl Replica {
             held_by_all = held_by_catching_up;
         }
         let limits = self.settings.limits;
+        keep_hashes(self.node.mut_store(), &self.promises.marks, &self.settings);
         self.node.mut_store().trim_gradually([
             (held_by_all, limits.log_tail_bytes),
             (held_by_present.min(held_by_catching_up), limits.log_for_absent_bytes),

@@ -163,7 +163,7 @@ impl Replica {
         let (from, index) = self.promises.inherited.unwrap_or((self.promises.epoch, u64::MAX));
         let inherited = Some((from, index.min(self.state.summary.index)));
         let (disk, marks) = (Disk::Whole, Default::default());
-        self.promises.voted_out = Default::default();
+        (self.promises.voted_out, self.promises.has_forked) = Default::default();
         self.promises = Promises { epoch, inherited, disk, marks, ..self.promises };
         // The one on disk may be a leader's that came too late to be installed, and so is void now.
         if self.log_end().index > 0 {

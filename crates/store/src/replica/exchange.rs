@@ -35,15 +35,19 @@ impl Replica {
         }
         // What the sender knows of the shard comes first, whoever it is and whoever it addresses.
         self.hear_of_epoch(sender.epoch);
-        self.merge_marks(&sender);
+        let verdict = self.judge(from, &sender);
+        self.merge_marks(from, &sender, verdict);
         self.stop_if_succeeded(&sender);
         let is_replaced = self.is_replaced(from, &sender);
         let Some(from) = self.compare_rosters(from, &sender, &body) else { return };
         self.join_epoch_of(&sender);
-        let echo = addressee.filter(|it| it.incarnation == self.life.incarnation).map(|it| it.echo);
+        let addressee = addressee.filter(|it| it.incarnation == self.life.incarnation);
+        let echo = addressee.map(|it| it.echo);
         let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
         let is_same_epoch = sender.epoch == self.promises.epoch && self.is_in_current_epoch();
-        if !is_noted || echo.is_none() || !is_same_epoch || self.has_diverged() {
+        let verdicts = [verdict, addressee.map(|it| it.verdict).unwrap_or_default()];
+        let is_akin = is_noted && is_same_epoch && !self.compare_logs(from, &sender, verdicts);
+        if !is_akin || echo.is_none() || self.has_diverged() {
             self.peers[from].needs_greeting = true;
             return;
         }
@@ -121,7 +125,14 @@ impl Replica {
         }
         let committed_before = self.node.raft.raft_log.committed;
         let ballot_before = (self.term(), self.node.raft.vote);
+        let continues = (message.before(), message.hash);
         let message = message.into_library(raft_id(from), raft_id(self.settings.rank));
+        if kind == Kind::Append
+            && term >= self.term()
+            && !self.check_append((from, sender), continues, &message.entries)
+        {
+            return;
+        }
         if kind == Kind::Append && !self.life.holds_admission() {
             self.step_doubting_tail(message);
         } else {
@@ -189,11 +200,17 @@ impl Replica {
         if message.msg_type == MessageType::MsgSnapshot {
             self.start_transfer(to);
         }
-        RaftMessage::from_library(message).map(|message| self.letter(to, Body::Raft(message)))
+        let mut message = RaftMessage::from_library(message)?;
+        if message.kind == Kind::Append {
+            message.hash = self.hash_of(message.before());
+        }
+        Some(self.letter(to, Body::Raft(message)))
     }
 
     pub(super) fn letter(&self, to: usize, body: Body) -> Letter {
-        let address = |it: Standing| Addressee { incarnation: it.incarnation, echo: it.number };
+        let verdict = self.peers[to].verdict;
+        let address =
+            |it: Standing| Addressee { incarnation: it.incarnation, echo: it.number, verdict };
         Letter { to, addressee: self.peers[to].standing.map(address), body }
     }
 
@@ -259,6 +276,7 @@ impl Replica {
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,
             applied: self.state.summary.index,
+            tip: self.tip(),
             replaced_at: self.state.summary.admitted.replaced_at,
             marks: self.promises.marks,
             formers: self.formers(),

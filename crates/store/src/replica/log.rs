@@ -8,11 +8,15 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use super::learner::LEARNER;
 use super::message::LogEnd;
 use super::{WRITE_WEIGHT_BYTES, raft_id};
+use crate::REPLICAS_MAX;
+use crate::history::hash_after;
 
 /// Roughly what an entry costs beyond its data, in memory or in the log store's index.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// The log shrinks by at most this much at a time, because freeing a long one stalls the replica.
 const SHRINK_BYTES_MAX: u64 = 8 << 20;
+/// For each replica that is left behind. They take 16 bytes each.
+pub(super) const HASHES_KEPT_MAX: u64 = 16 << 10;
 
 pub(super) fn entry_bytes(entry: &Entry) -> u64 {
     entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
@@ -29,12 +33,17 @@ pub(super) struct Log {
     trimmed: LogEnd,
     /// Each with the offset at which it starts, in a count of bytes that trimming does not change.
     entries: VecDeque<(u64, Entry)>,
+    /// Of the log up to `trimmed`, and up to each of `entries`.
+    hashes: VecDeque<u64>,
+    /// By rank, how far a replica is known to have come, and the trimmed indices just after that,
+    /// with their hashes. It may have applied any of those, and must be told from a fork.
+    kept: [(u64, VecDeque<(u64, u64)>); REPLICAS_MAX],
     end_offset: u64,
     bytes_after_last_trim: u64,
 }
 
 impl Log {
-    pub(super) fn new(replicas: usize, after: LogEnd) -> Self {
+    pub(super) fn new(replicas: usize, after: LogEnd, hash: u64) -> Self {
         let members = ConfState::from((1..=replicas as u64, [raft_id(LEARNER)]));
         let hard_state = HardState::default();
         Self {
@@ -43,6 +52,8 @@ impl Log {
             members,
             trimmed: after,
             entries: VecDeque::new(),
+            hashes: [hash].into(),
+            kept: std::array::from_fn(|_| (u64::MAX, VecDeque::new())),
             end_offset: 0,
             bytes_after_last_trim: 0,
         }
@@ -54,6 +65,26 @@ impl Log {
 
     pub(super) fn entry(&self, index: u64) -> Entry {
         self.entries[self.slot(index).expect("entries are kept until they are applied")].1.clone()
+    }
+
+    /// The hash of the log up to `index`, if that is still known.
+    pub(super) fn hash_at(&self, index: u64) -> Option<u64> {
+        let Some(slot) = index.checked_sub(self.trimmed.index) else {
+            return self.kept.iter().find_map(|(_, kept)| {
+                Some(kept[kept.binary_search_by_key(&index, |(index, _)| *index).ok()?].1)
+            });
+        };
+        self.hashes.get(slot as usize).copied()
+    }
+
+    /// Takes how far the replica of this rank is known to have come.
+    pub(super) fn keep_hashes_after(&mut self, rank: usize, index: u64) {
+        let (floor, kept) = &mut self.kept[rank];
+        *floor = index;
+        kept.drain(..kept.partition_point(|(at, _)| *at <= index));
+        if kept.is_empty() {
+            kept.shrink_to_fit();
+        }
     }
 
     pub(super) fn end_offset(&self) -> u64 {
@@ -78,7 +109,9 @@ impl Log {
         );
         while let Some((offset, _)) = self.entries.pop_back_if(|last| last.1.index >= entry.index) {
             self.end_offset = offset;
+            self.hashes.pop_back();
         }
+        self.hashes.push_back(hash_after(self.hashes[self.entries.len()], &entry));
         let offset = self.end_offset;
         self.end_offset += entry_bytes(&entry);
         self.entries.push_back((offset, entry));
@@ -90,6 +123,12 @@ impl Log {
         while let Some((_, entry)) = self.entries.pop_front_if(|(offset, first)| {
             first.index <= index_max && self.end_offset - *offset > bytes_max
         }) {
+            let (index, hash) = (self.trimmed.index, self.hashes.pop_front().expect("it has one"));
+            for (floor, kept) in &mut self.kept {
+                if *floor < index && index - *floor <= HASHES_KEPT_MAX {
+                    kept.push_back((index, hash));
+                }
+            }
             self.trimmed = LogEnd { term: entry.term, index: entry.index };
         }
     }
@@ -103,6 +142,7 @@ impl Log {
         self.bytes_after_last_trim = self.held_bytes();
         if self.entries.capacity() > 8 * self.entries.len() {
             self.entries.shrink_to(2 * self.entries.len());
+            self.hashes.shrink_to(2 * self.hashes.len());
         }
     }
 

@@ -7,9 +7,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::forks::Verdict;
+use super::log::Log;
 use super::message::Standing;
 use super::recovery_election::Attendance;
-use super::{Admitted, Disk, Replica};
+use super::{Admitted, Disk, Replica, Settings};
 use crate::REPLICAS_MAX;
 
 /// How far one rank is known to have come, as indices of this epoch's log.
@@ -31,7 +33,24 @@ impl Mark {
     }
 }
 
+/// Whether a log with these admissions has all that the marks know of.
+pub(super) fn has_admissions(replaced_at: [u64; REPLICAS_MAX], marks: &Marks) -> bool {
+    marks.iter().zip(replaced_at).all(|(mark, at)| mark.replaced_at <= at)
+}
+
+/// Has `log` keep what it needs to judge the other replicas when they are back.
+pub(super) fn keep_hashes(log: &mut Log, marks: &Marks, settings: &Settings) {
+    for rank in (0..settings.replicas).filter(|&rank| rank != settings.rank) {
+        log.keep_hashes_after(rank, marks[rank].flushed);
+    }
+}
+
 impl Replica {
+    /// How much of this replica's log the one of that rank is known to have had.
+    pub(super) fn flushed_by(&self, rank: usize) -> u64 {
+        self.promises.marks[rank].flushed
+    }
+
     pub(super) fn mark_progress(&mut self) {
         for rank in 0..self.settings.replicas {
             let matched = if self.leads() { self.progress_of(rank).matched } else { 0 };
@@ -42,12 +61,19 @@ impl Replica {
     }
 
     /// Takes a peer's marks, and stops if they show that the shard went on without this disk.
-    pub(super) fn merge_marks(&mut self, sender: &Standing) {
+    pub(super) fn merge_marks(&mut self, rank: usize, sender: &Standing, verdict: Verdict) {
         // The marks of another log would accuse sound disks.
         if !self.shares_log_with(sender) {
             return;
         }
-        let marks = self.promises.marks.iter_mut().zip(sender.marks);
+        let mut theirs = sender.marks;
+        match verdict {
+            // Or its own word would come to vouch for its log.
+            Verdict::CannotTell(_) => theirs[rank].flushed = 0,
+            Verdict::Differs => theirs.iter_mut().for_each(|mark| mark.flushed = 0),
+            Verdict::Pending | Verdict::Agrees(_) => {}
+        }
+        let marks = self.promises.marks.iter_mut().zip(theirs);
         marks.for_each(|(own, theirs)| own.raise(theirs));
         self.stop_if_old();
     }
@@ -61,9 +87,13 @@ impl Replica {
     pub(super) fn stop_if_old(&mut self) {
         let rank = self.settings.rank;
         let Mark { flushed, replaced_at } = self.promises.marks[rank];
-        let is_old = self.log_end().index < flushed
-            || self.state.summary.admitted.replaced_at[rank] < replaced_at;
-        if is_old && self.life.holds_admission()
+        let is_short = self.log_end().index < flushed;
+        let is_replaced = self.state.summary.admitted.replaced_at[rank] < replaced_at;
+        // Only an image of memory goes back while it runs, and it may have saved writes since.
+        if self.life.caught_up && is_short && !is_replaced {
+            self.set_aside();
+        }
+        if (is_short || is_replaced) && self.life.holds_admission()
             || self.promises.disk == Disk::Whole && self.has_diverged()
         {
             self.disown_disk();
@@ -73,17 +103,14 @@ impl Replica {
     /// Whether its log lacks an admission that is known to be committed. Such a log is never the
     /// most advanced, even if a replaced pair has given it the latest term.
     pub(super) fn lacks_admission(&self) -> bool {
-        let is_behind = |admitted: Admitted| {
-            let mut pairs = self.promises.marks.iter().zip(admitted.replaced_at);
-            pairs.any(|(mark, at)| at < mark.replaced_at)
-        };
+        let is_behind = |it: Admitted| !has_admissions(it.replaced_at, &self.promises.marks);
         // The first test spares it the search of its log.
         is_behind(self.state.summary.admitted) && is_behind(self.admissions_in_log())
     }
 
     pub(super) fn has_diverged(&self) -> bool {
         let summary = &self.state.summary;
-        self.is_divergent(summary.index, summary.admitted.replaced_at)
+        self.promises.has_forked || self.is_divergent(summary.index, summary.admitted.replaced_at)
     }
 
     /// Whether a replica has applied something else where the shard has an admission. It then ran

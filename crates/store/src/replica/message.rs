@@ -5,6 +5,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::admission::Incarnation;
+use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
 use super::successors::Formers;
@@ -26,6 +27,8 @@ pub(super) struct Addressee {
     pub(super) incarnation: Incarnation,
     /// The number of its latest standing.
     pub(super) echo: u64,
+    /// What the sender makes of its log.
+    pub(super) verdict: Verdict,
 }
 
 /// How soon an [`Envelope`] should go. Those of one urgency should stay in order.
@@ -81,6 +84,7 @@ pub(super) struct Standing {
     pub(super) log_end: LogEnd,
     pub(super) commit: u64,
     pub(super) applied: u64,
+    pub(super) tip: Tip,
     /// By rank, the last of its applied entries that admitted another disk.
     pub(super) replaced_at: [u64; REPLICAS_MAX],
     pub(super) marks: Marks,
@@ -171,6 +175,8 @@ pub(super) struct RaftMessage {
     pub(super) term: u64,
     log_term: u64,
     index: u64,
+    /// In an append, that of the log up to `index`, unless the sender has since lost that entry.
+    pub(super) hash: Option<u64>,
     commit: u64,
     commit_term: u64,
     reject: bool,
@@ -184,6 +190,11 @@ impl RaftMessage {
     /// Whether it is a heartbeat that asks nothing, from a leader that knows we have its whole log.
     pub(super) fn is_idle_heartbeat(&self, leaders_last_index: u64) -> bool {
         self.kind == Kind::Heartbeat && self.context.is_empty() && self.commit == leaders_last_index
+    }
+
+    /// In an append, the entry that its own follow.
+    pub(super) fn before(&self) -> LogEnd {
+        LogEnd { term: self.log_term, index: self.index }
     }
 
     pub(super) fn from_library(message: Message) -> Option<Self> {
@@ -206,6 +217,7 @@ impl RaftMessage {
             term,
             log_term,
             index,
+            hash: None,
             commit,
             commit_term,
             reject,
@@ -227,6 +239,7 @@ impl RaftMessage {
             reject_hint,
             context,
             entries,
+            ..
         } = self;
         let (_, msg_type) =
             KINDS.into_iter().find(|(ours, _)| *ours == kind).expect("every kind is listed");

@@ -10,6 +10,7 @@
 //! | `marks` | telling an old disk by what the others remember of it |
 //! | `successors` | the same, by a replica that missed how an admission ended |
 //! | `tail` | not taking a suspect's uncommitted entries on their terms alone |
+//! | `forks` | finding out that two logs differ |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
 //! | `leading` | heartbeats, elections and handing over the lead |
@@ -28,6 +29,7 @@ mod confirmation;
 mod epoch;
 mod exchange;
 mod export;
+mod forks;
 mod headroom;
 mod leading;
 mod learner;
@@ -122,8 +124,9 @@ pub struct Replica {
     leading: leading::Leading,
     serving: serving::Serving,
     rounds: rounds::Rounds,
-    /// The last term in which it opened a span.
-    span_term: Option<u64>,
+    last_span: Option<spans::Opened>,
+    /// An entry that is not in the `Log` yet, and the hash of the log up to it.
+    last_hashed: Option<(LogEnd, u64)>,
     saving: saving::Saving,
     transfers: transfer::Transfers,
     outputs: VecDeque<Output>,
@@ -165,7 +168,8 @@ impl Replica {
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
             rounds: rounds::Rounds::default(),
-            span_term: None,
+            last_span: None,
+            last_hashed: None,
             saving,
             transfers: transfer::Transfers::default(),
             outputs,

@@ -3,6 +3,7 @@
 use super::admission::Incarnation;
 use super::catch_up::CatchUp;
 use super::exchange::Letter;
+use super::forks::Verdict;
 use super::message::{LogEnd, Standing};
 use super::settings::PRESENCE;
 use super::transfer::Outgoing;
@@ -17,6 +18,9 @@ pub(super) struct Peer {
     pub(super) echo: u64,
     /// How many envelopes we had sent when it appeared, or when we last won or lost the lead.
     pub(super) sent_before: u64,
+    /// What we make of its log, and what it makes of ours.
+    pub(super) verdict: Verdict,
+    pub(super) its_verdict: Verdict,
     /// It does not know our incarnation yet.
     pub(super) needs_greeting: bool,
     /// When it last answered us as its leader.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Settings;
 use super::admission::Incarnation;
 use super::log::{Log, entry_bytes};
-use super::marks::Marks;
+use super::marks::{Marks, keep_hashes};
 use super::message::LogEnd;
 use super::successors::Formers;
 use crate::state::State;
@@ -44,6 +44,8 @@ pub struct Promises {
     /// The latest that it has heard of.
     pub(super) roster: Roster,
     pub(super) marks: Marks,
+    /// It has met another log of its epoch, and waits for an operator to choose.
+    pub(super) has_forked: bool,
     /// What its last recovery vote was to replace, unless it has been admitted since.
     pub(super) voted_out: Formers,
     /// The latest that anyone has told it of. It takes no more part in an earlier one.
@@ -149,12 +151,14 @@ impl Recovery {
         promises.inherited.take_if(|_| epoch >= promises.epoch);
         let log_is_void = epoch > promises.epoch;
         if log_is_void {
-            let (marks, voted_out) = Default::default();
-            promises = Promises { epoch, commit: 0, marks, voted_out, ..promises.damaged() };
+            let (marks, voted_out, has_forked) = Default::default();
+            promises =
+                Promises { epoch, commit: 0, marks, voted_out, has_forked, ..promises.damaged() };
         }
         let state = snapshot
             .map_or_else(|| State::new(settings.initial.clone()), |snapshot| snapshot.state);
-        let log = Log::new(settings.replicas, applied_end(&state));
+        let mut log = Log::new(settings.replicas, applied_end(&state), state.summary.hash);
+        keep_hashes(&mut log, &promises.marks, &settings);
         Self {
             settings,
             promises,

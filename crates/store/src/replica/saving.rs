@@ -26,6 +26,8 @@ pub(super) enum AfterFlush {
     OwnVote(u64),
     EpochSaved(Epoch),
     BecomeTrusted,
+    /// The data has been set aside, with so many entries applied.
+    SetAside(u64),
 }
 
 struct Flush {
@@ -129,6 +131,12 @@ impl Replica {
         self.saving.then.push(step);
     }
 
+    /// Has the host keep a copy of the data, which stays in use.
+    pub(super) fn set_aside(&mut self) {
+        self.saving.sets_aside = true;
+        self.save_then(AfterFlush::SetAside(self.state.summary.index));
+    }
+
     /// Carries out everything that the library has decided.
     pub(super) fn drain_library(&mut self) {
         self.pass_on_decisions();
@@ -142,8 +150,11 @@ impl Replica {
     pub(super) fn pass_on_decisions(&mut self) {
         self.notice_role();
         self.mark_progress();
+        self.last_hashed = None;
         while self.node.has_ready() || self.saving.needed {
             let mut ready = self.node.ready();
+            let entries = ready.take_entries();
+            entries.iter().for_each(|entry| self.node.mut_store().append(entry.clone()));
             let mut then = vec![AfterFlush::Persisted(ready.number())];
             let immediate = ready.take_messages().into_iter().map(|message| (true, message));
             // An answer to a heartbeat promises nothing about the disk, and must not wait for a
@@ -160,7 +171,7 @@ impl Replica {
             then.append(&mut self.saving.then);
             let (committed, barriers) = (ready.take_committed_entries(), ready.take_read_states());
             if ready.must_sync() || self.saving.needed {
-                self.save(ready.take_entries());
+                self.save(entries);
             }
             self.node.advance_append_async(ready);
             if let Some(last) = committed.last() {
@@ -181,7 +192,6 @@ impl Replica {
     }
 
     fn save(&mut self, entries: Vec<Entry>) {
-        entries.iter().for_each(|entry| self.node.mut_store().append(entry.clone()));
         let hard_state = self.node.raft.hard_state();
         self.promises.last_index = self.node.store().last();
         let promises = &mut self.promises;
@@ -214,6 +224,7 @@ impl Replica {
             AfterFlush::OwnVote(term) => self.handle_recovery_vote(self.settings.rank, term),
             AfterFlush::EpochSaved(epoch) => self.is_epoch_saved = epoch == self.promises.epoch,
             AfterFlush::BecomeTrusted => self.become_trusted(),
+            AfterFlush::SetAside(index) => self.note_set_aside(index),
         }
     }
 

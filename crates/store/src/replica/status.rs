@@ -74,7 +74,7 @@ pub enum Problem {
     /// The disks of the replicas of these ranks are empty, damaged or old, so saved writes may be
     /// gone.
     DisksLost(Vec<usize>),
-    /// It ran with another replaced disk as a second shard, so its log differs from the shard's.
+    /// Its log differs from another replica's, since a pair went back and ran as a second shard.
     Diverged,
     /// Writes are refused, because too many disks are full or hang.
     DiskFull,

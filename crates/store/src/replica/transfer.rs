@@ -73,6 +73,8 @@ pub(super) struct Transfers {
     /// The servers to which the host is sending a large snapshot, of any shard.
     busy_servers: Vec<u32>,
     incoming: Option<Incoming>,
+    /// How much was applied when the data was last set aside, and whether that is done.
+    set_aside: Option<(u64, bool)>,
 }
 
 impl Replica {
@@ -241,7 +243,35 @@ impl Replica {
         self.save_if_whole();
     }
 
+    /// Whether a snapshot from this peer may take the place of what has been applied. What is not
+    /// shown to be part of it is first set aside.
+    fn prepare_to_replace(&mut self, from: usize) -> bool {
+        let applied = self.state.summary.index;
+        match (self.is_vouched_for_by(from), self.transfers.set_aside) {
+            _ if self.has_diverged() => false,
+            (Some(false), Some((index, is_done))) if index == applied => is_done,
+            (Some(false), _) => {
+                self.transfers.set_aside = Some((applied, false));
+                self.set_aside();
+                false
+            }
+            (is_vouched_for, _) => is_vouched_for.is_some(),
+        }
+    }
+
+    pub(super) fn note_set_aside(&mut self, index: u64) {
+        self.transfers.set_aside = Some((index, true));
+    }
+
     fn save_if_whole(&mut self) {
+        let is_due = |it: &&Incoming| match &it.stage {
+            Stage::Whole(snapshot) => snapshot.state.summary.index > self.state.summary.index,
+            _ => false,
+        };
+        let sender = self.transfers.incoming.as_ref().filter(is_due).map(|it| it.from);
+        if sender.is_some_and(|from| !self.prepare_to_replace(from)) {
+            return;
+        }
         let Some(incoming) = &mut self.transfers.incoming else { return };
         let Stage::Whole(snapshot) = &incoming.stage else { return };
         if snapshot.state.summary.index <= self.state.summary.index {
@@ -268,12 +298,17 @@ impl Replica {
         let mut message =
             Message { msg_type: MessageType::MsgSnapshot, from, to, term, ..Message::default() };
         message.set_snapshot(self.node.store().describe_snapshot(end));
+        // Unless it has asked for the snapshot, the library would commit a lookalike instead.
+        if self.hash_of(end).is_some_and(|hash| hash != snapshot.state.summary.hash) {
+            self.node.raft.pending_request_snapshot = end.index;
+        }
         self.node.step(message).expect("a follower takes a snapshot of its own term");
+        self.node.raft.pending_request_snapshot = raft::INVALID_INDEX;
         // The library declines a snapshot that its log already covers.
         if self.node.snap().is_some() {
             let replaced = std::mem::replace(&mut self.state, snapshot.state);
             self.let_go(replaced.table);
-            *self.node.mut_store() = Log::new(self.settings.replicas, end);
+            *self.node.mut_store() = Log::new(self.settings.replicas, end, self.state.summary.hash);
             (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
             self.promises.inherited = None;
             self.set_clock();

@@ -8,13 +8,15 @@
 //!    successors have stopped, needs no condition: the searches with a `rollback` have none.
 //!
 //! A search may drop the condition in bold, and let the pair *fork*: run as a second shard before
-//! it hears. Two promises are then left: each stops when it hears, and a third replica that knew of
-//! both admissions when the pair woke keeps what it has.
+//! it hears. Whatever the third replica knows, nobody then loses what it has applied, and the two
+//! logs are found out when they meet. A third that knew of both admissions when the pair woke also
+//! keeps the committed entries that it had yet to apply.
 
 use crate::log::{Command, DiskName, Entry, Epoch, Message, NEWCOMER, TWINS, last_admitted};
 use crate::marks::Marks;
 use crate::replica::Replica;
 use crate::rule::Rule;
+use crate::shard::Bounds;
 use crate::state::State;
 
 /// A bit for each machine.
@@ -28,7 +30,10 @@ pub(crate) struct BadDisks {
     /// Those that were stopped, and then copied whole to their twins.
     migrated: Machines,
     may_fork: bool,
+    forks_late: bool,
     rollback: Option<Rollback>,
+    /// The second machines have stopped for good, although the first were only frozen.
+    pub(crate) are_twins_stopped: bool,
     pub(crate) fork: Option<Fork>,
 }
 
@@ -42,14 +47,19 @@ enum Rollback {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Fork {
     pair: Machines,
-    /// The machine that knew better when the pair woke, and the committed entries that it had.
+    /// The other rank's machine, and if it knew of both admissions, the committed entries it had.
     pub(crate) third: u8,
     pub(crate) length: u8,
 }
 
 impl BadDisks {
-    pub(crate) fn new(may_fork: bool, has_rollback: bool) -> Self {
-        Self { may_fork, rollback: has_rollback.then_some(Rollback::Ahead), ..Self::default() }
+    pub(crate) fn new(Bounds { may_fork, forks_late, has_rollback, .. }: Bounds) -> Self {
+        Self {
+            may_fork,
+            forks_late,
+            rollback: has_rollback.then_some(Rollback::Ahead),
+            ..Self::default()
+        }
     }
 
     pub(crate) fn has_rollback(self) -> bool {
@@ -64,10 +74,10 @@ impl BadDisks {
         self.rollback == Some(Rollback::Ahead) && self.migrated.count_ones() == 2
     }
 
-    /// Whether a search with a rollback has stopped this machine.
+    /// Whether the search has stopped this machine.
     pub(crate) fn has_stopped(self, machine: usize) -> bool {
         match self.rollback {
-            None => false,
+            None => self.are_twins_stopped && machine >= TWINS,
             Some(Rollback::Ahead) => self.migrated >> machine & 1 == 1,
             Some(Rollback::Done) => machine >= TWINS,
         }
@@ -120,7 +130,9 @@ impl State {
     pub(crate) fn knows_better(&self, marks: Option<Marks>, epoch: Epoch, twin: &Replica) -> bool {
         let Some(marks) = marks.filter(|_| epoch == twin.epoch) else { return false };
         let admission = self.committed(epoch).get(..marks.replaced_at[twin.rank].into());
-        let lacks_admission = admission.is_some_and(|entries| !twin.log.starts_with(entries));
+        // In a fork, the mark may be of an admission in the twin's own log.
+        let lacks_admission = admission.is_some_and(|entries| !twin.log.starts_with(entries))
+            && twin.applied.replaced_at[twin.rank] < marks.replaced_at[twin.rank];
         (twin.log_end().1 < marks.flushed[twin.rank] || lacks_admission) && self.is_stale_twin(twin)
     }
 
@@ -133,16 +145,18 @@ impl State {
         }
     }
 
-    /// The pair that wakes untold, if the third rank knows that both have been replaced.
+    /// The pair that wakes untold.
     fn fork_of(&self, pair: Machines) -> Option<Fork> {
-        let knows_both = |one: &&Replica| {
-            let admissions = one.marks.map(|marks| Marks { flushed: [0; 3], ..marks });
-            self.machines_where(|it| it.rank == one.rank) & pair == 0
-                && self.machines_where(|it| self.knows_better(admissions, one.epoch, it)) == pair
-        };
-        let third = self.replicas().find(knows_both)?;
-        let length = third.appliable(self.committed(third.epoch)).len() as u8;
-        Some(Fork { pair, third: third.disk.machine() as u8, length })
+        let is_third = |one: &&Replica| self.machines_where(|it| it.rank == one.rank) & pair == 0;
+        let is_pair = self.machines_where(|it| self.is_stale_twin(it)) == pair;
+        let third = self.replicas().find(is_third).filter(|_| is_pair)?;
+        let admissions = third.marks.map(|marks| Marks { flushed: [0; 3], ..marks });
+        let knows_both =
+            self.machines_where(|it| self.knows_better(admissions, third.epoch, it)) == pair;
+        let held = third.appliable(self.committed(third.epoch));
+        let length = if knows_both { held.len() as u8 } else { 0 };
+        let fork = Fork { pair, third: third.disk.machine() as u8, length };
+        (knows_both || !self.bad_disks.forks_late).then_some(fork)
     }
 
     /// Counts this machine's disk as a bad one, or fails if the assumptions do not allow that.
@@ -179,7 +193,7 @@ impl State {
 
     /// A stale twin is a bad disk only from when it acts, so it can sleep through other faults.
     pub(crate) fn wake(&mut self, machine: usize, rule: Rule) -> Option<()> {
-        if self.bad_disks.has_rollback() {
+        if self.bad_disks.has_rollback() || self.bad_disks.has_stopped(machine) {
             return (!self.bad_disks.has_stopped(machine)).then_some(());
         }
         if self.is_stale_twin(self.replica(machine)) { self.spoil(machine, rule) } else { Some(()) }

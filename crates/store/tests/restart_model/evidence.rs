@@ -25,8 +25,12 @@ impl Replica {
             self.hear_epoch(message.epoch, rule);
         }
         if let Some(marks) = self.believable(message.marks, message.epoch, message.applied, rule) {
-            self.raise_marks(marks);
+            let is_other = self.finds_other_log(message, rule);
+            self.raise_marks(if is_other { Marks { flushed: [0; 3], ..marks } } else { marks });
             self.stop_if_outdated(rule);
+        }
+        if self.finds_other_log(message, rule) {
+            self.note_fork(message, rule);
         }
         if self.is_succeeded(message, rule) {
             self.disown_disk();
@@ -115,7 +119,7 @@ impl Replica {
         self.raise_marks(marks);
     }
 
-    fn is_replaced(&self, rank: usize, applied: Applied, rule: Rule) -> bool {
+    pub(crate) fn is_replaced(&self, rank: usize, applied: Applied, rule: Rule) -> bool {
         self.marks.is_some_and(|marks| applied.replaced_at[rank] < marks.replaced_at[rank])
             && !rule.has(Rule::MarksLackAdmissions)
     }
@@ -125,6 +129,10 @@ impl Replica {
             && !rule.has(Rule::MarksLackAdmissions)
     }
 
+    pub(crate) fn has_diverged(&self, rule: Rule) -> bool {
+        self.has_forked || self.is_divergent(self.applied, rule)
+    }
+
     fn is_set_back(&self, peer: &Replica) -> bool {
         self.marks.is_some_and(|marks| peer.log_end().1 < marks.flushed[peer.rank])
     }
@@ -132,8 +140,7 @@ impl Replica {
     /// It does in place what a restart on a disk that is known to be old does.
     pub(crate) fn stop_if_outdated(&mut self, rule: Rule) {
         let is_old = self.is_set_back(self) || self.is_replaced(self.rank, self.applied, rule);
-        let must_stop =
-            self.trusted && is_old || self.whole && self.is_divergent(self.applied, rule);
+        let must_stop = self.trusted && is_old || self.whole && self.has_diverged(rule);
         if must_stop && !rule.has(Rule::ProofOutranksMarks) {
             self.disown_disk();
         }
@@ -143,7 +150,8 @@ impl Replica {
     /// trusted and is known to have a successor.
     pub(crate) fn disbelieves(&self, sender: &Message, rule: Rule) -> bool {
         let is_replaced = sender.trusted && self.is_replaced(sender.rank, sender.applied, rule);
-        self.is_divergent(self.applied, rule)
+        self.has_diverged(rule)
+            || self.finds_other_log(sender, rule)
             || is_replaced && !rule.has(Rule::ReplacedSendersAreBelieved)
     }
 
@@ -154,7 +162,7 @@ impl Replica {
     }
 
     pub(crate) fn may_stand_for_recovery(&self, rule: Rule) -> bool {
-        !self.is_divergent(self.applied, rule) && !self.lacks_admission(rule)
+        !self.has_diverged(rule) && !self.lacks_admission(rule)
     }
 
     /// How it judges a disk, its own included, before a recovery election.

@@ -7,6 +7,7 @@
 
 mod bad_disks;
 mod evidence;
+mod forks;
 mod log;
 mod marks;
 mod properties;
@@ -36,6 +37,7 @@ const BASE: Bounds = Bounds {
     migrants: &[],
     has_marks: false,
     may_fork: false,
+    forks_late: false,
     has_rollback: false,
     has_clients: false,
     leaver: None,
@@ -62,6 +64,7 @@ const FOUND_WITH_TWIN: Bounds = with_elections(Bounds { terms: 3, twins: &[0], .
 const TWO_MIGRANTS: Bounds = Bounds { migrants: &[0, 1], entries: 1, ..MARKS };
 const PAIR_REPLACED: Bounds = Bounds { start: Start::PairReplaced, terms: 3, ..MARKS };
 const PAIR_FORKS: Bounds = Bounds { may_fork: true, elections: 2, recoveries: 1, ..PAIR_REPLACED };
+const PAIR_FORKS_UNKNOWN: Bounds = Bounds { start: Start::PairWrote, ..PAIR_FORKS };
 const PAIR_RESTARTS: Bounds = Bounds { has_rollback: true, ..PAIR_REPLACED };
 const MIGRANTS_RESTART: Bounds = Bounds { has_rollback: true, entries: 2, ..TWO_MIGRANTS };
 /// The operator needs a second replica, so only a twin can leave two behind.
@@ -152,9 +155,26 @@ fn a_rolled_back_pair_stops_once_it_is_told() {
 #[test]
 fn a_rolled_back_pair_that_ran_unheard_does_not_overwrite_the_third() {
     use Rule::*;
-    assert_safe(Shipped, &[PAIR_FORKS, Bounds { may_fork: true, ..TWO_MIGRANTS }]);
+    assert_safe(
+        Shipped,
+        &[PAIR_FORKS, Bounds { may_fork: true, forks_late: true, ..TWO_MIGRANTS }],
+    );
     let weaker = [MarksLackAdmissions, ReplacedSendersAreBelieved, ForkedLogsStand];
     assert_breaks(&weaker, &[Promise::ThirdKeepsItsLog], PAIR_FORKS);
+}
+
+#[test]
+fn a_third_that_knows_of_no_admission_does_not_follow_a_fork() {
+    assert_safe(Rule::Shipped, &[PAIR_FORKS_UNKNOWN]);
+    let weaker = [Rule::LogsAreNotCompared, Rule::AppendsAreNotChecked];
+    assert_breaks(&weaker, &[Promise::AppliedIsKept], PAIR_FORKS_UNKNOWN);
+    assert_breaks(&[Rule::LogsAreNotCompared], &[Promise::ForkIsFound], PAIR_FORKS_UNKNOWN);
+}
+
+#[test]
+#[ignore = "takes minutes on eight cores"]
+fn two_migrants_may_fork_at_any_moment() {
+    assert_safe(Rule::Shipped, &[with_elections(Bounds { may_fork: true, ..TWO_MIGRANTS }, 1, 1)]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What the replicas remember of each other's disks.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use crate::log::{DiskName, Entry};
 
 /// Both are indexes of committed entries, by rank, and only rise within an epoch.
@@ -15,7 +17,14 @@ pub(crate) struct Marks {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Applied {
     pub(crate) index: u8,
+    /// Zero for no entries.
+    pub(crate) hash: [u8; 4],
     pub(crate) replaced_at: [u8; 3],
+}
+
+fn hash(entries: &[Entry]) -> [u8; 4] {
+    let hash = || BuildHasherDefault::<DefaultHasher>::default().hash_one(entries) as u32;
+    if entries.is_empty() { [0; 4] } else { hash().to_le_bytes() }
 }
 
 impl Applied {
@@ -29,7 +38,12 @@ impl Applied {
             }
             last.1
         });
-        Self { index: entries.len() as u8, replaced_at }
+        Self { index: entries.len() as u8, hash: hash(entries), replaced_at }
+    }
+
+    /// Whether these entries come as far, and are others.
+    pub(crate) fn differs_from(self, entries: &[Entry]) -> bool {
+        entries.get(..self.index.into()).is_some_and(|start| hash(start) != self.hash)
     }
 }
 

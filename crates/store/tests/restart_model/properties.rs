@@ -36,6 +36,10 @@ pub(crate) enum Promise {
     NoFalseAlarm,
     /// A replica that knew better when a pair forked keeps the committed entries that it had.
     ThirdKeepsItsLog,
+    /// Whatever it knew, no replica has what it has applied replaced within an epoch.
+    AppliedIsKept,
+    /// A replica that hears of another log stops, unless its marks show that one to be false.
+    ForkIsFound,
 }
 
 impl Promise {
@@ -52,6 +56,8 @@ impl Promise {
         Self::ToldDiskIsSilent,
         Self::NoFalseAlarm,
         Self::ThirdKeepsItsLog,
+        Self::AppliedIsKept,
+        Self::ForkIsFound,
     ];
 
     fn is_broken(self, state: &State, rule: Rule) -> bool {
@@ -62,6 +68,8 @@ impl Promise {
                 let had = &latest.committed[..fork.length.into()];
                 !state.replica(fork.third.into()).log.starts_with(had)
             }),
+            Self::AppliedIsKept => lapses.has_overwritten_applied,
+            Self::ForkIsFound => lapses.has_missed_fork,
             Self::ToldDiskIsSilent => lapses.has_ignored_evidence,
             _ if state.bad_disks.fork.is_some() => false,
             Self::TermHasOneLeader => lapses.has_rival_leaders,
@@ -177,6 +185,9 @@ pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
     );
     possible(bounds.may_fork, "a rolled-back pair commits on its own", |_, state| {
         !state.committed_in_fork.is_empty()
+    });
+    possible(bounds.start == Start::PairWrote, "the third finds the fork", |_, state| {
+        state.replica(2).has_forked
     });
     // The first leader can leave only after an election, which leaves none for the newcomer.
     let can_move =

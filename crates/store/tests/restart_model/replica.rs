@@ -52,6 +52,8 @@ pub(crate) struct Replica {
     pub(crate) marks: Option<Marks>,
     /// Kept only together with marks.
     pub(crate) applied: Applied,
+    /// It has met another log of its epoch.
+    pub(crate) has_forked: bool,
     /// What its last recovery vote was to replace. Only the searches with a rollback have them.
     pub(crate) voted_out: Option<Formers>,
     // In memory.
@@ -83,6 +85,7 @@ impl Replica {
             log: Log::new(),
             marks: has_marks.then(Marks::default),
             applied: Applied::default(),
+            has_forked: false,
             voted_out: None,
             role: Role::Follower,
             chosen: None,
@@ -234,6 +237,7 @@ impl Replica {
             self.adopt(map.roster);
             self.become_suspect(self.term + 1);
             (self.epoch, self.heard_epoch, self.whole) = (map.epoch, map.epoch, true);
+            self.has_forked = false;
             self.marks = self.marks.and(Some(Marks::default()));
             self.chosen = Some(if self.log.is_empty() { Chosen::ToFound } else { Chosen::ToForce });
         }
@@ -288,6 +292,9 @@ impl Replica {
         self.join_epoch_of(message, rule);
         self.take_answer(message, rule);
         if !self.could_use(message) || !self.takes_part(rule) || self.disbelieves(message, rule) {
+            return None;
+        }
+        if self.would_be_overwritten_by(message, rule) {
             return None;
         }
         let reply = match message.body {

@@ -84,6 +84,12 @@ pub(crate) enum Rule {
     /// The rule of `2b30903`, which is all of those.
     ProofOutranksEverything,
 
+    // Forks.
+    /// Nothing that replicas send says which entries they have applied.
+    LogsAreNotCompared,
+    /// Tips are compared, but a replica that is behind takes any leader's log.
+    AppendsAreNotChecked,
+
     // Starts.
     /// Two replicas that have both just started go on without the third.
     PairGoesOnAlone,
@@ -98,6 +104,13 @@ pub(crate) enum Rule {
 }
 
 impl Rule {
+    /// Tips would hide what the three clauses about admissions do for the entries that are applied.
+    pub(crate) fn lacks_tips(self) -> bool {
+        use Rule::{ForkedLogsStand, MarksLackAdmissions, ReplacedSendersAreBelieved};
+        self.has(Self::LogsAreNotCompared)
+            || matches!(self, MarksLackAdmissions | ReplacedSendersAreBelieved | ForkedLogsStand)
+    }
+
     /// Whether it is weaker in this one of the clauses about evidence.
     pub(crate) fn has(self, weakness: Self) -> bool {
         self == weakness || self == Self::ProofOutranksEverything

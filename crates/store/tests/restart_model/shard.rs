@@ -28,6 +28,8 @@ pub(crate) struct Bounds {
     pub(crate) has_marks: bool,
     /// Whether a rolled-back pair may run before it has heard from a replica that knows better.
     pub(crate) may_fork: bool,
+    /// Whether it may do so only once the third knows of both admissions. That saves many states.
+    pub(crate) forks_late: bool,
     /// Whether the migrants are all stopped and then rolled back at once, and the model knows which
     /// starts are confirmed. Elsewhere all count as confirmed, which asks more of the rule.
     pub(crate) has_rollback: bool,
@@ -221,7 +223,8 @@ impl Shard {
         to: &Replica,
         send: &mut impl FnMut(Message),
     ) {
-        let has_marks_for = to.would_raise_marks(from, self.rule);
+        let has_other_log = from.applied.differs_from(to.applied_entries());
+        let has_marks_for = to.would_raise_marks(from, self.rule) || has_other_log;
         if from.roster > to.roster || from.epoch > to.epoch || has_marks_for || !to.is_confirmed() {
             send(from.message(to.disk, Body::Hello));
         }

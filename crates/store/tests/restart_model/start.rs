@@ -19,6 +19,8 @@ pub(crate) enum Start {
     /// Ranks 0 and 1 have migrated, and a recovery election has admitted their twins. Other
     /// searches get here by themselves, but cannot afford to go much further.
     PairReplaced,
+    /// The same, but the twins have only helped to commit a write, and stop before they are admitted.
+    PairWrote,
 }
 
 pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
@@ -47,21 +49,22 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
         delayed: Default::default(),
         epochs: [record].into_iter().collect(),
         committed_in_fork: Log::new(),
-        bad_disks: BadDisks::new(bounds.may_fork, bounds.has_rollback),
+        bad_disks: BadDisks::new(bounds),
         restarts: Allowance(bounds.restarts),
         elections: Allowance(bounds.elections),
         recoveries: Allowance(bounds.recoveries),
         lapses: Default::default(),
     };
-    if start == Start::PairReplaced {
+    if matches!(start, Start::PairReplaced | Start::PairWrote) {
         state.recoveries = Allowance(1);
-        replace_pair(&mut state, rule).expect("no disk is bad yet");
+        replace_pair(&mut state, start, rule).expect("no disk is bad yet");
         state.recoveries = Allowance(bounds.recoveries);
+        state.bad_disks.are_twins_stopped = start == Start::PairWrote;
     }
     state
 }
 
-fn replace_pair(state: &mut State, rule: Rule) -> Option<()> {
+fn replace_pair(state: &mut State, start: Start, rule: Rule) -> Option<()> {
     let [first, second, third] = [TWINS, TWINS + 1, 2].map(DiskName::first_of);
     let tell_twins = |state: &mut State, body: Body| {
         [first, second].into_iter().try_for_each(|to| {
@@ -73,6 +76,8 @@ fn replace_pair(state: &mut State, rule: Rule) -> Option<()> {
     state.act(2, Action::Recover { term: 2, peers: [Some(first), Some(second), None] }, rule)?;
     tell_twins(state, Body::AskVote { log_end: (0, 0), recovery: true })?;
     state.act(2, Action::Propose(Command::Write), rule)?;
-    state.act(2, Action::Propose(Command::Admit([first, second, third].map(Some))), rule)?;
+    if start == Start::PairReplaced {
+        state.act(2, Action::Propose(Command::Admit([first, second, third].map(Some))), rule)?;
+    }
     tell_twins(state, Body::Append(state.replica(2).log.clone()))
 }

@@ -108,6 +108,8 @@ pub(crate) struct Lapses {
     pub(crate) has_stale_barrier: bool,
     pub(crate) has_ignored_evidence: bool,
     pub(crate) has_false_alarm: bool,
+    pub(crate) has_overwritten_applied: bool,
+    pub(crate) has_missed_fork: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -263,6 +265,7 @@ impl State {
         let Replica { rank, disk, epoch, .. } = *self.replica(machine);
         let is_told = message.epoch > epoch
             || self.knows_better(message.marks, message.epoch, self.replica(machine));
+        let had: Log = self.replica(machine).applied_entries().iter().copied().collect();
         let reply = self.step(machine, |it, committed| it.receive(message, committed, rule));
         let replica = self.replica(machine);
         let is_stopped = replica.disk != disk && replica.epoch == epoch;
@@ -270,8 +273,15 @@ impl State {
             && replica.could_use(message)
             && !replica.disbelieves(message, rule)
             && replica.counts(message, self.committed_for(replica), rule);
+        let is_accused = replica.has_forked && !self.lapses.has_rival_commits;
+        let is_overwritten = replica.epoch == epoch && !replica.log.starts_with(&had);
+        let knows_better = (0..3).any(|rank| replica.is_replaced(rank, message.applied, rule));
+        let is_other = message.epoch == epoch && message.applied.differs_from(&had);
+        let misses_fork = is_other && replica.trusted && !knows_better;
         self.lapses.has_ignored_evidence |= is_told && replica.trusted;
-        self.lapses.has_false_alarm |= is_stopped && !self.has_twins(rank);
+        self.lapses.has_false_alarm |= is_stopped && !self.has_twins(rank) || is_accused;
+        self.lapses.has_overwritten_applied |= is_overwritten;
+        self.lapses.has_missed_fork |= misses_fork;
         self.lapses.has_stale_barrier |= passes_barrier;
         reply
     }
@@ -316,7 +326,7 @@ impl State {
 
 /// The replica that starts from what it finds of another's disk, and has no proof.
 fn restart(old: &Replica, disk: DiskName, found: Found, rule: Rule) -> Replica {
-    let Replica { rank, epoch, whole, roster, .. } = *old;
+    let Replica { rank, epoch, whole, roster, has_forked, .. } = *old;
     let voted_out = old.voted_out.map(|it| if found == Found::Everything { it } else { [None; 3] });
     let empty = Replica { voted_out, ..Replica::new(rank, disk, old.marks.is_some()) };
     match found {
@@ -324,7 +334,7 @@ fn restart(old: &Replica, disk: DiskName, found: Found, rule: Rule) -> Replica {
             let roster = if rule == Rule::RosterIsNotSaved { Roster::default() } else { roster };
             let Replica { epoch_in_map, heard_epoch, term, vote, marks, applied, .. } = *old;
             let old = Replica { epoch, epoch_in_map, heard_epoch, log: old.log.clone(), ..empty };
-            Replica { whole, roster, term, vote, marks, applied, ..old }
+            Replica { whole, roster, term, vote, marks, applied, has_forked, ..old }
         }
         Found::Entries(length) => {
             let log = prefix(&old.log, length);

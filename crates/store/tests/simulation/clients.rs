@@ -42,6 +42,8 @@ struct Knowledge {
 pub(crate) struct Clients {
     clients: Vec<Client>,
     pub(crate) writing: bool,
+    /// Off only while there are two logs, whose answers contradict each other.
+    pub(crate) reading: bool,
     /// By number.
     pub(crate) sent: Vec<Sent>,
     pub(crate) reads: u64,
@@ -68,6 +70,7 @@ impl Clients {
         Self {
             clients: (0..CLIENT_COUNT).map(client).collect(),
             writing: true,
+            reading: true,
             sent: Vec::new(),
             reads: 0,
             linearizable_reads: 0,
@@ -116,7 +119,9 @@ impl Clients {
                 self.sent.push(Sent { client, key, ending: None, deadline });
             }
             self.drive_writer(client, now, network, random);
-            if let Some(view) = servers.choose(random).unwrap().readable_view(now) {
+            if let Some(view) = servers.choose(random).unwrap().readable_view(now)
+                && self.reading
+            {
                 self.read(client, &view, random.random_range(0..KEYS));
             }
         }

@@ -20,6 +20,8 @@ impl Faults {
     pub(crate) fn strike(&mut self, world: &mut World) {
         self.bad_disk.take_if(|rank| world.status(*rank).is_some_and(|status| status.ready));
         let (count, now) = (world.servers.len(), world.now);
+        let mut problems = (0..count).filter_map(|rank| world.status(rank)?.problem);
+        assert!(problems.all(|it| it != Problem::Diverged), "a sound shard is taken for a fork");
         let leader = (0..count).find(|&rank| world.status(rank).is_some_and(|status| status.leads));
         let random = &mut world.random;
         let rank =

@@ -40,7 +40,7 @@ fn outlast_packets(world: &mut World) {
 
 /// The pair has just started, and would wait for the third. A stand-in with an empty disk, which
 /// knows no better, answers for it and is gone again before the pair has a leader.
-fn mislead_pair(world: &mut World) {
+pub(crate) fn mislead_pair(world: &mut World) {
     let own_disk = std::mem::take(&mut world.servers[2].disk);
     let has_proof = world.servers[2].has_proof;
     world.start(2);

@@ -12,16 +12,24 @@ use super::{Disk, Log, dated};
 
 const FOLDER: &str = "set-aside";
 const DRAFT: &str = "draft";
+/// An empty file, in a copy that only an operator deletes.
+const KEEP: &str = "keep";
 
 impl Disk {
-    /// Each with its shard's id.
-    pub(in crate::server) fn copies_set_aside(&self) -> Vec<(PathBuf, u64)> {
+    /// Those of replicas that have left, each with its shard's id. Any other is there because its log
+    /// may differ from the shard's, even within a span, which is all that a read could check.
+    pub(in crate::server) fn copies_of_leavers(&self) -> Vec<(PathBuf, u64)> {
         let entries = fs::read_dir(self.folder.join(FOLDER)).into_iter().flatten().flatten();
-        entries.filter_map(|entry| Some((entry.path(), shard_of(&entry.path())?))).collect()
+        let paths = entries.map(|entry| entry.path()).filter(|path| !path.join(KEEP).exists());
+        paths.filter_map(|path| shard_of(&path).map(|shard_id| (path, shard_id))).collect()
     }
 
     /// Keeps a copy of a replica's snapshot and log, since they may hold the last copy of a write.
-    pub(in crate::server) fn set_replica_aside(&self, shard_id: u64) -> io::Result<()> {
+    pub(in crate::server) fn set_replica_aside(
+        &self,
+        shard_id: u64,
+        has_left: bool,
+    ) -> io::Result<()> {
         let (parent, name) = (self.folder.join(FOLDER), format!("{shard_id:016x}"));
         let (draft, snapshot) = (parent.join(DRAFT), self.snapshot_path(shard_id));
         let _guard = self.setting_aside.lock();
@@ -29,6 +37,9 @@ impl Disk {
             fs::remove_dir_all(&draft)?;
         }
         fs::create_dir_all(draft.join("snapshots"))?;
+        if !has_left {
+            File::create_new(draft.join(KEEP))?;
+        }
         if snapshot.exists() {
             fs::hard_link(snapshot, draft.join("snapshots").join(&name))?;
         }

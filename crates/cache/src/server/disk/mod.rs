@@ -186,7 +186,7 @@ impl Disk {
         for shard_id in change.departures {
             let path = self.snapshot_path(shard_id);
             if path.exists() || self.log.first_index(shard_id).is_some() {
-                self.set_replica_aside(shard_id).map_err(Error::at(&self.folder))?;
+                self.set_replica_aside(shard_id, true).map_err(Error::at(&self.folder))?;
             }
             self.with_snapshots.lock().remove(&shard_id);
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;

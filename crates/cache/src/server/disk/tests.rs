@@ -48,6 +48,18 @@ fn find(bytes: &[u8], word: &[u8]) -> usize {
 }
 
 #[test]
+fn only_a_leavers_copy_is_ever_offered_for_deletion() {
+    for has_left in [false, true] {
+        let folder = Folder::new();
+        let disk = folder.open();
+        write(&disk, 1, b"the last copy");
+        disk.set_replica_aside(SHARD, has_left).unwrap();
+        assert_eq!(fs::read_dir(folder.path("set-aside")).unwrap().count(), 1);
+        assert_eq!(disk.copies_of_leavers().len(), usize::from(has_left));
+    }
+}
+
+#[test]
 fn a_batch_after_a_bad_one_shows_damage_without_the_stamps_help() {
     let folder = Folder::new();
     let disk = folder.open();

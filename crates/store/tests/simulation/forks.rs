@@ -1,0 +1,170 @@
+//! Two logs of one epoch, and what happens when they meet.
+
+use oncue_store::Problem;
+use rand::SeedableRng;
+
+use crate::clients::{Clients, KEYS};
+use crate::rollbacks::{PAIR, go_on_from_copies, mislead_pair, put_back};
+use crate::scenarios::{leader, problem};
+use crate::world::World;
+
+/// A shard with a leader that has led for this long, and with nothing under way.
+fn past(seed: u64, led_ms: u64) -> World {
+    let mut world = World::new(seed, 3);
+    world.run_until("the first leads", |world| leader(world) == Some(0));
+    write_entries(&mut world, 5);
+    world.run_ms(led_ms);
+    world
+}
+
+fn write_entries(world: &mut World, count: u64) {
+    let goal = world.status(0).unwrap().applied + count;
+    world.clients.writing = count > 0;
+    while world.status(0).unwrap().applied < goal {
+        world.run_ms(1);
+    }
+    world.clients.writing = false;
+    world.run_ms(60);
+}
+
+/// Runs two futures of one past: so many entries with the third replica, and so many without. It
+/// then brings that replica into the second, where it finds its peers restored from images of their
+/// memory. They cannot reach each other yet.
+fn restore_pair(seed: u64, led_ms: u64, [true_entries, false_entries]: [u64; 2]) -> World {
+    let [mut real, mut world] = [(); 2].map(|()| past(seed, led_ms));
+    write_entries(&mut real, true_entries);
+    world.random = SeedableRng::seed_from_u64(!seed);
+    world.servers[2].process = None;
+    world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
+    write_entries(&mut world, false_entries);
+    world.run_ms(real.now.saturating_sub(world.now).as_millis() as u64);
+    std::mem::swap(&mut world.servers[2], &mut real.servers[2]);
+    world.clients.reading = false;
+    world
+}
+
+fn values(world: &mut World, rank: usize) -> [Vec<u8>; KEYS] {
+    let view = world.replica(rank).view().expect("it has caught up");
+    std::array::from_fn(|key| view.get(&[key as u8]).unwrap().value.into())
+}
+
+/// Lets the two logs meet, and then chooses one.
+fn expect_choice(world: &mut World, seed: u64) {
+    let chosen = if seed.is_multiple_of(2) { 2 } else { 0 };
+    let (kept, other) = (values(world, chosen), values(world, 2 - chosen));
+    assert_ne!(kept, other, "seed {seed}");
+    let applied = [0, 1, 2].map(|rank| world.status(rank).unwrap().applied);
+    (world.clients.writing, world.clients.reading) = (false, false);
+    world.network.severed.clear();
+    world.run_ms(2_000);
+    for (rank, applied) in applied.into_iter().enumerate() {
+        assert_eq!(world.status(rank).unwrap().applied, applied, "seed {seed}");
+        assert_eq!(problem(world, rank), Some(Problem::Diverged), "seed {seed}");
+    }
+
+    world.kill(2);
+    PAIR.into_iter().for_each(|rank| world.kill(rank));
+    world.run_ms(1);
+    PAIR.into_iter().for_each(|rank| world.start(rank));
+    world.run_ms(500);
+    assert!(PAIR.iter().all(|&rank| problem(world, rank) == Some(Problem::Diverged)));
+    world.start(2);
+
+    let copies = [0, 1, 2].map(|rank| world.servers[rank].disk.set_aside);
+    world.force(chosen);
+    world.settle();
+    for (rank, copies) in copies.into_iter().enumerate() {
+        assert_eq!(values(world, rank), kept, "seed {seed}");
+        assert_eq!(world.servers[rank].disk.set_aside, copies + usize::from(rank != chosen));
+    }
+    world.clients = Clients::new(3, &mut world.random);
+    world.await_write();
+}
+
+/// The long logs have left the other's end behind, and would replace it with a snapshot.
+#[test]
+fn restored_images_of_a_pair_are_found_out_however_long_either_log_is() {
+    let lengths = [[3, 3], [3, 20], [6, 2], [30, 600], [500, 2_000]];
+    for (seed, lengths) in (0..20).zip(lengths.into_iter().cycle()) {
+        expect_choice(&mut restore_pair(seed, 0, lengths), seed);
+    }
+}
+
+/// No hash is left to compare, after a restart or so far back. But the leader opened a new span
+/// when it lost the third.
+#[test]
+fn restored_images_are_found_out_by_their_spans() {
+    for (seed, lengths) in (0..4).zip([[600, 200], [600, 200], [600, 3_000], [600, 3_000]]) {
+        let mut world = restore_pair(seed, 10_000, lengths);
+        restart_pair(&mut world);
+        expect_choice(&mut world, seed);
+    }
+}
+
+fn restart_pair(world: &mut World) {
+    for rank in PAIR {
+        world.kill(rank);
+        world.start(rank);
+        world.run_until("it is back", |world| world.status(rank).unwrap().ready);
+    }
+    world.run_ms(200);
+}
+
+/// The fork is within one span, and the pair has since forgotten its hashes.
+#[test]
+fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
+    for seed in 0..6 {
+        let mut world = restore_pair(seed, 0, [30, 1_000]);
+        restart_pair(&mut world);
+        let snapshot = world.servers[2].disk.snapshot.clone();
+        world.network.severed.clear();
+        world.run_until("it is set aside", |world| world.servers[2].disk.set_aside == 1);
+        assert!(world.servers[2].disk.snapshot == snapshot, "seed {seed}");
+        world.settle();
+        assert_eq!(world.servers[2].disk.set_aside, 1);
+    }
+}
+
+/// The fork is within one span, and too far back for the third to have its hashes.
+#[test]
+fn restored_images_that_only_the_marks_stop_set_their_logs_aside() {
+    for seed in 0..6 {
+        let mut world = restore_pair(seed, 0, [600, 3]);
+        world.network.severed.clear();
+        world.run_ms(1_000);
+        assert_eq!(problem(&world, 2), Some(Problem::DisksLost(PAIR.into())), "seed {seed}");
+        assert_eq!([0, 1, 2].map(|rank| world.servers[rank].disk.set_aside), [1, 1, 0]);
+    }
+}
+
+/// The pair learns nothing, so only what comes with its appends can warn the third.
+#[test]
+fn a_third_that_can_only_listen_takes_no_entry_of_restored_images() {
+    for seed in 0..20 {
+        let mut world = restore_pair(seed, 0, [2 + seed % 4, 0]);
+        let log = world.status(2).unwrap().log_end();
+        world.network.severed.retain(|&(from, _)| from == 2);
+        write_entries(&mut world, 100);
+        assert_eq!(world.status(2).unwrap().log_end(), log, "seed {seed}");
+    }
+}
+
+/// The copies had proofs, so no disk was replaced, and the marks say only how much was flushed.
+#[test]
+fn the_third_does_not_follow_a_pair_that_has_outgrown_its_marks() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 3);
+        let left = go_on_from_copies(&mut world, true);
+        let true_index = world.status(2).unwrap().last_index;
+        let third = (world.servers[2].process.take(), world.servers[2].clock_offset);
+        PAIR.into_iter().for_each(|rank| world.kill(rank));
+        world.run_ms(1);
+        put_back(&mut world, left);
+        world.clients = Clients::new(3, &mut world.random);
+        mislead_pair(&mut world);
+        world.run_until("it leads", |world| leader(world).is_some());
+        write_entries(&mut world, true_index + [20, 1_000][seed as usize / 2 % 2]);
+        (world.servers[2].process, world.servers[2].clock_offset) = third;
+        expect_choice(&mut world, seed);
+    }
+}
