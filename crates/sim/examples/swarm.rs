@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use clap::Parser;
-use oncue_sim::swarm::{Coverage, run_seed};
+use oncue_sim::swarm::{Coverage, run_lasting, run_seed};
 use rayon::prelude::*;
 
 /// Runs small simulated clusters under random workloads and faults, and checks every promise.
@@ -22,10 +22,14 @@ struct Arguments {
     /// Runs this seed alone, and tells what happens.
     #[arg(long, conflicts_with_all = ["from", "seeds"])]
     seed: Option<u64>,
+    /// Runs only the part of each seed that has long deadlines, and leaves out the store.
+    #[arg(long)]
+    lasting: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { from, seeds, seed } = Arguments::parse();
+    let Arguments { from, seeds, seed, lasting } = Arguments::parse();
+    let run_seed = if lasting { run_lasting } else { run_seed };
     let (from, seeds) = seed.map_or((from, seeds), |seed| (seed, 1));
     let narrate: fn(std::fmt::Arguments) =
         if seed.is_some() { |it| println!("{it}") } else { |_| {} };
@@ -44,13 +48,14 @@ fn main() -> ExitCode {
         }
         coverage
     };
-    let Coverage { calls, unanswered, deferred, faults, disks_lost } =
+    let Coverage { calls, unanswered, deferred, faults, disks_lost, long_calls, deaths } =
         (from..from + seeds).into_par_iter().map(run).sum();
     let failed = failed.into_inner();
     println!(
         "{failed} of {seeds} seeds failed. The rest made {calls} calls, {unanswered} of them \
          refused or timed out and {deferred} deferred, \
-         through {faults} faults, {disks_lost} of them lost disks."
+         through {faults} faults, {disks_lost} of them lost disks. \
+         Their lasting parts made {long_calls} calls that had over a second, and lost {deaths} hosts."
     );
     ExitCode::from(u8::from(failed > 0))
 }

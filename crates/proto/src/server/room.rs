@@ -103,6 +103,7 @@ impl Server {
 
     /// Has a request that is set aside go on waiting, if its caller is there and it should.
     pub(super) fn review_aside(&mut self, now: Time, key: usize) {
+        self.watch_version(self.requests[key].target());
         let request = &self.requests[key];
         if self.sessions[request.session].is_gone(now) {
             return self.aside.leave(request, key);

@@ -21,13 +21,11 @@ impl Server {
     fn free(&mut self, key: usize) -> bool {
         let request = &self.requests[key];
         let is_read = request.target.is_none_or(|it| !it.is_write);
+        let is_tight = self.sessions.peers.is_tight(request.account);
         match request.stage {
             Stage::Arriving(_) => self.set_aside(key),
-            Stage::Answered(_) | Stage::Refused(_)
-                if is_read || self.sessions.peers.is_tight(request.account) =>
-            {
-                self.forget(key)
-            }
+            Stage::Aside { .. } if is_tight => self.forget(key),
+            Stage::Answered(_) | Stage::Refused(_) if is_read || is_tight => self.forget(key),
             _ => return false,
         }
         true

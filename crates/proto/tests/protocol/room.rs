@@ -142,6 +142,25 @@ fn what_a_dead_caller_held_is_freed_within_seconds() {
 }
 
 #[test]
+fn a_caller_that_is_restarted_is_not_kept_out_by_the_records_of_its_last_life() {
+    // The first and the third use the same lane, and all have one address.
+    let mut world = World::new(1, Settings::default(), 3);
+    world.warm_up();
+    world.host.workers.set_start_us(WRITE, 5000);
+    for _ in 0..170 {
+        page(&mut world, WRITE, (8, 8), 100);
+        world.run_for(micros(200));
+    }
+    assert!(world.host.lanes[0].open_requests() > 16_000);
+    world.clients[0].is_cut_off = true;
+    world.run_for(4 * SECOND + micros(100_000));
+    world.host.workers.set_start_us(WRITE, 0);
+    let call = world.call(2, WRITE, (8, 8));
+    world.run_for(SECOND);
+    assert!(world.is_answered(call), "{:?}", world.records[call].ending);
+}
+
+#[test]
 fn responses_are_freed_as_they_arrive_although_an_older_call_is_open() {
     let mut world = world();
     hold_floor(&mut world);

@@ -2,10 +2,13 @@
 //!
 //! The first part of each run has faults. Then all is healed, and the cluster must make progress:
 //! every replica catches up, the calls of the last part are answered, and no credit stays held.
+//! Each seed also has a *lasting* run, of the transport alone.
 
+mod lasting;
 mod nemesis;
 mod scenario;
 
+use std::iter::once_with;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -52,6 +55,10 @@ pub struct Coverage {
     pub faults: u64,
     /// Those of them that left a server with an old or an empty disk.
     pub disks_lost: u64,
+    /// The calls of the lasting runs that had over a second. The counts above leave those runs out.
+    pub long_calls: u64,
+    /// The hosts that died for good in them.
+    pub deaths: u64,
 }
 
 impl std::iter::Sum for Coverage {
@@ -62,6 +69,8 @@ impl std::iter::Sum for Coverage {
             deferred: a.deferred + b.deferred,
             faults: a.faults + b.faults,
             disks_lost: a.disks_lost + b.disks_lost,
+            long_calls: a.long_calls + b.long_calls,
+            deaths: a.deaths + b.deaths,
         })
     }
 }
@@ -73,7 +82,13 @@ pub fn run_seed(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage>
         catch_unwind(|| run(seed, has_bursts, narrate))
             .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
     };
-    runs.iter().map(run).sum()
+    runs.iter().map(run).chain(once_with(|| run_lasting(seed, narrate))).sum()
+}
+
+/// Runs only the lasting part of a seed.
+pub fn run_lasting(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
+    catch_unwind(|| lasting::run(seed, narrate))
+        .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
 }
 
 fn run(seed: u64, has_bursts: bool, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
