@@ -148,7 +148,7 @@ fn check_not_moved(map: &ShardMap, survey: &Survey, (cache, shard): Shard) -> Re
     };
     Err(invalid(format!(
         "{}/{shard} has moved, as {} knows; get the latest map. If the cluster was wiped, stop all \
-         its former servers, and empty these again",
+         its former servers, and empty these again. Nothing was changed in the map",
         cache.name, witness.server
     )))
 }
