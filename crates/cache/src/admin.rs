@@ -181,7 +181,8 @@ async fn ask_status(
 
 /// Tells a server of `cluster` how far some shards have moved on, each by
 /// [its id](crate::ShardMap::shard_id). Its replicas take whatever is news to them, and it answers
-/// with whatever is news to the caller. Anyone else at its address takes nothing, and fails the call.
+/// with whatever is news to the caller. Anyone else at its address takes nothing, and fails the
+/// call.
 pub async fn compare(
     client: &Client,
     cluster: &str,

@@ -1,9 +1,9 @@
 //! Changing a file that has several writers, so that one which freezes holds nobody up.
 //!
 //! A lock cannot be taken from its holder, so there is none. A writer makes a draft under a name of
-//! its own, deletes every other draft, reads the file, and renames its draft over it. Of two writers
-//! that overlap, at least one sees the other's draft, so at most one rename succeeds. The loser
-//! starts again. That they first wait for each other's drafts only saves work.
+//! its own, deletes every other draft, reads the file, and renames its draft over it. Of two
+//! writers that overlap, at least one sees the other's draft, so at most one rename succeeds. The
+//! loser starts again. That they first wait for each other's drafts only saves work.
 
 use std::fs::{self, File, OpenOptions};
 use std::hash::{BuildHasher, RandomState};

@@ -2,7 +2,8 @@
 //!
 //! A shard that has had an epoch takes a new [`Epoch`] from the map, in one atomic change, and that
 //! is then given to one replica. If the second step is lost, the shard stays stopped until the
-//! command is run again. A new shard takes the steps in the other order: see [`found`](crate::found).
+//! command is run again. A new shard takes the steps in the other order: see
+//! [`found`](crate::found).
 
 use std::time::{Duration, Instant};
 

@@ -1,8 +1,8 @@
 //! The one way in which empty disks become a cluster.
 //!
-//! A new shard is formed first, and its epoch is written in the map last. A server answers no client
-//! until its map has that epoch. So a founding that fails half way has saved nothing and can be run
-//! again, and empty disks under a map that has an epoch always mean that writes may be lost.
+//! A new shard is formed first, and its epoch is written in the map last. A server answers no
+//! client until its map has that epoch. So a founding that fails half way has saved nothing and can
+//! be run again, and empty disks under a map that has an epoch always mean that writes may be lost.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};

@@ -161,7 +161,8 @@ fn ranks(slot: &Slot) -> [u8; 2] {
     [&slot.rank, &slot.leader].map(|it| it.load(Ordering::Relaxed))
 }
 
-/// A caller of another founding is told nothing, since it would take that for news of its own shard.
+/// A caller of another founding is told nothing, since it would take that for news of its own
+/// shard.
 fn whereabouts(shared: &Shared, slot: &Slot, known: Known) -> Vec<u8> {
     if known.is_foreign_to(slot.latest().epoch) {
         return Vec::new();

@@ -6,9 +6,9 @@
 //!
 //! A server's word of a later epoch stops a replica. Only the operator's lets it give up its data.
 //!
-//! A cluster that was wiped and founded again has the names and addresses of the one before, so only
-//! the founding in each epoch tells the two apart. All that a replica knows is of one founding, and
-//! it takes no word from another.
+//! A cluster that was wiped and founded again has the names and addresses of the one before, so
+//! only the founding in each epoch tells the two apart. All that a replica knows is of one
+//! founding, and it takes no word from another.
 
 use std::task::Poll;
 

@@ -232,8 +232,8 @@ impl Disk {
         is_called_off: impl Fn() -> bool,
         is_urgent: impl Fn() -> bool,
     ) -> io::Result<()> {
-        // It must not take the space that the log needs. Most of the reserve is open to it, because a
-        // snapshot is what lets the log shrink.
+        // It must not take the space that the log needs. Most of the reserve is open to it, because
+        // a snapshot is what lets the log shrink.
         if self.free_bytes() < snapshot.size_bytes() + self.reserve_bytes / 16 {
             return Err(io::ErrorKind::StorageFull.into());
         }
