@@ -71,6 +71,11 @@ impl Dialer {
         self.address
     }
 
+    /// The longest that the host lets a request wait for a core.
+    pub fn core_wait_max(&self) -> Duration {
+        self.settings.core_wait_max
+    }
+
     /// A new identity. With a `source` it stands for another machine, with a link of its own.
     pub fn origin(&self, source: Option<IpAddr>) -> Origin {
         let link = match source {

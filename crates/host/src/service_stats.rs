@@ -95,6 +95,13 @@ impl Times {
         Histogram::bounds()
     }
 
+    /// Counts one more.
+    pub fn record(&mut self, time: Duration) {
+        let time_ns = time.as_nanos() as u64;
+        self.counts[Histogram::bucket_of(time_ns)] += 1;
+        self.sum_ns = self.sum_ns.wrapping_add(time_ns);
+    }
+
     fn add(&mut self, counts: impl IntoIterator<Item = u64>, sum_ns: u64) {
         self.counts.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
         self.sum_ns = self.sum_ns.wrapping_add(sum_ns);

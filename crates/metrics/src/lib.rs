@@ -46,7 +46,8 @@ impl Page {
         self.add(MetricType::COUNTER, &format!("{name}_total"), help, labels).set_counter(counter);
     }
 
-    fn histogram(&mut self, name: &str, help: &str, labels: Labels, times: &Times) {
+    /// Adds a histogram of times.
+    pub fn histogram(&mut self, name: &str, help: &str, labels: Labels, times: &Times) {
         let buckets = Times::bounds().zip(times.counts).scan(0, |so_far, (bound, count)| {
             let mut bucket = Bucket::default();
             *so_far += count;

@@ -258,6 +258,18 @@ impl<Waiter> Engine<Waiter> {
         server: &mut impl Surroundings<Waiter = Waiter>,
         now: Time,
     ) -> Time {
+        self.advance_from(0, (conditions, || false), server, now).0
+    }
+
+    /// The same from `first_slot` on, but it stops after any replica if `should_stop`. It then also
+    /// gives the slot to go on from. The replicas may be given inputs before that.
+    pub fn advance_from(
+        &mut self,
+        first_slot: usize,
+        (conditions, should_stop): (Conditions, impl Fn() -> bool),
+        server: &mut impl Surroundings<Waiter = Waiter>,
+        now: Time,
+    ) -> (Time, Option<usize>) {
         let residents = self.residents.values();
         let mut recipients: Vec<_> =
             residents.clone().flat_map(|it| &it.snapshot_recipients).copied().collect();
@@ -268,8 +280,11 @@ impl<Waiter> Engine<Waiter> {
         let is_used_up = memory_bytes + incoming_bytes + sum(|it| it.log_bytes) > bytes_max;
         let memory = memory_bytes < conditions.memory_limit_bytes && !is_used_up;
         let room = Room { disk: conditions.disk_has_room, memory };
-        let mut wake_at = Time::MAX;
+        let (mut wake_at, mut rest) = (Time::MAX, None);
         self.residents.retain(|&slot, resident| {
+            if slot < first_slot || rest.is_some() {
+                return true;
+            }
             if resident.is_stirred || resident.wake_at <= now {
                 let snapshot_bytes_max =
                     bytes_max.saturating_sub(incoming_bytes - resident.incoming_bytes);
@@ -288,6 +303,7 @@ impl<Waiter> Engine<Waiter> {
                 // Before any answer, so that a client finds its own write on the leader.
                 server.publish(slot, resident.replica.as_ref(), now);
                 resident.carry_out(slot, server);
+                rest = should_stop().then_some(slot + 1);
             }
             wake_at = wake_at.min(resident.wake_at);
             let has_disk_work = resident.unflushed.is_some() || resident.is_saving_snapshot;
@@ -297,6 +313,6 @@ impl<Waiter> Engine<Waiter> {
             }
             !is_gone
         });
-        wake_at
+        (wake_at, rest)
     }
 }

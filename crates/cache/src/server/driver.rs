@@ -26,6 +26,9 @@ const REST_MAX: Duration = Duration::from_secs(1);
 pub(super) trait Driven {
     /// Does some of what there is to do, without blocking. Says when it next wants a turn.
     fn turn(&mut self) -> Time;
+
+    /// Takes in what has come, which is brief, and leaves acting on it to the next turn.
+    fn take_news(&mut self) {}
 }
 
 /// Lets one thread at a time take a turn of the engine.
@@ -73,6 +76,11 @@ impl<Engine: Driven> Driver<Engine> {
     /// Sees to it that a turn begins after this call does: on this thread, if the engine is free.
     pub(super) fn visit(&self) {
         if (crate::now().as_nanos() as u64) < self.visits_from_ns.load(Relaxed) {
+            // The engine's thread may have to wait for a CPU, and the news must not.
+            if let Some(Some(seat)) = self.seat.try_lock().as_deref_mut() {
+                let take = AssertUnwindSafe(|| seat.engine.take_news());
+                catch_unwind(take).unwrap_or_else(|_| abort());
+            }
             return self.wake_thread();
         }
         self.has_news.store(true, Relaxed);

@@ -4,8 +4,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use oncue::Buffer;
+use oncue::{Buffer, Times};
 use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
 use oncue_store::{Answer, Conditions, Refusal, Replica, Surroundings, Time, WriteRequest, decode};
 use zerocopy::FromBytes;
@@ -21,6 +22,8 @@ use super::turned_away::Bound;
 use super::workers::{Finished, Retired};
 
 const STAGED_MAX: usize = 256;
+/// How long the engine goes on with its replicas while an input waits.
+const LOOK_INTERVAL: Duration = Duration::from_micros(100);
 
 /// Each turn hands the replicas their inputs, lets them act, and carries out what they ask.
 pub(super) struct Engine {
@@ -33,6 +36,10 @@ pub(super) struct Engine {
     awaits_witnesses: bool,
     /// The ends of requests whose writes are about to come.
     staged: VecDeque<Buffer>,
+    /// A write that has waited longer for the engine goes back to wait at its sender.
+    wait_max: Duration,
+    /// Of the writes that it took.
+    waits: Times,
 }
 
 impl Driven for Engine {
@@ -45,6 +52,16 @@ impl Driven for Engine {
         self.outlets.free_outgrown_views();
         wake_at
     }
+
+    fn take_news(&mut self) {
+        for _ in 0..self.shared.inputs_waiting() {
+            let Some(input) = self.shared.take_input() else { break };
+            self.handle(input, crate::now());
+        }
+        if let Some(mut waits) = self.shared.engine_waits.try_lock() {
+            *waits = self.waits;
+        }
+    }
 }
 
 impl Engine {
@@ -52,6 +69,7 @@ impl Engine {
         shared: Arc<Shared>,
         (links, queues): (Links, Queues),
         &ServerConfig { memory_limit_bytes, .. }: &ServerConfig,
+        wait_max: Duration,
     ) -> Self {
         let (replicas, staged) = Default::default();
         let mut engine = Self {
@@ -62,6 +80,8 @@ impl Engine {
             is_map_in_doubt: true,
             awaits_witnesses: true,
             staged,
+            wait_max,
+            waits: Times::default(),
         };
         engine.take_orders(crate::now());
         engine
@@ -114,10 +134,7 @@ impl Engine {
                 }
             }
         }
-        for _ in 0..self.shared.inputs_waiting() {
-            let Some(input) = self.shared.take_input() else { break };
-            self.handle(input, now);
-        }
+        self.take_news();
     }
 
     fn handle(&mut self, input: Input, now: Time) {
@@ -132,7 +149,12 @@ impl Engine {
             Input::Write { slot, answer, .. } if self.shared.slots[slot].awaits_founded_map() => {
                 answer.answer(Answer::Refused(Refusal::Overloaded))
             }
-            Input::Write { slot, header, payload, deadline, answer } => {
+            Input::Write { arrived_at, answer, .. } if arrived_at + self.wait_max < now => {
+                self.shared.turned_away.add(Bound::Engine, 1);
+                answer.answer(Answer::Refused(Refusal::Overloaded))
+            }
+            Input::Write { slot, header, payload, arrived_at, deadline, answer } => {
+                self.waits.record(now.saturating_sub(arrived_at));
                 match self.read_request(&payload) {
                     Ok(request) => {
                         let answer = answer.taken_at(now);
@@ -189,7 +211,7 @@ impl Engine {
         decode(&[start, end.ok_or(Refusal::Overloaded)?].concat()).map_err(|_| Refusal::Invalid)
     }
 
-    fn advance(&mut self, now: Time) -> Time {
+    fn advance(&mut self, mut now: Time) -> Time {
         let verdict = **self.shared.disk_verdict.load();
         let conditions = Conditions {
             memory_limit_bytes: self.memory_limit_bytes,
@@ -197,8 +219,64 @@ impl Engine {
             intake: verdict.intake,
             is_handing_over: self.shared.is_handing_over.load(Ordering::Relaxed),
         };
-        let wake_at = self.replicas.advance(conditions, &mut self.outlets, now);
+        let (mut first_slot, mut wake_at) = (0, Time::MAX);
+        // A turn of many replicas is long, so the writes that come meanwhile are taken in between.
+        loop {
+            let shared = &self.shared;
+            let is_wanted = || shared.inputs_waiting() > 0 && crate::now() > now + LOOK_INTERVAL;
+            let (due_at, rest) = self.replicas.advance_from(
+                first_slot,
+                (conditions, is_wanted),
+                &mut self.outlets,
+                now,
+            );
+            wake_at = wake_at.min(due_at);
+            let Some(rest) = rest else { break };
+            self.take_news();
+            (first_slot, now) = (rest, crate::now());
+        }
         self.outlets.send_saves();
         wake_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_lite::future::block_on;
+    use oncue::{Config, Host};
+    use oncue_store::encode;
+    use oncue_testing::wait_until;
+    use zerocopy::{FromZeros, IntoBytes};
+
+    use super::*;
+    use crate::server::answers;
+    use crate::wire::join;
+    use crate::{Server, ServerEntry, ShardMap};
+
+    #[test]
+    fn a_write_that_has_waited_too_long_for_the_engine_goes_back_to_its_sender() {
+        let limit = Duration::from_millis(500);
+        let config = Config { core_wait_max: limit, ..Config::new(([127, 0, 0, 1], 0).into()) };
+        let (binding, folder) = (Host::bind(config).unwrap(), tempfile::tempdir().unwrap());
+        let map = ShardMap::spread(vec![ServerEntry::new("s0", binding.address())], &["test"], 1);
+        let mut config = ServerConfig::new(map, "s0", folder.path().join("s0"));
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+        config.memory_dir = memory.path().into();
+        let server = Server::start(config, binding.client()).unwrap();
+        let write_after = |wait| {
+            let (arrived_at, deadline) = (crate::now(), Time::MAX);
+            std::thread::sleep(wait);
+            let (header, (answer, answered)) = (Addressed::new_zeroed(), answers::wait());
+            let request = WriteRequest { client: 1, sequence: 1, expires_ms: 0, writes: vec![] };
+            let payload = join(&[header.as_bytes(), &encode(&request)]);
+            let write = Input::Write { slot: 0, header, payload, arrived_at, deadline, answer };
+            server.shared.submit(write).unwrap();
+            block_on(answered).0
+        };
+        let taken = || server.engine_waits().counts.iter().sum::<u64>();
+        assert_eq!(write_after(limit), Answer::Refused(Refusal::Overloaded));
+        assert!(server.turned_away().any(|bound| bound == ("engine", 1)));
+        assert_eq!(taken(), 0);
+        wait_until("a prompt one is taken", || (write_after(Duration::ZERO), taken()).1 > 0);
     }
 }

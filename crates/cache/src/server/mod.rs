@@ -140,7 +140,7 @@ impl Server {
         let (finisher, finished) = mpsc::channel();
         let links = Links::new(own_server, &client, &shared);
         let ends = (links, Queues { saves, snapshots, retired, finished, orders });
-        let engine = Engine::new(Arc::clone(&shared), ends, &config);
+        let engine = Engine::new(Arc::clone(&shared), ends, &config, client.core_wait_max());
         let housekeeper = Housekeeper::new(Arc::clone(&shared), Arc::clone(&disk), order.clone());
         let scrubber = Scrubber {
             shared: Arc::clone(&shared),
@@ -263,6 +263,11 @@ impl Server {
     /// Each of its bounds by name, with how much that has turned away. `docs/store.md` lists them.
     pub fn turned_away(&self) -> impl Iterator<Item = (&'static str, u64)> {
         self.shared.turned_away.counts()
+    }
+
+    /// For the writes that its engine took: the time from their last byte reaching the kernel.
+    pub fn engine_waits(&self) -> oncue::Times {
+        *self.shared.engine_waits.lock()
     }
 
     /// What the scrubbing of its disk has read, found and mended.

@@ -38,13 +38,14 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             get_batch(&for_batch, first_slot, batch_hook.as_ref(), context, &request)
         })
         .handle_async(methods.write, move |context, payload| {
+            let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
             let deadline = Time::from_nanos(context.deadline().as_nanos());
             ask_engine(&for_write, payload, &|slot, header, payload, answer| {
                 if !for_write.slots[slot].admits(payload.len()) {
                     for_write.turned_away.add(Bound::Shed, 1);
                     return Err(Refusal::Shed);
                 }
-                Ok(Input::Write { slot, header, payload, deadline, answer })
+                Ok(Input::Write { slot, header, payload, arrived_at, deadline, answer })
             })
         })
         .handle(methods.stage, move |_, payload| match payload.len() {

@@ -8,7 +8,7 @@ use std::task::Poll;
 use arc_swap::ArcSwap;
 use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
-use oncue::{Buffer, Failure};
+use oncue::{Buffer, Failure, Times};
 use oncue_store::wire::Addressed;
 use oncue_store::{Latest, NewEpoch, ReplicaChanged, Time};
 use parking_lot::Mutex;
@@ -38,6 +38,7 @@ pub(super) enum Input {
         slot: usize,
         header: Addressed,
         payload: Buffer,
+        arrived_at: Time,
         deadline: Time,
         answer: Waiter,
     },
@@ -93,6 +94,8 @@ pub(super) struct Shared {
     pub(super) driver: Driver<Engine>,
     pub(super) scrub: Mutex<ScrubStats>,
     pub(super) turned_away: TurnedAway,
+    /// The engine's own count, as it last found this lock free.
+    pub(super) engine_waits: Mutex<Times>,
     inbox: ArrayQueue<Input>,
     inbox_bytes: AtomicUsize,
 }
@@ -119,6 +122,7 @@ impl Shared {
             driver: Driver::new(),
             scrub: Mutex::default(),
             turned_away: TurnedAway::default(),
+            engine_waits: Mutex::default(),
             inbox: ArrayQueue::new(INBOX_INPUTS_MAX),
             inbox_bytes: AtomicUsize::new(0),
         })

@@ -22,9 +22,12 @@ pub(super) enum Bound {
     Late,
     /// Attempts for which a lasting overload left no room in a round.
     Shed,
+    /// Attempts that had waited for the engine for longer than any request may wait for a core.
+    Engine,
 }
 
-const NAMES: [&str; 8] = ["inbox", "staged", "waiting", "room", "link", "retired", "late", "shed"];
+const NAMES: [&str; 9] =
+    ["inbox", "staged", "waiting", "room", "link", "retired", "late", "shed", "engine"];
 
 #[derive(Default)]
 pub(super) struct TurnedAway([AtomicU64; NAMES.len()]);

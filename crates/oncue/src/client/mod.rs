@@ -98,6 +98,15 @@ impl Client {
         self.timeout.unwrap_or(if has_deadline { TIMEOUT_MAX } else { DEFAULT_TIMEOUT })
     }
 
+    /// The [`core_wait_max`](crate::Config::core_wait_max) of its host, or the default if it is an
+    /// attached service's. It is for a service whose handlers pass requests on to a queue.
+    pub fn core_wait_max(&self) -> Duration {
+        match &self.identity.link {
+            Link::Own(dialer) => dialer.core_wait_max(),
+            Link::Attached(_) => oncue_proto::Settings::default().core_wait_max,
+        }
+    }
+
     /// Its timeout, if it was given one. It is for libraries that have a default of their own.
     pub fn chosen_timeout(&self) -> Option<Duration> {
         self.timeout

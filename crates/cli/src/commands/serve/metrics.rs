@@ -11,6 +11,8 @@ pub(super) fn render(snapshot: &Snapshot) -> String {
         let help = "What each of the store's bounds has turned away.";
         page.counter("store_turned_away", help, &[("bound", bound)], count as f64);
     }
+    let help = "From a write's last byte reaching the kernel to the engine taking it.";
+    page.histogram("store_engine_wait_seconds", help, &[], &snapshot.engine_waits);
     let ScrubStats { passes, read_bytes, found, mended } = snapshot.scrub;
     for (name, help, count) in [
         ("scrub_passes", "Readings of the whole log and every snapshot.", passes),

@@ -18,6 +18,8 @@ pub(crate) struct Snapshot {
     #[serde(default)]
     pub(crate) turned_away: BTreeMap<String, u64>,
     #[serde(default)]
+    pub(crate) engine_waits: oncue::Times,
+    #[serde(default)]
     pub(crate) scrub: ScrubStats,
     #[serde(default)]
     pub(crate) replicas: Vec<ReplicaStatus>,
@@ -31,6 +33,7 @@ impl Running {
         Snapshot {
             report: Report { is_draining, ..Report::of(&self.name, &self.host) },
             turned_away: turned_away.map(|(bound, count)| (bound.into(), count)).collect(),
+            engine_waits: self.server.engine_waits(),
             scrub: self.server.scrub_stats(),
             replicas: self.server.status(),
         }
