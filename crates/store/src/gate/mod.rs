@@ -92,8 +92,8 @@ impl<Waiter> Gate<Waiter> {
         let needed = self.pace.time_needed(want.timeout);
         let send_by = want.deadline.saturating_sub(needed);
         let may_go = self.lines.is_empty() && self.has_room(now);
-        // With nothing open it always tries, or it would never learn that attempts are quick again.
-        if may_go && (now < send_by || self.pace.open_count() == 0) {
+        // An idle gate always tries, or it would never learn that attempts are quick again.
+        if may_go && (now < send_by || self.pace.is_idle(now)) {
             return Some(self.admit());
         }
         if send_by <= now {

@@ -19,10 +19,13 @@ const WINDOW_SILENT: f32 = 8.0;
 const PEAK_DECAY: f32 = 0.25;
 /// The running means are of about one window, but of no longer than this.
 const MEAN_MEMORY: Duration = Duration::from_millis(100);
+/// A server that has answered nothing for this long may be dead.
+const SILENCE_MIN: Duration = Duration::from_millis(25);
 const REST_MAX: Duration = Duration::from_millis(250);
 /// The most that the window moves in a round trip, as a share of itself, while there is a queue.
 const GAIN: f32 = 0.25;
-/// Attempts are queueing if they wait this long on average.
+/// Attempts are queueing if they wait about this long on average: half as long when cautious, and
+/// half as long again when bold.
 const QUEUE_MIN: Duration = Duration::from_millis(1);
 /// The share of its timeout that an attempt should take. The rest is for waiting here, and for the
 /// attempts that take far longer than most.
@@ -30,7 +33,7 @@ const TARGET_SHARE: f32 = 0.2;
 /// The target is so much higher again while no attempt is silent.
 const BOLDNESS: f32 = 0.75;
 /// A window of one may take this share more.
-const LEEWAY_SHARE: f32 = 0.1;
+const LEEWAY_SHARE: f32 = 0.2;
 /// For the target a timeout counts as between the first two, so that callers who share a server
 /// have like targets. For the leeway it counts up to the third.
 const TIMEOUTS: [Duration; 3] =
@@ -101,7 +104,7 @@ pub(super) struct Pace {
     rests_until: Time,
     answered_at: Time,
     pub(super) saved_at: Time,
-    /// An attempt has had no answer, nor has any other since that was sent.
+    /// An attempt has had no answer, nor has any other for a while.
     is_silent: bool,
     /// That of the last attempt that had no answer.
     silent_shard: Option<usize>,
@@ -145,14 +148,23 @@ impl Pace {
         self.open
     }
 
+    /// Whether nothing is open, and its means are too old to refuse a write by.
+    pub(super) fn is_idle(&self, now: Time) -> bool {
+        self.open == 0 && self.saved_at + MEAN_MEMORY < now
+    }
+
+    /// One while attempts are answered, and down to zero while too many are silent.
+    fn boldness(&self) -> f32 {
+        (CAUTIONS[1] - self.caution) / (CAUTIONS[1] - CAUTIONS[0])
+    }
+
     fn is_queueing(&self) -> bool {
-        self.queued > QUEUE_MIN
+        self.queued > QUEUE_MIN.mul_f32(0.5 + self.boldness())
     }
 
     /// With less time left, an attempt would be likely to turn a `Busy` into a `Timeout`.
     pub(super) fn time_needed(&self, timeout: Duration) -> Duration {
-        let caution = if self.is_queueing() { self.caution } else { CAUTIONS[0] };
-        self.took.mul_f32(caution).min(timeout * 3 / 4).max(self.took.min(timeout * 9 / 10))
+        self.took.mul_f32(self.caution).min(timeout * 3 / 4).max(self.took.min(timeout * 9 / 10))
     }
 
     /// A short attempt is for getting past a dead server. At one that is far or slow it adds load.
@@ -215,7 +227,7 @@ impl Pace {
             Sign::Silence if self.answered_at > sent_at => return,
             Sign::Silence | Sign::Unstarted => took,
         };
-        self.is_silent = sign == Sign::Silence;
+        self.is_silent = sign == Sign::Silence && self.answered_at + SILENCE_MIN < now;
         let path = self.path(timeout) * if size_time.is_zero() { 1 } else { LARGE_TRIPS };
         self.queued = blend(self.queued, trip.saturating_sub(path));
         if matches!(sign, Sign::Saved(_)) {
@@ -268,8 +280,7 @@ impl Pace {
     }
 
     fn usual_target(&self, timeout: Duration) -> Duration {
-        let boldness = (CAUTIONS[1] - self.caution) / (CAUTIONS[1] - CAUTIONS[0]);
-        let share = TARGET_SHARE * (1.0 + BOLDNESS * boldness);
+        let share = TARGET_SHARE * (1.0 + BOLDNESS * self.boldness());
         timeout.clamp(TIMEOUTS[0], TIMEOUTS[1]).mul_f32(share)
     }
 

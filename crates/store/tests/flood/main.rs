@@ -71,6 +71,11 @@ fn so_is_a_flood_from_many_callers_with_a_few_writes_each() {
 }
 
 #[test]
+fn so_is_one_from_a_thousand() {
+    expect_refusals_and_no_collapse(Setup { callers: 1_000, ..USUAL }, SECOND);
+}
+
+#[test]
 fn so_is_a_flood_that_fills_only_its_caller() {
     let (caller_cost, server_cost) = (SECOND / CAPACITY, Duration::from_micros(2));
     expect_refusals_and_no_collapse(Setup { caller_cost, server_cost, ..USUAL }, SECOND / 10);
