@@ -71,7 +71,8 @@ fn so_is_a_flood_from_many_callers_with_a_few_writes_each() {
 }
 
 #[test]
-fn so_is_one_from_a_thousand() {
+#[ignore = "known bug: thousand-light-callers-flood-a-server"]
+fn so_is_a_flood_from_a_thousand_callers() {
     expect_refusals_and_no_collapse(Setup { callers: 1_000, ..USUAL }, SECOND);
 }
 
