@@ -63,9 +63,11 @@ impl Housekeeper {
     fn tend(&mut self) {
         let (disk, shared) = (Arc::clone(&self.disk), Arc::clone(&self.shared));
         let held: Vec<_> = shared.held_slots().collect();
-        let sizes = Vec::from_iter(held.iter().map(|slot| Sizes {
-            data_bytes: slot.status.load().as_ref().map_or(0, |status| status.memory_bytes),
-            snapshot_bytes: disk.snapshot_bytes(slot.id),
+        let sizes = Vec::from_iter(held.iter().map(|slot| {
+            let data_bytes = slot.status.load().as_ref().map_or(0, |status| status.memory_bytes);
+            // A stopped shard cannot replace its snapshot, and must not stop the others by that.
+            let counted_max = if slot.is_readable() { u64::MAX } else { data_bytes };
+            Sizes { data_bytes, snapshot_bytes: disk.snapshot_bytes(slot.id).min(counted_max) }
         }));
         let verdict = disk.judge(&sizes);
         shared.disk_verdict.store(Arc::new(verdict));

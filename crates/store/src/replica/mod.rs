@@ -105,6 +105,8 @@ pub struct Replica {
     promises: Promises,
     room: Room,
     intake: Intake,
+    /// Until when it may lead writes into the last of its disk.
+    reserve_open_until: Time,
     headroom: Headroom,
     stopping: bool,
     now: Time,
@@ -153,6 +155,7 @@ impl Replica {
             promises,
             room: Room { disk: true, memory: true },
             intake: Intake::All,
+            reserve_open_until: now,
             headroom: Headroom::default(),
             stopping: false,
             now,

@@ -4,12 +4,17 @@
 //! sent none, so that it neither fills up nor holds up the others. Writes that free memory need no
 //! room, since they are the way out.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::message::Standing;
 use super::settings::PRESENCE;
 use crate::{Refusal, Write};
+
+/// A leader whose disk fills all at once has handed over within this, if any peer can take over.
+const HANDING_OVER_TIME: Duration = Duration::from_millis(600);
 
 /// Which entries a replica's disk can take, besides whether it has [`Room`](super::Room).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +52,9 @@ impl Space {
 impl Replica {
     /// Tells the replica which entries its host's disk can take.
     pub fn set_intake(&mut self, intake: Intake) {
+        if self.intake != Intake::Needed {
+            self.reserve_open_until = self.now + HANDING_OVER_TIME;
+        }
         self.intake = intake;
     }
 
@@ -85,7 +93,7 @@ impl Replica {
     /// reserve until it has handed over.
     pub(super) fn has_disk_room(&self) -> bool {
         self.space().takes_deletes()
-            && self.intake != Intake::Needed
+            && (self.intake != Intake::Needed || self.now < self.reserve_open_until)
             && self.majority_has(Space::has_room)
     }
 
@@ -118,7 +126,7 @@ impl Replica {
     /// As leader, whether to send this peer entries and snapshots.
     pub(super) fn may_send_log_to(&self, peer: &Standing) -> bool {
         // A suspect takes no snapshot of its own, so holding its entries back would free nothing.
-        !peer.trusted
+        !peer.trusted && self.roster().members.contains(&peer.member)
             || match peer.space.intake {
                 Intake::All | Intake::Sparing => true,
                 Intake::Needed => {

@@ -109,3 +109,14 @@ fn a_dead_replica_is_replaced_as_fast_as_an_empty_one_is_filled() {
         assert!(replacement < restart + Duration::from_millis(100));
     }
 }
+
+#[test]
+fn a_newcomer_whose_snapshots_are_far_behind_is_sent_nothing_until_they_catch_up() {
+    let (mut world, mut load, mut mover) = busy_shard(1);
+    move_rank(&mut world, &mut mover, 2);
+    world.replica(NEWCOMER).set_intake(oncue_store::Intake::Nothing);
+    load.run_ms(&mut world, 1_000);
+    assert_eq!(world.status(NEWCOMER).unwrap().chunks_received, 0);
+    world.replica(NEWCOMER).set_intake(oncue_store::Intake::All);
+    load.run_until(&mut world, "the newcomer is ready", |world| is_ready(world, NEWCOMER));
+}

@@ -27,9 +27,8 @@ pub(super) struct Pins(BTreeMap<u64, VecDeque<(u64, u64)>>);
 impl Pins {
     /// The library does not say where the entries are that it has found, so they may be anywhere.
     pub(super) fn at_start(engine: &Engine<ZeroingFileSystem>) -> Self {
-        let ((first, last), copies) =
-            (engine.file_span(LogQueue::Append), engine.file_span(LogQueue::Rewrite));
-        let files = (copies.0 < copies.1).then_some(COPIES).into_iter().chain(first..=last);
+        let (first, last) = engine.file_span(LogQueue::Append);
+        let files = std::iter::once(COPIES).chain(first..=last);
         let pin = |id| {
             let last_index = engine.last_index(id)?;
             Some((id, files.clone().map(|file| (file, last_index)).collect()))

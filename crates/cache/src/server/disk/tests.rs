@@ -139,3 +139,24 @@ fn an_earlier_file_that_is_cut_between_two_batches_is_damage() {
     folder.harm(1, |log| log.truncate(end));
     assert!(folder.open().log_was_damaged);
 }
+
+#[test]
+fn copies_that_a_start_finds_are_kept_while_they_are_needed_and_are_not_copied_over_and_over() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    write(&disk, 1, &vec![1; 16 << 20]);
+    write(&disk, 2, b"in the next file");
+    assert!(disk.purge_to(1));
+    let copies = || scrub::files(&folder.path("log"), "rewrite").unwrap();
+    assert_eq!(copies().len(), 1);
+    drop(disk);
+    let (disk, mut left_bytes) = (folder.open(), 0);
+    assert!(disk.purge_copies(&mut left_bytes));
+    let before = copies();
+    assert!(disk.purge_copies(&mut left_bytes) && copies() == before);
+    let mut indices = Vec::new();
+    disk.log.replay(SHARD, |entry| indices.push(entry.index)).unwrap();
+    assert_eq!(indices, [1, 2]);
+    disk.log.erase(SHARD).unwrap();
+    assert!(disk.purge_copies(&mut left_bytes) && left_bytes < 4 << 20);
+}
