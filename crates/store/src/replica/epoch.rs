@@ -216,6 +216,7 @@ impl Replica {
         let old = std::mem::replace(self, Self::new(recovery, start_id, self.now));
         self.saving = old.saving.start_over(has_data);
         (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
+        (self.intake, self.headroom) = (old.intake, old.headroom);
         (self.epoch_in_map, self.confirmation) = (old.epoch_in_map, old.confirmation);
         self.let_go(old.state.table);
         self.save_epoch();

@@ -135,6 +135,8 @@ pub(super) struct TransferId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Chunk {
     pub(super) transfer: TransferId,
+    /// How many the follower is known to have taken.
+    pub(super) taken: u64,
     pub(super) number: u64,
     pub(super) bytes: Bytes,
     /// It was cut from a chunk with a large value, and is of no use without the next.

@@ -20,7 +20,7 @@
 //! | `saving` | flushes, what waits for them, and compaction |
 //! | `space` | what is taken on while disks are full, or snapshots are behind |
 //! | `headroom` | the memory that it holds besides its keys |
-//! | `transfer` | snapshots for replicas that are far behind |
+//! | `transfer`, `outgoing` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
 
 mod admission;
@@ -37,6 +37,7 @@ mod log;
 mod marks;
 mod message;
 mod moving;
+mod outgoing;
 mod peer;
 mod recovery;
 mod recovery_election;

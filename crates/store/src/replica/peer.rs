@@ -5,8 +5,8 @@ use super::catch_up::CatchUp;
 use super::exchange::Letter;
 use super::forks::Verdict;
 use super::message::{LogEnd, Standing};
+use super::outgoing::Outgoing;
 use super::settings::PRESENCE;
-use super::transfer::Outgoing;
 use crate::Time;
 
 /// Everything here is about one incarnation of the peer, and is dropped when another appears.

@@ -1,17 +1,15 @@
 //! Snapshots for replicas that are too far behind for the log.
 //!
-//! The leader sends one chunk at a time from a frozen copy of its state. The follower builds the
-//! state in memory, has it written to disk, and only then tells the library, so a flush of the
-//! shared log never waits for a snapshot.
+//! The leader sends chunks of a frozen copy of its state. The follower builds the state in memory,
+//! has it written to disk, and only then tells the library, so a flush of the shared log never
+//! waits for a snapshot.
 
-use std::time::Duration;
-
-use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 
 use super::log::Log;
 use super::message::{Body, Chunk, TransferId};
+use super::outgoing::{Outgoing, STALL_MAX};
 use super::peer::Peer;
 use super::recovery::applied_end;
 use super::saving::SnapshotJob;
@@ -19,34 +17,8 @@ use super::settings::GIVE_UP_AFTER;
 use super::{Output, Replica, raft_id};
 use crate::{Snapshot, SnapshotReader, Time, VALUE_BYTES_MAX};
 
-/// The least wait for an answer to a chunk.
-const RESEND_AFTER: Duration = Duration::from_millis(200);
-/// A transfer between replicas that hear each other is given up if no chunk gets through for this
-/// long. On a slow link each waits behind those of all the other shards.
-const STALL_MAX: Duration = Duration::from_secs(30);
-/// A larger chunk is cut, so that one large value does not fill the link's queue.
-const CHUNK_BYTES_MAX: usize = 64 << 10;
 /// Twice the largest value.
 const JOINED_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
-
-/// A snapshot that the leader is sending to one peer.
-pub(super) struct Outgoing {
-    /// Each with whether it is partial.
-    chunks: Box<dyn Iterator<Item = (Bytes, bool)> + Send>,
-    current: Chunk,
-    is_large: bool,
-    first_sent_at: Time,
-    resend_at: Time,
-    answered_at: Time,
-}
-
-fn cut(chunk: Vec<u8>) -> impl Iterator<Item = (Bytes, bool)> {
-    let mut rest = Bytes::from(chunk);
-    std::iter::from_fn(move || {
-        let part = rest.split_to(rest.len().min(CHUNK_BYTES_MAX));
-        (!part.is_empty()).then_some((part, !rest.is_empty()))
-    })
-}
 
 struct Incoming {
     id: TransferId,
@@ -104,52 +76,31 @@ impl Replica {
         self.begin_catch_up(to);
         self.transfers.started += 1;
         let transfer = TransferId { term: self.term(), number: self.transfers.started };
-        let mut chunks = Box::new(self.snapshot().into_chunks().flat_map(cut));
-        let (bytes, is_partial) = chunks.next().expect("a snapshot has a chunk");
-        let (current, now) = (Chunk { transfer, number: 0, bytes, is_partial }, self.now);
-        let (first_sent_at, resend_at, answered_at) = (now, now, now);
         self.peers[to].transfer =
-            Some(Outgoing { chunks, current, is_large, first_sent_at, resend_at, answered_at });
-        self.send_chunk(to);
+            Some(Outgoing::new(transfer, self.snapshot(), is_large, self.now));
+        self.send_chunks(to);
     }
 
     pub(super) fn handle_chunk_taken(&mut self, from: usize, id: TransferId, next: Option<u64>) {
         let outgoing = self.peers[from].transfer.as_mut();
-        let Some(outgoing) = outgoing.filter(|outgoing| outgoing.current.transfer == id) else {
-            return;
-        };
-        let Some(number) = next else {
+        let Some(outgoing) = outgoing.filter(|outgoing| outgoing.id == id) else { return };
+        let Some(next) = next else {
             self.peers[from].transfer = None;
             return self.node.report_snapshot(raft_id(from), SnapshotStatus::Finish);
         };
-        if number != outgoing.current.number + 1 {
-            return;
-        }
-        outgoing.answered_at = self.now;
-        if let Some((bytes, is_partial)) = outgoing.chunks.next() {
-            outgoing.current = Chunk { transfer: id, number, bytes, is_partial };
-            self.send_chunk(from);
-        } else {
-            // While the follower saves it, a copy only asks whether it is still at work.
-            outgoing.resend_at = self.now + RESEND_AFTER;
-        }
-        self.peers[from].transfer.iter_mut().for_each(|it| it.first_sent_at = self.now);
+        outgoing.handle_taken(next, self.now);
+        self.send_chunks(from);
     }
 
     /// The library is told of the failure at the next beat, and asks again.
     pub(super) fn handle_transfer_lost(&mut self, from: usize, id: TransferId) {
-        self.peers[from].transfer.take_if(|outgoing| outgoing.current.transfer == id);
+        self.peers[from].transfer.take_if(|outgoing| outgoing.id == id);
     }
 
-    /// Sends the chunk that a peer is to take next, if it is being sent a snapshot. A chunk that is
-    /// late is most likely still in the link's queue, and a copy would only add to that. So it is
-    /// given twice as long as it, or the one before it, has taken.
-    fn send_chunk(&mut self, to: usize) {
-        let Some(outgoing) = &mut self.peers[to].transfer else { return };
-        let taken = self.now.saturating_sub(outgoing.first_sent_at);
-        outgoing.resend_at = self.now + (2 * taken).clamp(RESEND_AFTER, STALL_MAX / 4);
-        let chunk = outgoing.current.clone();
-        self.send(to, Body::Chunk(chunk));
+    fn send_chunks(&mut self, to: usize) {
+        while let Some(chunk) = self.peers[to].transfer.as_mut().and_then(|it| it.poll(self.now)) {
+            self.send(to, Body::Chunk(chunk));
+        }
     }
 
     /// Resends what was lost, and drops transfers that lead nowhere.
@@ -159,12 +110,11 @@ impl Replica {
             let wanted = self.leads() && self.progress_of(rank).state == ProgressState::Snapshot;
             let peer = &mut self.peers[rank];
             let is_gone = peer.heard_at + GIVE_UP_AFTER < now;
-            peer.transfer.take_if(|it| !wanted || is_gone || it.answered_at + STALL_MAX < now);
-            match &peer.transfer {
-                None if wanted => self.node.report_snapshot(raft_id(rank), SnapshotStatus::Failure),
-                Some(outgoing) if outgoing.resend_at <= now => self.send_chunk(rank),
-                _ => {}
+            peer.transfer.take_if(|it| !wanted || is_gone || it.has_stalled(now));
+            if wanted && peer.transfer.is_none() {
+                self.node.report_snapshot(raft_id(rank), SnapshotStatus::Failure);
             }
+            self.send_chunks(rank);
         }
         let is_dead = |it: &Incoming| {
             let is_gone = self.peers[it.from].heard_at + GIVE_UP_AFTER < now;
@@ -202,7 +152,7 @@ impl Replica {
     pub(super) fn handle_chunk(
         &mut self,
         from: usize,
-        Chunk { transfer: id, number, bytes, is_partial }: Chunk,
+        Chunk { transfer: id, taken, number, bytes, is_partial }: Chunk,
     ) {
         if id.term != self.term() || self.leads() {
             return;
@@ -211,14 +161,14 @@ impl Replica {
             self.abandon_incoming();
             return self.send(from, Body::TransferLost(id));
         }
-        if number == 0 && self.transfers.incoming.as_ref().is_none_or(|incoming| incoming.id < id) {
+        if taken == 0 && self.transfers.incoming.as_ref().is_none_or(|incoming| incoming.id < id) {
             self.abandon_incoming();
             let stage = Stage::Reading(SnapshotReader::new(self.settings.initial.seed()));
             self.transfers.incoming =
                 Some(Incoming { id, from, next: 0, heard_at: self.now, start: Vec::new(), stage });
         }
         let incoming = self.transfers.incoming.as_mut();
-        let Some(incoming) = incoming.filter(|it| it.id == id && number <= it.next) else {
+        let Some(incoming) = incoming.filter(|it| it.id == id && taken <= it.next) else {
             return self.send(from, Body::TransferLost(id));
         };
         incoming.heard_at = self.now;
@@ -228,11 +178,8 @@ impl Replica {
             incoming.next += 1;
             incoming.start.extend_from_slice(&bytes);
             let is_awaited = is_partial && incoming.start.len() < JOINED_BYTES_MAX;
-            match if is_awaited {
-                Ok(None)
-            } else {
-                reader.push(&std::mem::take(&mut incoming.start))
-            } {
+            let joined = if is_awaited { Vec::new() } else { std::mem::take(&mut incoming.start) };
+            match reader.push(&joined) {
                 Ok(None) => {}
                 Ok(Some(snapshot)) => incoming.stage = Stage::Whole(snapshot),
                 Err(_) => return self.abandon_incoming(),

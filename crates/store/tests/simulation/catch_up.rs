@@ -234,3 +234,19 @@ fn a_server_that_is_out_of_memory_keeps_no_log_for_a_follower_that_is_stuck() {
     world.replica(2).set_room(Room { disk: true, memory: true });
     load.run_until(&mut world, "it is ready", is_back);
 }
+
+/// Its 2 MB are some forty chunks.
+#[test]
+fn a_follower_that_seldom_gets_a_cpu_takes_many_chunks_each_time() {
+    let (mut world, _) = returned(1, 300);
+    world.network.speeds = Some(Speeds { snapshot_bytes_per_ms: 60_000, ..SPEEDS });
+    let mut turns = 0;
+    while world.servers[2].snapshots_installed == 0 && world.status(2).unwrap().chunks_received < 40
+    {
+        turns += u32::from(world.status(2).unwrap().chunks_received > 0);
+        assert!(turns < 12 && world.now < Duration::from_secs(20));
+        world.servers[2].paused_until = world.now + Duration::from_millis(50);
+        world.run_ms(50);
+    }
+    world.check();
+}

@@ -1,0 +1,128 @@
+//! The pace at which one snapshot is sent.
+//!
+//! Between busy servers an answer takes long, so many chunks must be on their way at once. On a
+//! slow link they would only queue, and be taken for lost. So the window grows for as long as that
+//! adds little to the time that an answer takes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::message::{Chunk, TransferId};
+use crate::{Snapshot, Time};
+
+/// A transfer between replicas that hear each other is given up if no chunk gets through for this
+/// long. On a slow link each waits behind those of all the other shards.
+pub(super) const STALL_MAX: Duration = Duration::from_secs(30);
+/// The least wait for an answer.
+const RESEND_AFTER: Duration = Duration::from_millis(200);
+const QUEUEING_MAX: Duration = Duration::from_millis(100);
+/// As many as a link has frames in flight.
+const WINDOW_MAX: usize = 32;
+/// A larger chunk is cut, so that one large value does not fill the link's queue.
+const CHUNK_BYTES_MAX: usize = 64 << 10;
+
+/// A snapshot that the leader is sending to one peer.
+pub(super) struct Outgoing {
+    pub(super) id: TransferId,
+    pub(super) is_large: bool,
+    /// Each with whether it is partial.
+    rest: Box<dyn Iterator<Item = (Bytes, bool)> + Send>,
+    /// How many the follower has taken.
+    taken: u64,
+    /// Those that follow, each with when it was first sent.
+    untaken: VecDeque<(Bytes, bool, Time)>,
+    /// How many of those are thought to be on their way.
+    sent: usize,
+    window: usize,
+    fastest_answer: Duration,
+    patience: Duration,
+    resend_at: Time,
+    answered_at: Time,
+}
+
+impl Outgoing {
+    pub(super) fn new(id: TransferId, snapshot: Snapshot, is_large: bool, now: Time) -> Self {
+        Self {
+            id,
+            is_large,
+            rest: Box::new(snapshot.into_chunks().flat_map(cut).fuse()),
+            taken: 0,
+            untaken: VecDeque::new(),
+            sent: 0,
+            window: 1,
+            fastest_answer: Duration::MAX,
+            patience: RESEND_AFTER,
+            resend_at: now + RESEND_AFTER,
+            answered_at: now,
+        }
+    }
+
+    pub(super) fn has_stalled(&self, now: Time) -> bool {
+        self.answered_at + STALL_MAX < now
+    }
+
+    /// Takes the news that the follower has all the chunks before `next`.
+    pub(super) fn handle_taken(&mut self, next: u64, now: Time) {
+        let count = next.checked_sub(self.taken).map(|count| count as usize);
+        let Some(count) = count.filter(|&count| count <= self.untaken.len()) else { return };
+        if let Some((.., sent_at)) = self.untaken.drain(..count).next_back() {
+            let took = now.saturating_sub(sent_at);
+            self.fastest_answer = self.fastest_answer.min(took);
+            let is_queueing = took > self.fastest_answer + QUEUEING_MAX;
+            let window = if is_queueing { self.window - 1 } else { self.window + 1 };
+            (self.window, self.patience) = (window.clamp(1, WINDOW_MAX), 2 * took);
+            (self.taken, self.sent) = (next, self.sent.saturating_sub(count));
+        } else if self.untaken.is_empty() {
+            self.patience = RESEND_AFTER;
+        } else {
+            return;
+        }
+        self.answered_at = now;
+        self.wait(now);
+    }
+
+    /// A chunk to send now. Call it until there is none.
+    pub(super) fn poll(&mut self, now: Time) -> Option<Chunk> {
+        let is_late = self.resend_at <= now;
+        if is_late {
+            (self.sent, self.window, self.patience) = (0, 1, 2 * self.patience);
+            self.wait(now);
+        }
+        if self.sent >= self.window {
+            return None;
+        }
+        if self.sent == self.untaken.len() {
+            self.untaken.extend(self.rest.next().map(|(bytes, partial)| (bytes, partial, now)));
+        }
+        let (transfer, taken) = (self.id, self.taken);
+        let Some((bytes, is_partial, _)) = self.untaken.get(self.sent).cloned() else {
+            // While the follower saves the snapshot, an empty chunk asks whether it is still at it.
+            let bytes = Bytes::new();
+            return is_late.then_some(Chunk {
+                transfer,
+                taken,
+                number: taken,
+                bytes,
+                is_partial: false,
+            });
+        };
+        let number = taken + self.sent as u64;
+        self.sent += 1;
+        Some(Chunk { transfer, taken, number, bytes, is_partial })
+    }
+
+    fn wait(&mut self, now: Time) {
+        self.patience = self.patience.clamp(RESEND_AFTER, STALL_MAX / 4);
+        self.resend_at = now + self.patience;
+    }
+}
+
+fn cut(chunk: Vec<u8>) -> impl Iterator<Item = (Bytes, bool)> {
+    let mut rest = Bytes::from(chunk);
+    std::iter::from_fn(move || {
+        let part = rest.split_to(rest.len().min(CHUNK_BYTES_MAX));
+        (!part.is_empty()).then_some((part, !rest.is_empty()))
+    })
+}
