@@ -137,6 +137,11 @@ impl Rounds {
             weight_bytes += request.weight_bytes;
             requests.push(request);
         }
+        if is_overloaded {
+            // They still run in the order of their coming, or a client's later one would void its
+            // earlier ones.
+            requests.reverse();
+        }
         let fill = self.window.begin(requests.len(), weight_bytes, !self.line.is_empty());
         let last_index = last_index + requests.len() as u64;
         self.under_way.push_back(Round { last_index, started_at: now, fill });
