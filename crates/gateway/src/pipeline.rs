@@ -63,7 +63,7 @@ pub(crate) struct Pipeline<'a, Session> {
     /// had its timeout, so it is refused at once if its shard is silent.
     has_waited: bool,
     empty_since: Option<Time>,
-    /// Runs while reading is held back.
+    /// Runs from when reading is held back until the socket is next empty.
     survey_timer: Option<Pin<Box<Sleep>>>,
 }
 
@@ -136,7 +136,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     pub(crate) fn note_read(&mut self, bytes: usize, now: Time) {
         self.bytes_read += bytes;
         // After a shorter gap, these bytes may have been waiting in the client's own buffer.
-        if self.empty_since.take().is_some_and(|since| now - since > self.shared.timeout / 4) {
+        let is_gap = |since| now - since > self.shared.timeout / 4;
+        // If reading has been held back since, they may have been waiting in the socket.
+        if self.empty_since.take().is_some_and(is_gap) && self.survey_timer.is_none() {
             self.has_waited = false;
         }
     }

@@ -3,11 +3,14 @@
 //! A pipeline that a dead shard holds up has one timeout to find out about every other shard that
 //! its unread requests may name, since one outage kills many. So the gateway asks them all itself.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures_lite::StreamExt;
 use oncue::{Outcome, Time};
-use oncue_cache::{Change, Claim, Edit, Reply, Write};
+use oncue_cache::{Change, Claim, Edit, Write, shard_of};
 use parking_lot::Mutex;
 
 use crate::store::{Call, Store};
@@ -16,7 +19,8 @@ use crate::store::{Call, Store};
 /// between them.
 const PROBE_GAP: Duration = Duration::from_micros(500);
 
-type Probe = dyn Fn(Time, usize) -> Call<Outcome<Reply>> + Send + Sync;
+/// Says whether the shard answered.
+type Probe = dyn Fn(Time, usize) -> Call<bool> + Send + Sync;
 
 pub(crate) struct Silence {
     timeout: Duration,
@@ -39,9 +43,9 @@ impl Silence {
     /// `session` must be no connection's, whose writes the probes would hold up.
     pub(crate) fn new(session: impl Store, timeout: Duration) -> Arc<Self> {
         let shards = (0..session.shards()).map(|_| Mutex::default()).collect();
-        let probe = Box::new(move |deadline, shard| {
-            let nothing = Edit::Visit { touch: None, claim: Claim::Never };
-            session.write_by(deadline, shard, Write::new("*", Change::edit(None, nothing)))
+        let keys = key_in_each(session.shards());
+        let probe = Box::new(move |deadline, shard: usize| -> Call<bool> {
+            Box::pin(ask(session.clone(), deadline, timeout, (shard, keys[shard].clone())))
         });
         Arc::new(Self { timeout, probe, shards, next_survey_at: Mutex::default() })
     }
@@ -89,12 +93,45 @@ impl Silence {
         record.is_being_probed = true;
         let this = Arc::clone(self);
         tokio::spawn(async move {
-            let outcome = (this.probe)(now + this.timeout, shard).await;
+            let has_answered = (this.probe)(now + this.timeout, shard).await;
             let (ended_at, mut record) = (oncue::now(), this.shards[shard].lock());
             (record.is_being_probed, record.probe_ended_at) = (false, ended_at);
-            if !this.is_slow_failure(!matches!(outcome, Outcome::Response(_)), ended_at - now) {
+            if !this.is_slow_failure(!has_answered, ended_at - now) {
                 record.asked_at = None;
             }
         });
     }
 }
+
+/// Writes nothing to the shard, and says whether it answered. A write that is refused early, as at
+/// the gate to a silent server, shows nothing either way, so a read is then tried too.
+async fn ask(
+    session: impl Store,
+    deadline: Time,
+    timeout: Duration,
+    (shard, key): (usize, Bytes),
+) -> bool {
+    let nothing = Change::edit(None, Edit::Visit { touch: None, claim: Claim::Never });
+    match session.write_by(deadline, shard, Write::new(&key[..], nothing)).await {
+        Outcome::Response(_) => true,
+        _ if deadline - oncue::now() < timeout / 2 => false,
+        _ => {
+            let read = session.read_by(deadline, vec![key]).next().await;
+            read.is_some_and(|portion| matches!(portion.outcome, Outcome::Response(_)))
+        }
+    }
+}
+
+/// Each has a space in it, so that it is unlikely to be a client's.
+fn key_in_each(shards: usize) -> Vec<Bytes> {
+    let (mut keys, mut number) = (BTreeMap::new(), 0_u64);
+    while keys.len() < shards {
+        let key = Bytes::from(format!("oncue probe {number}"));
+        keys.entry(shard_of(&key, shards)).or_insert(key);
+        number += 1;
+    }
+    keys.into_values().collect()
+}
+
+#[cfg(test)]
+mod tests;
