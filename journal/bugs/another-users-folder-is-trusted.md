@@ -10,6 +10,9 @@ truncates.
 that another user has made in a folder that is open to all. [The rules](../../docs/security.md#files) let root still look after
 `/etc/oncue`.
 
+At first a step that was missing passed. By reading, its owner could then move it aside for each check, and back for what followed. Now only a path's last step may be missing
+from an open folder, and for a folder or a secret not even that.
+
 **Test.** `a_folder_that_another_user_has_made_is_refused_and_no_file_is_harmed`, and all of `crates/files/tests/private.rs`.
 
 **Cost.** A folder that one user has run `up` in is refused to another, root included. A few system calls for each step of a path when such

@@ -3,15 +3,17 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::fd::AsFd;
-use std::os::unix::net::UnixStream;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::time::Instant;
 
+use nix::fcntl::{FallocateFlags, FcntlArg, SealFlag, fallocate, fcntl};
 use nix::sys::socket::{setsockopt, sockopt};
-use oncue::{AttachConfig, Attachable, Host};
+use oncue::{AttachConfig, Attachable, Attachment, Host, Service};
 
 use crate::impostor::{PATIENCE, attach, config, start_host, tell};
 use crate::line;
-use crate::messages::{Content, Outgoing, ToHost, ToService};
+use crate::messages::{Content, Outgoing, ToHost, ToService, VERSION};
 use crate::os;
 
 /// A file whose last close takes a minute, and its peer, which ends that wait when it is dropped.
@@ -116,4 +118,47 @@ fn a_socket_with_a_lingering_file_in_it_is_closed_without_a_wait() {
     assert!(since.elapsed() < PATIENCE);
     peer.set_read_timeout(Some(PATIENCE)).unwrap();
     std::io::copy(&mut peer, &mut std::io::sink()).expect("the file has been closed");
+}
+
+/// A core that touches a page while it is being punched out waits for the thread that punches.
+#[test]
+fn a_service_cannot_punch_holes_in_its_seats() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("socket");
+    let _host = start_host(&path);
+    for seals in [SealFlag::empty(), SealFlag::F_SEAL_SEAL] {
+        let socket = UnixStream::connect(&path).unwrap();
+        tell(&socket, &ToHost::Hello { version: VERSION, name: "impostor", methods: "" }).unwrap();
+        let mut buffer = Vec::new();
+        assert!(matches!(line::read(&socket, &mut buffer), Ok(ToService::Welcome(_))));
+        let [memory, _recalls] = [(); 2].map(|()| os::receive_file(&socket).unwrap());
+        // It may try to keep the host from adding any seal.
+        let _ = fcntl(&memory, FcntlArg::F_ADD_SEALS(seals));
+        tell(&socket, &ToHost::Ready { started_at_ns: 0 }).unwrap();
+        let is_in = matches!(line::read(&socket, &mut buffer), Ok(ToService::Attached));
+        assert!(is_in || !seals.is_empty());
+        let punch = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+        assert!(!is_in || fallocate(&memory, punch, 0, 4096).is_err());
+    }
+}
+
+#[test]
+fn neither_side_uses_a_socket_that_another_user_has_laid_in_an_open_folder() {
+    if !oncue_testing::require(oncue_testing::Need::OtherUsers) {
+        return;
+    }
+    let open = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(&open, PermissionsExt::from_mode(0o1777)).unwrap();
+    let (socket, folder) = (open.path().join("socket"), open.path().join("folder"));
+    let poser = UnixListener::bind(&socket).unwrap();
+    std::fs::create_dir(&folder).unwrap();
+    [&socket, &folder].into_iter().for_each(|path| chown(path, Some(65534), None).unwrap());
+
+    let attachments = AttachConfig::new(folder.join("socket"), [Attachable::new("ours")]);
+    let refusal = Host::bind(config()).unwrap().attachments(attachments).start().err();
+    assert!(refusal.is_some_and(|it| it.to_string().contains("belongs to user 65534")));
+
+    let serving = std::thread::spawn(|| Attachment::to(socket).serve(Service::new("ours")));
+    assert_eq!(poser.accept().unwrap().0.read(&mut [0]).unwrap(), 0, "it spoke to the poser");
+    assert!(serving.join().unwrap().unwrap_err().to_string().contains("belongs to user 65534"));
 }

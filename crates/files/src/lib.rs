@@ -30,6 +30,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 
+pub use owners::{check_way, check_whole_way};
 pub use private::{claim_folder, create, open_lock, open_secret};
 pub use rivals::Turn;
 

@@ -43,26 +43,37 @@ pub(crate) fn folder_of(path: &Path) -> io::Result<Metadata> {
 }
 
 /// Refuses a path with a step that another user has made in a folder that is open to all, as in
-/// `/tmp`. That user chooses where it leads. Steps that do not exist yet pass.
-pub(crate) fn check_way(path: &Path) -> io::Result<()> {
-    walk(&std::path::absolute(path)?, &mut 0)
+/// `/tmp`. That user chooses where it leads.
+///
+/// A step that is missing from such a folder is `NotFound`, unless it is the last: its owner may
+/// only have moved it aside for this look.
+pub fn check_way(path: &Path) -> io::Result<()> {
+    walk(&std::path::absolute(path)?, true, &mut 0)
 }
 
-fn walk(path: &Path, links: &mut usize) -> io::Result<()> {
-    let mut step = PathBuf::new();
-    for part in path.components() {
-        let folder = step.clone();
+/// As [`check_way`], where the last step must be there too.
+pub fn check_whole_way(path: &Path) -> io::Result<()> {
+    walk(&std::path::absolute(path)?, false, &mut 0)
+}
+
+fn walk(path: &Path, may_lack_end: bool, links: &mut usize) -> io::Result<()> {
+    let (mut step, mut parts) = (PathBuf::new(), path.components().peekable());
+    while let Some(part) = parts.next() {
+        let (folder, may_lack) = (step.clone(), may_lack_end && parts.peek().is_none());
         step.push(part);
-        let (Some(_), Ok(status)) = (step.file_name(), fs::symlink_metadata(&step)) else {
-            continue;
+        let (Some(_), Ok(around)) = (step.file_name(), fs::metadata(&folder)) else { continue };
+        let is_open = around.mode() & 0o002 != 0;
+        let status = match fs::symlink_metadata(&step) {
+            Ok(status) => status,
+            Err(error) if is_open && !may_lack => return Err(error),
+            Err(_) => continue,
         };
-        let around = fs::metadata(&folder)?;
-        if around.mode() & 0o002 != 0 && !is_trusted(status.uid()) && status.uid() != around.uid() {
+        if is_open && !is_trusted(status.uid()) && status.uid() != around.uid() {
             return Err(not_ours(&step, status.uid()));
         }
         if status.is_symlink() && *links < LINKS_MAX {
             *links += 1;
-            walk(&folder.join(fs::read_link(&step)?), links)?;
+            walk(&folder.join(fs::read_link(&step)?), may_lack, links)?;
         }
     }
     Ok(())

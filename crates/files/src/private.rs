@@ -8,7 +8,8 @@ use std::path::Path;
 use nix::fcntl::OFlag;
 
 use crate::owners::{
-    ROOT, check_way, folder_of, is_trusted, not_ours, refusal, sudo_caller, this_user,
+    ROOT, check_way, check_whole_way, folder_of, is_trusted, not_ours, refusal, sudo_caller,
+    this_user,
 };
 
 /// Opens a folder that only this user can enter, and makes it if need be.
@@ -16,10 +17,14 @@ use crate::owners::{
 /// It is refused if it, or anything directly in it, is another user's, or if anyone can write to
 /// it. One that has only the modes of a usual `mkdir` is closed to others.
 pub fn claim_folder(path: &Path) -> io::Result<File> {
-    check_way(path)?;
+    if let Err(error) = check_way(path)
+        && error.kind() != ErrorKind::NotFound
+    {
+        return Err(error);
+    }
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     // Another user may have made a step since the first look.
-    check_way(path)?;
+    check_whole_way(path)?;
     let folder = File::options().read(true).custom_flags(OFlag::O_DIRECTORY.bits()).open(path)?;
     let (status, name) = (folder.metadata()?, path.display());
     if status.uid() != this_user() {
@@ -78,7 +83,7 @@ pub fn open_lock(path: &Path) -> io::Result<File> {
 /// Opens a secret to be read. It must be closed to others, and not of another user's choosing:
 /// root reads another user's only from a folder where none but root can have put it.
 pub fn open_secret(path: &Path) -> io::Result<File> {
-    check_way(path)?;
+    check_whole_way(path)?;
     // A pipe with no writer would otherwise keep this waiting, before it could be refused.
     let file = File::options().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(path)?;
     let status = file.metadata()?;

@@ -5,7 +5,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::Path;
 
-use oncue_files::{claim_folder, create, open_lock, open_secret, replace, replace_private};
+use oncue_files::{
+    check_way, check_whole_way, claim_folder, create, open_lock, open_secret, replace,
+    replace_private,
+};
 use oncue_testing::{Need, require};
 use tempfile::tempdir;
 
@@ -125,4 +128,19 @@ fn root_looks_after_the_files_of_a_servers_user() {
     assert_advises(claim_folder(folder.path()), "chown");
     open_lock(&lock).unwrap();
     assert_eq!(open_lock(&lock).unwrap().metadata().unwrap().uid(), STRANGER);
+}
+
+/// Another user can move a folder of theirs aside for the check, and back for what follows it.
+#[test]
+fn a_step_that_is_missing_from_an_open_folder_does_not_pass() {
+    let outer = tempdir().unwrap();
+    let at = |name| outer.path().join(name);
+    chmod(outer.path(), 0o1777);
+    symlink("aside", at("link")).unwrap();
+    for step in [at("aside"), at("link")] {
+        check_way(&step).unwrap();
+        assert_eq!(check_whole_way(&step).unwrap_err().kind(), io::ErrorKind::NotFound);
+        assert_eq!(check_way(&step.join("file")).unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
+    claim_folder(&at("aside/data")).unwrap();
 }

@@ -125,10 +125,13 @@ fn attend(
     let (tenancy, welcome, files) = Tenancy::new(lodging, socket, about)?;
     *made = Some(Arc::clone(&tenancy));
     Letter::new(&ToService::Welcome(welcome), None).write_to(socket)?;
-    files.into_iter().try_for_each(|file| os::send_file(socket, file.as_fd()))?;
+    files.iter().try_for_each(|file| os::send_file(socket, file.as_fd()))?;
+    let memory = files.into_iter().next().expect("the memory goes first");
     let ToHost::Ready { started_at_ns } = line::read(socket, &mut buffer)? else {
         return Err(ErrorKind::InvalidData.into());
     };
+    os::Memory::seal(&memory)?;
+    drop(memory);
     socket.set_read_timeout(None)?;
     socket.set_write_timeout(None)?;
 

@@ -116,6 +116,8 @@ impl Drop for Door {
 }
 
 fn listen(path: &Path) -> io::Result<UnixListener> {
+    // Whoever owns its folder could have the modes below set on any file.
+    oncue_files::check_way(path)?;
     // A host leaves its socket behind. One that still answers belongs to a host that is running.
     let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
     let is_dead = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;

@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::mman::{MapFlags, MmapAdvise, ProtFlags, madvise, mmap, munmap};
@@ -30,10 +31,21 @@ impl Memory {
         let file = File::from(memfd_create("oncue-seats", flags)?);
         file.set_len(bytes as u64)?;
         // A service that could shrink the file would crash the host at its next access.
-        let seals = SealFlag::F_SEAL_SHRINK | SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SEAL;
+        let seals = SealFlag::F_SEAL_SHRINK | SealFlag::F_SEAL_GROW;
         fcntl(&file, FcntlArg::F_ADD_SEALS(seals))?;
         let file = file.into();
         Ok((Self::map(&file, bytes)?, file))
+    }
+
+    /// Leaves the mappings that there are as the only way to change it. A service that could punch
+    /// holes in it would have a core wait in a page fault for a thread of that service's.
+    pub(crate) fn seal(file: &OwnedFd) -> io::Result<()> {
+        let seals = SealFlag::F_SEAL_FUTURE_WRITE | SealFlag::F_SEAL_SEAL;
+        match fcntl(file, FcntlArg::F_ADD_SEALS(seals)) {
+            // Linux has that seal from 5.1 on.
+            Ok(_) | Err(Errno::EINVAL) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub(crate) fn map(file: &OwnedFd, bytes: usize) -> io::Result<Self> {

@@ -1,6 +1,7 @@
 //! One stay with one life of a host.
 
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
@@ -9,7 +10,8 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use nix::unistd::Pid;
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use nix::unistd::{Pid, geteuid};
 use oncue_host::{Error, Hosted, Reactor, now};
 use oncue_proto::Time;
 use oncue_sched::list_methods;
@@ -163,12 +165,23 @@ fn greet(path: &Path, service: &Hosted) -> Result<(UnixStream, Welcome), Failure
         let (name, path) = (service.spec.name, path.display());
         Failure::Lasting(Error::Invalid(format!("{name} cannot attach at {path}: {reason}")))
     };
-    let socket = UnixStream::connect(path).map_err(|error| match error.kind() {
-        ErrorKind::PermissionDenied | ErrorKind::InvalidInput => {
-            lasting(format!("{error}; check the path, and the rights to its folders"))
+    // Another user could pose as the host in a folder such as /tmp. A socket that has been moved
+    // aside since it was reached is not found, and so is not believed either.
+    let checked = |socket: UnixStream| {
+        oncue_files::check_whole_way(path)?;
+        let (owner, peer) = (path.metadata()?.uid(), getsockopt(&socket, PeerCredentials)?.uid());
+        match peer == owner || peer == 0 || peer == geteuid().as_raw() {
+            true => Ok(socket),
+            false => Err(io::Error::other(format!("user {peer} listens at user {owner}'s socket"))),
         }
-        _ => error.into(),
-    })?;
+    };
+    let socket =
+        UnixStream::connect(path).and_then(checked).map_err(|error| match error.kind() {
+            ErrorKind::PermissionDenied | ErrorKind::InvalidInput => {
+                lasting(format!("{error}; check the path, and the rights to its folders"))
+            }
+            _ => error.into(),
+        })?;
     socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
     let methods = list_methods(service.spec.methods.iter().map(|it| (it.name, it.is_write)));
     let hello = ToHost::Hello { version: VERSION, name: service.spec.name, methods: &methods };
