@@ -4,7 +4,7 @@
 
 **Cause.** A leader without room refused for good, whatever room the other two had.
 
-**Fix.** A write needs any two disks with room. A leader without any goes on out of its reserve until it has handed over. A new leader does not take a peer that it has not yet heard for one that is away.
+**Fix.** A write needs any two disks with room. A leader without any goes on out of its reserve until it has handed over, and for 600 ms even if its disk filled all at once. A new leader does not take a peer that it has not yet heard for one that is away.
 
 **Test.** `a_leader_whose_disk_reaches_its_reserve_refuses_no_write`.
 

@@ -15,7 +15,8 @@ The snapshot thread has the usual priority, and does not rest while a replica or
 
 **Test.** `large_values_cross_a_slow_link_about_once`, `a_follower_that_seldom_gets_a_cpu_takes_many_chunks_each_time`,
 `a_late_copy_of_a_snapshots_first_chunk_does_not_stop_its_follower_for_good` and `the_lead_does_not_return_while_that_would_begin_a_snapshot_again`.
-The priority has no test of its own.
+The priority has no test of its own. With it and without the window, the crowded server was still not ready after 90 s.
 
-**Cost.** On a crowded CPU, snapshots now take time from writes; that was not measured. The messages change.
+**Cost.** The slow link now takes 9 s and 175 MB. The crowded server was ready after 50 s, with every write saved, on six CPUs that others used too and a disk in memory.
+On a crowded CPU, snapshots now take time from writes; that was not measured. The messages change.
 A leader that dies still [begins the snapshot again](a-new-leader-begins-a-snapshot-again.md).

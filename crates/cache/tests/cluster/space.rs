@@ -85,10 +85,12 @@ fn deletes_lead_out_of_disks_that_are_full_to_the_last_byte() {
         return;
     }
     let mut cluster = Cluster::stopped(3, 1, |_| {});
-    let mounts = [0, 1, 2].map(|server| Mount::new(cluster.folder(server), 320));
+    let mounts = [0, 1, 2].map(|server| Mount::new(cluster.folder(server), 380));
     cluster.start_all();
     let (session, filler, mut keys) = (cluster.session(), impatient(&cluster), 0);
-    while (0..3).filter(|&server| !cluster.server(server).has_disk_room()).count() < 2 {
+    // With fewer keys, deleting them all might not free as much as the reserve and the spare file.
+    while keys < 110 || (0..3).filter(|&server| !cluster.server(server).has_disk_room()).count() < 2
+    {
         keys += u64::from(!block_on(filler.write(large(keys))).is_busy());
     }
     write(&session, Write::delete("k0"));
