@@ -11,7 +11,7 @@ A session keeps its latest position, so a token from one log could hide its own 
 
 A gateway's connections are owed each other's writes, so they share the error until it is restarted. They cannot bring in a position of their own.
 
-A leader that is restored from an image of its memory, and not told, goes on in its span. A position in that very span still passes, if the span grows as long again.
+A leader that is restored from an image of its memory, and not told, goes on in its span. A position in that very span [still passes](restored-images-pass-within-their-span.md), if the span grows as long again.
 
 **Test.** `crates/cache/tests/cluster/histories.rs`. Every read of the store's simulation also checks that a sound client would not be refused.
 

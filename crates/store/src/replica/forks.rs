@@ -145,7 +145,8 @@ impl Replica {
     /// The hash of its log up to this entry, if it has one of that index and term.
     pub(super) fn hash_of(&mut self, end: LogEnd) -> Option<u64> {
         let log = &self.node.raft.raft_log;
-        if !log.match_term(end.index, end.term) || end.index == 0 {
+        // To the library, whatever is outside the log has term 0.
+        if end.term == 0 || !log.match_term(end.index, end.term) {
             return None;
         }
         let first = log.unstable.offset;

@@ -1,6 +1,6 @@
 //! Two logs of one epoch, and what happens when they meet.
 
-use oncue_store::Problem;
+use oncue_store::{Holds, Problem};
 use rand::SeedableRng;
 
 use crate::clients::{Clients, KEYS};
@@ -167,4 +167,20 @@ fn the_third_does_not_follow_a_pair_that_has_outgrown_its_marks() {
         (world.servers[2].process, world.servers[2].clock_offset) = third;
         expect_choice(&mut world, seed);
     }
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-within-their-span"]
+fn restored_images_answer_no_position_of_the_span_that_they_are_in() {
+    let mut world = restore_pair(0, 0, [3, 20]);
+    let seen = world.replica(2).view().unwrap().seen();
+    assert_eq!(world.replica(0).view().unwrap().holds(seen), Holds::Never);
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-within-their-span"]
+fn restored_images_that_have_lost_their_hashes_are_not_followed() {
+    let mut world = restore_pair(0, 0, [30, 1_000]);
+    restart_pair(&mut world);
+    expect_choice(&mut world, 0);
 }
