@@ -19,7 +19,7 @@ pub(crate) enum Start {
     /// Ranks 0 and 1 have migrated, and a recovery election has admitted their twins. Other
     /// searches get here by themselves, but cannot afford to go much further.
     PairReplaced,
-    /// The same, but the twins have only helped to commit a write, and stop before they are admitted.
+    /// The same, but the twins only help to commit a write, and stop before they are admitted.
     PairWrote,
 }
 
