@@ -6,10 +6,9 @@
 
 **Fix.** The hosts keep the choice in one key of etcd, which they change by compare-and-swap when another division has fewer gaps, and callers follow it. A host that comes or goes on purpose looks at once.
 A key that has only vanished is given 10 s. Hosts put the choice back if etcd loses it, and the latest wins. To prefer the oldest keys instead would have changed the division whenever a host was replaced.
-A host whose division was in use, and no longer is, declines its calls from its next renewal on. That stops a caller that cannot reach etcd.
+A host whose division is not in use [declines the callers that have not heard so](host-misjudges-which-callers-are-out-of-date.md), from its next renewal on.
 
 **Test.** `a_caller_that_starts_while_the_number_of_shards_changes_agrees_with_the_others`, `callers_take_up_a_smaller_number_of_shards_together_and_keep_it`, `the_division_outlasts_etcds_data_and_gives_its_hosts_time_to_return`,
 `the_hosts_of_a_division_that_callers_have_left_decline_one_that_has_not_heard`.
 
-**Cost.** A new key, `shards`, for services whose hosts have ever differed. Each host reads it at every renewal, and lists its service's keys when it announces, when it withdraws, and every 2.5 s while its division is not in use.
-If callers go back to the old division, its hosts that stayed up decline them for up to 3 s. Not measured.
+**Cost.** A new key, `shards`, for services whose hosts have ever differed. Each host reads it at every renewal, and lists its service's keys when it announces, when it withdraws, and every 2.5 s while its division is not in use. Not measured.

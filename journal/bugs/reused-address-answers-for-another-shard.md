@@ -11,5 +11,5 @@ A name without an answer loses an address that another name has gained since.
 
 **Test.** `a_host_at_a_reused_address_runs_no_call_for_a_shard_that_it_has_not_announced`, `a_host_declines_the_shards_that_its_next_announcement_leaves_out`, `an_address_that_dns_now_gives_to_another_shard_gets_no_keys_of_the_old_one`.
 
-**Cost.** The wire format changes: such a request grows by 18 bytes, and a traced one by 1. A host of a sharded service must now call `announce` even with a file, and in the process that runs the service.
+**Cost.** The wire format changes: such a request grows by 22 bytes, and a traced one by 1. A host of a sharded service must now call `announce` even with a file, and in the process that runs the service.
 One that does not has its calls declined, and logs why after 10 s. The time for the check was not measured.

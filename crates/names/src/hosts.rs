@@ -106,6 +106,8 @@ pub(crate) struct Feed {
     hosts: Weak<Inner>,
     client: Client,
     table: Table,
+    /// How many changes in the number of shards its calls say that they have heard of.
+    changes: u32,
     usual_advice: String,
     /// Whether hosts are listed by others, so that a stateless one need not announce itself.
     is_listed: bool,
@@ -124,7 +126,15 @@ impl Feed {
         let inner = Arc::new(Inner { service: service.into(), pools, advice: shown });
         let (hosts, client, table) = (Arc::downgrade(&inner), client.clone(), Table::default());
         (
-            Self { hosts, client, table, usual_advice: advice, is_listed, is_troubled: false },
+            Self {
+                hosts,
+                client,
+                table,
+                changes: 0,
+                usual_advice: advice,
+                is_listed,
+                is_troubled: false,
+            },
             Hosts(inner),
         )
     }
@@ -134,28 +144,31 @@ impl Feed {
     }
 
     /// Takes all that the source says now. It fails if that has hosts, and none can be called.
-    /// `agreed` is the number of shards that all callers are to use, if the source names one.
+    /// `agreed` is the number of shards that all callers are to use, if the source names one, and
+    /// how often that has changed.
     pub(crate) fn update(
         &mut self,
         mut listing: Listing,
-        agreed: Option<usize>,
+        agreed: Option<(usize, u32)>,
     ) -> Result<(), String> {
         // A DNS name often has addresses of both IP versions, and a host speaks only one.
         let mut refusal = None;
         listing
             .retain(|&host, _| self.client.shard(&[host]).map_err(|it| refusal = Some(it)).is_ok());
-        let next = self.table.after(&listing, agreed);
-        if let Some(hosts) = self.hosts.upgrade().filter(|_| next != self.table) {
+        let (count, changes) = agreed.unzip();
+        let (next, changes) = (self.table.after(&listing, count), changes.unwrap_or(0));
+        let is_new = next != self.table || changes != self.changes;
+        if let Some(hosts) = self.hosts.upgrade().filter(|_| is_new) {
             // The old pools live until the new are made, so what is known of each host is kept.
             let pools = next.0.iter().zip(0..).map(|(replicas, number)| {
                 let part = Part::new(&hosts.service, next.0.len() as u32, number);
                 let is_plain = self.is_listed && next.0.len() == 1;
                 let part = if is_plain { part.or_unannounced() } else { part };
-                Some((self.client.pool(replicas).ok()?, part))
+                Some((self.client.pool(replicas).ok()?, part.after_changes(changes)))
             });
             hosts.pools.store(Arc::new(pools.collect()));
             tracing::debug!("using {:?}", Hosts(hosts));
-            self.table = next;
+            (self.table, self.changes) = (next, changes);
         }
         refusal.filter(|_| listing.is_empty()).map_or(Ok(()), |error| Err(error.to_string()))
     }

@@ -18,7 +18,7 @@ use crate::{AttachConfig, Client, Config, Error, Poller, Service, Stats};
 /// without failing any, [`drain`](Self::drain) it first.
 pub struct Host {
     /// Before the runtime, so that it ends while nothing else can have the port.
-    _tenure: Tenure,
+    tenure: Tenure,
     runtime: Runtime,
     /// After the runtime, so that it closes only when no core can be lent.
     door: Option<Door>,
@@ -31,9 +31,9 @@ impl Host {
     pub fn bind(config: impl Into<Config>) -> Result<Binding, Error> {
         let runtime = Runtime::bind(config.into())?;
         let client = Client::new(runtime.dialer(), None, 0);
-        let _tenure = Tenure(runtime.dialer().address());
+        let tenure = Tenure([&[runtime.dialer().address()], &*runtime.config().aliases].concat());
         Ok(Binding {
-            host: Self { _tenure, runtime, door: None, client, identities: AtomicUsize::new(0) },
+            host: Self { tenure, runtime, door: None, client, identities: AtomicUsize::new(0) },
             services: Vec::new(),
             pollers: Vec::new(),
             attachments: None,
@@ -124,7 +124,8 @@ impl Binding {
     /// Starts the cores.
     pub fn start(self) -> Result<Host, Error> {
         let Self { mut host, services, pollers, attachments } = self;
-        let hosted = services.into_iter().map(|service| service.into_hosted(&host.client));
+        let hosted =
+            services.into_iter().map(|service| service.into_hosted(&host.client, &host.tenure.0));
         let mut hosted: Vec<_> = hosted.collect::<Result<_, _>>()?;
         if let Some(config) = &attachments {
             let (cores, dialer) = (&host.runtime.config().cores, Arc::clone(host.runtime.dialer()));

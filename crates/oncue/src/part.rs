@@ -26,13 +26,14 @@ pub struct Part {
     name: u64,
     count: u32,
     number: u32,
+    changes: u32,
     needs_announcing: bool,
 }
 
 impl Part {
     /// The shard `number` of the `count` into which the service `name` is divided.
     pub fn new(name: &str, count: u32, number: u32) -> Self {
-        Self { name: hash(name), count, number, needs_announcing: true }
+        Self { name: hash(name), count, number, changes: 0, needs_announcing: true }
     }
 
     /// The same, but a host that has said nothing of this name answers too.
@@ -41,15 +42,23 @@ impl Part {
         Self { needs_announcing: false, ..self }
     }
 
+    /// The same, for a caller that has heard of this many changes in the number of shards.
+    #[must_use]
+    pub fn after_changes(self, changes: u32) -> Self {
+        Self { changes, ..self }
+    }
+
     pub(crate) fn append_to(self, request: &mut Buffer) {
         request.extend_from_slice(&self.name.to_le_bytes());
         request.extend_from_slice(&self.count.to_le_bytes());
         request.extend_from_slice(&self.number.to_le_bytes());
+        request.extend_from_slice(&self.changes.to_le_bytes());
         request.extend_from_slice(&[self.needs_announcing.into()]);
     }
 
     pub(crate) fn split_from(request: &mut Buffer) -> Option<Self> {
         let (needs_announcing, rest) = request.split_last()?;
+        let (rest, changes) = rest.split_last_chunk()?;
         let (rest, number) = rest.split_last_chunk()?;
         let (rest, count) = rest.split_last_chunk()?;
         let (rest, name) = rest.split_last_chunk()?;
@@ -57,23 +66,27 @@ impl Part {
             name: u64::from_le_bytes(*name),
             count: u32::from_le_bytes(*count),
             number: u32::from_le_bytes(*number),
+            changes: u32::from_le_bytes(*changes),
             needs_announcing: *needs_announcing != 0,
         };
         request.truncate(rest.len());
         Some(part)
     }
 
-    /// An attached service does not know its `host`, and has whatever its process has announced.
-    pub(crate) fn is_served_by(self, host: Option<SocketAddr>) -> bool {
+    /// An attached service knows no address of its `host`, and has whatever its process has
+    /// announced.
+    pub(crate) fn is_served_by(self, host: &[SocketAddr]) -> bool {
         let entries = ENTRIES.load();
-        let is_own = |it: &&Entry| it.name == self.name && host.is_none_or(|host| it.is_at(host));
+        let is_own = |it: &&Entry| it.name == self.name && (host.is_empty() || it.is_at(host));
         let mut own = entries.iter().filter(is_own).peekable();
         if own.peek().is_none() && self.needs_announcing {
             warn_if_lasting();
         }
         (own.peek().is_none() && !self.needs_announcing)
             || own.any(|it| {
-                !it.is_paused && it.count == self.count && it.served.contains(&self.number)
+                it.count == self.count
+                    && it.served.contains(&self.number)
+                    && self.changes >= it.changes_min
             })
     }
 }
@@ -99,13 +112,15 @@ struct Entry {
     count: u32,
     served: Arc<BTreeSet<u32>>,
     is_kept: bool,
-    is_paused: bool,
+    changes_min: u32,
 }
 
 impl Entry {
-    fn is_at(&self, host: SocketAddr) -> bool {
-        let is_anywhere = host.ip().is_unspecified() || self.address.ip().is_unspecified();
-        host.port() == self.address.port() && (is_anywhere || host.ip() == self.address.ip())
+    fn is_at(&self, addresses: &[SocketAddr]) -> bool {
+        addresses.iter().any(|host| {
+            let is_anywhere = host.ip().is_unspecified() || self.address.ip().is_unspecified();
+            host.port() == self.address.port() && (is_anywhere || host.ip() == self.address.ip())
+        })
     }
 
     fn is_beside(&self, other: &Self) -> bool {
@@ -121,11 +136,12 @@ impl Entry {
 pub struct Serving(u64);
 
 impl Serving {
-    /// The host at `address` has the shards in `served`, of the `count` of the service `name`.
+    /// The host that has `address`, or that alias, has the shards in `served`, of the `count` of
+    /// the service `name`.
     pub fn new(address: SocketAddr, name: &str, count: u32, served: BTreeSet<u32>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, name, served) = (NEXT_ID.fetch_add(1, Relaxed), hash(name), Arc::new(served));
-        let new = Entry { id, address, name, count, served, is_kept: true, is_paused: false };
+        let new = Entry { id, address, name, count, served, is_kept: true, changes_min: 0 };
         change(|entries| {
             entries.retain(|it| it.is_kept || !it.is_beside(&new));
             entries.push(new.clone());
@@ -133,10 +149,11 @@ impl Serving {
         Self(id)
     }
 
-    /// While it is paused, the host declines calls for these parts too.
-    pub fn pause(&self, is_paused: bool) {
+    /// Has the host decline these parts too, to callers that have heard of fewer
+    /// [changes](Part::after_changes) than this.
+    pub fn require_changes(&self, changes: u32) {
         change(|entries| {
-            entries.iter_mut().filter(|it| it.id == self.0).for_each(|it| it.is_paused = is_paused);
+            entries.iter_mut().filter(|it| it.id == self.0).for_each(|it| it.changes_min = changes);
         });
     }
 }
@@ -153,12 +170,13 @@ impl Drop for Serving {
     }
 }
 
-/// Dropping it takes back all that was said of a host, so that the next at its address starts anew.
-pub(crate) struct Tenure(pub(crate) SocketAddr);
+/// A host's address and its aliases. Dropping it takes back all that was said of that host, so
+/// that the next at its address starts anew.
+pub(crate) struct Tenure(pub(crate) Vec<SocketAddr>);
 
 impl Drop for Tenure {
     fn drop(&mut self) {
-        change(|entries| entries.retain(|it| !it.is_at(self.0)));
+        change(|entries| entries.retain(|it| !it.is_at(&self.0)));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Services and their handlers.
 
 use std::cell::OnceCell;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -171,7 +172,8 @@ impl Service {
         self
     }
 
-    pub(crate) fn into_hosted(self, client: &Client) -> Result<Hosted, Error> {
+    /// `host` is the addresses at which it is called, if it knows them.
+    pub(crate) fn into_hosted(self, client: &Client, host: &[SocketAddr]) -> Result<Hosted, Error> {
         if let Some(method) = self.stray {
             let name = self.spec.name;
             return Err(Error::Invalid(format!(
@@ -179,14 +181,14 @@ impl Service {
             )));
         }
         let bind = |handler: Unbound| -> Handler {
-            let client = client.clone();
+            let (client, host) = (client.clone(), host.to_vec());
             Box::new(
                 move |RawRequest { mut payload, is_traced, arrived_at, deadline, priority }| {
                     let trailer = is_traced.then(|| trailer::split(&mut payload));
                     let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
                         return undecodable("the request's trailer is malformed".into());
                     };
-                    if part.is_some_and(|part| !part.is_served_by(client.address())) {
+                    if part.is_some_and(|part| !part.is_served_by(&host)) {
                         return Started::Done(Answer::Declined);
                     }
                     let trace = trace.map(Arc::new);

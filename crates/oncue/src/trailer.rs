@@ -7,7 +7,7 @@ const HAS_TRACE: u8 = 1;
 const HAS_PART: u8 = 2;
 
 /// The most that follows a trace context.
-pub(crate) const AFTER_TRACE_BYTES_MAX: usize = 18;
+pub(crate) const AFTER_TRACE_BYTES_MAX: usize = 22;
 
 /// Says whether anything was added.
 pub(crate) fn append(request: &mut Buffer, trace: Option<&Trace>, part: Option<Part>) -> bool {
@@ -40,7 +40,8 @@ mod tests {
 
     #[test]
     fn a_trailer_comes_off_whole_and_a_cut_one_does_not_panic() {
-        let (trace, part) = (Some(Trace::new(1, 2, 3)), Some(Part::new("leaf", 4, 3)));
+        let (trace, part) =
+            (Some(Trace::new(1, 2, 3)), Some(Part::new("leaf", 4, 3).after_changes(7)));
         for (trace, part) in [(trace.clone(), part), (trace, None), (None, part)] {
             let mut request = Buffer::from(&b"body"[..]);
             assert!(append(&mut request, trace.as_ref(), part));

@@ -44,7 +44,6 @@ impl Registry {
             prefix,
             shards,
             serving,
-            was_in_use: false,
             lease: Cell::default(),
             has_written: Cell::default(),
             division: Cell::default(),
@@ -71,8 +70,6 @@ struct Keeper {
     key: String,
     shards: Shards,
     serving: Arc<Serving>,
-    /// Whether callers have ever been told to use its number of shards.
-    was_in_use: bool,
     /// It is noted before it is used, since a write that times out may still be applied.
     lease: Cell<Option<i64>>,
     /// Until then, another's key at this address is that of a host which had it earlier.
@@ -100,10 +97,7 @@ impl Keeper {
         });
         if result.is_ok() {
             // A caller that cannot reach etcd may still use a division that the others have left.
-            // A host that is waiting for its turn must answer, since callers hear of that first.
-            let is_in_use = self.division.get().allows(self.shards.count);
-            self.was_in_use |= is_in_use;
-            self.serving.pause(self.was_in_use && !is_in_use);
+            self.serving.require_changes(self.division.get().changes_needed(self.shards.count));
         }
         match (&result, std::mem::replace(&mut self.is_troubled, result.is_err())) {
             (Err(error), false) => {

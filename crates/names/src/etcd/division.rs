@@ -24,13 +24,31 @@ pub(super) fn is_key(pair: &KeyValue) -> bool {
 pub(super) struct Agreed {
     pub(super) count: usize,
     /// How often it has changed, so that a host which has missed a change cannot undo it.
-    changes: u32,
+    pub(super) changes: u32,
 }
 
 /// What `pair` says, if that is the key.
 pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
     let agreed = is_key(pair).then(|| toml::from_slice(pair.value()).ok())?;
     agreed.filter(|it: &Agreed| (1..=SHARDS_MAX).contains(&it.count))
+}
+
+/// What the hosts have told a caller to use.
+#[derive(Default)]
+pub(super) struct Told {
+    pub(super) agreed: Option<Agreed>,
+    /// Since when etcd has said something older, or nothing.
+    doubted_since: Option<Instant>,
+}
+
+impl Told {
+    /// If etcd has lost a change, the hosts that know of it get time to put it back.
+    pub(super) fn hear(&mut self, now: Instant, found: Option<Agreed>) {
+        let is_older = found.map(|it| it.changes) < self.agreed.map(|it| it.changes);
+        if !is_older || now >= *self.doubted_since.get_or_insert(now) + LEASE_TIME {
+            *self = Self { agreed: found, doubted_since: None };
+        }
+    }
 }
 
 /// Why a host looks at the key.
@@ -54,9 +72,10 @@ pub(super) struct Division {
 }
 
 impl Division {
-    /// Whether callers use this number of shards, as far as this host has heard.
-    pub(super) fn allows(self, count: usize) -> bool {
-        self.agreed.is_none_or(|agreed| agreed.count == count)
+    /// The fewest changes that a caller must have heard of to be right in using this number of
+    /// shards. Callers hear of a change before hosts do, so one that knows more is believed.
+    pub(super) fn changes_needed(self, count: usize) -> u32 {
+        self.agreed.filter(|it| it.count != count).map_or(0, |it| it.changes.saturating_add(1))
     }
 
     /// Makes or changes the key if it should be. `own` is this host's number of shards.
@@ -125,6 +144,21 @@ impl Division {
 mod tests {
     use super::*;
     use crate::Shards;
+
+    #[test]
+    fn a_caller_keeps_a_change_that_etcd_has_lost_until_no_host_has_put_it_back() {
+        let [first, second] =
+            [(2, 0), (4, 1)].map(|(count, changes)| Some(Agreed { count, changes }));
+        let (mut told, start) = (Told::default(), Instant::now());
+        let mut hear = |leases: u32, found| {
+            told.hear(start + leases * LEASE_TIME, found);
+            told.agreed
+        };
+        assert_eq!([hear(0, first), hear(0, second)], [first, second]);
+        assert_eq!([hear(5, None), hear(5, first), hear(5, second)], [second; 3]);
+        assert_eq!([hear(9, first), hear(10, first)], [second, first]);
+        assert_eq!([hear(10, None), hear(11, None)], [first, None]);
+    }
 
     #[test]
     fn the_division_outlasts_etcds_data_and_gives_its_hosts_time_to_return() {

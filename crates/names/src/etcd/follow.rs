@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use oncue_etcd::api::{Event, EventType, GetOptions, KeyValue, WatchOptions};
 
+use super::Registry;
+use super::division::{self, Told};
 use super::heard::Heard;
-use super::{Registry, division};
 use crate::hosts::Feed;
 use crate::{Error, Shards};
 
@@ -18,7 +19,7 @@ impl Registry {
     pub(crate) fn follow(&self, service: &str, feed: Feed) -> Result<(), Error> {
         let (registry, prefix) = (self.clone(), self.prefix(service));
         let mut follower =
-            Follower { registry, prefix, feed, heard: Heard::default(), agreed: None };
+            Follower { registry, prefix, feed, heard: Heard::default(), told: Told::default() };
         let mut revision = follower.list();
         crate::spawn("oncue-names", move || {
             while follower.feed.is_wanted() {
@@ -37,8 +38,7 @@ struct Follower {
     prefix: String,
     feed: Feed,
     heard: Heard,
-    /// The number of shards that the hosts have told all callers to use.
-    agreed: Option<usize>,
+    told: Told,
 }
 
 impl Follower {
@@ -51,7 +51,7 @@ impl Follower {
             .ok()?;
         let hosts = answer.kvs().iter().filter_map(|it| Some((host(it)?, shards(it)?)));
         self.heard.replace(Instant::now(), hosts.collect());
-        self.agreed = answer.kvs().iter().find_map(division::agreed).map(|it| it.count);
+        self.told.hear(Instant::now(), answer.kvs().iter().find_map(division::agreed));
         self.publish();
         Some(answer.header().map_or(0, |header| header.revision()))
     }
@@ -70,7 +70,7 @@ impl Follower {
     fn take(&mut self, event: &Event) -> Option<()> {
         let pair = event.kv()?;
         match event.event_type() {
-            _ if division::is_key(pair) => self.agreed = division::agreed(pair).map(|it| it.count),
+            _ if division::is_key(pair) => self.told.hear(Instant::now(), division::agreed(pair)),
             EventType::Put => self.heard.announce(host(pair)?, shards(pair)?),
             EventType::Delete => self.heard.lapse(Instant::now(), host(pair)?),
         }
@@ -78,7 +78,8 @@ impl Follower {
     }
 
     fn publish(&mut self) {
-        let result = self.feed.update(self.heard.listing(Instant::now()), self.agreed);
+        let agreed = self.told.agreed.map(|it| (it.count, it.changes));
+        let result = self.feed.update(self.heard.listing(Instant::now()), agreed);
         self.feed.report(result);
     }
 }

@@ -59,11 +59,6 @@ impl Client {
         Box::new(move |addresses| Ok(identity.shard(addresses)?.0))
     }
 
-    /// Where its host listens, unless that is another process.
-    pub(crate) fn address(&self) -> Option<SocketAddr> {
-        self.identity.link.address()
-    }
-
     fn with_identity(identity: Identity) -> Self {
         Self {
             identity: Arc::new(identity),
