@@ -35,7 +35,7 @@ pub(crate) async fn run(
     gateway: Arc<Gateway>,
     stream: TcpStream,
     peer: SocketAddr,
-    leaving: watch::Receiver<()>,
+    mut leaving: watch::Receiver<()>,
 ) {
     let _ = stream.set_nodelay(true);
     // hyper's keep-alive ends a connection by writing to it, which a full socket holds up for ever.
@@ -43,7 +43,10 @@ pub(crate) async fn run(
     let client = Arc::new(Client::new(&gateway, peer));
     let life = async {
         let Some(tls) = &gateway.tls else { return speak(&gateway, stream, client, leaving).await };
-        let stream = timeout(gateway.limits.patience, tls.0.accept(stream)).await??;
+        let stream = tokio::select! {
+            stream = timeout(gateway.limits.patience, tls.0.accept(stream)) => stream??,
+            _ = leaving.changed() => return Ok(()),
+        };
         speak(&gateway, stream, client, leaving).await
     };
     if let Err(error) = life.await {
