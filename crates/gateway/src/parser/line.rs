@@ -90,9 +90,7 @@ pub(super) fn parse(line: &[u8], unix_time: Duration) -> Line {
         }
         // A key that is empty or has a space in it moves the length to another place.
         (b"ms", [_, ..]) => return Line::BeforeUnknownValue(Rejection::BadFormat),
-        (b"set" | b"add" | b"replace" | b"append" | b"prepend" | b"cas" | b"ms", _) => {
-            return Line::BeforeUnknownValue(Rejection::Unknown);
-        }
+        _ if may_have_value(name) => return Line::BeforeUnknownValue(Rejection::Unknown),
         _ => return Line::Whole(request(without_value(name, arguments, unix_time), noreply)),
     };
     match (storage, number(length)) {
@@ -100,6 +98,13 @@ pub(super) fn parse(line: &[u8], unix_time: Duration) -> Line {
         (Err(why), Ok(length)) => Line::BeforeUnwantedValue(request(Err(why), noreply), length),
         (Err(why), Err(_)) => Line::BeforeUnknownValue(why),
     }
+}
+
+/// A client that writes `SET`, or a tab after it, sends a value all the same.
+fn may_have_value(name: &[u8]) -> bool {
+    let verb = name.trim_ascii().split(u8::is_ascii_whitespace).next().unwrap_or_default();
+    let verbs = ["set", "add", "replace", "append", "prepend", "cas", "ms"];
+    verbs.iter().any(|it| verb.eq_ignore_ascii_case(it.as_bytes()))
 }
 
 fn request(command: Result<Command, Rejection>, noreply: bool) -> Request {

@@ -100,6 +100,8 @@ fn no_value_runs_after_a_line_that_hides_or_misstates_its_length() {
         ("set  0 0 13", Rejection::Unknown),
         ("set k 0 0 13 0", Rejection::Unknown),
         ("cas k 0 0 13", Rejection::Unknown),
+        ("SET k 0 0 13", Rejection::Unknown),
+        ("set\tk 0 0 13", Rejection::Unknown),
         ("set k 0 0 -1", Rejection::BadFormat),
         ("ms", Rejection::Unknown),
         ("ms  13", Rejection::BadFormat),
