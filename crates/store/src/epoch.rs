@@ -8,7 +8,7 @@ const INDEX_BITS: u32 = 48;
 /// of different epochs are never compared. The shard map hands epochs out, each later than the
 /// last. The default is no epoch at all, which is what an empty disk has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(from = "(u16, u32, u32)", into = "(u16, u32, u32)")]
+#[serde(from = "Parts", into = "Parts")]
 pub struct Epoch {
     /// Counts from 1.
     pub number: u16,
@@ -52,14 +52,20 @@ impl Epoch {
     }
 }
 
-impl From<(u16, u32, u32)> for Epoch {
-    fn from((number, nonce, founding): (u16, u32, u32)) -> Self {
+/// An epoch as it is written.
+#[derive(Serialize, Deserialize)]
+#[serde(expecting = "three numbers. With two, this map is of an earlier release, whose data this \
+                     one cannot read; run that release, or make a new map and cluster")]
+struct Parts(u16, u32, u32);
+
+impl From<Parts> for Epoch {
+    fn from(Parts(number, nonce, founding): Parts) -> Self {
         Self { number, nonce, founding }
     }
 }
 
-impl From<Epoch> for (u16, u32, u32) {
+impl From<Epoch> for Parts {
     fn from(epoch: Epoch) -> Self {
-        (epoch.number, epoch.nonce, epoch.founding)
+        Self(epoch.number, epoch.nonce, epoch.founding)
     }
 }

@@ -256,3 +256,19 @@ fn a_folder_of_another_format_is_an_error_and_is_left_alone() {
     assert_eq!(fs::read(log).unwrap(), contents);
     assert!(!server.data_dir.join("damaged").exists());
 }
+
+#[test]
+fn a_map_of_the_release_before_is_an_error_and_is_left_alone() {
+    let folder = Scratch::new().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &[]);
+    cluster.stop(Signal::SIGINT);
+    let map = fs::read_to_string(&cluster.map).unwrap();
+    let epochs = map.lines().find(|line| line.starts_with("epochs = ")).unwrap();
+    let map = map.replace(epochs, "epochs = [[1, 7], [1, 8], [1, 9]]");
+    fs::write(&cluster.map, &map).unwrap();
+
+    let output = crate::support::oncue(&["shard", "status", "--map", &cluster.map]);
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && error.contains("is of an earlier release"), "{error}");
+    assert_eq!(fs::read_to_string(&cluster.map).unwrap(), map);
+}
