@@ -119,8 +119,8 @@ impl World {
         self.death = Some((server, self.now));
     }
 
-    /// Offers writes, whether or not earlier ones have ended. Gives each shard's tally of those that
-    /// ended meanwhile, having checked that none was late and that none which was `Busy` ran.
+    /// Offers writes, whether or not earlier ones have ended. Gives each shard's tally of those
+    /// that ended meanwhile, having checked that none was late and that none which was `Busy` ran.
     pub(crate) fn run(&mut self, writes_a_second: u32, time: Duration) -> [Tally; SHARDS] {
         let end = self.now + time;
         while self.now < end {
