@@ -72,7 +72,9 @@ impl Outgoing {
             self.fastest_answer = self.fastest_answer.min(took);
             let is_queueing = took > self.fastest_answer + QUEUEING_MAX;
             let window = if is_queueing { self.window - 1 } else { self.window + 1 };
-            (self.window, self.patience) = (window.clamp(1, WINDOW_MAX), 2 * took);
+            // Small snapshots go side by side, which keeps enough on its way.
+            let window_max = if self.is_large { WINDOW_MAX } else { 1 };
+            (self.window, self.patience) = (window.clamp(1, window_max), 2 * took);
             (self.taken, self.sent) = (next, self.sent.saturating_sub(count));
         } else if self.untaken.is_empty() {
             self.patience = RESEND_AFTER;
