@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use oncue::{
     AttachConfig, Attachable, Attachment, Config, Cores, Error, ErrorKind, Failure, Host,
-    MESSAGE_BYTES_MAX, Method, Outcome, RawMethod, Refusal, Service,
+    MESSAGE_BYTES_MAX, Method, Outcome, Part, RawMethod, Refusal, Service, Serving,
 };
 use oncue_testing::wait_until;
 use tempfile::TempDir;
@@ -169,6 +169,21 @@ async fn it_cannot_call_the_stores_replication_on_any_host() {
     assert_eq!(runs.load(SeqCst), 0);
     replicate(site.pair.server.client().with_timeout(PATIENCE)).await;
     assert_eq!(runs.load(SeqCst), 1);
+    attachment.stop();
+}
+
+#[tokio::test]
+async fn it_declines_a_shard_that_its_process_has_not_announced() {
+    let site = Site::new(config());
+    let (attachment, _) = site.attach(echo());
+    let ask = async |number| {
+        let shard = site.pair.shard.clone().asking_for(Part::new("lodger", 2, number));
+        site.pair.client.call(&shard, ECHO, pattern(9)).await
+    };
+    assert_eq!(ask(0).await, Outcome::Busy(Refusal::Declined));
+    let _serving = Serving::new(site.pair.server.address(), "lodger", 2, [0].into());
+    assert_eq!(ask(0).await, Outcome::Response(Ok(pattern(9))));
+    assert_eq!(ask(1).await, Outcome::Busy(Refusal::Declined));
     attachment.stop();
 }
 
