@@ -21,6 +21,9 @@ const PEAK_DECAY: f32 = 0.25;
 const MEAN_MEMORY: Duration = Duration::from_millis(100);
 /// A server that has answered nothing for this long may be dead.
 const SILENCE_MIN: Duration = Duration::from_millis(25);
+/// An attempt is given more time for its size than it should need. One part in this many is what a
+/// link of 1 Gbit/s takes.
+const SIZE_TIME_PARTS: u32 = 3;
 const REST_MAX: Duration = Duration::from_millis(250);
 /// The most that the window moves in a round trip, as a share of itself, while there is a queue.
 const GAIN: f32 = 0.25;
@@ -90,7 +93,7 @@ pub struct Sample {
     pub shard: usize,
     /// When it was sent.
     pub sent_at: Time,
-    /// What its size alone may have added to its time.
+    /// The part of its time that it was given for its size.
     pub size_time: Duration,
     /// The whole time that its writes were given.
     pub timeout: Duration,
@@ -193,7 +196,9 @@ impl Pace {
 
     pub(super) fn close(&mut self, sample: Option<Sample>, has_waiters: bool, now: Time) {
         if let Some(sample) = sample {
-            let took = now.saturating_sub(sample.sent_at).saturating_sub(sample.size_time);
+            let took = now
+                .saturating_sub(sample.sent_at)
+                .saturating_sub(sample.size_time / SIZE_TIME_PARTS);
             self.measure(sample, took, now);
             self.heed(sample.sign);
             self.resize(sample, took, has_waiters);
@@ -231,7 +236,7 @@ impl Pace {
         let path = self.path(timeout) * if size_time.is_zero() { 1 } else { LARGE_TRIPS };
         self.queued = blend(self.queued, trip.saturating_sub(path));
         if matches!(sign, Sign::Saved(_)) {
-            (self.took, self.saved_at) = (blend(self.took, took), now);
+            (self.took, self.saved_at) = (blend(self.took, now.saturating_sub(sent_at)), now);
         }
     }
 
