@@ -10,6 +10,9 @@ use std::time::Duration;
 use crate::{Answer, Refusal, Time};
 
 const WINDOW_FIRST: f32 = 64.0;
+/// Up to this window a patient caller's attempts may take an eighth of its timeout, or the most.
+const WINDOW_MODEST: f32 = 128.0;
+const PATIENT_TARGET_MAX: Duration = Duration::from_millis(100);
 const WINDOW_MAX: f32 = 8192.0;
 /// Under one, the gate rests between attempts. That is how a thousand callers share a server.
 const WINDOW_MIN: f32 = 1.0 / 32.0;
@@ -281,7 +284,10 @@ impl Pace {
     /// to equal shares, and a light one holds back only when its deadlines are in danger.
     fn target(&self, timeout: Duration) -> Duration {
         let leeway = LEEWAY_SHARE / self.window.max(1.0);
-        self.usual_target(timeout) + timeout.min(TIMEOUTS[2]).mul_f32(leeway)
+        let target = self.usual_target(timeout) + timeout.min(TIMEOUTS[2]).mul_f32(leeway);
+        // Where threads wait long for CPUs every attempt is slow, and fewer at once only save less.
+        let is_modest = self.window < WINDOW_MODEST;
+        if is_modest { target.max((timeout / 8).min(PATIENT_TARGET_MAX)) } else { target }
     }
 
     fn usual_target(&self, timeout: Duration) -> Duration {
