@@ -92,6 +92,13 @@ fn disks_that_turn_slow_close_no_gate() {
 }
 
 #[test]
+fn a_patient_caller_is_served_whole_where_every_attempt_is_slow() {
+    let (server_cost, flush) = (Duration::from_micros(1_500), Duration::from_millis(40));
+    let mut world = World::new(Setup { timeout: SECOND, server_cost, flush, ..USUAL });
+    expect_whole(sum(world.run(1_700, 10 * SECOND)));
+}
+
+#[test]
 fn a_stuck_shard_costs_the_others_no_write() {
     for rate in [CAPACITY / 100, CAPACITY * 2 / 3] {
         let mut world = World::new(USUAL);
