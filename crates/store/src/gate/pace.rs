@@ -175,10 +175,11 @@ impl Pace {
 
     /// A short attempt is for getting past a dead server. At one that is far or slow it adds load.
     pub(super) fn patience(&self) -> Duration {
+        let longest = (2 * self.took).clamp(PATIENCE_QUEUEING, PATIENT_TARGET_MAX);
         let slow = match self.is_queueing() {
             _ if self.is_silent => Duration::ZERO,
-            true => PATIENCE_QUEUEING,
-            false => PATIENCE_QUEUEING.min(4 * self.took),
+            true => longest,
+            false => longest.min(4 * self.took),
         };
         slow.max(PATIENCE_TRIPS * self.trip().min(PATH_MAX))
     }
