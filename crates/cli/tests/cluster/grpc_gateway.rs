@@ -1,10 +1,11 @@
 //! What the command adds to the gRPC gateway's library, in front of a host that never answers.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
 use oncue_rig::{Launch, Process, Scratch};
+use socket2::{Domain, Socket, Type};
 
 use crate::support::{ONCUE, oncue, printed};
 
@@ -63,4 +64,36 @@ fn the_grpc_gateway_has_descriptors_for_all_its_clients_before_it_listens() {
         std::fs::read_to_string(format!("/proc/{}/status", gateway.process.pid())).unwrap();
     let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
     assert!(size.trim().parse::<usize>().unwrap() >= 800);
+}
+
+/// Each asks for a service that there is not, again and again, and reads nothing.
+#[test]
+#[ignore = "known bug, at times: refusals-on-many-grpc-connections-pass-the-limit"]
+fn refusals_that_many_connections_leave_unread_stay_near_the_limit_on_memory() {
+    let gateway = Gateway::start(&["--buffers-mib", "16"]);
+    let call = |id: u32, fields: &[u8]| {
+        [&[0, 0, fields.len() as u8, 1, 5], &id.to_be_bytes()[..], fields].concat()
+    };
+    let first = [&b"\x83\x86\x44\x7e/"[..], &[b'x'; 123], b"/b\x5f\x10application/grpc"].concat();
+    let start = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    let connect = |_| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_recv_buffer_size(1024).and(socket.set_tcp_mss(200)).unwrap();
+        socket.connect(&gateway.address.parse::<SocketAddr>().unwrap().into()).unwrap();
+        (&socket).write_all(&[&start[..], &call(1, &first)].concat()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket
+    };
+    let mut sockets = Vec::from_iter((0..400).map(connect));
+    for round in 0..30 {
+        let ids = (1..=200).map(|number| 2 * (200 * round + number) + 1);
+        let calls = Vec::from_iter(ids.flat_map(|id| call(id, b"\x83\x86\xbf\xbe")));
+        sockets.retain_mut(|socket| socket.write_all(&calls).is_ok());
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", gateway.process.pid())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_mib = peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10;
+    assert!(peak_mib < 150, "it took {peak_mib} MiB");
 }
