@@ -23,4 +23,4 @@ same in every cluster. So servers with another map passed for empty replicas, de
 We could have taken the epochs out again, but after a timeout nobody knows whether a server has begun one. Instead a replica's status has its shard's id, and one with another
 id counts as silent, for `shard trust` too.
 
-**Still open.** A server that fails between the two steps leaves the same map, and the error says to add `--force`.
+**Still open.** If the first server loses its disk half way, the error says to add `--force`.

@@ -197,15 +197,34 @@ pub async fn compare(
 /// How long a server stays reserved. That is time enough to send it a signal.
 pub const RESERVATION_TIME: Duration = Duration::from_secs(10);
 
-/// Has a server of `cluster` report that it may be about to stop, or no longer. That ends after
-/// [`RESERVATION_TIME`], or when it restarts.
+/// What [`reserve`] changed, for [`release`] to undo.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub(crate) before: Option<(u64, u64)>,
+    pub(crate) after: (u64, u64),
+}
+
+/// Has a server of `cluster` report that it may be about to stop. That ends after
+/// [`RESERVATION_TIME`], or when it restarts. It declines for a while, with `None`, if it has been
+/// reserved for long and has not stopped.
 pub async fn reserve(
     client: &Client,
     cluster: &str,
     server: &ServerEntry,
-    is_reserved: bool,
+) -> Outcome<Option<Receipt>> {
+    let request = encode(&((cluster, &server.name), None::<Receipt>));
+    let outcome = call(client, server.address, RESERVE, &request).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// Undoes one [`reserve`], and nobody else's.
+pub async fn release(
+    client: &Client,
+    cluster: &str,
+    server: &ServerEntry,
+    receipt: Receipt,
 ) -> Outcome<()> {
-    let request = encode(&((cluster, &server.name), is_reserved));
+    let request = encode(&((cluster, &server.name), Some(receipt)));
     call(client, server.address, RESERVE, &request).await.and_then(|_| Ok(()))
 }
 

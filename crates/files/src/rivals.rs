@@ -77,7 +77,10 @@ fn drafts(path: &Path) -> io::Result<Vec<PathBuf>> {
     let mut drafts = Vec::new();
     for entry in fs::read_dir(path.with_file_name("."))? {
         let other = path.with_file_name(entry?.file_name());
-        drafts.extend((other.file_stem() == stem.file_name()).then_some(other));
+        // A person may name a file `.draft.2`, and that is not ours to delete.
+        let tag = other.extension().unwrap_or_default().as_encoded_bytes();
+        let is_random = tag.len() == 16 && tag.iter().all(u8::is_ascii_hexdigit);
+        drafts.extend((is_random && other.file_stem() == stem.file_name()).then_some(other));
     }
     drafts.sort_unstable();
     Ok(drafts)

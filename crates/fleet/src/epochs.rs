@@ -5,7 +5,7 @@
 //! command is run again. A new shard takes the steps in the other order: see
 //! [`found`](crate::found).
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
@@ -23,6 +23,12 @@ pub(crate) const ORDER_TIME: Duration = Duration::from_secs(2);
 /// A shard that begins again with nothing may do so from an early copy of its map. Its roster skips
 /// this many versions, so that no server which is left over from before can know of a later one.
 const MOVES_OUTRANKED: u32 = 1 << 16;
+
+/// That copy may be used twice, so the version is also at least the clock's count of seconds, which
+/// rises faster than a shard moves. However wrong the clock is, it leaves a billion versions.
+fn version_by_the_clock() -> u32 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().min(3 << 30) as u32
+}
 
 /// A replica whose log can be made the start of a new epoch, by [`begin`].
 pub struct Choice {
@@ -200,7 +206,8 @@ impl Choice {
             .for_each(|wish| map.record(index, *shard, roster.cancelling(wish, self.epoch)));
         if self.replica.log_end.1 == 0 && map.caches[index].shards[*shard].len() == REPLICAS_MAX {
             let latest = std::cmp::max_by_key(*roster, self.in_map.1, |it| it.version);
-            let version = latest.version.saturating_add(MOVES_OUTRANKED);
+            let version =
+                latest.version.saturating_add(MOVES_OUTRANKED).max(version_by_the_clock());
             map.record(index, *shard, Roster { version, epoch: self.epoch, ..latest });
         }
         let cache = &mut map.caches[index];

@@ -12,6 +12,7 @@ mod order;
 pub mod parser;
 mod pipeline;
 mod queue;
+mod refresh;
 mod reply;
 mod seats;
 mod silence;
@@ -91,6 +92,9 @@ impl Shared {
 pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> ! {
     let shared = Arc::new(Shared::new(limits, session.sibling()));
     let mut seats = Seats::new(limits.connections, PATIENCE + limits.timeout);
+    // The set ends its task when serving ends.
+    let mut chores = tokio::task::JoinSet::new();
+    chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, limits.timeout));
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,

@@ -95,8 +95,7 @@ impl Cache {
             )));
         }
         for (shard, place) in self.shards.iter().enumerate() {
-            place.take_epoch_from_map(cache.epoch(shard));
-            place.take_from_map(Whereabouts::of(map, cache, shard));
+            place.follow(cache.epoch(shard), Whereabouts::of(map, cache, shard));
         }
         Ok(())
     }

@@ -68,6 +68,20 @@ impl ShardPlace {
         self.founding.fetch_max(founding, Relaxed);
     }
 
+    /// Takes a later map. Until one has named the founding, a server of any could be believed, so
+    /// the whereabouts that were heard give way to the map's. True ones are heard again.
+    pub(super) fn follow(&self, epoch: Epoch, news: Whereabouts) {
+        let is_first_named = self.founding.load(Relaxed) == 0 && epoch.founding != 0;
+        self.take_epoch_from_map(epoch);
+        if is_first_named {
+            self.roster_version.store(news.version, Relaxed);
+            self.replace(news, |news, known| news != known);
+        } else {
+            // Addresses may change though the roster does not.
+            self.replace(news, |news, known| news.version >= known.version && news != known);
+        }
+    }
+
     fn epoch(&self) -> Epoch {
         let (epoch, founding) = (self.epoch.load(Relaxed), self.founding.load(Relaxed));
         Epoch { number: (epoch >> 32) as u16, nonce: epoch as u32, founding }
@@ -76,11 +90,6 @@ impl ShardPlace {
     #[inline]
     pub(super) fn known(&self) -> Known {
         Known::new(self.epoch(), self.roster_version.load(Relaxed))
-    }
-
-    /// Takes what a map says. Addresses may change though the roster does not.
-    pub(super) fn take_from_map(&self, news: Whereabouts) {
-        self.replace(news, |news, known| news.version >= known.version && news != known);
     }
 
     /// Takes what a server says, and returns whether that was news.

@@ -44,6 +44,7 @@ mod interleavings;
 mod links;
 mod outlets;
 mod pruner;
+mod reservation;
 mod scrubber;
 mod services;
 mod shared;

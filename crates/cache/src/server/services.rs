@@ -16,7 +16,6 @@ use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::turned_away::Bound;
 use super::{ReadHook, status, witness};
-use crate::admin::RESERVATION_TIME;
 use crate::wire::{
     BEGIN_EPOCH, COMPARE, Methods, REPLICATE, RESERVE, STATUS, STORE_SERVICE, add_held_time, join,
 };
@@ -77,11 +76,14 @@ pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Se
             Ok(encode(&witness::compare(&for_witness, theirs)?).into())
         })
         .handle(RESERVE, move |_, request| {
-            let is_reserved: bool = addressed_here(&for_stops, &request)?;
-            let until_ns =
-                if is_reserved { (oncue::now() + RESERVATION_TIME).as_nanos() } else { 0 };
-            for_stops.reserved_until_ns.store(until_ns, Ordering::SeqCst);
-            Ok(Buffer::new())
+            let mut reservation = for_stops.reservation.lock();
+            Ok(match addressed_here(&for_stops, &request)? {
+                None => encode(&reservation.renew(oncue::now())).into(),
+                Some(receipt) => {
+                    reservation.undo(receipt);
+                    Buffer::new()
+                }
+            })
         })
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
 }

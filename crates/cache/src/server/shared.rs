@@ -18,6 +18,7 @@ use super::answers::Waiter;
 use super::disk::Verdict;
 use super::driver::Driver;
 use super::engine::Engine;
+use super::reservation::Reservation;
 use super::slot::{Directory, Slot, directory};
 use super::turned_away::{Bound, TurnedAway};
 use crate::ShardMap;
@@ -83,7 +84,7 @@ pub(super) struct Shared {
     pub(super) directory: ArcSwap<Directory>,
     pub(super) stopping: AtomicBool,
     pub(super) is_handing_over: AtomicBool,
-    pub(super) reserved_until_ns: AtomicU64,
+    pub(super) reservation: Mutex<Reservation>,
     /// The map lives in etcd, and the engine has had only a copy of it since the start.
     pub(super) is_map_in_doubt: AtomicBool,
     /// The servers whose answers the roll call waits for.
@@ -114,7 +115,7 @@ impl Shared {
             directory: ArcSwap::from_pointee(directory(map)),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),
-            reserved_until_ns: AtomicU64::new(0),
+            reservation: Mutex::default(),
             is_map_in_doubt: AtomicBool::new(map.etcd.is_some()),
             silent_witnesses: Mutex::default(),
             disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),

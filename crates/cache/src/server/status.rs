@@ -42,7 +42,7 @@ pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
         memory_limit_bytes,
         has_disk_room: shared.disk_verdict.load().has_room && !shared.is_log_blocked(),
         is_stopping: shared.is_handing_over.load(Ordering::Relaxed),
-        is_reserved: oncue::now().as_nanos() < shared.reserved_until_ns.load(Ordering::SeqCst),
+        is_reserved: shared.reservation.lock().holds(oncue::now()),
     }
 }
 

@@ -1,7 +1,9 @@
 //! Founding, when it is repeated or was cut short.
 
+use std::time::Duration;
+
 use futures_lite::future::block_on;
-use oncue_cache::{CacheEntry, Epoch, NewEpoch, RosterEntry, Write, admin};
+use oncue_cache::{CacheEntry, Epoch, NewEpoch, RosterEntry, ShardMap, Write, admin};
 use oncue_fleet::Terms;
 use oncue_testing::wait_until;
 
@@ -70,17 +72,38 @@ fn founding_fails_for_an_empty_shard_that_is_known_to_have_moved() {
     assert!(cluster.found().unwrap_err().to_string().contains("test/0 has moved"));
 }
 
-/// The map is the one that the first founding wrote. The leftover knows of later moves.
-#[test]
-fn a_leftover_server_does_not_stop_a_cluster_that_was_begun_again_by_force() {
-    let mut cluster = Cluster::new(3, 1);
-    let (map, cache) = (cluster.map.clone(), cluster.map.caches[0].clone());
-    let mut news = map.latest(&cache, 0);
-    news.roster.version = 3;
-    news.roster.members.iter_mut().zip(1..).for_each(|(member, since)| member.since = since);
+fn begin_again(cluster: &mut Cluster, map: &ShardMap) {
     (0..3).for_each(|server| cluster.empty(server));
+    cluster.map = map.clone();
     cluster.start_stopped();
     cluster.found_on(Terms { force: true, ..Terms::default() }).unwrap();
+}
+
+#[test]
+fn a_leftover_server_does_not_stop_a_cluster_that_was_begun_again_by_force() {
+    let cluster = Cluster::new(3, 1);
+    let map = cluster.map.clone();
+    outrank_a_leftover(cluster, &map, 0);
+}
+
+#[test]
+fn a_leftover_server_does_not_stop_a_cluster_that_was_begun_again_twice_from_one_map() {
+    let mut cluster = Cluster::new(3, 1);
+    let map = cluster.map.clone();
+    begin_again(&mut cluster, &map);
+    let version = cluster.map.roster(&cluster.map.caches[0], 0).version;
+    // The leftover's three moves take their time.
+    std::thread::sleep(Duration::from_secs(4));
+    outrank_a_leftover(cluster, &map, version);
+}
+
+/// `map` is the one that the first founding wrote. The leftover knows of moves after `version`.
+fn outrank_a_leftover(mut cluster: Cluster, map: &ShardMap, version: u32) {
+    let cache = map.caches[0].clone();
+    let mut news = map.latest(&cache, 0);
+    news.roster.version = version + 3;
+    news.roster.members.iter_mut().zip(version + 1..).for_each(|(it, since)| it.since = since);
+    begin_again(&mut cluster, map);
     let (client, shards) = (cluster.client(), [(map.shard_id(&cache, 0), news)]);
     for server in &map.servers {
         insist(|| admin::compare(&client, &map.cluster, server, &shards));

@@ -58,3 +58,21 @@ fn a_client_of_another_founding_is_refused() {
         cache.epochs = vec![Epoch { founding: epoch.founding % 1000 + 1, ..epoch }];
     });
 }
+
+/// Its servers' maps have the roster, as a leftover's has.
+#[test]
+fn a_client_that_first_learns_its_founding_forgets_where_another_one_had_moved() {
+    let mut cluster = Cluster::stopped(3, 1, |_| {});
+    let first_map = cluster.map.clone();
+    let cache = Cache::new(&first_map, "test").unwrap();
+    cluster.map.caches[0].rosters.insert(0, RosterEntry { version: 3, ..RosterEntry::default() });
+    cluster.start_stopped();
+    let time = Duration::from_secs(2);
+    let session = cache.clone().with_timeouts(time, time).session(cluster.client());
+    assert!(block_on(session.get_linearizable(b"key")).into_result().is_err());
+    (0..3).for_each(|server| cluster.empty(server));
+    cluster.map = first_map;
+    cluster.start_all();
+    cache.follow(&cluster.map).unwrap();
+    assert_eq!(get(&session, "key"), None);
+}

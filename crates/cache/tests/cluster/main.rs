@@ -11,3 +11,4 @@ mod identity;
 mod moves;
 mod reads;
 mod space;
+mod stopping;

@@ -73,7 +73,7 @@ fn an_edit_writes_through_no_link_beside_the_map() {
     let (folder, path) = saved();
     let precious = folder.path().join("precious");
     fs::write(&precious, "precious").unwrap();
-    for extension in ["lock", "new", "draft.0"] {
+    for extension in ["lock", "new", "draft.0000000000000000"] {
         std::os::unix::fs::symlink(&precious, path.with_added_extension(extension)).unwrap();
     }
     MapSource::open(&path, None).unwrap().edit(count).unwrap();
@@ -91,4 +91,13 @@ fn the_map_of_another_cluster_or_founding_is_neither_edited_nor_followed() {
         assert_eq!(ShardMap::load(&path).unwrap(), foreign);
         assert_eq!(*source.latest(), founded(1));
     }
+}
+
+#[test]
+fn an_edit_keeps_an_operators_own_drafts() {
+    let (_folder, path) = saved();
+    let own = ["draft.2", "draft.bak"].map(|extension| path.with_added_extension(extension));
+    own.iter().for_each(|own| fs::write(own, "a day's work").unwrap());
+    MapSource::open(&path, None).unwrap().edit(count).unwrap();
+    assert!(own.iter().all(|own| own.exists()));
 }

@@ -24,10 +24,20 @@ pub async fn reasons_not_to_stop(
 ) -> Vec<String> {
     let Ok(index) = map.server_index(name) else { return Vec::new() };
     let client = client.with_timeout(time);
-    let reserve = |is_on| admin::reserve(&client, &map.cluster, &map.servers[index], is_on);
+    let (cluster, server) = (&map.cluster, &map.servers[index]);
+    let reserve = async || admin::reserve(&client, cluster, server).await.into_result().ok();
     // A server that is busy refuses at once, so it is asked again.
-    let is_reserved =
-        reserve(true).await.into_result().is_ok() || reserve(true).await.into_result().is_ok();
+    let answer = match reserve().await {
+        None => reserve().await,
+        answer => answer,
+    };
+    let (is_reserved, receipt) = (answer.is_some(), answer.flatten());
+    if is_reserved && receipt.is_none() {
+        return vec![format!(
+            "{name} has been told for some time that it can stop, and has not, so its neighbours \
+             get a turn; ask again in 15 s"
+        )];
+    }
     let involved = shards_of(map, name).flat_map(|(cache, shard)| holders(cache, shard));
     let involved = BTreeSet::from_iter(involved.chain([index]));
     // If it does not say what it holds, only the others can show that this map is old.
@@ -40,9 +50,9 @@ pub async fn reasons_not_to_stop(
     } else if reasons.is_empty() && is_reserved != survey.hears(name) {
         reasons.push(format!("{name} answers only at times; ask again"));
     }
-    if is_reserved && !reasons.is_empty() {
+    if let Some(receipt) = receipt.filter(|_| !reasons.is_empty()) {
         // If this is lost, the reservation ends by itself.
-        drop(reserve(false).await);
+        drop(admin::release(&client, cluster, server, receipt).await);
     }
     reasons
 }

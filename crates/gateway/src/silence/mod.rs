@@ -123,7 +123,7 @@ async fn ask(
 }
 
 /// Each has a space in it, so that it is unlikely to be a client's.
-fn key_in_each(shards: usize) -> Vec<Bytes> {
+pub(crate) fn key_in_each(shards: usize) -> Vec<Bytes> {
     let (mut keys, mut number) = (BTreeMap::new(), 0_u64);
     while keys.len() < shards {
         let key = Bytes::from(format!("oncue probe {number}"));
