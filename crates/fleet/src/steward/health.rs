@@ -58,12 +58,14 @@ pub async fn reasons_not_to_stop(
 }
 
 pub(super) fn shards_that_need(map: &ShardMap, survey: &Survey, name: &str) -> Vec<String> {
-    let explain = |(cache, shard): (&CacheEntry, usize)| {
-        let lacks = match &missing_beside(map, survey, name, (cache, shard), true)?[..] {
+    // One that is dead or frozen is lost to its shards already, and its restart must not wait.
+    let heeds_reservations = survey.hears(name);
+    let explain = |shard @ (cache, number): (&CacheEntry, usize)| {
+        let lacks = match &missing_beside(map, survey, name, shard, heeds_reservations)?[..] {
             [] => "it has too few replicas to spare one".into(),
             missing => missing.join(", and "),
         };
-        Some(format!("{}/{shard} would stop: {lacks}", cache.name))
+        Some(format!("{}/{number} would stop: {lacks}", cache.name))
     };
     let founded = shards_of(map, name).filter(|&shard| !is_new(map, survey, shard));
     founded.filter_map(explain).chain(unlisted_shards(map, survey, name)).collect()
