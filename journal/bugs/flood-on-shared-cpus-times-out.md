@@ -2,8 +2,10 @@
 
 **How it showed.** It is what is left of [the collapse](write-flood-collapses.md), and shows mostly just past capacity.
 
-- With four servers on two CPUs, or on four beside full gateways, one step of six had 0.6% of timeouts. On two CPUs one step also saved only 67% of an earlier one.
-- With 300 callers and three servers in one process on eight CPUs, up to 1.2% timed out.
+- With four servers on two CPUs, or on four beside full gateways, one step of six had 0.6% of timeouts in one run of two.
+- On two CPUs, in both runs, one step saved only 57 to 67% of an earlier one. The lightest step saved 1,300 to 1,500 a second with 8 to 13% `Busy`, where `98c567c` saved 3,400
+  with 0.8% failing. The second flush may be much of that: with the gates held open it saved 1,100, with 11% failing.
+- With 300 callers and three servers in one process on eight CPUs, up to 2.2% timed out.
 - With values of 500 KB and servers of one CPU, 1 to 2% timed out at two to four times the connections that fill them, and 0.3% or less beyond that.
 
 **Cause.** Where threads wait for CPUs, an attempt takes 6 ms with no flood at all, and one in a hundred takes three times the median. Most of that is spent in
