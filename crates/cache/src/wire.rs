@@ -92,7 +92,7 @@ pub(crate) fn undecodable() -> CallError {
 
 /// Ends the response to a write or a barrier with the time for which its replica held it. The rest
 /// of an attempt's time shows its sender the queues on the way.
-pub(crate) fn add_held_time(response: &mut Vec<u8>, held: Duration) {
+pub fn add_held_time(response: &mut Vec<u8>, held: Duration) {
     response.extend(u32::try_from(held.as_micros()).unwrap_or(u32::MAX).to_le_bytes());
 }
 

@@ -117,7 +117,9 @@ impl Handlers {
         };
         let is_saved = matches!(answer, oncue_store::Answer::Done(..));
         let wait = if is_saved { SAVE_TIME } else { Duration::ZERO };
-        Some(Handled { wait, ..Handled::after(0, encode(&answer).into()) })
+        let mut response = encode(&answer);
+        oncue_cache::add_held_time(&mut response, wait);
+        Some(Handled { wait, ..Handled::after(0, response.into()) })
     }
 
     /// The shard of `key`, and the rank of this server in it, if it has one.
