@@ -13,8 +13,6 @@ use crate::{Error, EtcdEntry, security};
 
 /// What each endpoint is given for one call, with any connecting and logging in.
 const CALL_TIME: Duration = Duration::from_secs(3);
-/// A watch that has heard nothing for so long asks its member whether it is still there.
-const QUIET_TIME: Duration = Duration::from_secs(2);
 /// A watch is renewed this often, whatever its member says.
 const WATCH_TIME: Duration = Duration::from_secs(30);
 
@@ -94,10 +92,14 @@ impl Etcd {
 
     /// Hands over each batch of changes to `key`, while `take` returns true and for at most half a
     /// minute. After an error a revision means nothing: etcd may have been compacted or restored.
+    ///
+    /// With `ask_after`, a watch that has heard nothing for so long asks its member whether it is
+    /// still there, and ends if not. That costs etcd a read each time.
     pub fn watch(
         &self,
         key: &str,
         options: &WatchOptions,
+        ask_after: Option<Duration>,
         mut take: impl FnMut(&[Event]) -> bool,
     ) -> Result<(), Error> {
         let (mut stream, connection) = self.call_any(async |mut client| {
@@ -112,7 +114,8 @@ impl Etcd {
         })?;
         let deadline = Instant::now() + WATCH_TIME;
         loop {
-            let quiet_until = deadline.min(Instant::now() + QUIET_TIME);
+            let quiet_until =
+                ask_after.map_or(deadline, |time| deadline.min(Instant::now() + time));
             let message = match connection.wait(quiet_until, stream.message()) {
                 Ok(Some(message)) if !message.canceled() => message,
                 Err(Failure::Silence)

@@ -13,6 +13,8 @@ use crate::{Error, Shards};
 
 /// On average. It varies, so that a fleet does not return to etcd all at once.
 const RETRY_WAIT: Duration = Duration::from_secs(1);
+/// A silent member must be noticed before a rollout has drained every host that is known.
+const QUIET_TIME: Duration = Duration::from_secs(2);
 
 impl Registry {
     /// Lists the keys before it returns, and then watches them for as long as `feed` is wanted.
@@ -58,7 +60,7 @@ impl Follower {
 
     fn watch(&mut self, revision: i64) -> Result<(), oncue_etcd::Error> {
         let options = WatchOptions::new().with_prefix().with_start_revision(revision + 1);
-        self.registry.clone().0.watch(&self.prefix.clone(), &options, |events| {
+        self.registry.clone().0.watch(&self.prefix.clone(), &options, Some(QUIET_TIME), |events| {
             for event in events {
                 self.take(event);
             }

@@ -53,7 +53,8 @@ impl Etcd {
             Stored::new(Some(pair).filter(|pair| pair.version() > 0), pair.mod_revision())
         };
         let options = WatchOptions::new().with_start_revision(since + 1);
-        Ok(self.0.watch(self.key(), &options, |events| {
+        // Calls go on by an old map, so a silent member can wait for the watch's renewal.
+        Ok(self.0.watch(self.key(), &options, None, |events| {
             events.last().and_then(|event| event.kv()).is_none_or(|pair| take(stored(pair)))
         })?)
     }
