@@ -10,11 +10,11 @@ A snapshot waits for that verdict, and what cannot be judged is set aside first,
 
 The model no longer assumes that the third knew of both admissions. It found a flaw in the first form of the fix: where each log had an admission that the other lacked, each blamed the other and went on.
 
-[What is left](restored-images-pass-within-their-span.md) needs untold images of memory, a third that stopped in the very span in which the fork began, and a pair that has since lost its hashes in a restart. The third then sets its log aside and follows.
+[What is left](restored-images-pass-within-their-span.md) needs untold images of memory, and a third that stopped in the very span in which the fork began, further on than the pair keeps hashes. The third then sets its log aside and follows.
 Stopping there would also stop sound shards, which look the same.
 
 **Test.** `crates/store/tests/simulation/forks.rs`, `of_two_logs_that_meet_the_shorter_can_be_trusted_and_the_other_exported`, `either_of_two_logs_that_differ_can_be_trusted_but_not_an_empty_one`,
 `a_replica_whose_log_differs_is_left_for_an_operator`, and the model's `a_third_that_knows_of_no_admission_does_not_follow_a_fork`. The random searches fail if a sound shard is ever accused.
 
 **Cost.** One disk of another log of the same epoch can stop a shard until `trust`. About 25 more bytes on each message between replicas, and 35 on an append. Each entry is hashed twice on each replica.
-Up to 256 KiB of hashes for each absent replica. A sound replica sets a copy aside now and then, for an operator to discard: 495 times in 12,000 simulated runs of heavy faults with tiny logs. Speed was not measured.
+Up to 256 KiB of hashes for each absent replica. A sound replica that cannot be judged sets a copy aside, for an operator to discard. Speed was not measured.

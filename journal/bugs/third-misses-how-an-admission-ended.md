@@ -6,7 +6,7 @@ The third then spoke, knew nothing, and a linearizable read went backwards. So i
 **Cause.** Marks cover only what is known to be committed, and a vote did not record whose disks attended.
 
 **Fix.** A vote saves the names of the disks that it is to replace, until the voter is admitted. Every standing carries them, and those that its log's open admissions replace (`replica/successors.rs`).
-Such a disk, if it is trusted and its log ends before that point, stops and counts as lost. If the two have rebooted as well they have new names, and are two old disks that nothing can tell.
+Such a disk, if it is trusted and its log ends before that point, stops and counts as lost. If the two have rebooted as well they have new names, and can be told only [by a third that has an entry of the winner's](a-rebooted-pair-forgets-its-votes.md).
 A first version named the successors instead. The random search then showed an old copy of a voter's disk accusing a sound disk that had come later still.
 So could an election that took a late greeting for an attendee, and one is now held only among replicas that have answered.
 

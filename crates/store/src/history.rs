@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// 64 KiB at most. A new leader takes two.
 pub(crate) const SPANS_MAX: usize = 4096;
 
+/// The hashes of a log up to some of its indices, in order.
+pub(crate) type Hashes = Vec<(u64, u64)>;
+
 /// How far somebody has seen a shard come, and in which log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Seen {

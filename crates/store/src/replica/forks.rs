@@ -87,6 +87,9 @@ impl Replica {
         let has_lookalike = ours == Verdict::Pending
             && self.life.holds_admission()
             && self.hash_of(end).is_some_and(|hash| hash != sender.tip.hash);
+        if has_lookalike && theirs != Verdict::Differs && self.stop_if_author(end.term) {
+            return true;
+        }
         let peer = &mut self.peers[from];
         if peer.verdict != Verdict::Differs {
             (peer.verdict, peer.its_verdict) = (ours, theirs);
@@ -123,11 +126,26 @@ impl Replica {
             // A suspect takes its leader's word; see `tail`.
             Some(_) if !self.life.holds_admission() => true,
             // What it has there may be a saved write.
-            Some(_) => {
-                self.note_fork(from, sender);
+            Some(index) => {
+                let term = self.node.raft.raft_log.term(index).unwrap_or(0);
+                if !self.stop_if_author(term) {
+                    self.note_fork(from, sender);
+                }
                 false
             }
         }
+    }
+
+    /// Takes the news that a peer has another entry in the place of an uncommitted one of `term`.
+    /// If this replica led that term, it wrote both, so it is a restored image. That is one bad
+    /// disk and no second shard: it never said that the entry was saved.
+    fn stop_if_author(&mut self, term: u64) -> bool {
+        let is_author = self.has_led(term);
+        if is_author {
+            self.set_aside();
+            self.disown_disk();
+        }
+        is_author
     }
 
     /// Whether what it has applied is part of the log of this peer, unless that has yet to say.

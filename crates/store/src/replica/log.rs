@@ -9,7 +9,7 @@ use super::learner::LEARNER;
 use super::message::LogEnd;
 use super::{WRITE_WEIGHT_BYTES, raft_id};
 use crate::REPLICAS_MAX;
-use crate::history::hash_after;
+use crate::history::{Hashes, hash_after};
 
 /// Roughly what an entry costs beyond its data, in memory or in the log store's index.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
@@ -20,6 +20,10 @@ pub(super) const HASHES_KEPT_MAX: u64 = 16 << 10;
 
 pub(super) fn entry_bytes(entry: &Entry) -> u64 {
     entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
+}
+
+fn is_wanted(floor: u64, index: u64) -> bool {
+    floor < index && index - floor <= HASHES_KEPT_MAX
 }
 
 /// What the Raft library reads as its storage.
@@ -87,6 +91,29 @@ impl Log {
         }
     }
 
+    /// Takes the hash at an index before the log's start, and after those that it has had.
+    pub(super) fn keep_hash(&mut self, index: u64, hash: u64) {
+        for (floor, kept) in &mut self.kept {
+            if is_wanted(*floor, index) {
+                kept.push_back((index, hash));
+            }
+        }
+    }
+
+    /// Those that it would keep if all that is applied were trimmed, as it is in a snapshot.
+    pub(super) fn hashes_to_keep(&self) -> Hashes {
+        let mut hashes = Hashes::new();
+        for (floor, kept) in &self.kept {
+            let first = floor.saturating_add(1).max(self.trimmed.index);
+            let held = (first..self.applied.index).take_while(|&index| is_wanted(*floor, index));
+            hashes.extend(kept);
+            hashes.extend(held.filter_map(|index| Some((index, self.hash_at(index)?))));
+        }
+        hashes.sort_by_key(|(index, _)| *index);
+        hashes.dedup();
+        hashes
+    }
+
     pub(super) fn end_offset(&self) -> u64 {
         self.end_offset
     }
@@ -124,11 +151,7 @@ impl Log {
             first.index <= index_max && self.end_offset - *offset > bytes_max
         }) {
             let (index, hash) = (self.trimmed.index, self.hashes.pop_front().expect("it has one"));
-            for (floor, kept) in &mut self.kept {
-                if *floor < index && index - *floor <= HASHES_KEPT_MAX {
-                    kept.push_back((index, hash));
-                }
-            }
+            self.keep_hash(index, hash);
             self.trimmed = LogEnd { term: entry.term, index: entry.index };
         }
     }

@@ -139,6 +139,7 @@ impl Replica {
             standing.disk != Disk::Whole
                 || standing.log_end.index < self.promises.marks[*rank].flushed
                 || attendance.iter().any(|(_, witness)| standing.is_succeeded(*rank, witness))
+                || attendance.iter().any(|(_, witness)| standing.has_forgotten_vote(witness))
         };
         attendance.iter().filter(is_lost).map(|(rank, _)| *rank).collect()
     }

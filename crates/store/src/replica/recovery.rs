@@ -85,7 +85,7 @@ impl Promises {
         self.term > 0
     }
 
-    fn voids(&self, Snapshot { state, epoch }: &Snapshot) -> bool {
+    fn voids(&self, Snapshot { state, epoch, .. }: &Snapshot) -> bool {
         let is_inherited = |(from, index)| *epoch == from && state.summary.index <= index;
         *epoch < self.epoch && !self.inherited.is_some_and(is_inherited)
     }
@@ -110,7 +110,7 @@ pub struct Save {
 
 impl Save {
     /// Makes a new disk, beside [`Snapshot::first`], one that has lost nothing of the shard.
-    pub fn beside_first(Snapshot { state, epoch }: &Snapshot) -> Self {
+    pub fn beside_first(Snapshot { state, epoch, .. }: &Snapshot) -> Self {
         let (LogEnd { term, index }, epoch) = (applied_end(state), *epoch);
         let promises = Promises {
             term,
@@ -155,10 +155,13 @@ impl Recovery {
             promises =
                 Promises { epoch, commit: 0, marks, voted_out, has_forked, ..promises.damaged() };
         }
-        let state = snapshot
-            .map_or_else(|| State::new(settings.initial.clone()), |snapshot| snapshot.state);
+        let (state, hashes) = match snapshot {
+            Some(snapshot) => (snapshot.state, snapshot.hashes),
+            None => (State::new(settings.initial.clone()), Vec::new()),
+        };
         let mut log = Log::new(settings.replicas, applied_end(&state), state.summary.hash);
         keep_hashes(&mut log, &promises.marks, &settings);
+        hashes.into_iter().for_each(|(index, hash)| log.keep_hash(index, hash));
         Self {
             settings,
             promises,

@@ -298,7 +298,8 @@ impl Replica {
     }
 
     pub(super) fn snapshot(&self) -> Snapshot {
-        Snapshot { state: self.state.clone(), epoch: self.promises.epoch }
+        let hashes = self.node.store().hashes_to_keep();
+        Snapshot { state: self.state.clone(), epoch: self.promises.epoch, hashes }
     }
 }
 

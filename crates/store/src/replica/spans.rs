@@ -35,6 +35,11 @@ pub(super) struct Opened {
 }
 
 impl Replica {
+    /// Whether this is the last term in which this process wrote entries.
+    pub(super) fn has_led(&self, term: u64) -> bool {
+        self.last_span.is_some_and(|last| last.term == term)
+    }
+
     /// As leader, it calls this before it appends anything.
     pub(super) fn open_span_if_due(&mut self) {
         let (term, index, at) = (self.term(), self.log_end().index, self.now);

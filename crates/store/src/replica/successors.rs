@@ -37,6 +37,13 @@ impl Standing {
             && self.epoch == witness.epoch
             && witness.formers.iter().any(|some| some[rank].is_some_and(is_own))
     }
+
+    /// Whether its disk is from before a recovery election that `witness` knows to have been won,
+    /// and so to have had every rank's vote. This still tells once a reboot has changed its name.
+    pub(super) fn has_forgotten_vote(&self, witness: &Self) -> bool {
+        let ([voted_out, _], won_term) = (&witness.formers, witness.log_end.term);
+        self.term < won_term && voted_out.iter().flatten().any(|it| it.until.term == won_term)
+    }
 }
 
 impl Replica {

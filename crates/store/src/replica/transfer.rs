@@ -8,6 +8,7 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 
 use super::log::Log;
+use super::marks::keep_hashes;
 use super::message::{Body, Chunk, TransferId};
 use super::outgoing::{Outgoing, STALL_MAX};
 use super::peer::Peer;
@@ -255,7 +256,10 @@ impl Replica {
         if self.node.snap().is_some() {
             let replaced = std::mem::replace(&mut self.state, snapshot.state);
             self.let_go(replaced.table);
-            *self.node.mut_store() = Log::new(self.settings.replicas, end, self.state.summary.hash);
+            let mut log = Log::new(self.settings.replicas, end, self.state.summary.hash);
+            keep_hashes(&mut log, &self.promises.marks, &self.settings);
+            snapshot.hashes.into_iter().for_each(|(index, hash)| log.keep_hash(index, hash));
+            *self.node.mut_store() = log;
             (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
             self.promises.inherited = None;
             self.set_clock();

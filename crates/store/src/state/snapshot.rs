@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::results::Record;
 use super::{State, Summary};
+use crate::history::Hashes;
 use crate::table::{Header, Item};
 use crate::{Epoch, Malformed, Table, encode};
 
@@ -18,11 +19,13 @@ pub struct Snapshot {
     pub(crate) state: State,
     /// The epoch in which it was taken.
     pub(crate) epoch: Epoch,
+    /// Of the log that it replaces, where an absent replica may have stopped.
+    pub(crate) hashes: Hashes,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Piece<'a> {
-    Start { summary: Box<Summary>, epoch: Epoch },
+    Start { summary: Box<Summary>, epoch: Epoch, hashes: Hashes },
     Record(Record),
     Item(Header, #[serde(with = "serde_bytes")] &'a [u8]),
     End { pieces: u64 },
@@ -34,7 +37,7 @@ impl Snapshot {
     pub fn first(table: Table, epoch: Epoch) -> Self {
         let mut state = State::new(table);
         (state.summary.index, state.summary.term) = (1, 1);
-        Self { state, epoch }
+        Self { state, epoch, hashes: Hashes::new() }
     }
 
     /// About how much its chunks hold.
@@ -45,7 +48,8 @@ impl Snapshot {
     /// Encodes the snapshot a chunk at a time, for a [`SnapshotReader`].
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
         let State { summary, results, table } = self.state;
-        let start = encode(&Piece::Start { summary: Box::new(summary), epoch: self.epoch });
+        let (summary, epoch, hashes) = (Box::new(summary), self.epoch, self.hashes);
+        let start = encode(&Piece::Start { summary, epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let items = table.items().map(|item| encode(&Piece::Item(*item.header(), item.body())));
         let mut rest = Some(std::iter::once(start).chain(records).chain(items));
@@ -75,10 +79,8 @@ pub struct SnapshotReader {
 impl SnapshotReader {
     /// `seed` is for [`Table::new`].
     pub fn new(seed: u64) -> Self {
-        Self {
-            snapshot: Snapshot { state: State::new(Table::new(seed)), epoch: Epoch::default() },
-            pieces: 0,
-        }
+        let (state, epoch) = (State::new(Table::new(seed)), Epoch::default());
+        Self { snapshot: Snapshot { state, epoch, hashes: Hashes::new() }, pieces: 0 }
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
@@ -106,8 +108,9 @@ impl SnapshotReader {
             (piece, chunk) = postcard::take_from_bytes(chunk).map_err(|_| Malformed)?;
             let state = &mut self.snapshot.state;
             match (piece, self.pieces) {
-                (Piece::Start { summary, epoch }, 0) => {
-                    (state.summary, self.snapshot.epoch) = (*summary, epoch);
+                (Piece::Start { summary, epoch, hashes }, 0) => {
+                    state.summary = *summary;
+                    (self.snapshot.epoch, self.snapshot.hashes) = (epoch, hashes);
                 }
                 (Piece::Record(record), 1..) => state.results.insert(record),
                 (Piece::Item(header, body), 1..) => {

@@ -116,8 +116,10 @@ fn describe(state: &State, key: &str) -> String {
 }
 
 fn through_snapshot(state: &State) -> State {
-    let (snapshot, mut reader) =
-        (Snapshot { state: state.clone(), epoch: crate::Epoch::FIRST }, SnapshotReader::new(2));
+    let (snapshot, mut reader) = (
+        Snapshot { state: state.clone(), epoch: crate::Epoch::FIRST, hashes: Vec::new() },
+        SnapshotReader::new(2),
+    );
     snapshot.into_chunks().find_map(|chunk| reader.push(&chunk).unwrap()).unwrap().state
 }
 
@@ -176,13 +178,14 @@ fn a_snapshot_keeps_keys_and_results_and_notices_a_missing_chunk() {
     for number in 0..3_000 {
         run(&mut state, &format!("k{number}"), Change::Set(value(&"v".repeat(50), None)));
     }
-    let chunks: Vec<_> = Snapshot { state, epoch: crate::Epoch::FIRST }.into_chunks().collect();
+    let chunks: Vec<_> =
+        Snapshot { state, epoch: crate::Epoch::FIRST, hashes: Vec::new() }.into_chunks().collect();
     let read = |skipped| {
         let mut reader = SnapshotReader::new(2);
         let mut kept = chunks.iter().enumerate().filter(|(number, _)| Some(*number) != skipped);
         kept.try_fold(None, |_, (_, chunk)| reader.push(chunk))
     };
-    let Snapshot { state, epoch } = read(None).unwrap().unwrap();
+    let Snapshot { state, epoch, .. } = read(None).unwrap().unwrap();
     assert_eq!((epoch, state.table.keys(), state.results.len()), (crate::Epoch::FIRST, 3_001, 1));
     assert_eq!((get(&state, "old"), get(&state, "other")), (None, Some("x".into())));
     assert!(read(Some(1)).is_err());

@@ -8,6 +8,9 @@ use crate::rollbacks::{PAIR, go_on_from_copies, mislead_pair, put_back};
 use crate::scenarios::{leader, problem};
 use crate::world::World;
 
+/// More entries than a replica keeps hashes of.
+const FAR: u64 = 17_000;
+
 /// A shard with a leader that has led for this long, and with nothing under way.
 fn past(seed: u64, led_ms: u64) -> World {
     let mut world = World::new(seed, 3);
@@ -90,11 +93,10 @@ fn restored_images_of_a_pair_are_found_out_however_long_either_log_is() {
     }
 }
 
-/// No hash is left to compare, after a restart or so far back. But the leader opened a new span
-/// when it lost the third.
+/// No hash is left to compare so far on. But the leader opened a new span when it lost the third.
 #[test]
 fn restored_images_are_found_out_by_their_spans() {
-    for (seed, lengths) in (0..4).zip([[600, 200], [600, 200], [600, 3_000], [600, 3_000]]) {
+    for (seed, lengths) in (0..4).zip([[600, 200], [600, 200], [600, 3_000], [FAR, FAR + 1_000]]) {
         let mut world = restore_pair(seed, 10_000, lengths);
         restart_pair(&mut world);
         expect_choice(&mut world, seed);
@@ -110,14 +112,32 @@ fn restart_pair(world: &mut World) {
     world.run_ms(200);
 }
 
-/// The fork is within one span, and the pair has since forgotten its hashes.
+/// The third was far behind when the images were taken. It then had a snapshot, and stopped before
+/// its leader could open a span. The restored pair has no hash so far beyond the third's mark.
+fn restore_pair_beside_a_straggler(seed: u64) -> World {
+    let [mut real, mut world] = [(); 2].map(|()| {
+        let mut world = past(seed, 10_000);
+        world.kill(2);
+        write_entries(&mut world, FAR);
+        world
+    });
+    write_entries(&mut real, 30);
+    real.start(2);
+    real.run_until("it has a snapshot", |real| real.status(2).unwrap().applied > FAR);
+    real.kill(2);
+    world.random = SeedableRng::seed_from_u64(!seed);
+    write_entries(&mut world, 1_000);
+    world.servers[2].disk = real.servers[2].disk.clone();
+    world.clients.reading = false;
+    world.start(2);
+    world
+}
+
 #[test]
 fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
-    for seed in 0..6 {
-        let mut world = restore_pair(seed, 0, [30, 1_000]);
-        restart_pair(&mut world);
+    for seed in 0..2 {
+        let mut world = restore_pair_beside_a_straggler(seed);
         let snapshot = world.servers[2].disk.snapshot.clone();
-        world.network.severed.clear();
         world.run_until("it is set aside", |world| world.servers[2].disk.set_aside == 1);
         assert!(world.servers[2].disk.snapshot == snapshot, "seed {seed}");
         world.settle();
@@ -178,9 +198,62 @@ fn restored_images_answer_no_position_of_the_span_that_they_are_in() {
 }
 
 #[test]
+fn restored_images_that_have_restarted_since_are_not_followed() {
+    for seed in 0..6 {
+        let mut world = restore_pair(seed, 0, [30, 1_000]);
+        restart_pair(&mut world);
+        expect_choice(&mut world, seed);
+    }
+}
+
+#[test]
 #[ignore = "known bug: restored-images-pass-within-their-span"]
-fn restored_images_that_have_lost_their_hashes_are_not_followed() {
-    let mut world = restore_pair(0, 0, [30, 1_000]);
-    restart_pair(&mut world);
-    expect_choice(&mut world, 0);
+fn restored_images_that_have_no_hash_to_tell_by_are_not_followed() {
+    let mut world = restore_pair_beside_a_straggler(0);
+    world.run_ms(2_000);
+    assert_eq!(problem(&world, 2), Some(Problem::Diverged));
+}
+
+/// It is cut off in the middle of writes, so it may have applied more than its mark says.
+#[test]
+fn a_sound_replica_sets_nothing_aside_after_the_others_have_restarted() {
+    for seed in 0..30 {
+        let mut world = World::new(seed, 3);
+        let away = 1 + seed as usize % 2;
+        let others = [0, 3 - away];
+        world.run_ms(seed);
+        world.network.severed.extend(others.map(|other| (away, other)));
+        world.run_ms(2);
+        world.network.severed.extend(others.map(|other| (other, away)));
+        write_entries(&mut world, 1_000);
+        for rank in others {
+            world.kill(rank);
+            world.start(rank);
+            world.run_until("it is back", |world| world.status(rank).unwrap().ready);
+        }
+        world.network.severed.clear();
+        world.run_until("it has a snapshot", |world| world.servers[away].snapshots_installed > 0);
+        assert_eq!(world.servers[away].disk.set_aside, 0, "seed {seed}");
+    }
+}
+
+/// It goes on in its old term, and so writes entries that look like those which the others have.
+#[test]
+fn one_restored_image_of_a_leader_stops_no_shard() {
+    for seed in 0..16 {
+        let [mut real, mut image] = [(); 2].map(|()| past(seed, 0));
+        write_entries(&mut real, [1, 3][seed as usize % 2]);
+        real.servers[0].process = None;
+        real.run_ms([0, 500][seed as usize / 2 % 2]);
+        image.random = SeedableRng::seed_from_u64(!seed);
+        (1..3).for_each(|rank| image.servers[rank].process = None);
+        image.clients.writing = true;
+        image.run_ms([30, 400][seed as usize / 4 % 2]);
+        real.run_ms(image.now.saturating_sub(real.now).as_millis() as u64);
+        std::mem::swap(&mut image.servers[0], &mut real.servers[0]);
+        real.clients.reading = false;
+        real.run_ms(1_000);
+        real.clients.writing = true;
+        real.check();
+    }
 }
