@@ -110,13 +110,14 @@ fn servers_that_have_all_just_started_wait_for_witnesses_that_are_silent() {
         });
         (4..6).for_each(|server| cluster.stop(server));
         (0..3).for_each(|server| cluster.try_start(server).unwrap());
-        let expect_to_wait = |cluster: &Cluster, words| {
-            std::thread::sleep(Duration::from_secs(2));
+        let expect_to_wait = |cluster: &Cluster, seconds, words| {
+            std::thread::sleep(Duration::from_secs(seconds));
             (0..3).for_each(|server| cluster.await_problem(server, words));
         };
-        expect_to_wait(&cluster, "drain s");
+        // Longer than the five seconds after which a draining server is given up.
+        expect_to_wait(&cluster, 7, "drain s");
         cluster.try_start(4).unwrap();
-        expect_to_wait(&cluster, "an answer from s5;");
+        expect_to_wait(&cluster, 2, "an answer from s5;");
         cluster.map.servers[5].state = ServerState::Draining;
         cluster.publish();
         read_and_write(&cluster.session());
