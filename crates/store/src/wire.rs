@@ -119,7 +119,8 @@ pub const FOUND_REST: u8 = 3;
 /// This replica is suspect, behind the caller, or gone. An [`Again`] follows, and then
 /// where the shard is, if it has moved.
 pub const ELSEWHERE: u8 = 4;
-/// The replica has what the request had seen, which `seen` repeats. An [`Again`] follows.
+/// The replica has what the request had seen, which `seen` repeats, and `flags` is its founding.
+/// An [`Again`] follows.
 pub const VOUCHED: u8 = 5;
 
 /// What a caller needs in order to ask again. The key follows.
@@ -186,9 +187,17 @@ impl<'a> Get<'a> {
         self.is_held_by(view) == Holds::Yes
     }
 
-    /// The response to a request that only checks, of a replica that may answer it.
-    pub fn vouch<T>(&self, ranks: [u8; 2], join: impl FnOnce(&[&[u8]]) -> T) -> T {
-        let header = GetResponse { seen: self.request.seen, ..self.header(VOUCHED) };
+    /// Whether the caller must ask again, since it only checks or has yet to learn the founding.
+    #[inline]
+    pub fn needs_vouching(&self, view: &View) -> bool {
+        self.request.only_checks != 0
+            || self.request.known.founding == 0 && view.epoch.founding != 0
+    }
+
+    /// The response to such a request, of a replica that may answer it.
+    pub fn vouch<T>(&self, view: &View, ranks: [u8; 2], join: impl FnOnce(&[&[u8]]) -> T) -> T {
+        let (seen, flags) = (self.request.seen, view.epoch.founding.into());
+        let header = GetResponse { seen, flags, ..self.header(VOUCHED) };
         self.with_again(header, ranks, &[], join)
     }
 

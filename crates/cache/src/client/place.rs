@@ -19,7 +19,7 @@ pub(super) struct ShardPlace {
     /// The number of the latest epoch that a map or a server has named, above its nonce, which only
     /// a map gives. A token's does not count, since it may have passed through anybody's hands.
     epoch: AtomicU64,
-    /// Zero until a map has named it.
+    /// Zero until a map has named it, or a server has answered from it.
     founding: AtomicU32,
     /// That of `whereabouts`, which a read need not load.
     roster_version: AtomicU32,
@@ -60,15 +60,22 @@ impl ShardPlace {
         }
     }
 
+    /// Keeps to the founding that a server has answered from, if it knew of none.
+    pub(super) fn hear_of_founding(&self, founding: u32) {
+        if founding != 0 && self.founding.load(Relaxed) == 0 {
+            _ = self.founding.compare_exchange(0, founding, Relaxed, Relaxed);
+        }
+    }
+
     /// Of two epochs with one number, that in the later map holds.
     pub(super) fn take_epoch_from_map(&self, Epoch { number, nonce, founding }: Epoch) {
         let (number, nonce) = (u64::from(number), u64::from(nonce));
         let later = |known: u64| (number >= known >> 32).then_some(number << 32 | nonce);
         _ = self.epoch.fetch_update(Relaxed, Relaxed, later);
-        self.founding.fetch_max(founding, Relaxed);
+        self.hear_of_founding(founding);
     }
 
-    /// Takes a later map. Until one has named the founding, a server of any could be believed, so
+    /// Takes a later map. Until the founding is known, a server of any could be believed, so
     /// the whereabouts that were heard give way to the map's. True ones are heard again.
     pub(super) fn follow(&self, epoch: Epoch, news: Whereabouts) {
         let is_first_named = self.founding.load(Relaxed) == 0 && epoch.founding != 0;
@@ -113,12 +120,17 @@ impl ShardPlace {
         true
     }
 
-    /// Decodes the response to a write or a barrier, and takes the whereabouts that may follow.
+    /// Decodes the response to a write or a barrier, and the founding or whereabouts that follow.
     pub(super) fn read_answer(&self, response: &[u8]) -> Answer {
         let (response, _) = split_held_time(response);
         let answer = decode(response).unwrap_or(Answer::Unknown);
         if let Answer::Done(_, progress) = answer {
             self.hear_of_epoch(Epoch::of_position(progress.position));
+            if self.founding.load(Relaxed) == 0
+                && let Ok((_, founding)) = decode::<(Answer, u32)>(response)
+            {
+                self.hear_of_founding(founding);
+            }
         } else if matches!(answer, Answer::Refused(Refusal::NotLeader(_)))
             && let Ok((_, news)) = decode::<(Answer, Whereabouts)>(response)
         {

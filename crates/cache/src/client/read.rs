@@ -130,6 +130,7 @@ impl Routes {
         let place = self.cache.shards.get(shard)?;
         let seen = header.seen.get();
         if header.verdict == VOUCHED {
+            place.hear_of_founding(header.flags.get());
             self.seen(shard).confirm(seen);
         } else {
             place.hear_of_epoch(Epoch::of_position(seen.position));

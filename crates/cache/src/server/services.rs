@@ -157,7 +157,11 @@ fn read(
             join,
         ));
     };
-    Ok(if request.only_checks == 0 { respond(slot, view) } else { get.vouch(ranks(slot), join) })
+    Ok(if get.needs_vouching(view) {
+        get.vouch(view, ranks(slot), join)
+    } else {
+        respond(slot, view)
+    })
 }
 
 fn ranks(slot: &Slot) -> [u8; 2] {
@@ -204,6 +208,8 @@ fn ask_engine(
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
             response.extend(whereabouts(&shared, &shared.slots[slot], known));
+        } else if matches!(answer, Answer::Done(..)) && known.founding == 0 {
+            response.extend(encode(&shared.slots[slot].latest().epoch.founding));
         }
         add_held_time(&mut response, held);
         Ok(response.into())

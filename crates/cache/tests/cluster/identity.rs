@@ -1,9 +1,12 @@
 //! Clients and servers that mean another shard than the one that they reach.
 
+use std::fs;
 use std::time::Duration;
 
 use futures_lite::future::block_on;
 use oncue_cache::{Cache, CacheEntry, Epoch, RosterEntry, Write};
+use oncue_fleet::Terms;
+use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
 
@@ -75,4 +78,37 @@ fn a_client_that_first_learns_its_founding_forgets_where_another_one_had_moved()
     cluster.start_all();
     cache.follow(&cluster.map).unwrap();
     assert_eq!(get(&session, "key"), None);
+}
+
+/// The former cluster has the higher epoch, so the clients' positions do not tell it apart.
+#[test]
+fn a_client_whose_map_names_no_founding_keeps_to_the_one_that_answered_it() {
+    let mut cluster = Cluster::stopped(3, 1, |_| {});
+    let first_map = cluster.map.clone();
+    cluster.start_all();
+    (0..3).for_each(|server| cluster.empty(server));
+    cluster.start_stopped();
+    cluster.found_on(Terms { force: true, ..Terms::default() }).unwrap();
+    write(&cluster.session(), Write::set("key", "former"));
+    cluster.stop_all();
+    (0..3).for_each(|it| fs::rename(cluster.folder(it), cluster.folder(it + 10)).unwrap());
+    let former_map = std::mem::replace(&mut cluster.map, first_map.clone());
+    cluster.start_stopped();
+    cluster.found().unwrap();
+    let [writer, reader] =
+        [(); 2].map(|()| cluster.session_of(Cache::new(&first_map, "test").unwrap()));
+    write(&writer, Write::set("key", "new"));
+    wait_until("it is read", || get(&reader, "key").is_some());
+    for server in 0..3 {
+        cluster.empty(server);
+        fs::rename(cluster.folder(server + 10), cluster.folder(server)).unwrap();
+    }
+    cluster.map = former_map;
+    cluster.start_all();
+    assert_eq!(get(&cluster.session(), "key").unwrap(), b"former");
+    let has_read = [writer, reader].map(|session| {
+        let session = session.with_deadline(oncue::now() + Duration::from_secs(1));
+        block_on(session.get(b"key")).into_result().is_ok()
+    });
+    assert_eq!(has_read, [false; 2]);
 }
