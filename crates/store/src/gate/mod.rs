@@ -91,7 +91,7 @@ impl<Waiter> Gate<Waiter> {
     ) -> Option<Verdict> {
         let needed = self.pace.time_needed(want.timeout);
         let send_by = want.deadline.saturating_sub(needed);
-        let may_go = self.lines.is_empty() && self.has_room(now);
+        let may_go = self.lines.is_empty() && self.has_room(now) || self.pace.exempts(want.shard);
         // An idle gate always tries, or it would never learn that attempts are quick again.
         if may_go && (now < send_by || self.pace.is_idle(now)) {
             return Some(self.admit());

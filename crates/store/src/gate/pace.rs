@@ -5,6 +5,7 @@
 //! full, here or there. A slow disk or a stuck shard does not show in it. Those are for the shard's
 //! own line to deal with, and so they close the gate for no other shard.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::{Answer, Refusal, Time};
@@ -18,6 +19,8 @@ const WINDOW_MAX: f32 = 8192.0;
 const WINDOW_MIN: f32 = 1.0 / 32.0;
 /// The silence of one shard may mean that it is stuck, so that leaves this many places.
 const WINDOW_SILENT: f32 = 8.0;
+/// For this long a prompt save shows that other shards' silences are their own.
+const PROMPT_MEMORY: Duration = Duration::from_secs(1);
 /// For each attempt that ends, so most of a wave's size is remembered at its end.
 const PEAK_DECAY: f32 = 0.25;
 /// The running means are of about one window, but of no longer than this.
@@ -114,6 +117,10 @@ pub(super) struct Pace {
     is_silent: bool,
     /// That of the last attempt that had no answer.
     silent_shard: Option<usize>,
+    /// When each shard's first silence since its last save ended.
+    silent_since: BTreeMap<usize, Time>,
+    /// When the last write was saved, if neither it nor a later answer met a queue.
+    prompt_at: Option<Time>,
     /// Running means of an attempt's whole time, and of the part that it spends in queues.
     took: Duration,
     queued: Duration,
@@ -136,6 +143,8 @@ impl Default for Pace {
             saved_at: Time::ZERO,
             is_silent: false,
             silent_shard: None,
+            silent_since: BTreeMap::new(),
+            prompt_at: None,
             took,
             queued,
             caution: 1.0,
@@ -148,6 +157,16 @@ impl Default for Pace {
 impl Pace {
     pub(super) fn has_room(&self, now: Time) -> bool {
         (self.open as f32) < self.window.round().max(1.0) && now >= self.rests_until
+    }
+
+    /// Whether only other shards' silences speak against an attempt of this one. If they are stuck,
+    /// nothing but such an attempt can show it.
+    pub(super) fn exempts(&self, shard: usize) -> bool {
+        let is_closed = self.window <= WINDOW_SILENT && !self.silent_since.is_empty();
+        is_closed
+            && self.prompt_at.is_some()
+            && !self.silent_since.contains_key(&shard)
+            && (self.open as f32) < WINDOW_FIRST
     }
 
     pub(super) fn open_count(&self) -> u32 {
@@ -199,7 +218,11 @@ impl Pace {
     }
 
     pub(super) fn close(&mut self, sample: Option<Sample>, has_waiters: bool, now: Time) {
-        if let Some(sample) = sample {
+        if sample.is_some_and(|it| self.is_of_stuck_shard(it, now)) {
+            // Its attempts are long and cost the server nothing, so they must not fill the window.
+            let most = if has_waiters { WINDOW_MAX } else { self.window.max(WINDOW_FIRST) };
+            self.window = (self.window + 1.0).min(most);
+        } else if let Some(sample) = sample {
             let took = now
                 .saturating_sub(sample.sent_at)
                 .saturating_sub(sample.size_time / SIZE_TIME_PARTS);
@@ -214,6 +237,17 @@ impl Pace {
         }
         self.peak = (self.peak - PEAK_DECAY).max(self.open as f32);
         self.open -= 1;
+    }
+
+    /// Whether it is one more silence of a shard, and another's write has been prompt meanwhile.
+    fn is_of_stuck_shard(&mut self, Sample { sign, shard, .. }: Sample, now: Time) -> bool {
+        if matches!(sign, Sign::Saved(_)) {
+            self.silent_since.remove(&shard);
+        }
+        sign == Sign::Silence && {
+            let since = *self.silent_since.entry(shard).or_insert(now);
+            self.prompt_at.is_some_and(|at| since < at && now < at + PROMPT_MEMORY)
+        }
     }
 
     fn measure(&mut self, sample: Sample, took: Duration, now: Time) {
@@ -238,7 +272,14 @@ impl Pace {
         };
         self.is_silent = sign == Sign::Silence && self.answered_at + SILENCE_MIN < now;
         let path = self.path(timeout) * if size_time.is_zero() { 1 } else { LARGE_TRIPS };
-        self.queued = blend(self.queued, trip.saturating_sub(path));
+        let queued = trip.saturating_sub(path);
+        self.queued = blend(self.queued, queued);
+        match sign {
+            Sign::Silence => {}
+            _ if queued > QUEUE_MIN => self.prompt_at = None,
+            Sign::Saved(_) => self.prompt_at = Some(now),
+            _ => {}
+        }
         if matches!(sign, Sign::Saved(_)) {
             (self.took, self.saved_at) = (blend(self.took, now.saturating_sub(sent_at)), now);
         }

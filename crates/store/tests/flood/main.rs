@@ -4,6 +4,7 @@ mod world;
 
 use std::time::Duration;
 
+use oncue_store::gate::{Gate, Verdict, Want};
 use world::{SHARDS, Setup, Tally, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -82,6 +83,19 @@ fn so_is_a_flood_that_fills_only_its_caller() {
     expect_refusals_and_no_collapse(Setup { caller_cost, server_cost, ..USUAL }, SECOND / 10);
 }
 
+/// Ending a write can take a caller's core 10 µs, and those that came together are due together.
+#[test]
+fn a_caller_keeps_no_more_writers_waiting_than_it_can_refuse_in_time() {
+    let (mut gate, mut crowd, timeout) = (Gate::default(), 0, USUAL.timeout);
+    for number in 0..100_000 {
+        let want = Want { shard: number % SHARDS, deadline: SECOND + timeout, timeout, crowd };
+        crowd += usize::from(gate.enter(want, SECOND, || ()).is_none());
+    }
+    assert!(crowd > 0 && Duration::from_micros(10) * crowd as u32 <= timeout, "{crowd} wait");
+    let verdicts = std::iter::from_fn(|| gate.poll(SECOND + timeout));
+    assert_eq!(verdicts.filter(|(_, it)| matches!(it, Verdict::Refuse { .. })).count(), crowd);
+}
+
 #[test]
 fn disks_that_turn_slow_close_no_gate() {
     let mut world = World::new(USUAL);
@@ -102,8 +116,23 @@ fn a_patient_caller_is_served_whole_where_every_attempt_is_slow() {
 fn a_stuck_shard_costs_the_others_no_write() {
     for rate in [CAPACITY / 100, CAPACITY * 2 / 3] {
         let mut world = World::new(USUAL);
-        world.stuck_shard = Some(0);
+        world.stuck_shards = vec![0];
         expect_whole(sum(world.run(rate, SECOND).into_iter().skip(1)));
+    }
+}
+
+/// Few answers come between their silences, so the server might be taken for a flooded one.
+#[test]
+fn nor_do_many_stuck_shards_on_a_server_whose_other_writes_are_sparse() {
+    for timeout in [USUAL.timeout, 2 * SECOND] {
+        for (count, rate) in [(2, 300), (5, 30), (5, 300), (5, 3_000), (9, 30), (9, 300)] {
+            let mut world = World::new(Setup { timeout, ..USUAL });
+            world.run(rate, SECOND);
+            let stuck = Vec::from_iter((0..SHARDS).step_by(3).take(count));
+            world.stuck_shards.clone_from(&stuck);
+            let tallies = world.run(rate, 5 * SECOND);
+            expect_whole(sum((0..SHARDS).filter(|it| !stuck.contains(it)).map(|it| tallies[it])));
+        }
     }
 }
 

@@ -75,8 +75,8 @@ struct Caller {
 
 pub(crate) struct World {
     pub(crate) setup: Setup,
-    /// Its leader takes writes and answers none.
-    pub(crate) stuck_shard: Option<usize>,
+    /// Their leaders take writes and answer none.
+    pub(crate) stuck_shards: Vec<usize>,
     death: Option<(usize, Time)>,
     callers: Vec<Caller>,
     servers_busy_until: [Time; SERVERS],
@@ -98,7 +98,7 @@ impl World {
         let leaders = std::array::from_fn(|shard| shard % SERVERS);
         Self {
             setup,
-            stuck_shard: None,
+            stuck_shards: Vec::new(),
             death: None,
             callers: (0..setup.callers).map(|_| Caller { leaders, ..Caller::default() }).collect(),
             servers_busy_until: Default::default(),
@@ -206,7 +206,7 @@ impl World {
             (Answer::Refused(Refusal::NotLeader(Some(leader))), Duration::ZERO)
         } else if request.writes.is_empty() {
             (Answer::Refused(Refusal::Expired { time_ms: 0 }), Duration::ZERO)
-        } else if at >= deadline || self.stuck_shard == Some(writer.1) {
+        } else if at >= deadline || self.stuck_shards.contains(&writer.1) {
             return;
         } else {
             let last = self.last_sequences.insert(writer, request.sequence).unwrap_or(0);
