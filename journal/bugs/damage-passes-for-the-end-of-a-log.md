@@ -22,3 +22,6 @@ A torn write is now known never to have been acknowledged, so it leaves no copy 
 | 16 connections | 2.26, 2.36 ms | 2.63, 2.70 ms | 6,080, 6,016 | 5,517, 5,451 |
 
 The later build was less optimised, so that is an upper bound for this disk. A stamp that rots now makes its disk count as lost until it is filled again.
+
+**A torn copy.** A purge that a crash cut short left a bad last batch in its file of copies. That was reported as damage, and the whole log was kept in `damaged/` for good, or the server did not start for want of room.
+A bad batch there that no sound one follows now counts as torn: `a_copy_that_a_crash_tore_is_no_damage`, `a_bad_copy_that_sound_ones_follow_is_kept`.

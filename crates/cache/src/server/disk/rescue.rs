@@ -8,10 +8,11 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use super::batches::{self, Batch};
+use super::dated;
 use super::headers::drop_from_page_cache;
 use super::scrub::files;
 use super::tally::Tally;
-use super::{batches, dated};
 use crate::Error;
 
 /// What a log's files show of themselves.
@@ -50,14 +51,19 @@ fn examine(log: &Path, stamped: Option<u64>) -> io::Result<Findings> {
         return Ok(findings);
     }
     // The entries that a purge has rewritten are the oldest.
-    let paths = [files(log, "rewrite")?, files(log, "raftlog")?].concat();
+    let copies = files(log, "rewrite")?;
+    let (last_copy, paths) = (copies.last().cloned(), [copies, files(log, "raftlog")?].concat());
     // The last tally of a sound batch, and the file that must go on from it.
     let (mut last, mut next_file): (Option<Tally>, _) = (None, None);
     for (position, path) in paths.iter().enumerate() {
         let (bytes, number, mut tallies) = (read(path)?, batches::file_number(path), Vec::new());
         let end = batches::walk(&bytes, number, |it| tallies.extend(Tally::find_all(it.index)));
         let is_damaged = is_written(&bytes[end..]);
-        let mut is_torn = false;
+        // A purge deletes nothing until its copies are flushed. If it is rot after all, the replica
+        // finds its log's start missing, and sets the rest aside.
+        let is_sound_at = |at| Batch::at(&bytes[at..], number as u32).is_some();
+        let mut is_torn =
+            is_damaged && Some(path) == last_copy.as_ref() && !(end..bytes.len()).any(is_sound_at);
         if path.extension() == Some("raftlog".as_ref()) {
             let is_joined = next_file == Some(number);
             let seam = last.filter(|_| is_joined).zip(tallies.first());

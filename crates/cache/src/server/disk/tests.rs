@@ -160,3 +160,42 @@ fn copies_that_a_start_finds_are_kept_while_they_are_needed_and_are_not_copied_o
     disk.log.erase(SHARD).unwrap();
     assert!(disk.purge_copies(&mut left_bytes) && left_bytes < 4 << 20);
 }
+
+/// A log whose first file was being purged, with the copies whole and that file not yet deleted.
+/// Returns the file of the copies.
+fn purged_but_for_the_deletion(folder: &Folder) -> PathBuf {
+    let (disk, first) = (folder.open(), folder.path("log/0000000000000001.raftlog"));
+    (1..=17).for_each(|index| write(&disk, index, &vec![index as u8; 1 << 20]));
+    disk.stamp().unwrap();
+    fs::hard_link(&first, folder.path("kept")).unwrap();
+    assert!(disk.purge_to(1));
+    fs::rename(folder.path("kept"), first).unwrap();
+    folder.path("log/0000000000000001.rewrite")
+}
+
+#[test]
+fn a_copy_that_a_crash_tore_is_no_damage() {
+    let tears: [fn(&mut Vec<u8>, usize); 2] = [Vec::truncate, |bytes, at| bytes[at..].fill(0)];
+    for tear in tears {
+        let folder = Folder::new();
+        let path = purged_but_for_the_deletion(&folder);
+        let mut bytes = fs::read(&path).unwrap();
+        tear(&mut bytes, 5_500_000);
+        fs::write(path, bytes).unwrap();
+        let (disk, mut indices) = (folder.open(), Vec::new());
+        assert!(!disk.log_was_damaged && !folder.path("damaged").exists());
+        disk.log.replay(SHARD, |entry| indices.push(entry.index)).unwrap();
+        assert_eq!(indices, Vec::from_iter(1..=17));
+    }
+}
+
+#[test]
+fn a_bad_copy_that_sound_ones_follow_is_kept() {
+    let folder = Folder::new();
+    let path = purged_but_for_the_deletion(&folder);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[5_500_000] ^= 1;
+    fs::write(path, bytes).unwrap();
+    drop(folder.open());
+    assert!(folder.path("damaged").exists());
+}
