@@ -6,6 +6,6 @@
 
 **Fix.** Every entry that another leader timed sets the clock, and so does a snapshot. A new leader's log time stands still until it has applied all that it inherited.
 
-**Test.** `crates/store/tests/simulation/expiry.rs`. The snapshot and the standstill have no test that fails without them: a new leader's first entry sets every clock, so they matter only where clocks drift.
+**Test.** `crates/store/tests/simulation/expiry.rs`. If a snapshot sets no clock, a key that was saved for 5 s goes after 4.5. The standstill has no test that fails without it.
 
 **Cost.** Each change of leader can make values expire up to half a second later than before. Not measured.
