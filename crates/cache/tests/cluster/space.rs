@@ -91,7 +91,7 @@ fn deletes_lead_out_of_disks_that_are_full_to_the_last_byte() {
     // With fewer keys, deleting them all might not free as much as the reserve and the spare file.
     while keys < 110 || (0..3).filter(|&server| !cluster.server(server).has_disk_room()).count() < 2
     {
-        keys += u64::from(!block_on(filler.write(large(keys))).is_busy());
+        keys += u64::from(block_on(filler.write(large(keys))).into_result().is_ok());
     }
     write(&session, Write::delete("k0"));
 
@@ -103,11 +103,13 @@ fn deletes_lead_out_of_disks_that_are_full_to_the_last_byte() {
     cluster.start_stopped();
     wait_until("none is ready", || (0..3).all(|server| !cluster.server(server).has_disk_room()));
     assert!(get(&session, "k1").is_some() && !cluster.server(0).is_ready());
-    assert!(block_on(filler.write(large(0))).is_busy());
+    // A write times out if one of its attempts was slow, even though the next is refused.
+    wait_until("a write is refused", || block_on(filler.write(large(0))).is_busy());
     for key in 2..keys {
         write(&session, Write::delete(format!("k{key}")));
     }
     cluster.await_ready();
+    assert!(get(&session, "k0").is_none(), "full disks took a write");
     write(&session, large(0));
     assert!(get(&session, "k1").is_some());
 }
