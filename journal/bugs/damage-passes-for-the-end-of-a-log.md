@@ -23,5 +23,14 @@ A torn write is now known never to have been acknowledged, so it leaves no copy 
 
 The later build was less optimised, so that is an upper bound for this disk. A stamp that rots now makes its disk count as lost until it is filled again.
 
+So the slowest flush that the default timeout allows is about 4 ms, where it was 8. With every flush delayed, and 16 connections offering 530 writes a second for 3 s, on a busy machine:
+
+| a flush takes | 4 ms | 6 ms | 8 ms | 12 ms |
+|---|---|---|---|---|
+| saved before | 100% | | 99.7% | 88% |
+| saved after | 100% | 89% | | |
+
+Slower disks need a longer timeout.
+
 **A torn copy.** A purge that a crash cut short left a bad last batch in its file of copies. That was reported as damage, and the whole log was kept in `damaged/` for good, or the server did not start for want of room.
 A bad batch there that no sound one follows now counts as torn: `a_copy_that_a_crash_tore_is_no_damage`, `a_bad_copy_that_sound_ones_follow_is_kept`.
