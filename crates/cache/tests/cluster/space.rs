@@ -62,15 +62,15 @@ fn writes_are_busy_while_snapshots_are_behind_and_the_folder_keeps_its_allowance
 
 #[test]
 fn a_quiet_shards_small_entries_keep_no_dead_log_of_the_others() {
-    let mut cluster = Cluster::new(1, 15);
+    let mut cluster = Cluster::new(1, 40);
     let session = cluster.session();
     let quiet = cluster.session_of(Cache::new(&cluster.map, "other").unwrap());
     for key in 0..1500 {
         write(&quiet, Write::set(format!("k{key}"), "old"));
     }
-    // Each shard's log lasts long, since one value in ten is for the others.
+    // Each shard's log lasts long, since one value in three is for all the others.
     for number in 0..600 {
-        write(&session, large(if number % 10 == 0 { number / 10 } else { 0 }));
+        write(&session, large(if number % 3 == 0 { number / 3 % 60 } else { 0 }));
     }
     assert!(used_bytes(&cluster.folder(0), ".rewrite") < 24 * MIB);
     wait_until("the log shrinks", || used_bytes(&cluster.folder(0).join("log"), "") < 170 * MIB);
