@@ -67,9 +67,14 @@ impl Replica {
             return;
         }
         let mut theirs = sender.marks;
+        let own_rank = self.settings.rank;
+        let is_lost = self.promises.disk != Disk::Whole
+            || self.log_end().index < self.flushed_by(own_rank).max(theirs[own_rank].flushed);
         match verdict {
             // Or its own word would come to vouch for its log.
             Verdict::CannotTell(_) => theirs[rank].flushed = 0,
+            // A lost disk may be part of two logs, and would pass that word on to the other.
+            Verdict::Pending if is_lost => theirs[rank].flushed = 0,
             Verdict::Differs => theirs.iter_mut().for_each(|mark| mark.flushed = 0),
             Verdict::Pending | Verdict::Agrees(_) => {}
         }

@@ -257,3 +257,21 @@ fn one_restored_image_of_a_leader_stops_no_shard() {
         real.check();
     }
 }
+
+/// It cannot judge the third, whose word for how far it has come must not reach the other log.
+#[test]
+fn an_empty_or_old_disk_between_two_logs_does_not_vouch_for_either() {
+    for seed in 0..6 {
+        let mut world = restore_pair(seed, 0, [30, 1_000]);
+        let old = past(seed, 0).servers[1].disk.clone();
+        world.swap_disk(1, if seed % 2 == 0 { old } else { Default::default() });
+        world.start(1);
+        world.network.severed.retain(|&(from, to)| from != 1 && to != 1);
+        world.run_ms(500);
+        let applied = world.status(2).unwrap().applied;
+        world.network.severed.clear();
+        world.run_ms(2_000);
+        assert_eq!(world.status(2).unwrap().applied, applied, "seed {seed}");
+        assert_eq!(problem(&world, 2), Some(Problem::Diverged), "seed {seed}");
+    }
+}
