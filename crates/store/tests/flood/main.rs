@@ -18,6 +18,7 @@ const USUAL: Setup = Setup {
     trip: Duration::from_micros(50),
     flush: Duration::from_micros(500),
     value_bytes: 1,
+    cpu_wait: Duration::ZERO,
 };
 const CAPACITY: u32 = 30_000;
 
@@ -110,6 +111,18 @@ fn a_patient_caller_is_served_whole_where_every_attempt_is_slow() {
     let (server_cost, flush) = (Duration::from_micros(1_500), Duration::from_millis(40));
     let mut world = World::new(Setup { timeout: SECOND, server_cost, flush, ..USUAL });
     expect_whole(sum(world.run(1_700, 10 * SECOND)));
+}
+
+/// Fewer attempts would be no quicker, so a gate that closes only fails writes.
+#[test]
+#[ignore = "known bug: gates-close-on-servers-that-wait-for-cpus"]
+fn a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates() {
+    let [with, without] = [true, false].map(|has_gates| {
+        let cpu_wait = Duration::from_micros(2_500);
+        sum(World::new(Setup { has_gates, cpu_wait, ..USUAL }).run(CAPACITY / 5, 2 * SECOND))
+    });
+    assert!(without.saved >= without.offered * 8 / 10, "the servers are too slow: {without:?}");
+    assert!(with.saved >= without.saved * 95 / 100, "{with:?} against {without:?}");
 }
 
 #[test]

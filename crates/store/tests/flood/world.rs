@@ -32,6 +32,8 @@ pub(crate) struct Setup {
     /// What a write waits for disks and followers, beside the trip to those.
     pub(crate) flush: Duration,
     pub(crate) value_bytes: usize,
+    /// What a server's thread waits for a CPU on average, however few the calls are.
+    pub(crate) cpu_wait: Duration,
 }
 
 /// How the writes ended that were made during one [`World::run`].
@@ -218,7 +220,17 @@ impl World {
             let replies = vec![Reply::Deleted; request.writes.len()];
             (Answer::Done(replies, Progress::default()), self.setup.flush + self.crossing(request))
         };
-        self.schedule(at + held + self.setup.trip, Event::Return(number, answer, held));
+        // The leader waits before it takes the call, and it and a follower wait while it is held.
+        let (before, held) =
+            (self.wait_for_cpu(), held + self.wait_for_cpu() + self.wait_for_cpu());
+        self.schedule(at + before + held + self.setup.trip, Event::Return(number, answer, held));
+    }
+
+    fn wait_for_cpu(&mut self) -> Duration {
+        match self.setup.cpu_wait {
+            Duration::ZERO => Duration::ZERO,
+            mean => mean.mul_f64(-self.random.random::<f64>().ln()),
+        }
     }
 
     /// The round trips that a request takes to be sent. A large one waits for two grants.
