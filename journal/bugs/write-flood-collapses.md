@@ -32,4 +32,4 @@ The longest outage after a server's death, in a run of 16 faults, was 96 ms.
 
 **What is left.** [Timeouts on shared CPUs](flood-on-shared-cpus-times-out.md), [a thousand light callers](thousand-light-callers-flood-a-server.md), and
 [a full gateway's own queue](full-gateway-queues.md). Refusing takes a full gateway's time, so a flood that never rests leaves it half to three quarters of its best.
-Gates belong to a `Cache`, so a process that makes many counts as many callers. Linearizable reads pass no gate.
+Gates belong to a `Cache`, so a process that makes many counts as many callers. [Linearizable reads](linearizable-flood-collapses.md) have gates of their own.

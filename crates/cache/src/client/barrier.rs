@@ -1,16 +1,21 @@
 //! A linearizable read: ask the leader how far the shard has come, then read from there.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue::{Buffer, Outcome, Time};
+use oncue_store::gate::{Sample, Sign, Verdict, Want};
 use oncue_store::{Answer, Refusal};
 use zerocopy::IntoBytes;
 
+use super::gates::{ServerGate, Waiter};
 use super::pause;
 use super::read::{ReadSink, Reader};
 use super::routes::Routes;
+use super::write::as_if_by_replica;
+use crate::wire::split_held_time;
 
 /// Leaves time to find the new leader when the old one is dead. Each silence adds as much again.
 const ATTEMPT_TIME: Duration = Duration::from_millis(10);
@@ -23,6 +28,9 @@ pub(super) struct Barrier {
     key: Vec<u8>,
     sink: Arc<dyn ReadSink>,
     deadline: Time,
+    timeout: Duration,
+    /// The replica to ask.
+    rank: usize,
     attempts: u32,
     silences: u32,
 }
@@ -31,41 +39,85 @@ impl Barrier {
     pub(super) fn start(routes: Arc<Routes>, key: &[u8], deadline: Time, sink: Arc<dyn ReadSink>) {
         let shard = routes.cache.shard_of(key);
         let (_, deadline) = routes.cache.deadlines(deadline);
-        let leader = routes.place(shard).leader_hint.load(Relaxed);
-        Self { routes, shard, key: key.into(), sink, deadline, attempts: 0, silences: 0 }
-            .ask(leader);
+        let (rank, timeout) =
+            (routes.place(shard).leader_hint.load(Relaxed), deadline - oncue::now());
+        let (key, attempts, silences) = (key.into(), 0, 0);
+        Self { routes, shard, key, sink, deadline, timeout, rank, attempts, silences }.ask();
     }
 
-    fn ask(mut self, rank: usize) {
-        let now = oncue::now();
-        if now >= self.deadline {
-            return self.sink.finish(
-                0,
-                if self.silences > 0 {
-                    Outcome::Timeout
-                } else {
-                    Outcome::Busy(oncue::Refusal::Declined)
-                },
-            );
+    fn ask(self) {
+        if oncue::now() >= self.deadline {
+            return self.give_up(oncue::Refusal::Declined);
         }
-        self.attempts += 1;
+        let Self { shard, rank, timeout, .. } = self;
         let routes = Arc::clone(&self.routes);
+        let gates = &routes.cache.barrier_gates;
+        let gate = gates.to(routes.place(shard).whereabouts.load().addresses[rank]);
+        let deadline = oncue_store::Time::from_nanos(self.deadline.as_nanos());
+        // It is counted first, since another thread may have its verdict at any time.
+        let want = Want { shard, deadline, timeout, crowd: gates.crowd.fetch_add(1, Relaxed) };
+        let mut this = Some(self);
+        let waiter = || Waiter::Barrier(Box::new(this.take().expect("it is asked for once")));
+        match gate.enter(waiter, want, routes.is_away(shard, rank)).zip(this) {
+            Some((verdict, this)) => this.take_verdict(verdict, &gate),
+            None => {
+                gate.watch(&routes.client, || routes.to_replica(shard, rank).map(Cow::into_owned))
+            }
+        }
+    }
+
+    pub(super) fn take_verdict(mut self, verdict: Verdict, gate: &Arc<ServerGate>) {
+        self.routes.cache.barrier_gates.crowd.fetch_sub(1, Relaxed);
+        let Verdict::Go { patience } = verdict else {
+            return self.give_up(oncue::Refusal::Overloaded);
+        };
+        self.attempts += 1;
+        let (routes, gate, sent_at) = (Arc::clone(&self.routes), Arc::clone(gate), crate::now());
         let header = routes.header(self.shard, 0);
         let call = (routes.cache.methods.barrier, header.as_bytes().into());
-        let deadline = self.deadline.min(now + ATTEMPT_TIME * (1 + self.silences));
-        routes.attempt((self.shard, rank), call, deadline, move |outcome| self.hear(rank, outcome));
+        let time = ATTEMPT_TIME * (1 + self.silences) + patience;
+        let deadline = self.deadline.min(oncue::now() + time);
+        routes.attempt((self.shard, self.rank), call, deadline, move |outcome| {
+            self.hear(outcome, &gate, sent_at);
+        });
     }
 
-    fn hear(mut self, rank: usize, outcome: Outcome<Buffer>) {
-        let place = self.routes.place(self.shard);
-        let answer = match outcome {
-            Outcome::Response(Ok(bytes)) => place.read_answer(&bytes),
+    fn give_up(self, why: oncue::Refusal) {
+        self.sink.finish(0, if self.silences > 0 { Outcome::Timeout } else { Outcome::Busy(why) });
+    }
+
+    fn hear(
+        mut self,
+        outcome: Outcome<Buffer>,
+        gate: &Arc<ServerGate>,
+        sent_at: oncue_store::Time,
+    ) {
+        let Self { shard, rank, timeout, .. } = self;
+        let place = self.routes.place(shard);
+        let (answer, sign) = match outcome {
+            Outcome::Response(Ok(bytes)) => {
+                let answer = place.read_answer(&bytes);
+                let sign = Sign::of(&answer, split_held_time(&bytes).1);
+                (answer, Some(sign))
+            }
             Outcome::Response(Err(error)) => {
+                gate.leave(None);
                 return self.sink.finish(0, Outcome::Response(Err(error)));
             }
-            Outcome::Busy(_) => Answer::Refused(Refusal::NotLeader(None)),
-            Outcome::Timeout => Answer::Unknown,
+            Outcome::Busy(why) => {
+                let refusal = as_if_by_replica(why);
+                let is_for_load = refusal != Refusal::NotLeader(None);
+                (Answer::Refused(refusal), is_for_load.then_some(Sign::Unstarted))
+            }
+            Outcome::Timeout => (Answer::Unknown, Some(Sign::Silence)),
         };
+        gate.leave(sign.map(|sign| Sample {
+            sign,
+            shard,
+            sent_at,
+            size_time: Duration::ZERO,
+            timeout,
+        }));
         self.silences += u32::from(answer == Answer::Unknown);
         let next = match answer {
             Answer::Done(_, progress) => {
@@ -79,10 +131,46 @@ impl Barrier {
             _ => self.routes.next_rank(self.shard, rank),
         } % place.replicas;
         place.leader_hint.store(next, Relaxed);
+        self.rank = next;
         if self.attempts < ATTEMPTS_WITHOUT_PAUSE {
-            self.ask(next);
+            self.ask();
         } else {
-            pause::then(&Arc::clone(&self.routes).client, move || self.ask(next));
+            pause::then(&Arc::clone(&self.routes).client, move || self.ask());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_lite::future::block_on;
+    use oncue::{Config, Host, Service};
+
+    use super::*;
+    use crate::wire::Methods;
+    use crate::{Cache, ServerEntry, ShardMap};
+
+    /// Its server has no use for any call, so an error shows that a read has reached it.
+    #[test]
+    fn a_linearizable_read_waits_at_a_full_gate_and_gives_its_place_back() {
+        let (methods, timeout) = (Methods::of("test"), Duration::from_secs(20));
+        let service = Service::new(methods.service)
+            .handle(methods.barrier, |_, _| Err(oncue::Failure::Error("no".into())));
+        let config = Config { core_wait_max: timeout, ..Config::new(([127, 0, 0, 1], 0).into()) };
+        let server = Host::bind(config.clone()).unwrap().service(service).start().unwrap();
+        let caller = Host::bind(config).unwrap().start().unwrap();
+        let map = ShardMap::spread(vec![ServerEntry::new("s0", server.address())], &["test"], 1);
+        let cache = Cache::new(&map, "test").unwrap();
+        let session = |time| cache.clone().with_timeouts(time, time).session(caller.client());
+
+        // As many as a server that is away is given, so that there is no room in any case.
+        let (gate, places) = (cache.barrier_gates.to(server.address()), 0..1024);
+        let want = Want { shard: 0, deadline: oncue_store::Time::MAX, timeout, crowd: 0 };
+        places.clone().for_each(|_| _ = gate.enter(|| unreachable!(), want, true));
+        let patient = session(timeout);
+        let waiting = Vec::from_iter((0..200).map(|_| patient.get_linearizable(b"k")));
+        assert!(block_on(session(Duration::from_millis(500)).get_linearizable(b"k")).is_busy());
+
+        places.for_each(|_| gate.leave(None));
+        assert!(waiting.into_iter().all(|it| matches!(block_on(it), Outcome::Response(Err(_)))));
     }
 }

@@ -11,6 +11,7 @@ use oncue::{Client, Shard};
 use oncue_store::gate::{Gate, Sample, Verdict, Want};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::barrier::Barrier;
 use super::pause;
 use super::write::ShardWriter;
 
@@ -18,7 +19,7 @@ use super::write::ShardWriter;
 #[derive(Default)]
 pub(super) struct Gates {
     by_server: ArcSwap<BTreeMap<SocketAddr, Arc<ServerGate>>>,
-    /// The writers that wait at any of them.
+    /// Those that wait at any of them.
     pub(super) crowd: AtomicUsize,
 }
 
@@ -37,29 +38,34 @@ impl Gates {
     }
 }
 
+pub(super) enum Waiter {
+    Writer(Arc<ShardWriter>),
+    Barrier(Box<Barrier>),
+}
+
 /// A writer may take this lock while it holds its own, so no writer is called under this one.
 #[derive(Default)]
 pub(super) struct ServerGate(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    gate: Gate<Arc<ShardWriter>>,
+    gate: Gate<Waiter>,
     /// A thread is handing out verdicts. An attempt can end as it starts, so that must not nest.
     is_serving: bool,
     has_timer: bool,
 }
 
 impl ServerGate {
-    /// Without a verdict the `writer` waits, and must call [`ServerGate::watch`].
+    /// Without a verdict the `waiter` waits, and must call [`ServerGate::watch`].
     pub(super) fn enter(
         &self,
-        writer: &Arc<ShardWriter>,
+        waiter: impl FnOnce() -> Waiter,
         want: Want,
         is_away: bool,
     ) -> Option<Verdict> {
         let gate = &mut self.0.lock().gate;
         gate.set_away(is_away);
-        gate.enter(want, crate::now(), || Arc::clone(writer))
+        gate.enter(want, crate::now(), waiter)
     }
 
     /// Gives back a place, and lets the next have it.
@@ -99,8 +105,11 @@ impl ServerGate {
         }
         // The clock stands still, or a flood could keep this core here for as long as it lasts.
         let now = crate::now();
-        while let Some((writer, verdict)) = state.gate.poll(now) {
-            let tell = AssertUnwindSafe(move || writer.take_verdict(verdict, self));
+        while let Some((waiter, verdict)) = state.gate.poll(now) {
+            let tell = AssertUnwindSafe(move || match waiter {
+                Waiter::Writer(writer) => writer.take_verdict(verdict, self),
+                Waiter::Barrier(barrier) => barrier.take_verdict(verdict, self),
+            });
             // It may end a write, and a caller's callback that panics must not strand the others.
             MutexGuard::unlocked(state, || _ = catch_unwind(tell));
         }

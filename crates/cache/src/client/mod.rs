@@ -40,6 +40,8 @@ pub struct Cache {
     methods: Methods,
     shards: Arc<[ShardPlace]>,
     gates: Arc<Gates>,
+    /// Those of linearizable reads. They take less time than writes, so are judged apart.
+    barrier_gates: Arc<Gates>,
     /// For reads and for writes, if they were chosen.
     timeouts: Option<(Duration, Duration)>,
 }
@@ -71,6 +73,7 @@ impl Cache {
             methods: Methods::of(name),
             shards: (0..cache.shards.len()).map(place).collect(),
             gates: Arc::default(),
+            barrier_gates: Arc::default(),
             timeouts: None,
         })
     }

@@ -14,7 +14,7 @@ use oncue_store::{Answer, Attempt, Ending, Refusal, Step, Writer, encode};
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::gates::ServerGate;
+use super::gates::{ServerGate, Waiter};
 use super::pause;
 use super::routes::Routes;
 use super::writers::Writers;
@@ -171,7 +171,8 @@ impl ShardWriter {
             let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
             let want =
                 Want { shard, deadline, timeout: self.timeout(), crowd: crowd.load(Relaxed) };
-            let verdict = gate.enter(self, want, self.routes.is_away(shard, rank));
+            let waiter = || Waiter::Writer(Arc::clone(self));
+            let verdict = gate.enter(waiter, want, self.routes.is_away(shard, rank));
             match verdict {
                 Some(verdict) => self.note_verdict(verdict, gate, &mut passed),
                 None => {
@@ -277,7 +278,7 @@ impl ShardWriter {
 }
 
 /// What a writer makes of the transport's refusal. One for load says nothing of who leads.
-fn as_if_by_replica(why: oncue::Refusal) -> Refusal {
+pub(super) fn as_if_by_replica(why: oncue::Refusal) -> Refusal {
     match why {
         oncue::Refusal::Deadline => Refusal::Late,
         oncue::Refusal::Overloaded | oncue::Refusal::CallerOverloaded => Refusal::Overloaded,

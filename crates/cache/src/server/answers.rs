@@ -15,7 +15,7 @@ const RELAYED_MAX: usize = 16;
 /// The engine's end of a handler's wait. If it is dropped, the answer is [`Answer::Unknown`].
 pub(super) struct Waiter {
     sender: oneshot::Sender<(Timed, Vec<(Waiter, Timed)>)>,
-    /// When the engine gave its write to a replica.
+    /// When the engine gave its write or barrier to a replica.
     taken_at: Option<Time>,
 }
 

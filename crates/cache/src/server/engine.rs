@@ -172,6 +172,7 @@ impl Engine {
                 }
             }
             Input::Barrier { slot, header, answer } => {
+                let answer = answer.taken_at(now);
                 self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                     if !replica.turns_away(ticket, header.known, header.seen.map(Place::get)) {
                         replica.handle_barrier(ticket, now)
