@@ -82,6 +82,8 @@ pub(crate) struct Summary {
     /// The latest in the log, or the default.
     pub(crate) roster: Roster,
     last_cas: u64,
+    /// The number of the last epoch for which versions were skipped.
+    epoch_of_versions: u16,
     flush_ms: u64,
 }
 
@@ -153,6 +155,7 @@ impl State {
             admission_terms: [0; REPLICAS_MAX],
             roster: Roster::default(),
             last_cas: FIRST_CAS,
+            epoch_of_versions: Epoch::FIRST.number,
             flush_ms: NEVER_MS,
         };
         Self { summary, results: Results::default(), table }

@@ -2,28 +2,30 @@
 
 use std::time::Duration;
 
-use super::State;
+use super::{State, Summary};
 use crate::table::{Header, Item, NEVER_MS};
 use crate::{Change, ItemRef, Marks, Reply, VALUE_BYTES_MAX, Value, Write};
 
 /// What one request may copy of old values: about a millisecond's work.
 const COPIED_BYTES_MAX: usize = 4 << 20;
 
-/// Each epoch's versions start this many bits above the last one's, and within a signed number.
-const EPOCH_VERSION_BITS: u32 = 47;
-/// A span skips fewer versions than this, which is also the odds against a repeat.
-const SKIPPED_VERSIONS_MAX: u64 = 1 << 36;
-/// Beyond this none are skipped, so that they never run out. It takes 100 million spans.
-const SKIPPING_ENDS_AT: u64 = 3 << 62;
+/// An epoch skips this many versions, which is more than it should ever have given up.
+const EPOCH_VERSIONS: u64 = 1 << 26;
+/// Some of memcached's clients hold a version in 32 bits. So a span skips less than a small share
+/// of what is left of these, which is also the odds against a repeat.
+const SPARE_VERSIONS: u64 = 1 << 31;
+const SPARE_SHARES: u64 = 1024;
+const SHARE_MIN: u64 = 1 << 16;
 
 impl State {
     /// Moves on to versions that no other log of the shard has given out. Nothing here knows how
     /// far those logs came, and even an epoch's number can come twice, so chance decides.
     pub(super) fn skip_versions(&mut self, nonce: u64, epoch_number: u16) {
-        let floor = u64::from(epoch_number.saturating_sub(1)) << EPOCH_VERSION_BITS;
-        if self.summary.last_cas < SKIPPING_ENDS_AT {
-            self.summary.last_cas = self.summary.last_cas.max(floor) + nonce % SKIPPED_VERSIONS_MAX;
-        }
+        let Summary { last_cas, epoch_of_versions, .. } = &mut self.summary;
+        *last_cas += u64::from(epoch_number.saturating_sub(*epoch_of_versions)) * EPOCH_VERSIONS;
+        *epoch_of_versions = epoch_number;
+        *last_cas +=
+            nonce % (SPARE_VERSIONS.saturating_sub(*last_cas) / SPARE_SHARES).max(SHARE_MIN);
     }
 
     /// How many of these writes, from the first, are cheap enough to run together. One always is.

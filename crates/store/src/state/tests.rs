@@ -190,3 +190,29 @@ fn a_snapshot_keeps_keys_and_results_and_notices_a_missing_chunk() {
     assert_eq!((get(&state, "old"), get(&state, "other")), (None, Some("x".into())));
     assert!(read(Some(1)).is_err());
 }
+
+fn version_after_a_span(state: &mut State, nonce: u64, epoch_number: u16) -> u64 {
+    apply(state, 0, Action::Open { nonce, epoch_number });
+    state.summary.last_cas
+}
+
+/// A client that cannot hold a version may drop it, and then write with no condition.
+#[test]
+fn versions_fit_in_32_bits_after_many_leaders_and_epochs() {
+    let state = &mut State::new(two_keys());
+    for span in 0..20_000_u64 {
+        let nonce = xxhash_rust::xxh3::xxh3_64(&span.to_le_bytes());
+        let version = version_after_a_span(state, nonce, 1 + (span / 2_000) as u16);
+        assert!(u32::try_from(version).is_ok(), "{version} after {span} spans");
+    }
+}
+
+#[test]
+fn an_epoch_skips_what_it_gave_up_however_old_its_shard_is() {
+    for last_cas in [1, 1 << 31, 1 << 50] {
+        let state = &mut State::new(two_keys());
+        state.summary.last_cas = last_cas;
+        let first = version_after_a_span(state, 0, 2);
+        assert!(first > last_cas + 50_000_000 && version_after_a_span(state, 0, 2) == first);
+    }
+}
