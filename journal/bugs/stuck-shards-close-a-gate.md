@@ -13,4 +13,4 @@ are their own: they are not measured, and they widen the window that they fill. 
 
 **Cost.** In the simulated flood of 300 callers just past capacity, 3.4 writes in 1,000 time out where 2.4 did. With fewer callers nothing changed. It was not measured on real processes.
 
-**What is left.** Stuck shards' attempts still hold places. With nine of a server's ten shards stuck, 3,000 writes a second and half the sessions patient, the tenth lost 9% of its writes.
+**What is left.** [Stuck shards' attempts still hold places](stuck-shards-hold-a-gates-places.md).

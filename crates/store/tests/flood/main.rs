@@ -150,6 +150,16 @@ fn nor_do_many_stuck_shards_on_a_server_whose_other_writes_are_sparse() {
 }
 
 #[test]
+#[ignore = "known bug: stuck-shards-hold-a-gates-places"]
+fn nor_do_patient_writes_to_all_the_other_shards_of_a_server() {
+    let mut world = World::new(USUAL);
+    world.other_timeout = Some(2 * SECOND);
+    world.run(3_000, SECOND);
+    world.stuck_shards = Vec::from_iter((0..SHARDS).step_by(3).skip(1));
+    expect_whole(world.run(3_000, 5 * SECOND)[0]);
+}
+
+#[test]
 fn a_dead_server_costs_the_others_shards_no_write_and_its_own_only_the_election() {
     for (callers, rate) in [(1, CAPACITY / 100), (1, CAPACITY / 4), (100, CAPACITY / 4)] {
         let mut world = World::new(Setup { callers, ..USUAL });

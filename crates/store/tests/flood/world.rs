@@ -79,6 +79,8 @@ pub(crate) struct World {
     pub(crate) setup: Setup,
     /// Their leaders take writes and answer none.
     pub(crate) stuck_shards: Vec<usize>,
+    /// The timeout of every second session, in place of the set-up's.
+    pub(crate) other_timeout: Option<Duration>,
     death: Option<(usize, Time)>,
     callers: Vec<Caller>,
     servers_busy_until: [Time; SERVERS],
@@ -101,6 +103,7 @@ impl World {
         Self {
             setup,
             stuck_shards: Vec::new(),
+            other_timeout: None,
             death: None,
             callers: (0..setup.callers).map(|_| Caller { leaders, ..Caller::default() }).collect(),
             servers_busy_until: Default::default(),
@@ -136,15 +139,20 @@ impl World {
         std::mem::take(&mut self.tallies)
     }
 
+    fn timeout_of(&self, session: usize) -> Duration {
+        self.other_timeout.filter(|_| session % 2 == 1).unwrap_or(self.setup.timeout)
+    }
+
     fn write(&mut self, id @ (session, shard): WriterId) {
         let caller = &self.callers[session % self.setup.callers];
         let (leader, heard_at) =
             (caller.leaders[shard], caller.knows_the_time[shard % SERVERS].then_some(self.now));
+        let deadline = self.now + self.timeout_of(session);
         let writer = self.writers.entry(id).or_insert_with(|| Writer::new(0, SERVERS));
         writer.learn(Hints { leader, time_ms: 0, heard_at });
         self.last_number += 1;
         let write = Write::set(self.last_number.to_le_bytes(), vec![0; self.setup.value_bytes]);
-        writer.push(write, self.now + self.setup.timeout, (self.last_number, self.now));
+        writer.push(write, deadline, (self.last_number, self.now));
         self.drive(id, None);
     }
 
@@ -248,7 +256,7 @@ impl World {
         if self.setup.has_gates {
             let sign = answer.as_ref().map_or(Sign::Silence, |(it, held)| Sign::of(it, *held));
             let sample =
-                Sample { sign, shard: id.1, sent_at, size_time, timeout: self.setup.timeout };
+                Sample { sign, shard: id.1, sent_at, size_time, timeout: self.timeout_of(id.0) };
             self.callers[caller].gates[server].0.leave(Some(sample), self.now);
             self.open_gate(caller, server);
         }
@@ -281,10 +289,10 @@ impl World {
     }
 
     fn drive(&mut self, id @ (session, shard): WriterId, mut place_at: Option<usize>) {
-        let (caller, Setup { timeout, has_gates, .. }) = (session % self.setup.callers, self.setup);
+        let (caller, timeout) = (session % self.setup.callers, self.timeout_of(session));
         let (mut writer, now) = (self.writers.remove(&id).unwrap(), self.now);
         let Caller { gates, crowd, .. } = &mut self.callers[caller];
-        let step = match has_gates {
+        let step = match self.setup.has_gates {
             false => writer.poll(now),
             true => writer.poll_through(now, |server, deadline| {
                 let want = Want { shard, deadline, timeout, crowd: *crowd };
