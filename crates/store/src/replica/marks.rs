@@ -78,6 +78,15 @@ impl Replica {
             Verdict::Differs => theirs.iter_mut().for_each(|mark| mark.flushed = 0),
             Verdict::Pending | Verdict::Agrees(_) => {}
         }
+        // A disk that has gone back may have the third's mark from another log, which would then
+        // vouch for this one. A mark beyond this log's end vouches for nothing.
+        if sender.log_end.index < self.flushed_by(rank) {
+            for third in (0..REPLICAS_MAX).filter(|&it| it != rank && it != own_rank) {
+                if theirs[third].flushed <= self.log_end().index {
+                    theirs[third].flushed = theirs[third].flushed.min(sender.applied);
+                }
+            }
+        }
         let marks = self.promises.marks.iter_mut().zip(theirs);
         marks.for_each(|(own, theirs)| own.raise(theirs));
         self.stop_if_old();

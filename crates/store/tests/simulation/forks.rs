@@ -96,7 +96,8 @@ fn restored_images_of_a_pair_are_found_out_however_long_either_log_is() {
 /// No hash is left to compare so far on. But the leader opened a new span when it lost the third.
 #[test]
 fn restored_images_are_found_out_by_their_spans() {
-    for (seed, lengths) in (0..4).zip([[600, 200], [600, 200], [600, 3_000], [FAR, FAR + 1_000]]) {
+    let (shorter, longer) = ([600, 200], [FAR, FAR + 1_000]);
+    for (seed, lengths) in (0..4).zip([shorter, shorter, longer, longer]) {
         let mut world = restore_pair(seed, 10_000, lengths);
         restart_pair(&mut world);
         expect_choice(&mut world, seed);
@@ -135,7 +136,7 @@ fn restore_pair_beside_a_straggler(seed: u64) -> World {
 
 #[test]
 fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
-    for seed in 0..2 {
+    for seed in 0..6 {
         let mut world = restore_pair_beside_a_straggler(seed);
         let snapshot = world.servers[2].disk.snapshot.clone();
         world.run_until("it is set aside", |world| world.servers[2].disk.set_aside == 1);
@@ -238,23 +239,42 @@ fn a_sound_replica_sets_nothing_aside_after_the_others_have_restarted() {
 }
 
 /// It goes on in its old term, and so writes entries that look like those which the others have.
+fn restore_leader(seed: u64) -> World {
+    let [mut real, mut image] = [(); 2].map(|()| past(seed, 0));
+    write_entries(&mut real, [1, 3][seed as usize % 2]);
+    real.servers[0].process = None;
+    real.run_ms([0, 500][seed as usize / 2 % 2]);
+    image.random = SeedableRng::seed_from_u64(!seed);
+    (1..3).for_each(|rank| image.servers[rank].process = None);
+    image.clients.writing = true;
+    image.run_ms([30, 400][seed as usize / 4 % 2]);
+    real.run_ms(image.now.saturating_sub(real.now).as_millis() as u64);
+    std::mem::swap(&mut image.servers[0], &mut real.servers[0]);
+    real.clients.reading = false;
+    real
+}
+
 #[test]
 fn one_restored_image_of_a_leader_stops_no_shard() {
     for seed in 0..16 {
-        let [mut real, mut image] = [(); 2].map(|()| past(seed, 0));
-        write_entries(&mut real, [1, 3][seed as usize % 2]);
-        real.servers[0].process = None;
-        real.run_ms([0, 500][seed as usize / 2 % 2]);
-        image.random = SeedableRng::seed_from_u64(!seed);
-        (1..3).for_each(|rank| image.servers[rank].process = None);
-        image.clients.writing = true;
-        image.run_ms([30, 400][seed as usize / 4 % 2]);
-        real.run_ms(image.now.saturating_sub(real.now).as_millis() as u64);
-        std::mem::swap(&mut image.servers[0], &mut real.servers[0]);
-        real.clients.reading = false;
-        real.run_ms(1_000);
-        real.clients.writing = true;
-        real.check();
+        let mut world = restore_leader(seed);
+        world.run_ms(1_000);
+        world.clients.writing = true;
+        world.check();
+    }
+}
+
+#[test]
+#[ignore = "known bug: a-restored-leader-that-restarts-stops-its-shard"]
+fn a_restored_leader_that_restarts_before_it_meets_the_others_stops_no_shard() {
+    for seed in 0..16 {
+        let mut world = restore_leader(seed);
+        world.kill(0);
+        world.start(0);
+        world.run_ms(1_000);
+        assert_eq!([1, 2].map(|rank| problem(&world, rank)), [None, None], "seed {seed}");
+        world.clients.writing = true;
+        world.check();
     }
 }
 
@@ -273,5 +293,61 @@ fn an_empty_or_old_disk_between_two_logs_does_not_vouch_for_either() {
         world.run_ms(2_000);
         assert_eq!(world.status(2).unwrap().applied, applied, "seed {seed}");
         assert_eq!(problem(&world, 2), Some(Problem::Diverged), "seed {seed}");
+    }
+}
+
+/// The second was away while the third saved writes, and is restored once more after it has helped
+/// to write the other log. So the third has nothing against it, and tells it how far it has come.
+#[test]
+fn a_whole_disk_that_is_behind_two_logs_does_not_vouch_for_either() {
+    for seed in 0..16 {
+        let wait_ms = [20, 40, 80, 500][seed as usize / 2 % 4];
+        let [mut real, mut world, mut image] = [(); 3].map(|()| past(seed, 0));
+        real.servers[1].process = None;
+        write_entries(&mut real, 30);
+        world.random = SeedableRng::seed_from_u64(!seed);
+        world.servers[2].process = None;
+        write_entries(&mut world, 1_000);
+        world.run_ms(real.now.saturating_sub(world.now).as_millis() as u64 + 100);
+        world.clients.reading = false;
+        world.network.severed.extend([(0, 1), (1, 0), (0, 2), (2, 0), (1, 2)]);
+        std::mem::swap(&mut world.servers[2], &mut real.servers[2]);
+        std::mem::swap(&mut world.servers[1], &mut image.servers[1]);
+        world.run_ms(wait_ms);
+        // Either of the pair may be the first to hear the other.
+        world.network.severed.retain(|&link| link != [(0, 1), (1, 0)][seed as usize % 2]);
+        world.run_ms(wait_ms);
+        world.network.severed.clear();
+        world.network.severed.extend([(0, 2), (2, 0), (1, 2), (2, 1)]);
+        world.run_ms(2_000);
+        let applied = world.status(2).unwrap().applied;
+        world.network.severed.clear();
+        world.run_ms(2_000);
+        let third = (world.status(2).unwrap().applied, problem(&world, 2));
+        let copies = world.servers[2].disk.set_aside;
+        assert_eq!(third, (applied, Some(Problem::Diverged)), "seed {seed}, {copies} copies");
+    }
+}
+
+/// It has lost the true log, but not the marks that it had from there.
+#[test]
+fn a_damaged_disk_of_one_log_does_not_vouch_for_the_other() {
+    for seed in 0..4 {
+        let mut real = past(seed, 0);
+        write_entries(&mut real, 30);
+        real.servers[2].process = None;
+        write_entries(&mut real, 5);
+        let mut disk = real.servers[1].disk.clone();
+        (disk.snapshot, disk.entries) = Default::default();
+        let mut world = restore_pair(seed, 0, [30, 1_000]);
+        world.swap_disk(1, disk);
+        world.start(1);
+        world.run_ms(2_000);
+        let applied = world.status(2).unwrap().applied;
+        world.network.severed.clear();
+        world.run_ms(2_000);
+        let third = (world.status(2).unwrap().applied, problem(&world, 2));
+        let copies = world.servers[2].disk.set_aside;
+        assert_eq!(third, (applied, Some(Problem::Diverged)), "seed {seed}, {copies} copies");
     }
 }
