@@ -94,7 +94,7 @@ impl<Waiter> Gate<Waiter> {
         let may_go = self.lines.is_empty() && self.has_room(now) || self.pace.exempts(want.shard);
         // An idle gate always tries, or it would never learn that attempts are quick again.
         if may_go && (now < send_by || self.pace.is_idle(now)) {
-            return Some(self.admit());
+            return Some(self.admit(want.deadline.saturating_sub(now)));
         }
         if send_by <= now {
             return Some(Verdict::Refuse { until: now + needed });
@@ -162,8 +162,8 @@ impl<Waiter> Gate<Waiter> {
         }
         self.turn_taken += 1;
         // If some must be refused, it is those that are the most likely to time out.
-        let (_, waiter) = self.take(0, now < self.overloaded_until);
-        Some((waiter, self.admit()))
+        let (deadline, waiter) = self.take(0, now < self.overloaded_until);
+        Some((waiter, self.admit(deadline.saturating_sub(now))))
     }
 
     fn has_room(&self, now: Time) -> bool {
@@ -180,8 +180,11 @@ impl<Waiter> Gate<Waiter> {
         taken.expect("no line is empty").1
     }
 
-    fn admit(&mut self) -> Verdict {
+    fn admit(&mut self, time_left: Duration) -> Verdict {
         self.pace.open();
-        Verdict::Go { patience: self.pace.patience() }
+        let time_left = if self.is_away { Duration::ZERO } else { time_left };
+        Verdict::Go {
+            patience: self.pace.patience().max(self.pace.patience_when_closed(time_left)),
+        }
     }
 }

@@ -59,6 +59,8 @@ const SILENT_SHARE: f32 = 0.001;
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
 /// repeat would only join that queue.
 const PATIENCE_QUEUEING: Duration = Duration::from_millis(33);
+/// The most that a nearly closed gate adds. A write may wait as long for a server that just died.
+const PATIENCE_CLOSED_MAX: Duration = Duration::from_millis(300);
 /// A large request needs several round trips for its grants, and so does its replication.
 const PATIENCE_TRIPS: u32 = 8;
 /// The path's round trip is the least that was seen in one or two periods of this length.
@@ -201,6 +203,13 @@ impl Pace {
             false => longest.min(4 * self.took),
         };
         slow.max(PATIENCE_TRIPS * self.trip().min(PATH_MAX))
+    }
+
+    /// At a nearly closed gate, an attempt that is given up costs a rare turn and closes the gate
+    /// further. So a writer that has the time waits for its answer.
+    pub(super) fn patience_when_closed(&self, time_left: Duration) -> Duration {
+        let spare = (time_left.saturating_sub(TIMEOUTS[1]) / 3).min(PATIENCE_CLOSED_MAX);
+        if self.window <= WINDOW_SILENT { spare } else { Duration::ZERO }
     }
 
     fn trip(&self) -> Duration {

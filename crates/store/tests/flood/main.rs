@@ -125,6 +125,25 @@ fn a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates(
     assert!(with.saved >= without.saved * 95 / 100, "{with:?} against {without:?}");
 }
 
+/// Many of its attempts are given up and repeated, as on a machine with ten threads for each CPU.
+#[test]
+fn a_patient_caller_is_served_whole_by_servers_that_wait_long_for_cpus() {
+    let cpu_wait = Duration::from_millis(25);
+    let mut world = World::new(Setup { timeout: SECOND, cpu_wait, ..USUAL });
+    let tally = sum(world.run(100, 30 * SECOND));
+    assert!(tally.saved >= tally.offered * 99 / 100, "{tally:?}");
+}
+
+#[test]
+fn a_flood_from_patient_callers_is_refused_and_the_rest_is_saved() {
+    for callers in [10, 100, 300] {
+        let mut world = World::new(Setup { callers, timeout: SECOND, ..USUAL });
+        world.run(2 * CAPACITY, 2 * SECOND);
+        let tally = sum(world.run(2 * CAPACITY, SECOND));
+        assert!(tally.saved >= CAPACITY * 8 / 10, "{callers}: {tally:?}");
+    }
+}
+
 #[test]
 fn a_stuck_shard_costs_the_others_no_write() {
     for rate in [CAPACITY / 100, CAPACITY * 2 / 3] {

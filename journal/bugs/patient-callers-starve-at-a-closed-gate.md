@@ -1,0 +1,14 @@
+# Patient callers starved at a closed gate
+
+**How it showed.** [Gates](../../docs/control.md#gates) brought it. With ten threads for each CPU, `a_large_busy_shard_catches_up` and `servers_die_and_freeze_in_a_flood_of_writes` gave up:
+writers with a timeout of a second had a few writes saved in each. On a simulated clock, with servers that wait 25 ms for a CPU, 107 of 2,917 were saved.
+
+**Cause.** An attempt was given up after 112 ms at most, and after 12 once its server had been silent. Each such silence halved the window, down to a rest of 250 ms
+between attempts. The rests then kept the server silent, so no attempt was ever given the time to succeed.
+
+**Fix.** At a window of eight or less, an attempt is given a third of what its writer has left beyond 75 ms, up to 300 ms. That is nothing with the default timeouts, or at a server that is away.
+Keeping eight places open was tried first, and let a hundred patient callers bring the collapse back.
+
+**Test.** `a_patient_caller_is_served_whole_by_servers_that_wait_long_for_cpus`. `a_flood_from_patient_callers_is_refused_and_the_rest_is_saved` guards against the first try.
+
+**Cost.** A patient write that is sent to a server in the 40 ms after its death can wait 300 ms before it tries another.
