@@ -11,6 +11,8 @@ use std::time::Duration;
 use crate::{Answer, Refusal, Time};
 
 const WINDOW_FIRST: f32 = 64.0;
+/// What a caller with a timeout of about a second keeps: always, and while its writes are saved.
+const WINDOWS_PATIENT: [f32; 2] = [4.0, 32.0];
 /// Up to this window a patient caller's attempts may take an eighth of its timeout, or the most.
 const WINDOW_MODEST: f32 = 128.0;
 const PATIENT_TARGET_MAX: Duration = Duration::from_millis(100);
@@ -209,7 +211,7 @@ impl Pace {
     /// further. So a writer that has the time waits for its answer.
     pub(super) fn patience_when_closed(&self, time_left: Duration) -> Duration {
         let spare = (time_left.saturating_sub(TIMEOUTS[1]) / 3).min(PATIENCE_CLOSED_MAX);
-        if self.window <= WINDOW_SILENT { spare } else { Duration::ZERO }
+        if self.window <= WINDOWS_PATIENT[1] { spare } else { Duration::ZERO }
     }
 
     fn trip(&self) -> Duration {
@@ -237,7 +239,7 @@ impl Pace {
                 .saturating_sub(sample.size_time / SIZE_TIME_PARTS);
             self.measure(sample, took, now);
             self.heed(sample.sign);
-            self.resize(sample, took, has_waiters);
+            self.resize(sample, took, has_waiters, now);
             // A write that was only sent on or told the time has not had its turn.
             if self.window < 1.0 && !matches!(sample.sign, Sign::Answered(_)) {
                 let pause = self.usual_target(sample.timeout);
@@ -303,7 +305,7 @@ impl Pace {
         self.caution = (self.caution + step).clamp(CAUTIONS[0], CAUTIONS[1]);
     }
 
-    fn resize(&mut self, sample: Sample, took: Duration, has_waiters: bool) {
+    fn resize(&mut self, sample: Sample, took: Duration, has_waiters: bool, now: Time) {
         let load = took
             .saturating_sub(self.path(sample.timeout))
             .div_duration_f32(self.target(sample.timeout));
@@ -325,10 +327,20 @@ impl Pace {
             }
             _ => (WINDOW_MIN, in_use),
         };
-        self.window = (self.window + step * self.window.min(1.0)).clamp(least, most);
+        let least = least.max(self.places_kept(sample.timeout, now).min(self.window));
+        self.window = (self.window + step * self.window.min(1.0)).clamp(least, most.max(least));
         if sample.sign == Sign::Silence {
             self.silent_shard = Some(sample.shard);
         }
+    }
+
+    /// A caller that has time to repeat a refused attempt many times over would only fail writes by
+    /// resting. It keeps fewer places once queues are long, since its like may be what fills them.
+    fn places_kept(&self, timeout: Duration, now: Time) -> f32 {
+        let share = timeout.saturating_sub(TIMEOUTS[1]).div_duration_f32(8 * PATIENT_TARGET_MAX);
+        let is_saving =
+            now < self.saved_at + PATIENCE_CLOSED_MAX && self.queued < PATIENT_TARGET_MAX;
+        share.min(1.0) * WINDOWS_PATIENT[usize::from(is_saving)]
     }
 
     /// What an attempt should take in an overload. A small window may take longer, so callers tend

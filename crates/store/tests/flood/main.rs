@@ -140,6 +140,7 @@ fn a_flood_from_patient_callers_is_refused_and_the_rest_is_saved() {
         let mut world = World::new(Setup { callers, timeout: SECOND, ..USUAL });
         world.run(2 * CAPACITY, 2 * SECOND);
         let tally = sum(world.run(2 * CAPACITY, SECOND));
+        println!("{callers} callers: {tally:?}");
         assert!(tally.saved >= CAPACITY * 8 / 10, "{callers}: {tally:?}");
     }
 }

@@ -1,5 +1,6 @@
 //! A shard so large and busy that copying it takes seconds.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -53,7 +54,8 @@ fn a_large_busy_shard_catches_up() {
     trial.finish();
 }
 
-/// The stayer that dies is the leader, so another has to take over the fill as well.
+/// The stayer that dies is the leader, so another has to take over the fill as well. Only if an
+/// election has just given the leaver the lead does the first die as a follower.
 #[test]
 fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
     let mut trial = Trial::start(Setup { fleet: Some(Home::File), ..Setup::default() });
@@ -64,15 +66,19 @@ fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
         map.caches[0].moves.insert(0, MoveEntry { rank: 2, to: newcomer, is_called_off: false });
         Ok(())
     });
-    trial.cluster.await_status("the newcomer is being filled", &[0], |replicas| {
-        replicas.iter().any(|it| it.is_filling)
+    // The lead does not go back to the first replica during a fill, so any of them may have it.
+    let is_second = Cell::new(false);
+    trial.cluster.await_status("the newcomer is being filled", &[0, 1, leaver], |replicas| {
+        let filler = replicas.iter().find(|it| it.is_filling);
+        filler.inspect(|it| is_second.set(it.server == "s1")).is_some()
     });
-    trial.cluster.nodes.kill(0);
-    trial.await_progress_without(0);
+    let stayer = usize::from(is_second.get());
+    trial.cluster.nodes.kill(stayer);
+    trial.await_progress_without(stayer);
     trial.cluster.await_status("the leaver still serves", &[leaver], |replicas| {
         replicas.iter().all(|it| it.ready)
     });
-    trial.cluster.reboot(0, Kept);
+    trial.cluster.reboot(stayer, Kept);
     trial.await_rest();
     assert_eq!(trial.cluster.map.caches[0].shards[0], [0, 1, newcomer]);
     trial.finish();
