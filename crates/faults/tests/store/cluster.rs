@@ -206,6 +206,12 @@ impl Cluster {
         });
     }
 
+    /// `None` if the server did not answer.
+    pub(crate) fn status(&self, server: usize) -> Option<Vec<ReplicaStatus>> {
+        let address = address(&self.network.nodes()[server]);
+        block_on(admin::status(&self.host.client(), address)).into_result().ok()
+    }
+
     pub(crate) fn await_ready(&mut self) {
         let map = self.map.clone();
         let first = |shard: usize| &map.servers[map.caches[0].shards[shard][0]].name;

@@ -1,16 +1,15 @@
 //! A shard so large and busy that copying it takes seconds.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
-use oncue_cache::{MoveEntry, ServerState, Write, shard_of};
+use oncue_cache::{MoveEntry, ReplicaStatus, ServerState, Write, shard_of};
 use oncue_rig::DiskState::{Empty, Kept};
 
-use crate::cluster::{SHARDS, Setup};
+use crate::cluster::{SERVERS, SHARDS, Setup};
 use crate::fleet::{Home, neighbour};
 use crate::trial::Trial;
 
@@ -54,6 +53,28 @@ fn a_large_busy_shard_catches_up() {
     trial.finish();
 }
 
+fn ask_for_move(trial: &Trial, to: usize) {
+    trial.cluster.edit(|map| {
+        map.servers[to].state = ServerState::Active;
+        map.caches[0].moves.insert(0, MoveEntry { rank: 2, to, is_called_off: false });
+        Ok(())
+    });
+}
+
+/// Returns the server that is filling the newcomer, or `None` if the move ends before that is seen.
+/// The lead does not go back to the first replica during a fill, so it may be any of them.
+fn move_until_filling(trial: &mut Trial, newcomer: usize) -> Option<usize> {
+    ask_for_move(trial, newcomer);
+    let (cluster, mut filler) = (&trial.cluster, None);
+    oncue_testing::wait_until("the newcomer is being filled", || {
+        let is_filling = |it: &ReplicaStatus| it.shard == 0 && it.is_filling;
+        filler =
+            (0..SERVERS).find(|&server| cluster.status(server).iter().flatten().any(is_filling));
+        filler.is_some() || cluster.latest_map().caches[0].shards[0][2] == newcomer
+    });
+    filler
+}
+
 /// The stayer that dies is the leader, so another has to take over the fill as well. Only if an
 /// election has just given the leaver the lead does the first die as a follower.
 #[test]
@@ -61,18 +82,16 @@ fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
     let mut trial = Trial::start(Setup { fleet: Some(Home::File), ..Setup::default() });
     load_first_shard(&mut trial, 192, 24);
     let (leaver, newcomer) = (2, neighbour(2));
-    trial.cluster.edit(|map| {
-        map.servers[newcomer].state = ServerState::Active;
-        map.caches[0].moves.insert(0, MoveEntry { rank: 2, to: newcomer, is_called_off: false });
-        Ok(())
-    });
-    // The lead does not go back to the first replica during a fill, so any of them may have it.
-    let is_second = Cell::new(false);
-    trial.cluster.await_status("the newcomer is being filled", &[0, 1, leaver], |replicas| {
-        let filler = replicas.iter().find(|it| it.is_filling);
-        filler.inspect(|it| is_second.set(it.server == "s1")).is_some()
-    });
-    let stayer = usize::from(is_second.get());
+    let stayer = loop {
+        if let Some(leader) = move_until_filling(&mut trial, newcomer) {
+            break if leader == leaver { 0 } else { leader };
+        }
+        // A short fill can pass between two answers of a busy server. That tests nothing.
+        trial.await_rest();
+        ask_for_move(&trial, leaver);
+        trial.await_map("the shard is back", |map| map.caches[0].shards[0][2] == leaver);
+        trial.await_rest();
+    };
     trial.cluster.nodes.kill(stayer);
     trial.await_progress_without(stayer);
     trial.cluster.await_status("the leaver still serves", &[leaver], |replicas| {
