@@ -77,7 +77,15 @@ fn a_stopped_servers_folder_and_its_damaged_files_can_be_exported() {
     assert!(problem(Some("test")).contains("stop it first"));
     write(&cluster.session(), Write::delete("k1"));
     cluster.stop(0);
-    assert!(problem(None).contains("the caches other, test"));
+    // A child of the server's process has the lock too, between its fork and its exec.
+    let lingering = File::open(&folder).unwrap();
+    lingering.lock().unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(50));
+        drop(lingering);
+    });
+    let unnamed = problem(None);
+    assert!(unnamed.contains("the caches other, test"), "{unnamed}");
     let (keys, is_whole) = export(&folder, "test");
     assert!(is_whole && keys.len() == 20 && keys[&b"k7"[..]] == [7; 900_000]);
     assert_eq!(export(&folder, "other"), ([("other".into(), "value".into())].into(), true));

@@ -81,7 +81,7 @@ impl Export {
 
     fn read_folder(&mut self, folder: &Path) -> Result<Vec<Shard>, Error> {
         let lock = File::open(folder).map_err(Error::at(folder))?;
-        if lock.try_lock_shared().is_err() {
+        if super::lock(|| lock.try_lock_shared()).is_err() {
             let folder = folder.display();
             return Err(Error::Invalid(format!("a server is using {folder}; stop it first")));
         }

@@ -93,7 +93,7 @@ impl Disk {
         let folder = config.data_dir.clone();
         let lock = oncue_files::claim_folder(&folder).map_err(Error::at(&folder))?;
         fs::create_dir_all(folder.join("snapshots")).map_err(Error::at(&folder))?;
-        self::lock(&lock).map_err(|error| match error.kind() {
+        self::lock(|| lock.try_lock()).map_err(|error| match error.kind() {
             io::ErrorKind::ResourceBusy => Error::Invalid(format!(
                 "another server is using {}; stop that one, or give this one a folder of its own",
                 folder.display()
@@ -295,10 +295,10 @@ fn compare_with_records(
 }
 
 /// Fails with `ResourceBusy` if another process keeps the lock.
-fn lock(file: &File) -> io::Result<()> {
+fn lock(attempt: impl Fn() -> Result<(), TryLockError>) -> io::Result<()> {
     let started = Instant::now();
     loop {
-        match file.try_lock() {
+        match attempt() {
             Ok(()) => return Ok(()),
             Err(TryLockError::Error(cause)) => return Err(cause),
             Err(TryLockError::WouldBlock) if started.elapsed() < LOCK_WAIT => {

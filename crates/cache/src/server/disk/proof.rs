@@ -49,7 +49,7 @@ impl Proof {
             record_path(memory_dir, &format!("{:032x}", xxh3_128(&encode(&(cluster, server)))))?;
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        super::lock(&file)?;
+        super::lock(|| file.try_lock())?;
         let mut bytes = [0; size_of::<Record>()];
         let last = file.read_exact_at(&mut bytes, 0).ok().map(|()| zerocopy::transmute!(bytes));
         // This takes the record's memory, so that no later write can fail for want of it.
