@@ -8,12 +8,12 @@ between attempts. The rests then kept the server silent, so no attempt was ever 
 
 **Fix.** It has two parts, and neither touches the default timeouts.
 
-- At a window of 32 or less, an attempt is given a third of what its writer has left beyond 75 ms, up to 300 ms, unless its server is away.
+- At a window of 32 or less, an attempt is given a third of what its writer has left beyond 75 ms, up to 300 ms and to 16 times an attempt's mean, unless its server is away.
 - A caller with a timeout of a second keeps 32 places while its writes are saved and wait under 100 ms in queues, and four otherwise. Refusals by cores that had waited for a CPU closed the gate too.
 
 Keeping places without the first part let a hundred patient callers bring the collapse back, and keeping them whatever the queues let 300 do so.
 
-**Test.** `a_patient_caller_is_served_whole_by_servers_that_wait_long_for_cpus`. `a_flood_from_patient_callers_is_refused_and_the_rest_is_saved` guards against the collapse. The second part shows only in the two fault tests.
+**Test.** `a_patient_caller_is_served_whole_by_servers_that_wait_long_for_cpus`. `a_flood_from_patient_callers_is_refused_and_the_rest_is_saved` guards against the collapse. `a_patient_caller_gets_past_a_dead_server_within_200_ms` fails without the bound by the mean. The second part shows only in the two fault tests.
 
-**Cost.** A patient write that passes such a gate in the 40 ms after its server's death can wait 300 ms before it tries another.
-In the simulated flood of 300 patient callers, 1.4% of writes time out where 0.4% did, and 41,000 a second are saved where 29,000 were.
+**Cost.** At a server whose writes were already taking 20 ms, a patient write that is sent in the 40 ms after its death can wait 300 ms before it tries another.
+In the simulated flood of 300 patient callers, 0.7% of writes time out where 0.4% did, and 39,000 a second are saved where 29,000 were.

@@ -61,7 +61,9 @@ const SILENT_SHARE: f32 = 0.001;
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
 /// repeat would only join that queue.
 const PATIENCE_QUEUEING: Duration = Duration::from_millis(33);
-/// The most that a nearly closed gate adds. A write may wait as long for a server that just died.
+/// The most that a nearly closed gate adds: so many times an attempt's mean, since a server that
+/// was quick is more likely dead than slow, and no more than this.
+const PATIENCE_CLOSED_MEANS: u32 = 16;
 const PATIENCE_CLOSED_MAX: Duration = Duration::from_millis(300);
 /// A large request needs several round trips for its grants, and so does its replication.
 const PATIENCE_TRIPS: u32 = 8;
@@ -210,7 +212,11 @@ impl Pace {
     /// At a nearly closed gate, an attempt that is given up costs a rare turn and closes the gate
     /// further. So a writer that has the time waits for its answer.
     pub(super) fn patience_when_closed(&self, time_left: Duration) -> Duration {
-        let spare = (time_left.saturating_sub(TIMEOUTS[1]) / 3).min(PATIENCE_CLOSED_MAX);
+        // Silences count too, or a flood in which nothing is saved would never end. They count for
+        // less, since a dead server gives them as well.
+        let most =
+            (PATIENCE_CLOSED_MEANS * self.took.max(self.queued / 3)).min(PATIENCE_CLOSED_MAX);
+        let spare = (time_left.saturating_sub(TIMEOUTS[1]) / 3).min(most);
         if self.window <= WINDOWS_PATIENT[1] { spare } else { Duration::ZERO }
     }
 

@@ -193,6 +193,17 @@ fn a_dead_server_costs_the_others_shards_no_write_and_its_own_only_the_election(
 }
 
 #[test]
+fn a_patient_caller_gets_past_a_dead_server_within_200_ms() {
+    for rate in [CAPACITY / 100, CAPACITY / 10] {
+        let mut world = World::new(Setup { timeout: SECOND, ..USUAL });
+        world.run(rate, SECOND);
+        world.kill(0);
+        expect_whole(sum(world.run(rate, SECOND)));
+        assert!(world.slowest <= SECOND / 5, "{rate}: {:?}", world.slowest);
+    }
+}
+
+#[test]
 fn a_large_write_on_a_long_path_needs_only_one_attempt() {
     let (trip, timeout) = (Duration::from_micros(2_500), Duration::from_millis(40));
     let mut world = World::new(Setup { trip, timeout, value_bytes: 32 << 10, ..USUAL });

@@ -81,6 +81,8 @@ pub(crate) struct World {
     pub(crate) stuck_shards: Vec<usize>,
     /// The timeout of every second session, in place of the set-up's.
     pub(crate) other_timeout: Option<Duration>,
+    /// The longest that any write has taken.
+    pub(crate) slowest: Duration,
     death: Option<(usize, Time)>,
     callers: Vec<Caller>,
     servers_busy_until: [Time; SERVERS],
@@ -104,6 +106,7 @@ impl World {
             setup,
             stuck_shards: Vec::new(),
             other_timeout: None,
+            slowest: Duration::ZERO,
             death: None,
             callers: (0..setup.callers).map(|_| Caller { leaders, ..Caller::default() }).collect(),
             servers_busy_until: Default::default(),
@@ -321,6 +324,7 @@ impl World {
         }
         for ((number, made_at), ending) in writer.take_ended() {
             assert!(now <= made_at + timeout + PAUSE, "a write ended after {:?}", now - made_at);
+            self.slowest = self.slowest.max(now - made_at);
             let tally = &mut self.tallies[shard];
             tally.offered += 1;
             match ending {

@@ -82,11 +82,14 @@ fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
     let mut trial = Trial::start(Setup { fleet: Some(Home::File), ..Setup::default() });
     load_first_shard(&mut trial, 192, 24);
     let (leaver, newcomer) = (2, neighbour(2));
+    let mut misses = 0;
     let stayer = loop {
         if let Some(leader) = move_until_filling(&mut trial, newcomer) {
             break if leader == leaver { 0 } else { leader };
         }
         // A short fill can pass between two answers of a busy server. That tests nothing.
+        misses += 1;
+        assert!(misses < 4, "no fill is ever seen");
         trial.await_rest();
         ask_for_move(&trial, leaver);
         trial.await_map("the shard is back", |map| map.caches[0].shards[0][2] == leaver);
