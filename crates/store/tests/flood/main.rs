@@ -192,15 +192,25 @@ fn a_dead_server_costs_the_others_shards_no_write_and_its_own_only_the_election(
     }
 }
 
-#[test]
-fn a_patient_caller_gets_past_a_dead_server_within_200_ms() {
+fn expect_quick_failover_for_the_patient(flush: Duration) {
     for rate in [CAPACITY / 100, CAPACITY / 10] {
-        let mut world = World::new(Setup { timeout: SECOND, ..USUAL });
+        let mut world = World::new(Setup { timeout: SECOND, flush, ..USUAL });
         world.run(rate, SECOND);
         world.kill(0);
         expect_whole(sum(world.run(rate, SECOND)));
         assert!(world.slowest <= SECOND / 5, "{rate}: {:?}", world.slowest);
     }
+}
+
+#[test]
+fn a_patient_caller_gets_past_a_dead_server_within_200_ms() {
+    expect_quick_failover_for_the_patient(USUAL.flush);
+}
+
+#[test]
+#[ignore = "known bug: patient-callers-fail-over-late-on-slow-disks"]
+fn a_patient_caller_gets_past_a_dead_server_with_a_slow_disk_as_quickly() {
+    expect_quick_failover_for_the_patient(Duration::from_millis(10));
 }
 
 #[test]

@@ -75,8 +75,7 @@ fn move_until_filling(trial: &mut Trial, newcomer: usize) -> Option<usize> {
     filler
 }
 
-/// The stayer that dies is the leader, so another has to take over the fill as well. Only if an
-/// election has just given the leaver the lead does the first die as a follower.
+/// The stayer that dies is the leader, so another has to take over the fill as well.
 #[test]
 fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
     let mut trial = Trial::start(Setup { fleet: Some(Home::File), ..Setup::default() });
@@ -84,12 +83,12 @@ fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
     let (leaver, newcomer) = (2, neighbour(2));
     let mut misses = 0;
     let stayer = loop {
-        if let Some(leader) = move_until_filling(&mut trial, newcomer) {
-            break if leader == leaver { 0 } else { leader };
+        if let Some(leader) = move_until_filling(&mut trial, newcomer).filter(|&it| it != leaver) {
+            break leader;
         }
-        // A short fill can pass between two answers of a busy server. That tests nothing.
+        // The leaver leads, or a short fill passed between two answers. That tests nothing.
         misses += 1;
-        assert!(misses < 4, "no fill is ever seen");
+        assert!(misses < 8, "no stayer is ever seen to fill");
         trial.await_rest();
         ask_for_move(&trial, leaver);
         trial.await_map("the shard is back", |map| map.caches[0].shards[0][2] == leaver);
