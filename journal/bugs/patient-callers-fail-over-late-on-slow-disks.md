@@ -1,6 +1,6 @@
 # Patient callers get past a dead server late, if its writes were slow
 
-**How it showed.** On a simulated clock, with saves of 10 ms and a timeout of a second, some writes took over 200 ms after their leader's death. The default timeouts are not affected.
+**How it showed.** On a simulated clock, with saves of 4 ms and a timeout of a second, a write took 217 ms after their leader's death. The default timeouts are not affected.
 
 **Cause.** A server's first silences nearly close its gate, and [a patient attempt then waits](patient-callers-starve-at-a-closed-gate.md) 16 times the mean, up to 300 ms. It goes on waiting once the server is known to be away.
 

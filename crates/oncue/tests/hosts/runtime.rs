@@ -134,7 +134,8 @@ async fn a_request_that_cannot_start_in_time_is_deferred_or_refused_and_never_st
     // This is four times what the core can do by the deadline.
     let hurried = pair.client.with_timeout(Duration::from_micros(SLEEP_US * 250));
     let rushed = hurried.fan_out(NOTE, writes(outcomes.len(), 1000)).await;
-    assert!(rushed.iter().any(Outcome::is_busy));
+    let timeouts = rushed.iter().filter(|it| matches!(it, Outcome::Timeout)).count();
+    assert!(rushed.iter().any(Outcome::is_busy), "none was refused, and {timeouts} timed out");
     outcomes.extend(rushed);
     while pair.client.call(&pair.shard, NOTE, u64::MAX).await.is_busy() {}
     let runs = runs.lock().unwrap();

@@ -198,7 +198,7 @@ fn expect_quick_failover_for_the_patient(flush: Duration) {
         world.run(rate, SECOND);
         world.kill(0);
         expect_whole(sum(world.run(rate, SECOND)));
-        assert!(world.slowest <= SECOND / 5, "{rate}: {:?}", world.slowest);
+        assert!(world.slowest <= SECOND / 5, "{rate}, {flush:?}: {:?}", world.slowest);
     }
 }
 
@@ -210,7 +210,7 @@ fn a_patient_caller_gets_past_a_dead_server_within_200_ms() {
 #[test]
 #[ignore = "known bug: patient-callers-fail-over-late-on-slow-disks"]
 fn a_patient_caller_gets_past_a_dead_server_with_a_slow_disk_as_quickly() {
-    expect_quick_failover_for_the_patient(Duration::from_millis(10));
+    (1..=20).map(Duration::from_millis).for_each(expect_quick_failover_for_the_patient);
 }
 
 #[test]
