@@ -1,7 +1,8 @@
 # The audit
 
 Made without a hand in the code that it checks. [docs/promises.md](../docs/promises.md) lists what was checked.
-There were six audits, in order below. **The latest, of `f9b2bb2`, is clean.** Of the 17 findings, what remains of 11, 14 and 16 is a stated limit.
+These are the audits up to `98c567c`, in order, each as it was written then. A later review found [much that they had missed](bugs/README.md).
+Three tests that are named here are now `an_operators_choice_waits_for_etcd`, `faults_overlap_with_recovery_elections` and `a_server_that_says_busy_is_not_asked_again`, and changed with the rules that they test.
 
 ## Method
 
