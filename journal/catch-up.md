@@ -26,4 +26,6 @@ more than that in flight, and its writers stayed slowed for good. Now it ends wh
 
 **Later** the slowing was cut to a sixth, so that a slow follower never costs a fifth of the writes. By the same sum that takes three times the snapshot in log.
 
-**Still open.** A change of leader begins a transfer again. Log that is kept for a follower does not count towards the memory limit.
+A catch-up now also [outlasts its leader](bugs/a-new-leader-begins-a-snapshot-again.md).
+
+**Still open.** Log that is kept for a follower does not count towards the memory limit.

@@ -19,6 +19,6 @@ The priority has no test of its own. With it and without the window, the crowded
 
 **Cost.** The slow link now takes 7 s and 168 MB. The crowded server was ready after 50 s, with every write saved, on six CPUs that others used too and a disk in memory.
 On a crowded CPU, snapshots now take time from writes; that was not measured. The messages change.
-A leader that dies still [begins the snapshot again](a-new-leader-begins-a-snapshot-again.md).
+Leaders that fail [have a page of their own](a-new-leader-begins-a-snapshot-again.md).
 
 Since the lead no longer returns during a snapshot, `a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled` could miss the whole fill by asking only the first replica. On crowded CPUs it could also miss a fill of a few seconds between two answers. It now asks all three and kills the stayer that leads, and if it sees no stayer fill it makes another move.

@@ -7,10 +7,19 @@
 
 use std::time::Duration;
 
-use super::Replica;
 use super::marks::keep_hashes;
 use super::settings::{GIVE_UP_AFTER, PRESENCE};
+use super::{Limits, Replica};
 use crate::Time;
+use crate::state::State;
+
+/// At most this many times the allowance is kept of the log.
+pub(super) const ALLOWANCES_KEPT: u64 = 3;
+
+/// How much may be written after a snapshot of this state before writes are slowed.
+pub(super) fn allowance_bytes(state: &State, limits: Limits) -> u64 {
+    state.table.memory_bytes().max(limits.log_for_present_bytes() / 2)
+}
 
 /// A follower's way from the start of a snapshot until it is in step, as the leader sees it.
 #[derive(Clone, Copy)]
@@ -20,7 +29,6 @@ pub(super) struct CatchUp {
     /// Where the log after the snapshot begins; see `Log::offset_after`.
     offset: u64,
     began_at: Time,
-    /// How much may be written before writes are slowed. At most three times this much log is kept.
     allowance_bytes: u64,
     /// How long the writers took to use up the allowance.
     allowance_lasted: Option<Duration>,
@@ -42,18 +50,25 @@ impl CatchUp {
 }
 
 impl Replica {
-    /// Called as a snapshot of the present state starts out.
-    pub(super) fn begin_catch_up(&mut self, to: usize) {
+    /// Called as a snapshot of this index starts out, or as another leader's is taken over.
+    pub(super) fn begin_catch_up(&mut self, to: usize, held_index: u64) {
         self.peers[to].round = None;
-        let held_index = self.state.summary.index;
-        let allowance_bytes_min = self.settings.limits.log_for_present_bytes() / 2;
         self.peers[to].catch_up = Some(CatchUp {
             held_index,
             offset: self.node.store().offset_after(held_index).expect("it is not trimmed"),
             began_at: self.now,
-            allowance_bytes: self.state.table.memory_bytes().max(allowance_bytes_min),
+            allowance_bytes: allowance_bytes(&self.state, self.settings.limits),
             allowance_lasted: None,
         });
+        // By the next beat, the other follower may have trimmed what comes next.
+        self.name_log_to_keep();
+    }
+
+    /// The size of the log after this index, if that is all here and is not too much to keep.
+    pub(super) fn bytes_to_keep_after(&self, index: u64) -> Option<u64> {
+        let bytes = self.node.store().end_offset() - self.node.store().offset_after(index)?;
+        (bytes <= ALLOWANCES_KEPT * allowance_bytes(&self.state, self.settings.limits))
+            .then_some(bytes)
     }
 
     /// The last entry that a follower has, or is being sent in a snapshot.
@@ -80,7 +95,9 @@ impl Replica {
         let is_stuck = self.headroom.is_used_up && peer.standing.is_some_and(|it| !it.room.disk);
         let is_over = peer.has_caught_up || is_stuck || peer.heard_at + GIVE_UP_AFTER < now;
         peer.catch_up.take_if(|catch_up| {
-            is_over || backlog_bytes.is_none_or(|bytes| bytes > 3 * catch_up.allowance_bytes)
+            is_over
+                || backlog_bytes
+                    .is_none_or(|bytes| bytes > ALLOWANCES_KEPT * catch_up.allowance_bytes)
         });
     }
 
@@ -101,7 +118,8 @@ impl Replica {
     /// Bounds the log in memory. The likelier a follower is to use an entry, the longer it stays.
     pub(super) fn trim_log(&mut self) {
         let applied = self.node.raft.raft_log.applied;
-        let [mut held_by_all, mut held_by_present, mut held_by_catching_up] = [applied; 3];
+        let inherited = self.inherited_log().unwrap_or(applied).min(applied);
+        let [mut held_by_all, mut held_by_present, mut held_by_catching_up] = [inherited; 3];
         for rank in self.followers().filter(|_| self.leads()).collect::<Vec<_>>() {
             let (held, next) = (self.last_held_by(rank), self.progress_of(rank).next_idx);
             let needs_snapshot = self.node.store().offset_after(next.saturating_sub(1)).is_none();

@@ -63,8 +63,10 @@ impl Replica {
             }
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
             Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),
-            Body::Chunk(chunk) => self.handle_chunk(from, chunk),
-            Body::ChunkTaken { transfer, next } => self.handle_chunk_taken(from, transfer, next),
+            Body::Chunk(chunk) => self.handle_chunk(from, &sender, chunk),
+            Body::ChunkTaken { transfer, next, wants } => {
+                self.handle_chunk_taken(from, transfer, next, wants)
+            }
         }
     }
 
@@ -145,6 +147,7 @@ impl Replica {
         match kind {
             Kind::Heartbeat | Kind::Append if !self.leads() => {
                 self.hear_leader(sender.commit, arrived_at);
+                self.promises.log_kept_after = sender.handing.log_kept_after;
                 if kind == Kind::Append {
                     self.drop_needless_acknowledgement(from, committed_before);
                 }
@@ -280,6 +283,7 @@ impl Replica {
             replaced_at: self.state.summary.admitted.replaced_at,
             marks: self.promises.marks,
             formers: self.formers(),
+            handing: self.handing(),
         }
     }
 

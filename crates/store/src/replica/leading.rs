@@ -135,7 +135,7 @@ impl Replica {
                 self.look_through_log();
             }
             for peer in &mut self.peers {
-                (peer.followed_at, peer.transfer, peer.catch_up) = (None, None, None);
+                (peer.followed_at, peer.catch_up) = (None, None);
                 // Another leader may have admitted the successor of a disk that answered before.
                 peer.sent_before = self.envelopes_sent;
             }
@@ -150,8 +150,11 @@ impl Replica {
 
     /// Whether, as leader, it has gone for all of `span` without an answer from this peer.
     pub(super) fn is_unanswered_by(&self, rank: usize, span: Duration) -> bool {
+        self.has_led_for(span) && !self.peers[rank].followed_within(span, self.now)
+    }
+
+    pub(super) fn has_led_for(&self, span: Duration) -> bool {
         self.leading.tenure.is_some_and(|(_, since)| since + span < self.now)
-            && !self.peers[rank].followed_within(span, self.now)
     }
 
     /// A leader's work at each beat.
@@ -166,6 +169,8 @@ impl Replica {
                 self.progress_of(rank).recent_active = false;
             }
         }
+        self.take_over_catch_ups();
+        self.name_log_to_keep();
         self.node.ping();
         if self.now >= self.leading.handover_at + HANDOVER_TIME_MAX {
             self.node.raft.abort_leader_transfer();
@@ -183,7 +188,7 @@ impl Replica {
     fn should_hand_over_to(&mut self, rank: usize) -> bool {
         let can_wait = self.are_snapshots_behind() || self.own_room().disk;
         let must_go = !can_wait || self.stopping || self.is_due_to_leave(self.settings.rank);
-        // Another leader would begin the snapshot again.
+        // Another leader would not know how far to slow the writes for it.
         let is_catching_up = self.peers.iter().any(|peer| peer.catch_up.is_some());
         let had_better_go = (rank == 0 || !self.own_room().disk) && !is_catching_up;
         (must_go || had_better_go) && !self.is_due_to_leave(rank) && self.is_in_step(rank)

@@ -169,7 +169,7 @@ impl Log {
         }
     }
 
-    /// Tells the library of a snapshot at `end`. The data travels apart; see `transfer`.
+    /// Tells the library of a snapshot at `end`. The data travels apart; see `incoming`.
     pub(super) fn describe_snapshot(&self, end: LogEnd) -> Snapshot {
         let mut snapshot = Snapshot::default();
         let metadata = snapshot.mut_metadata();

@@ -8,8 +8,10 @@ use super::admission::Incarnation;
 use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
+use super::succession::Handing;
 use super::successors::Formers;
 use super::{Disk, Room};
+use crate::state::Wants;
 use crate::{Epoch, Member, REPLICAS_MAX, Roster};
 
 /// A message between two replicas of a shard. It may be lost, repeated or late.
@@ -89,6 +91,7 @@ pub(super) struct Standing {
     pub(super) replaced_at: [u64; REPLICAS_MAX],
     pub(super) marks: Marks,
     pub(super) formers: [Formers; 2],
+    pub(super) handing: Handing,
 }
 
 /// The last entry of a log. The greater of two is the more advanced.
@@ -119,6 +122,8 @@ pub(super) enum Body {
     ChunkTaken {
         transfer: TransferId,
         next: Option<u64>,
+        /// Set if the follower has the remains of another snapshot.
+        wants: Option<Wants>,
     },
     /// The follower has dropped what it had of this snapshot.
     TransferLost(TransferId),
@@ -137,6 +142,8 @@ pub(super) struct Chunk {
     pub(super) transfer: TransferId,
     /// How many the follower is known to have taken.
     pub(super) taken: u64,
+    /// How many offers the sender has the answers to.
+    pub(super) offers_answered: u64,
     pub(super) number: u64,
     pub(super) bytes: Bytes,
     /// It was cut from a chunk with a large value, and is of no use without the next.

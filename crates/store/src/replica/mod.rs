@@ -20,8 +20,9 @@
 //! | `saving` | flushes, what waits for them, and compaction |
 //! | `space` | what is taken on while disks are full, or snapshots are behind |
 //! | `headroom` | the memory that it holds besides its keys |
-//! | `transfer`, `outgoing` | snapshots for replicas that are far behind |
+//! | `transfer`, `outgoing`, `incoming` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
+//! | `succession` | going on with both when the leader changes |
 
 mod admission;
 mod catch_up;
@@ -31,6 +32,7 @@ mod exchange;
 mod export;
 mod forks;
 mod headroom;
+mod incoming;
 mod leading;
 mod learner;
 mod log;
@@ -48,6 +50,7 @@ mod settings;
 mod space;
 mod spans;
 mod status;
+mod succession;
 mod successors;
 mod tail;
 mod transfer;
@@ -132,6 +135,7 @@ pub struct Replica {
     last_hashed: Option<(LogEnd, u64)>,
     saving: saving::Saving,
     transfers: transfer::Transfers,
+    receiving: incoming::Receiving,
     outputs: VecDeque<Output>,
     garbage: Vec<Table>,
 }
@@ -176,6 +180,7 @@ impl Replica {
             last_hashed: None,
             saving,
             transfers: transfer::Transfers::default(),
+            receiving: incoming::Receiving::default(),
             outputs,
             garbage: Vec::new(),
         }
@@ -229,6 +234,7 @@ impl Replica {
         self.greet_peers();
         self.hold_recovery_election_if_needed();
         self.tend_transfers();
+        self.tend_incoming();
         self.snapshot_if_due();
     }
 

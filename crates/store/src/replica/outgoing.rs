@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::message::{Chunk, TransferId};
+use crate::state::{Chunks, Wants};
 use crate::{Snapshot, Time};
 
 /// A transfer between replicas that hear each other is given up if no chunk gets through for this
@@ -23,15 +24,16 @@ const WINDOW_MAX: usize = 32;
 /// A larger chunk is cut, so that one large value does not fill the link's queue.
 const CHUNK_BYTES_MAX: usize = 64 << 10;
 
-/// A snapshot that the leader is sending to one peer.
+/// A snapshot that is being sent to one peer, by the replica that led when it began.
 pub(super) struct Outgoing {
     pub(super) id: TransferId,
     pub(super) is_large: bool,
-    /// Each with whether it is partial.
-    rest: Box<dyn Iterator<Item = (Bytes, bool)> + Send>,
+    rest: Chunks,
+    /// What is left of a chunk that was too large.
+    uncut: Bytes,
     /// How many the follower has taken.
     taken: u64,
-    /// Those that follow, each with when it was first sent.
+    /// Those that follow, each with whether it is partial and when it was first sent.
     untaken: VecDeque<(Bytes, bool, Time)>,
     /// How many of those are thought to be on their way.
     sent: usize,
@@ -47,7 +49,8 @@ impl Outgoing {
         Self {
             id,
             is_large,
-            rest: Box::new(snapshot.into_chunks().flat_map(cut).fuse()),
+            rest: Chunks::new(snapshot),
+            uncut: Bytes::new(),
             taken: 0,
             untaken: VecDeque::new(),
             sent: 0,
@@ -64,7 +67,8 @@ impl Outgoing {
     }
 
     /// Takes the news that the follower has all the chunks before `next`.
-    pub(super) fn handle_taken(&mut self, next: u64, now: Time) {
+    pub(super) fn handle_taken(&mut self, next: u64, wants: Option<Wants>, now: Time) {
+        wants.into_iter().for_each(|wants| self.rest.handle_wants(wants));
         let count = next.checked_sub(self.taken).map(|count| count as usize);
         let Some(count) = count.filter(|&count| count <= self.untaken.len()) else { return };
         if let Some((.., sent_at)) = self.untaken.drain(..count).next_back() {
@@ -96,35 +100,38 @@ impl Outgoing {
             return None;
         }
         if self.sent == self.untaken.len() {
-            self.untaken.extend(self.rest.next().map(|(bytes, partial)| (bytes, partial, now)));
+            self.cut_next(now);
         }
-        let (transfer, taken) = (self.id, self.taken);
+        let (transfer, taken, offers_answered) = (self.id, self.taken, self.rest.offers_answered());
+        let chunk = |number, bytes, is_partial| Chunk {
+            transfer,
+            taken,
+            offers_answered,
+            number,
+            bytes,
+            is_partial,
+        };
         let Some((bytes, is_partial, _)) = self.untaken.get(self.sent).cloned() else {
             // While the follower saves the snapshot, an empty chunk asks whether it is still at it.
-            let bytes = Bytes::new();
-            return is_late.then_some(Chunk {
-                transfer,
-                taken,
-                number: taken,
-                bytes,
-                is_partial: false,
-            });
+            return is_late.then(|| chunk(taken, Bytes::new(), false));
         };
         let number = taken + self.sent as u64;
         self.sent += 1;
-        Some(Chunk { transfer, taken, number, bytes, is_partial })
+        Some(chunk(number, bytes, is_partial))
+    }
+
+    fn cut_next(&mut self, now: Time) {
+        if self.uncut.is_empty() {
+            self.uncut = self.rest.next().unwrap_or_default().into();
+        }
+        let part = self.uncut.split_to(self.uncut.len().min(CHUNK_BYTES_MAX));
+        if !part.is_empty() {
+            self.untaken.push_back((part, !self.uncut.is_empty(), now));
+        }
     }
 
     fn wait(&mut self, now: Time) {
         self.patience = self.patience.clamp(RESEND_AFTER, STALL_MAX / 4);
         self.resend_at = now + self.patience;
     }
-}
-
-fn cut(chunk: Vec<u8>) -> impl Iterator<Item = (Bytes, bool)> {
-    let mut rest = Bytes::from(chunk);
-    std::iter::from_fn(move || {
-        let part = rest.split_to(rest.len().min(CHUNK_BYTES_MAX));
-        (!part.is_empty()).then_some((part, !rest.is_empty()))
-    })
 }

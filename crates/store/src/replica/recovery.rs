@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Settings;
 use super::admission::Incarnation;
+use super::catch_up::{ALLOWANCES_KEPT, allowance_bytes};
 use super::log::{Log, entry_bytes};
 use super::marks::{Marks, keep_hashes};
 use super::message::LogEnd;
@@ -53,6 +54,8 @@ pub struct Promises {
     /// An operator has said that this epoch is about to begin, so the replica may join it although
     /// its map does not name it.
     pub(super) awaited_epoch: Epoch,
+    /// A replica that is catching up needs the log after this index. It is only a hint.
+    pub(super) log_kept_after: Option<u64>,
 }
 
 impl Promises {
@@ -212,7 +215,10 @@ impl Recovery {
         self.last = Some(entry.clone());
         self.log.append(entry);
         self.log.applied = applied_end(&self.state);
-        self.log.trim(u64::MAX, self.settings.limits.log_tail_bytes);
+        let limits = self.settings.limits;
+        let kept = self.promises.log_kept_after.filter(|&it| self.log.offset_after(it).is_some());
+        self.log.trim(kept.unwrap_or(u64::MAX), limits.log_tail_bytes);
+        self.log.trim(u64::MAX, ALLOWANCES_KEPT * allowance_bytes(&self.state, limits));
         true
     }
 

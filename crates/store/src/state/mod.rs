@@ -1,15 +1,18 @@
 //! The replicated state: what a shard's log amounts to.
 
 mod edits;
+mod offers;
 mod operations;
 mod results;
 mod snapshot;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use offers::Wants;
 use raft::eraftpb::Entry;
 use results::{Record, Results};
 use serde::{Deserialize, Serialize};
+pub(crate) use snapshot::Chunks;
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::batch::EntryRef;

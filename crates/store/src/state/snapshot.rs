@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::offers::{Next, Offers, Remains, Wants};
 use super::results::Record;
 use super::{State, Summary};
 use crate::history::Hashes;
-use crate::table::{Header, Item};
+use crate::table::{Fingerprint, Header, Item, Items};
 use crate::{Epoch, Malformed, Table, encode};
 
 /// A chunk ends with the piece that takes it past this.
@@ -25,10 +26,18 @@ pub struct Snapshot {
 
 #[derive(Serialize, Deserialize)]
 enum Piece<'a> {
-    Start { summary: Box<Summary>, epoch: Epoch, hashes: Hashes },
+    Start {
+        summary: Box<Summary>,
+        epoch: Epoch,
+        hashes: Hashes,
+    },
     Record(Record),
     Item(Header, #[serde(with = "serde_bytes")] &'a [u8]),
-    End { pieces: u64 },
+    End {
+        pieces: u64,
+    },
+    /// Only on the wire, and to a reader that has asked for them.
+    Offer(Vec<Fingerprint>),
 }
 
 impl Snapshot {
@@ -47,26 +56,64 @@ impl Snapshot {
 
     /// Encodes the snapshot a chunk at a time, for a [`SnapshotReader`].
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
-        let State { summary, results, table } = self.state;
-        let (summary, epoch, hashes) = (Box::new(summary), self.epoch, self.hashes);
-        let start = encode(&Piece::Start { summary, epoch, hashes });
+        Chunks::new(self)
+    }
+}
+
+/// The chunks of a snapshot. Once it has been given [`Wants`], it may have none for a while, and go
+/// on after the next.
+pub(crate) struct Chunks {
+    /// The pieces before the items.
+    head: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    items: Items,
+    offers: Offers,
+    /// How many there have been, unless it has ended.
+    pieces: Option<u64>,
+}
+
+impl Chunks {
+    pub(crate) fn new(Snapshot { state, epoch, hashes }: Snapshot) -> Self {
+        let State { summary, results, table } = state;
+        let start = encode(&Piece::Start { summary: Box::new(summary), epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
-        let items = table.items().map(|item| encode(&Piece::Item(*item.header(), item.body())));
-        let mut rest = Some(std::iter::once(start).chain(records).chain(items));
-        let mut pieces = 0;
-        std::iter::from_fn(move || {
-            let mut chunk = Vec::new();
-            while chunk.len() < CHUNK_BYTES {
-                let Some(piece) = rest.as_mut()?.next() else {
-                    rest = None;
-                    chunk.extend(encode(&Piece::End { pieces }));
-                    break;
-                };
-                pieces += 1;
-                chunk.extend(piece);
-            }
-            Some(chunk)
-        })
+        let head = Box::new(std::iter::once(start).chain(records));
+        Self { head, items: table.items(), offers: Offers::default(), pieces: Some(0) }
+    }
+
+    pub(crate) fn handle_wants(&mut self, wants: Wants) {
+        self.offers.handle_wants(wants);
+    }
+
+    pub(crate) fn offers_answered(&self) -> u64 {
+        self.offers.answered
+    }
+}
+
+impl Iterator for Chunks {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        let (mut chunk, mut has_offer) = (Vec::new(), false);
+        while let Some(pieces) = self.pieces.filter(|_| chunk.len() < CHUNK_BYTES && !has_offer) {
+            let piece = match self.head.next() {
+                Some(piece) => piece,
+                None => match self.offers.next(&mut self.items) {
+                    Next::Item(item) => encode(&Piece::Item(*item.header(), item.body())),
+                    Next::Offer(offer) => {
+                        has_offer = true;
+                        encode(&Piece::Offer(offer))
+                    }
+                    Next::Wait => break,
+                    Next::End => {
+                        self.pieces = None;
+                        encode(&Piece::End { pieces })
+                    }
+                },
+            };
+            self.pieces = self.pieces.map(|pieces| pieces + 1);
+            chunk.extend(piece);
+        }
+        (!chunk.is_empty()).then_some(chunk)
     }
 }
 
@@ -74,21 +121,44 @@ impl Snapshot {
 pub struct SnapshotReader {
     snapshot: Snapshot,
     pieces: u64,
+    remains: Option<Remains>,
 }
 
 impl SnapshotReader {
     /// `seed` is for [`Table::new`].
     pub fn new(seed: u64) -> Self {
         let (state, epoch) = (State::new(Table::new(seed)), Epoch::default());
-        Self { snapshot: Snapshot { state, epoch, hashes: Hashes::new() }, pieces: 0 }
+        let snapshot = Snapshot { state, epoch, hashes: Hashes::new() };
+        Self { snapshot, pieces: 0, remains: None }
+    }
+
+    /// One that need not be sent what is in `remains` already.
+    pub(crate) fn with_remains(self, remains: Option<Table>) -> Self {
+        Self { remains: remains.map(Remains::new), ..self }
+    }
+
+    /// What to tell a sender that has the answers to so many offers.
+    pub(crate) fn wants(&mut self, offers_answered: u64) -> Option<Wants> {
+        self.remains.as_mut().map(|remains| remains.wants(offers_answered))
+    }
+
+    /// That of the snapshot, once its start has come.
+    pub(crate) fn index(&self) -> Option<u64> {
+        (self.pieces > 0).then_some(self.snapshot.state.summary.index)
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.snapshot.size_bytes() + RECORD_BYTES * self.snapshot.state.results.len() as u64
+        let State { table, results, .. } = &self.snapshot.state;
+        let table = self.remains.as_ref().map_or(table, |remains| &remains.table);
+        table.memory_bytes() + RECORD_BYTES * results.len() as u64
     }
 
-    pub(crate) fn into_table(self) -> Table {
-        self.snapshot.state.table
+    /// A table with every item that it has, and any other that it holds.
+    pub(crate) fn into_tables(self) -> (Table, Option<Table>) {
+        match self.remains {
+            Some(remains) => (remains.table, Some(self.snapshot.state.table)),
+            None => (self.snapshot.state.table, None),
+        }
     }
 
     /// Takes the news that a chunk is lost. What is left is only for [`Self::into_remains`].
@@ -114,7 +184,12 @@ impl SnapshotReader {
                 }
                 (Piece::Record(record), 1..) => state.results.insert(record),
                 (Piece::Item(header, body), 1..) => {
-                    state.table.put(&Item::from_parts(header, body).ok_or(Malformed)?)
+                    let item = Item::from_parts(header, body).ok_or(Malformed)?;
+                    self.remains.iter_mut().for_each(|remains| remains.table.put(&item));
+                    state.table.put(&item);
+                }
+                (Piece::Offer(offer), 1..) => {
+                    self.remains.as_mut().ok_or(Malformed)?.take_offer(&offer, &mut state.table);
                 }
                 (Piece::End { pieces }, 1..) if pieces == self.pieces => {
                     return Ok(Some(self.snapshot.clone()));

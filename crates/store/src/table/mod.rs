@@ -1,10 +1,12 @@
 //! The keys of one shard.
 
+mod fingerprint;
 mod item;
 mod trie;
 
 use std::sync::Arc;
 
+pub(crate) use fingerprint::Fingerprint;
 pub use item::ItemRef;
 pub(crate) use item::{Header, Item, NEVER_MS};
 pub(crate) use trie::Items;
@@ -49,6 +51,12 @@ impl Table {
     /// The item under `key`, unless it has expired by `time_ms`.
     pub(crate) fn get(&self, key: &[u8], time_ms: u64) -> Option<&Item> {
         self.trie.get(key).filter(|item| item.header().expires_ms > time_ms)
+    }
+
+    /// The item that has this fingerprint, which was made for this table's seed.
+    pub(crate) fn find(&self, fingerprint: Fingerprint) -> Option<&Item> {
+        let mut candidates = self.trie.items_at(fingerprint.place);
+        candidates.find(|item| Fingerprint::of(item, self.seed()) == fingerprint)
     }
 
     pub(crate) fn has_origin_of(&self, other: &Self) -> bool {

@@ -72,6 +72,12 @@ impl Path {
     }
 }
 
+/// The start of a key's path, and its tag. That finds a key among some hundreds of millions.
+pub(super) fn place_of(key: &[u8], seed: u64) -> u32 {
+    let path = Path::new(key, seed);
+    (path.hash as u32) << u8::BITS | u32::from(path.tag())
+}
+
 impl Trie {
     /// `seed` keeps clients from choosing keys that collide.
     pub(crate) fn new(seed: u64) -> Self {
@@ -97,6 +103,21 @@ impl Trie {
                 }
             }
         }
+    }
+
+    /// The items whose keys may have this [`place_of`].
+    pub(super) fn items_at(&self, place: u32) -> impl Iterator<Item = &Item> {
+        let mut path = Path { hash: u64::from(place >> u8::BITS), bits_used: 0, seed: self.seed };
+        let mut node = self.root.as_deref();
+        let leaf = loop {
+            match node.map(|node| &node.kind) {
+                Some(Kind::Branch(children)) => node = children[path.descend()].as_deref(),
+                Some(Kind::Leaf(leaf)) => break Some(leaf),
+                None => break None,
+            }
+        };
+        let tagged = leaf.into_iter().flat_map(|leaf| leaf.tags.iter().zip(&leaf.items));
+        tagged.filter(move |(tag, _)| **tag == place as u8).map(|(_, item)| item)
     }
 
     /// A copy of a node counts a reference to each child. Those counts are atomic, so the

@@ -192,7 +192,6 @@ fn the_lead_does_not_return_while_that_would_begin_a_snapshot_again() {
 }
 
 #[test]
-#[ignore = "known bug: a-new-leader-begins-a-snapshot-again"]
 fn a_replica_catches_up_while_its_leaders_keep_being_unseated() {
     let (mut world, mut load) = returned(1, 100);
     for _ in 0..20 {
@@ -203,6 +202,113 @@ fn a_replica_catches_up_while_its_leaders_keep_being_unseated() {
         }
     }
     assert!(world.servers[2].snapshots_installed > 0);
+}
+
+/// Ends the lead of its holder every `tenure_ms`, and says how often that was before replica 2 was
+/// ready. Then it holds every value of that replica against another's.
+fn leaders_until_back(
+    (mut world, mut load): (World, Load),
+    tenure_ms: u64,
+    unseat: impl Fn(&mut World, &mut Load, usize),
+) -> (u64, World) {
+    let mut leaders = 0;
+    while !is_back(&world) {
+        assert!(leaders < 40, "it never catches up");
+        if let Some(leader) = (0..2).find(|&rank| world.status(rank).unwrap().leads) {
+            unseat(&mut world, &mut load, leader);
+        }
+        load.run_ms(&mut world, tenure_ms);
+        leaders += 1;
+    }
+    world.check();
+    let views = [0, 2].map(|rank| world.replica(rank).view().unwrap());
+    for key in (0..KEYS).map(|key| format!("key{key}")) {
+        assert_eq!(views[0].get(key.as_bytes()), views[1].get(key.as_bytes()));
+    }
+    assert_eq!(world.status(0).unwrap().keys, world.status(2).unwrap().keys);
+    assert_eq!(world.replica(2).incoming_bytes(), 0);
+    assert!((0..3).all(|rank| world.replica(rank).log_bytes() < 50_000));
+    (leaders, world)
+}
+
+fn restart(world: &mut World, _: &mut Load, leader: usize) {
+    world.kill(leader);
+    world.start(leader);
+}
+
+/// The other replica wins the election, so the two die in turn.
+fn restart_and_lose(world: &mut World, load: &mut Load, leader: usize) {
+    world.kill(leader);
+    load.run_ms(world, 100);
+    world.start(leader);
+}
+
+#[test]
+fn leaders_that_die_after_a_sixth_of_a_snapshot_each_send_it_between_them() {
+    for seed in 0..6 {
+        let unseat = [restart, restart_and_lose][seed as usize % 2];
+        let (leaders, _) = leaders_until_back(returned(seed, 100), 450, unseat);
+        assert!(leaders > 4, "{leaders}");
+    }
+}
+
+#[test]
+fn what_is_deleted_or_touched_between_two_senders_does_not_come_back() {
+    let change = |world: &mut World, load: &mut Load, leader: usize| {
+        load.sent += 1;
+        let key = |at: u64| format!("key{}", (load.sent * 7 + at * 53) % KEYS);
+        let deletes = (0..20).map(|at| Write::new(key(at), Change::Delete));
+        let touches =
+            (20..40).map(|at| Write::new(key(at), Change::Touch(Some(Duration::from_secs(9_999)))));
+        let writes = deletes.chain(touches).collect();
+        let request =
+            WriteRequest { client: 2, sequence: load.sent, expires_ms: u64::MAX / 2, writes };
+        let time = Duration::from_secs(1);
+        world.servers[leader].deliver(Packet::Write { ticket: 0, request, time }, world.now);
+        world.run_ms(20);
+        restart(world, load, leader);
+    };
+    let (_, mut world) = leaders_until_back(returned(1, 100), 600, change);
+    assert!(world.status(0).unwrap().keys < KEYS);
+    let views = [0, 2].map(|rank| world.replica(rank).view().unwrap());
+    let ttls = views.map(|view| {
+        let has_ttl = |key| view.entry(format!("key{key}").as_bytes())?.ttl_s.map(|_| key);
+        (0..KEYS).filter_map(has_ttl).collect::<Vec<_>>()
+    });
+    assert!(!ttls[0].is_empty() && ttls[0] == ttls[1]);
+}
+
+/// So much is written that most of what one leader sent would be of no use to the next.
+#[test]
+fn a_leader_that_is_unseated_finishes_its_snapshot_and_its_successors_go_on_from_there() {
+    let unseat = |world: &mut World, load: &mut Load, leader: usize| {
+        world.replica(leader).set_room(Room { disk: false, memory: true });
+        let chunks = |world: &World| world.status(2).unwrap().chunks_received;
+        let before = chunks(world);
+        load.run_until(world, "it hands over", |world| world.status(1 - leader).unwrap().leads);
+        load.run_ms(world, 200);
+        assert!(chunks(world) >= before || world.servers[2].snapshots_installed == 1);
+        world.replica(leader).set_room(Room { disk: true, memory: true });
+    };
+    for seed in 0..4 {
+        let (mut world, mut load) = returned(seed, 600);
+        load.run_until(&mut world, "it has begun", |it| it.status(2).unwrap().chunks_received > 2);
+        let (leaders, world) = leaders_until_back((world, load), 50, unseat);
+        assert!(leaders > 3, "{leaders}");
+        assert_eq!(world.servers[2].snapshots_installed, 1);
+    }
+}
+
+#[test]
+fn a_snapshot_that_takes_longer_to_save_than_a_leader_lives_is_installed() {
+    for (seed, unseat) in (0..).zip([restart, restart_and_lose]) {
+        let (mut world, mut load) = returned(seed, 20);
+        load.run_until(&mut world, "most has come", |it| {
+            it.status(2).unwrap().chunks_received > 30
+        });
+        world.servers[2].snapshot_save_time = Duration::from_secs(2);
+        leaders_until_back((world, load), 600, unseat);
+    }
 }
 
 #[test]

@@ -49,6 +49,9 @@ pub(crate) struct Server {
     pub(crate) paused_until: Time,
     pub(crate) disk_hangs_until: Time,
     pub(crate) fails_snapshots: bool,
+    /// The least that it takes to write a snapshot, and when the last will be written.
+    pub(crate) snapshot_save_time: Duration,
+    pub(crate) snapshot_saved_at: Time,
     pub(crate) snapshots_installed: u64,
 }
 
@@ -69,6 +72,8 @@ impl Server {
             paused_until,
             disk_hangs_until,
             fails_snapshots: false,
+            snapshot_save_time: Duration::ZERO,
+            snapshot_saved_at: Time::ZERO,
             snapshots_installed: 0,
         }
     }
@@ -160,8 +165,9 @@ impl Server {
             self.disk.flush(save);
             stirred = true;
         }
+        let is_written = disk_works && now >= self.snapshot_saved_at;
         if let Some(snapshot) =
-            process.unsaved_snapshot.take_if(|_| disk_works && random.random_bool(0.05))
+            process.unsaved_snapshot.take_if(|_| is_written && random.random_bool(0.05))
         {
             let saved = !random.random_bool(network.harm) && !self.fails_snapshots;
             if saved {
@@ -192,6 +198,7 @@ impl Server {
                 }
                 Output::Save(save) => process.unflushed.push_back(save),
                 Output::SaveSnapshot(snapshot) => {
+                    self.snapshot_saved_at = now + self.snapshot_save_time;
                     assert!(process.unsaved_snapshot.replace(snapshot).is_none())
                 }
             }
