@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
@@ -13,13 +14,19 @@ use crate::runtime::fresh_seed;
 
 const FILE_BYTES_MAX: u64 = 4096;
 const PREAMBLE: &str = "# An oncue cluster's secret. The first key seals, and any opens.\n";
+/// Two keys do not show which is the new one, so the file says when that has come first.
+const SWITCHED: &str = "# The first key is the new one.";
 
 /// One core's view of a secret. Reading it costs one load while the keys stay the same.
 pub(crate) type KeysView = Cache<Arc<ArcSwap<Keys>>, Arc<Keys>>;
 
 /// What hosts must share to talk to each other. Clones follow the same keys.
 #[derive(Clone, Debug)]
-pub struct Secret(Arc<ArcSwap<Keys>>);
+pub struct Secret {
+    keys: Arc<ArcSwap<Keys>>,
+    /// Whether a rotation is between its last two steps.
+    has_switched: Arc<AtomicBool>,
+}
 
 /// The steps that replace a secret without a failed call, in order. Every host must have taken one
 /// before any takes the next.
@@ -27,7 +34,7 @@ pub struct Secret(Arc<ArcSwap<Keys>>);
 pub enum Rotation {
     /// Accept a new key as well.
     Add,
-    /// Seal with the new key.
+    /// Seal with the new key. Taking this step again changes nothing.
     Switch,
     /// Stop accepting the old key.
     Retire,
@@ -39,7 +46,7 @@ impl Secret {
 
     /// A new secret, which nobody else has.
     pub fn generate() -> Self {
-        Self::new(Keys::new(&[fresh_seed()]).expect("one key is enough"))
+        Self::new(Keys::new(&[fresh_seed()]).expect("one key is enough"), false)
     }
 
     /// A random secret that is the same throughout this process. It is every host's default.
@@ -50,68 +57,78 @@ impl Secret {
 
     /// Reads a secret's file, which must be closed to others, and not of another user's choosing.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
-        read(path.as_ref()).map(Self::new)
+        read(path.as_ref()).map(|(keys, has_switched)| Self::new(keys, has_switched))
     }
 
     /// As [`load`](Self::load), and then keeps up with changes to the file, on a thread of its own.
     pub fn follow(path: impl Into<PathBuf>) -> Result<Self, Error> {
         let path = path.into();
         let secret = Self::load(&path)?;
-        let keys = Arc::downgrade(&secret.0);
+        let (keys, has_switched) = (Arc::downgrade(&secret.keys), Arc::clone(&secret.has_switched));
         let thread = std::thread::Builder::new().name("oncue-secret".into());
-        let started = thread.spawn(move || keep_up(&path, &keys));
+        let started = thread.spawn(move || keep_up(&path, &keys, &has_switched));
         started.map(|_| secret).map_err(|error| Error::System("start a thread", error))
     }
 
     /// Writes the secret to a file that only its owner can read. Readers see all of it or none.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), Error> {
-        let (path, keys) = (path.as_ref(), self.0.load());
+        let (path, keys) = (path.as_ref(), self.keys.load());
         let lines: String = keys.expose().iter().map(|key| hex::encode(key) + "\n").collect();
-        oncue_files::replace_private(path, |file| write!(file, "{PREAMBLE}{lines}"))
+        let step =
+            if self.has_switched.load(Relaxed) { format!("{SWITCHED}\n") } else { "".into() };
+        oncue_files::replace_private(path, |file| write!(file, "{PREAMBLE}{step}{lines}"))
             .map_err(|error| unusable(path, &format!("{error}; check its folder")))
     }
 
     /// Takes one step of a rotation, for every host that was given this secret or a clone.
     pub fn rotate(&self, step: Rotation) -> Result<(), Error> {
         let refuse = |advice: &str| Err(Error::Invalid(advice.into()));
-        let keys = match (step, self.0.load().expose()) {
+        let has_switched = self.has_switched.load(Relaxed);
+        let keys = match (step, self.keys.load().expose()) {
             (Rotation::Add, &[old]) => vec![old, fresh_seed()],
+            (Rotation::Switch, &[new, old]) if has_switched => vec![new, old],
             (Rotation::Switch, &[old, new]) => vec![new, old],
-            (Rotation::Retire, &[new, _]) => vec![new],
-            (Rotation::Add, _) => return refuse("the secret has two keys; retire one first"),
+            (Rotation::Retire, &[new, _]) if has_switched => vec![new],
+            (Rotation::Retire, &[_, _]) => return refuse("the old key still seals; switch first"),
+            (Rotation::Add, _) => {
+                return refuse("the secret has two keys; switch, and then retire the old one");
+            }
             _ => return refuse("the secret has one key; add another first"),
         };
-        self.0.store(Keys::new(&keys).expect("there are one or two").into());
+        self.keys.store(Keys::new(&keys).expect("there are one or two").into());
+        self.has_switched.store(step == Rotation::Switch, Relaxed);
         Ok(())
     }
 
     /// A public name for each key, the one that seals first. Hosts that agree show the same.
     pub fn fingerprints(&self) -> Vec<String> {
-        self.0.load().fingerprints().map(|fingerprint| format!("{fingerprint:08x}")).collect()
+        self.keys.load().fingerprints().map(|fingerprint| format!("{fingerprint:08x}")).collect()
     }
 
     pub(crate) fn is_of_this_process(&self) -> bool {
-        Arc::ptr_eq(&self.0, &Self::of_this_process().0)
+        Arc::ptr_eq(&self.keys, &Self::of_this_process().keys)
     }
 
     pub(crate) fn view(&self) -> KeysView {
-        Cache::new(Arc::clone(&self.0))
+        Cache::new(Arc::clone(&self.keys))
     }
 
-    fn new(keys: Keys) -> Self {
-        Self(Arc::new(ArcSwap::from_pointee(keys)))
+    fn new(keys: Keys, has_switched: bool) -> Self {
+        let keys = Arc::new(ArcSwap::from_pointee(keys));
+        Self { keys, has_switched: Arc::new(has_switched.into()) }
     }
 }
 
 /// A file that has become unusable leaves the keys as they were.
-fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keys>>) {
+fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keys>>, has_switched: &AtomicBool) {
     let mut was_usable = true;
     while let Some(keys) = keys.upgrade() {
         let latest = read(path);
         match &latest {
-            Ok(latest) if *latest != **keys.load() => {
+            Ok((latest, is_new_first)) if *latest != **keys.load() => {
                 tracing::info!(keys = ?latest, "the secret has changed");
                 keys.store(latest.clone().into());
+                has_switched.store(*is_new_first, Relaxed);
             }
             Err(error) if was_usable => tracing::warn!(%error, "keeping the last secret"),
             _ => {}
@@ -121,7 +138,8 @@ fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keys>>) {
     }
 }
 
-fn read(path: &Path) -> Result<Keys, Error> {
+/// The keys, and whether a rotation has switched to the first.
+fn read(path: &Path) -> Result<(Keys, bool), Error> {
     let open = || io::read_to_string(oncue_files::open_secret(path)?.take(FILE_BYTES_MAX));
     let copy = "copy the cluster's there, or make one with `oncue secret new`";
     let text = open().map_err(|error| match error.raw_os_error() {
@@ -132,7 +150,8 @@ fn read(path: &Path) -> Result<Keys, Error> {
         _ => unusable(path, &format!("{error}; {copy}")),
     })?;
     let problem = format!("it is not 1 to {KEYS_MAX} lines of 64 hexadecimal digits; {copy}");
-    parse(&text).ok_or_else(|| unusable(path, &problem))
+    let keys = parse(&text).ok_or_else(|| unusable(path, &problem))?;
+    Ok((keys, text.lines().any(|line| line.trim() == SWITCHED)))
 }
 
 fn parse(text: &str) -> Option<Keys> {

@@ -55,9 +55,11 @@ fn rotate(file: &Path) -> Result<()> {
     ensure!(lock.try_lock().is_ok(), "another rotation is under way; wait for it");
     let settle = || std::thread::sleep(READINGS_A_STEP * Secret::FOLLOW_EVERY);
     if was_interrupted {
-        // Whichever step was the last, nobody seals with the second key once it has spread.
-        settle();
-        take(file, Rotation::Retire)?;
+        // Its last step may not have spread yet. If that was the switch, this one changes nothing.
+        for step in [Rotation::Switch, Rotation::Retire] {
+            settle();
+            take(file, step)?;
+        }
     }
     for step in [Rotation::Add, Rotation::Switch, Rotation::Retire] {
         take(file, step)?;

@@ -102,6 +102,24 @@ fn a_secret_that_is_open_missing_or_damaged_is_refused() {
     assert_advises(&format!("secret show {file}"), "chmod 600");
 }
 
+#[test]
+fn a_step_that_is_repeated_or_left_out_never_keeps_the_old_key() {
+    let folder = Scratch::new().unwrap();
+    let file = folder.path().join("secret").display().to_string();
+    let take = |step| printed(oncue(&["secret", step, &file]));
+    let old = take("new").split_whitespace().last().unwrap().to_owned();
+    take("add");
+    assert_advises(&format!("secret add {file}"), "switch, and then retire");
+    assert_advises(&format!("secret retire {file}"), "switch first");
+    assert_eq!(take("switch"), take("switch"));
+    assert!(!take("retire").contains(&old));
+
+    // A rotation finishes one that was interrupted, and keeps neither of its keys.
+    let both = take("add");
+    let last = take("rotate").split_whitespace().last().unwrap().to_owned();
+    assert!(!both.contains(&last) && !take("show").contains(" and "));
+}
+
 /// A first contact is all that a server takes from a recording.
 #[test]
 fn a_first_contact_between_servers_carries_no_replication() {
