@@ -6,7 +6,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::SIGTERM;
-use oncue_cache::ShardMap;
+use oncue::Secret;
+use oncue_cache::{CacheEntry, ShardMap};
 use oncue_fleet::{Error, MapSource};
 use oncue_rig::Process;
 use oncue_testing::{Need, require, wait_until};
@@ -124,6 +125,61 @@ fn plain_etcd(folder: &std::path::Path) -> (Process, String) {
     let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
     let (launch, url) = oncue_rig::etcd(ip.into(), folder);
     (launch.log_to(folder.with_extension("log")).spawn().unwrap(), url)
+}
+
+/// Each edit is of a copy from before a move, and adds a cache.
+#[test]
+fn an_edit_of_an_old_copy_is_neither_lost_nor_sets_etcd_back() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    let (path, flags) = (etcd.path("map.toml"), format!("{} {BY_PASSWORD}", etcd.url));
+    fs::remove_file(&path).unwrap();
+    printed(etcd.oncue("config map map.toml s0=10.0.0.1:1 s1=10.0.0.2:1 s2=10.0.0.3:1"));
+    let source = open(&etcd, BY_PASSWORD);
+    let old = source.latest();
+    let record = |map: &mut ShardMap| {
+        map.caches[0].rosters.entry(0).or_default().version = 1;
+        Ok(())
+    };
+    source.edit(record).unwrap();
+    set_repair(&source, 1).unwrap();
+    let latest = source.latest();
+    let stored = || printed(etcd.administer("get /oncue/map"));
+    let (before, edit) = (stored(), |from: &ShardMap, version| {
+        let mut map = ShardMap { version, ..from.clone() };
+        map.caches.push(CacheEntry { name: "more".into(), ..old.caches[0].clone() });
+        map.save(&path).unwrap();
+        map
+    });
+    for version in [latest.version - 1, latest.version, latest.version + 50] {
+        let edited = edit(&old, version);
+        let output = etcd.use_etcd(&flags);
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && complaint.contains("last.toml"), "{complaint}");
+        assert_eq!(ShardMap::load(&path).unwrap(), edited);
+        if version >= latest.version {
+            let believer = MapSource::open(&path, None).unwrap();
+            assert!(!believer.is_confirmed() && set_repair(&believer, 2).is_err());
+        }
+        assert_eq!(stored(), before);
+    }
+    // A copy that is only old is brought up to date, and an edit of the latest is taken.
+    old.save(&path).unwrap();
+    printed(etcd.use_etcd(&flags));
+    assert_eq!(ShardMap::load(&path).unwrap(), *latest);
+    edit(&latest, latest.version + 1);
+    printed(etcd.use_etcd(&flags));
+    assert!(stored().contains("more"));
+}
+
+#[test]
+fn a_command_that_reads_etcd_leaves_the_latest_map_in_its_file() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    let source = open(&etcd, BY_PASSWORD);
+    fs::copy(etcd.path("map.toml"), etcd.path("own.toml")).unwrap();
+    set_repair(&source, 777).unwrap();
+    Secret::generate().save(etcd.path("secret")).unwrap();
+    etcd.oncue("cluster status --map own.toml");
+    assert_eq!(ShardMap::load(&etcd.path("own.toml")).unwrap(), *source.latest());
 }
 
 /// The first freezes, so its watch ends only when it is due for renewal, after half a minute.

@@ -3,6 +3,7 @@
 mod etcd;
 mod file;
 mod follow;
+mod lineage;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use oncue_cache::{EtcdEntry, ShardMap};
 use parking_lot::Mutex;
 
 use self::etcd::{Etcd, Stored};
+use self::lineage::{check_follows, check_kin, check_unedited, describe_lag, is_same};
 use crate::{Error, invalid};
 
 /// Beyond this many lost races, somebody is writing the map without pause.
@@ -64,11 +66,12 @@ impl MapSource {
     }
 
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
-    /// must be this cluster's, and the later of the two is kept.
+    /// must be this cluster's, and the later of the two is kept. It fails, and changes neither, if
+    /// that would lose an edit of the file, or a roster or epoch that etcd has.
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
         let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
-        let source = Self::of(path, own)?;
-        let stored = source.edit_in_etcd(|_| Ok(()))?;
+        let source = Self::of(path, own.clone())?;
+        let stored = source.edit_in_etcd(|latest| check_unedited(&own, latest))?;
         file::swap(path, |kept| {
             if kept.version > stored.version || kept.is_foreign_to(&stored) {
                 return Err(invalid(format!(
@@ -101,10 +104,13 @@ impl MapSource {
         self.0.latest.lock().version
     }
 
-    /// Asks the file or etcd.
+    /// Asks the file or etcd. What etcd says is kept in the file, for when etcd is down.
     pub fn refresh(&self) -> Result<Arc<ShardMap>, Error> {
         match &self.0.etcd {
-            Some(etcd) => drop(self.learn_stored(&etcd.get()?)?),
+            Some(etcd) => {
+                self.learn_stored(&etcd.get()?)?;
+                self.keep_copy();
+            }
             None => self.learn(ShardMap::load(&self.0.path)?)?,
         }
         Ok(self.latest())
@@ -121,16 +127,16 @@ impl MapSource {
         Ok(())
     }
 
-    /// Returns the version in etcd.
-    fn learn_stored(&self, stored: &Stored) -> Result<Option<u64>, Error> {
+    /// Returns the map in etcd.
+    fn learn_stored(&self, stored: &Stored) -> Result<Option<ShardMap>, Error> {
         let map =
             stored.text.as_ref().map(|text| ShardMap::parse(text, "etcd's key")).transpose()?;
-        let version = map.as_ref().map(|map| map.version);
-        map.into_iter().try_for_each(|map| self.learn(map))?;
-        let own = self.version();
-        self.0.is_confirmed.fetch_or(version == Some(own), Ordering::Release);
-        *self.0.lag.lock() = (version != Some(own)).then(|| describe_lag(version, own));
-        Ok(version)
+        map.iter().try_for_each(|map| self.learn(map.clone()))?;
+        let own = self.latest();
+        let agrees = map.as_ref().is_some_and(|map| is_same(map, &own));
+        self.0.is_confirmed.fetch_or(agrees, Ordering::Release);
+        *self.0.lag.lock() = (!agrees).then(|| describe_lag(map.as_ref(), &own));
+        Ok(map)
     }
 
     /// Changes the map in one step, and raises its version unless `change` leaves it as it was.
@@ -161,8 +167,14 @@ impl MapSource {
         let etcd = self.0.etcd.as_ref().expect("the map lives in etcd");
         for _ in 0..SWAPS_MAX {
             let stored = etcd.get()?;
-            let version = self.learn_stored(&stored)?;
-            let after = ShardMap { etcd: None, ..changed(&self.latest(), &mut change)? };
+            let (in_etcd, before) = (self.learn_stored(&stored)?, self.latest());
+            // A map that etcd never showed is only a file's word, and may be an edit of an old
+            // copy.
+            if let Some(in_etcd) = in_etcd.as_ref().filter(|_| !self.is_confirmed()) {
+                check_follows(&before, in_etcd)?;
+            }
+            let version = in_etcd.map(|map| map.version);
+            let after = ShardMap { etcd: None, ..changed(&before, &mut change)? };
             if version == Some(after.version) || etcd.swap(&stored, &after.to_toml()?)? {
                 self.learn(after)?;
                 return Ok(self.latest());
@@ -180,27 +192,6 @@ impl MapSource {
         });
         drop(result.inspect_err(|error| tracing::info!("cannot keep a copy of the map: {error}")));
     }
-}
-
-/// Fails unless `found` is a version of the map `own`.
-fn check_kin(found: &ShardMap, own: &ShardMap) -> Result<(), Error> {
-    let problem = if found.cluster != own.cluster {
-        "another cluster's map; give each cluster a file and a key in etcd of its own"
-    } else if found.is_foreign_to(own) {
-        "the map of another founding of this cluster; if that was wiped and founded again, restart \
-         this process with a copy of the new map"
-    } else {
-        return Ok(());
-    };
-    Err(invalid(format!("the map's place holds {problem}")))
-}
-
-fn describe_lag(stored: Option<u64>, own: u64) -> String {
-    let stored = stored.map_or("no map".into(), |version| format!("only version {version}"));
-    format!(
-        "etcd has {stored}, and this copy is version {own}; if that lasts, run \
-         `oncue cluster use-etcd` on the latest copy, and trust no replica before then"
-    )
 }
 
 fn changed(

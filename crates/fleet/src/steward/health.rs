@@ -8,6 +8,8 @@ use oncue_cache::{CacheEntry, ReplicaStatus, ServerEntry, ShardMap, admin};
 
 use super::survey::Survey;
 
+const GET_THE_LATEST: &str = "get the latest map, which is `last.toml` in a server's data folder";
+
 /// Why the server `name` cannot be stopped now: a line for each shard that would stop with it.
 /// There are none if the other replicas that are ready form a majority in each of its shards.
 ///
@@ -92,7 +94,7 @@ fn unlisted_shards(map: &ShardMap, survey: &Survey, name: &str) -> BTreeSet<Stri
             && in_map.is_none_or(|cache| it.roster.version > map.roster(cache, it.shard).version)
     };
     let explain = |ReplicaStatus { cache, shard, .. }: &ReplicaStatus| {
-        format!("{cache}/{shard} is on {name}, which this map does not show; get the latest map")
+        format!("{cache}/{shard} is on {name}, which this map does not show; {GET_THE_LATEST}")
     };
     survey.servers.values().flatten().filter(is_unlisted).map(explain).collect()
 }
@@ -127,7 +129,9 @@ fn missing_beside(
     let is_it = |server: &Option<&ServerEntry>| server.is_some_and(|server| server.name == name);
     members.clone().find(is_it)?;
     let trouble = |server: Option<&ServerEntry>| {
-        let Some(server) = server else { return Some("this map lacks one of its servers".into()) };
+        let Some(server) = server else {
+            return Some(format!("this map lacks one of its servers; {GET_THE_LATEST}"));
+        };
         let trouble = match survey.capacities.get(&server.name) {
             None => "does not answer",
             Some(capacity) if capacity.is_stopping => "is stopping",
