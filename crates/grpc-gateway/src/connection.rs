@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Gateway;
 use crate::forward::Client;
+use crate::intake::Intake;
 
 /// Enough for several pages at once on one connection.
 pub(crate) const STREAMS_MAX: u32 = 1024;
@@ -66,8 +67,8 @@ async fn speak(
         read = timeout(patience, stream.read_exact(&mut preface)) => read??,
         _ = leaving.changed() => return Ok(()),
     };
-    let (reader, writer) = tokio::io::split(&mut stream);
-    serve(gateway, tokio::io::join(preface.chain(reader), writer), client, leaving).await?;
+    let intake = Intake::new(&preface, &mut stream, Arc::clone(&client));
+    serve(gateway, intake, client, leaving).await?;
     // To close while the client still sends would reset the connection, and lose what is unsent.
     timeout(patience, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await??;
     Ok(())
@@ -81,8 +82,8 @@ async fn serve(
 ) -> Ending {
     let patience = gateway.limits.patience;
     let forward = service_fn(|request| {
-        let client = Arc::clone(&client);
-        async move { Ok::<_, Infallible>(client.forward(request).await) }
+        let response = client.forward(request);
+        async move { Ok::<_, Infallible>(response.await) }
     });
     let mut connection = pin!(
         Builder::new(TokioExecutor::new())

@@ -4,6 +4,8 @@ use std::error::Error;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -20,14 +22,14 @@ use tonic::{Code, Status};
 use tower_service::Service;
 
 use crate::Gateway;
-use crate::connection::{MOMENTS, STREAMS_MAX};
+use crate::connection::STREAMS_MAX;
 use crate::memory::{Account, Charge};
-use crate::unsent::Unsent;
+use crate::unsent::{Room, Unsent};
 
 /// About what a call's task and its stream take.
 const CALL_BYTES: usize = 4 << 10;
-/// What HTTP/2 counts for a field, beyond its name and its value.
-const FIELD_BYTES: usize = 32;
+/// About what a field takes beyond its name and its value, though it may have come as one byte.
+const FIELD_BYTES: usize = 128;
 /// A refusal may quote its request, and is cut off here.
 const REFUSAL_CHARS_MAX: usize = 400;
 /// A client's open calls, and as many again that it has given up and that are still running.
@@ -40,6 +42,7 @@ pub(crate) struct Client {
     account: Arc<Account>,
     patience: Duration,
     calls: Semaphore,
+    calls_made: AtomicU64,
     pub(crate) unsent: Arc<Unsent>,
     is_closing: watch::Sender<bool>,
 }
@@ -52,6 +55,7 @@ impl Client {
             account: Arc::new(Account::new(&gateway.memory)),
             patience: gateway.limits.patience,
             calls: Semaphore::new(CALLS_MAX),
+            calls_made: AtomicU64::new(0),
             unsent: Arc::default(),
             is_closing: watch::Sender::new(false),
         }
@@ -68,12 +72,49 @@ impl Client {
         self.is_closing.send_replace(true);
     }
 
+    /// How many calls it has made, with those that were refused.
+    pub(crate) fn calls_made(&self) -> u64 {
+        self.calls_made.load(Relaxed)
+    }
+
+    /// The call, or its refusal, is charged for before this returns, and so before another is read.
+    ///
     /// A handler goes on when its call is given up. So the call stays open too, in a task of its
     /// own, and counts against its client until the server has answered.
-    pub(crate) async fn forward(
-        self: Arc<Self>,
+    pub(crate) fn forward(
+        self: &Arc<Self>,
         request: Request<Incoming>,
-    ) -> Response<WholeBody> {
+    ) -> impl Future<Output = Response<WholeBody>> + use<> {
+        self.calls_made.fetch_add(1, Relaxed);
+        let (client, mut is_closing) = (Arc::clone(self), self.is_closing.subscribe());
+        let admitted = match self.admit(&request) {
+            Ok(charge) => Ok((request, charge)),
+            // The room beyond the limit is kept for the outcomes of calls that may have run.
+            Err(refusal) => Err(self.queue(*refusal, Charge::add_to_request)),
+        };
+        async move {
+            let (request, charge) = match admitted {
+                Ok(call) => call,
+                Err(refusal) => return refusal,
+            };
+            let caller = Arc::clone(&client);
+            let call = tokio::spawn(async move {
+                let outcome = caller.call(request, charge).await;
+                outcome.and_then(|it| caller.charge_for(it)).unwrap_or_else(|it| caller.fail(&it))
+            });
+            tokio::select! {
+                biased;
+                ended = call => {
+                    ended.unwrap_or_else(|it| client.fail(&Status::internal(it.to_string())))
+                }
+                _ = is_closing.changed() => client.fail(&Status::deadline_exceeded(
+                    "the gateway closed this connection before an answer came; it may have run",
+                )),
+            }
+        }
+    }
+
+    fn admit(&self, request: &Request<Incoming>) -> Result<Charge, Box<Response<WholeBody>>> {
         let kind = request.headers().get(CONTENT_TYPE).map(HeaderValue::as_bytes);
         let is_grpc = kind
             .is_some_and(|it| it == b"application/grpc" || it.starts_with(b"application/grpc+"));
@@ -81,39 +122,30 @@ impl Client {
             let mut response = Response::new(WholeBody::default());
             *response.status_mut() = StatusCode::UNSUPPORTED_MEDIA_TYPE;
             response.headers_mut().insert(ACCEPT, HeaderValue::from_static("application/grpc"));
-            return self.refuse(response);
+            return Err(response.into());
         }
-        let (client, mut is_closing) = (Arc::clone(&self), self.is_closing.subscribe());
-        let outcome = if *is_closing.borrow() {
-            Err(Status::unavailable("the gateway is closing this connection; try again"))
-        } else {
-            let call = tokio::spawn(async move { client.charge_for(client.call(request).await?) });
-            tokio::select! {
-                biased;
-                outcome = call => outcome.unwrap_or_else(|it| Err(Status::internal(it.to_string()))),
-                _ = is_closing.changed() => Err(Status::deadline_exceeded(
-                    "the gateway closed this connection before an answer came; it may have run",
-                )),
-            }
-        };
-        outcome.unwrap_or_else(|status| {
-            let message = String::from_iter(status.message().chars().take(REFUSAL_CHARS_MAX));
-            self.refuse(Status::new(status.code(), message).into_http())
-        })
+        if *self.is_closing.borrow() {
+            let status = Status::unavailable("the gateway is closing this connection; try again");
+            return Err(status.into_http().into());
+        }
+        let charge = Charge::new(&self.account);
+        let head_bytes = request.uri().path().len() + bytes_of(request.headers());
+        let has_room = charge.add_to_request(CALL_BYTES + head_bytes);
+        if has_room { Ok(charge) } else { Err(no_room().into_http().into()) }
     }
 
-    async fn call(&self, mut request: Request<Incoming>) -> Result<Response<WholeBody>, Status> {
+    async fn call(
+        &self,
+        mut request: Request<Incoming>,
+        charge: Charge,
+    ) -> Result<Response<WholeBody>, Status> {
         let _place = self.calls.try_acquire().map_err(|_| {
             Status::unavailable(
                 "too many calls that were given up are still running; wait for them",
             )
         })?;
         // This outlives the body, whose bytes are held until the call ends.
-        let charge = Arc::new(Charge::new(&self.account));
-        let head_bytes = request.uri().path().len() + bytes_of(request.headers());
-        if !charge.add_to_request(CALL_BYTES + head_bytes) {
-            return Err(no_room());
-        }
+        let charge = Arc::new(charge);
         request.headers_mut().append("x-forwarded-for", self.address.clone());
         let request = request.map(|body| Counted { body, charge: Arc::clone(&charge) });
         self.channel.clone().call(request).await.map_err(without_catalogue)
@@ -129,15 +161,24 @@ impl Client {
                  sooner, or raise its --buffers-mib",
             ));
         }
-        Ok(self.unsent.track(response, charge, Instant::now() + self.patience))
+        Ok(self.unsent.track(response, (charge, Room::Found), Instant::now() + self.patience))
     }
 
-    /// A refusal cannot be refused. If there is no room for it, its client has little time.
-    fn refuse(&self, response: Response<WholeBody>) -> Response<WholeBody> {
+    fn fail(&self, status: &Status) -> Response<WholeBody> {
+        let message = String::from_iter(status.message().chars().take(REFUSAL_CHARS_MAX));
+        self.queue(Status::new(status.code(), message).into_http(), Charge::add_to_response)
+    }
+
+    /// A refusal cannot be refused. If there is no room for it, no further call of its client is
+    /// read until it has left.
+    fn queue(
+        &self,
+        refusal: Response<WholeBody>,
+        add: fn(&Charge, usize) -> bool,
+    ) -> Response<WholeBody> {
         let charge = Charge::new(&self.account);
-        let has_room = charge.add_to_response(bytes_in(&response));
-        let time = if has_room { self.patience } else { self.patience / MOMENTS };
-        self.unsent.track(response, charge, Instant::now() + time)
+        let room = if add(&charge, bytes_in(&refusal)) { Room::Found } else { Room::Lacking };
+        self.unsent.track(refusal, (charge, room), Instant::now() + self.patience)
     }
 }
 

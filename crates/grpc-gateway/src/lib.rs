@@ -5,6 +5,7 @@
 
 mod connection;
 mod forward;
+mod intake;
 mod memory;
 mod tls;
 mod unsent;

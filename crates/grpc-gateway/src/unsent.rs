@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use http::{HeaderValue, Response};
@@ -19,6 +20,20 @@ pub(crate) struct Unsent {
     /// When each must have left, and a number that tells it from the others.
     due: Mutex<BTreeSet<(Instant, u64)>>,
     made: AtomicU64,
+    beyond_limit: Mutex<BeyondLimit>,
+}
+
+/// Whether a response's charge was within the limit.
+#[derive(PartialEq)]
+pub(crate) enum Room {
+    Found,
+    Lacking,
+}
+
+#[derive(Default)]
+struct BeyondLimit {
+    responses: usize,
+    reader: Option<Waker>,
 }
 
 impl Unsent {
@@ -31,16 +46,30 @@ impl Unsent {
         self.due.lock().is_empty().then(|| self.made.load(Relaxed))
     }
 
+    /// Waits until all that found no room have left.
+    pub(crate) fn poll_within_limit(&self, context: &Context<'_>) -> Poll<()> {
+        let mut beyond_limit = self.beyond_limit.lock();
+        if beyond_limit.responses == 0 {
+            return Poll::Ready(());
+        }
+        beyond_limit.reader = Some(context.waker().clone());
+        Poll::Pending
+    }
+
     /// hyper does not say when it has written a response, so its last part is made to own `charge`.
     pub(crate) fn track(
         self: &Arc<Self>,
         response: Response<WholeBody>,
-        charge: Charge,
+        (charge, room): (Charge, Room),
         due_at: Instant,
     ) -> Response<WholeBody> {
         let entry = (due_at, self.made.fetch_add(1, Relaxed));
         self.due.lock().insert(entry);
-        let held = Held { bytes: Bytes::new(), unsent: Arc::clone(self), entry, _charge: charge };
+        if room == Room::Lacking {
+            self.beyond_limit.lock().responses += 1;
+        }
+        let unsent = Arc::clone(self);
+        let held = Held { bytes: Bytes::new(), unsent, entry, room, _charge: charge };
         let (mut head, mut body) = response.into_parts();
         if let Some(value) = body.trailers.values_mut().last() {
             held.put_in(value);
@@ -57,6 +86,7 @@ struct Held {
     bytes: Bytes,
     unsent: Arc<Unsent>,
     entry: (Instant, u64),
+    room: Room,
     _charge: Charge,
 }
 
@@ -83,5 +113,12 @@ impl AsRef<[u8]> for Held {
 impl Drop for Held {
     fn drop(&mut self) {
         self.unsent.due.lock().remove(&self.entry);
+        if self.room == Room::Lacking {
+            let mut beyond_limit = self.unsent.beyond_limit.lock();
+            beyond_limit.responses -= 1;
+            let reader = beyond_limit.reader.take();
+            drop(beyond_limit);
+            reader.into_iter().for_each(Waker::wake);
+        }
     }
 }

@@ -66,10 +66,9 @@ fn the_grpc_gateway_has_descriptors_for_all_its_clients_before_it_listens() {
     assert!(size.trim().parse::<usize>().unwrap() >= 800);
 }
 
-/// Each asks for a service that there is not, again and again, and reads nothing.
-#[test]
-#[ignore = "known bug, at times: refusals-on-many-grpc-connections-pass-the-limit"]
-fn refusals_that_many_connections_leave_unread_stay_near_the_limit_on_memory() {
+/// The gateway's memory in MiB, after 400 connections have sent these fields again and again, and
+/// have read nothing. HPACK's table has a path and gRPC's content type.
+fn peak_with_deaf_clients(fields: &[u8]) -> usize {
     let gateway = Gateway::start(&["--buffers-mib", "16"]);
     let call = |id: u32, fields: &[u8]| {
         [&[0, 0, fields.len() as u8, 1, 5], &id.to_be_bytes()[..], fields].concat()
@@ -87,13 +86,26 @@ fn refusals_that_many_connections_leave_unread_stay_near_the_limit_on_memory() {
     let mut sockets = Vec::from_iter((0..400).map(connect));
     for round in 0..30 {
         let ids = (1..=200).map(|number| 2 * (200 * round + number) + 1);
-        let calls = Vec::from_iter(ids.flat_map(|id| call(id, b"\x83\x86\xbf\xbe")));
+        let calls = Vec::from_iter(ids.flat_map(|id| call(id, fields)));
         sockets.retain_mut(|socket| socket.write_all(&calls).is_ok());
         std::thread::sleep(Duration::from_millis(100));
     }
     let status =
         std::fs::read_to_string(format!("/proc/{}/status", gateway.process.pid())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    let peak_mib = peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10;
+    peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+}
+
+/// Each asks for a service that there is not.
+#[test]
+fn refusals_that_many_connections_leave_unread_stay_near_the_limit_on_memory() {
+    let peak_mib = peak_with_deaf_clients(b"\x83\x86\xbf\xbe");
+    assert!(peak_mib < 150, "it took {peak_mib} MiB");
+}
+
+/// These have no method, so HTTP/2 resets them and the gateway never sees a call.
+#[test]
+fn so_do_the_resets_of_streams_that_are_malformed() {
+    let peak_mib = peak_with_deaf_clients(b"\x86\xbf\xbe");
     assert!(peak_mib < 150, "it took {peak_mib} MiB");
 }

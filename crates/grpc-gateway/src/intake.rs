@@ -1,0 +1,189 @@
+//! Lets a client's streams in one at a time, so that each is charged for before the next is read.
+//!
+//! HTTP/2 opens all the streams that it can read before it tells of any, and a stream of 13 bytes
+//! takes kilobytes. Only the start of a stream is ever held back, and only until the client has
+//! taken an answer that needs no window. So a client that reads is never stuck.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::forward::Client;
+
+/// A frame begins with three bytes of length and one of kind. Its flags and its stream follow.
+const FRONT_BYTES: usize = 4;
+const FLAGS_AND_STREAM_BYTES: usize = 5;
+const HEADERS: u8 = 1;
+
+/// A client's connection, as HTTP/2 sees it.
+pub(crate) struct Intake<Stream> {
+    stream: Stream,
+    client: Arc<Client>,
+    frames: Frames,
+    /// What has been read from the stream, and not yet let in.
+    held_back: Bytes,
+    /// How many calls the client had made when its last stream was let in.
+    calls_before: Option<u64>,
+    has_paused: bool,
+    is_write_blocked: bool,
+}
+
+/// Finds the frames that may open a stream.
+#[derive(Default)]
+struct Frames {
+    bytes_to_next: usize,
+    front: [u8; FRONT_BYTES],
+    front_bytes: usize,
+    is_at_headers: bool,
+}
+
+impl Frames {
+    /// How many of `bytes` there are up to the end of such a frame's front, or else all of them.
+    fn pass(&mut self, bytes: &[u8]) -> usize {
+        let mut passed = 0;
+        while passed < bytes.len() && !self.is_at_headers {
+            let skipped = self.bytes_to_next.min(bytes.len() - passed);
+            self.bytes_to_next -= skipped;
+            passed += skipped;
+            let Some(&byte) = bytes.get(passed) else { break };
+            self.front[self.front_bytes] = byte;
+            self.front_bytes = (self.front_bytes + 1) % FRONT_BYTES;
+            passed += 1;
+            if self.front_bytes == 0 {
+                let length = u32::from_be_bytes(self.front) >> 8;
+                self.bytes_to_next = FLAGS_AND_STREAM_BYTES + length as usize;
+                self.is_at_headers = byte == HEADERS;
+            }
+        }
+        passed
+    }
+}
+
+impl<Stream> Intake<Stream> {
+    /// `preface` has been read from `stream` already.
+    pub(crate) fn new(preface: &[u8], stream: Stream, client: Arc<Client>) -> Self {
+        Self {
+            stream,
+            client,
+            frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
+            held_back: Bytes::copy_from_slice(preface),
+            calls_before: None,
+            has_paused: false,
+            is_write_blocked: false,
+        }
+    }
+
+    /// Waits until the last stream is charged for within the limit, or its answer has left.
+    fn poll_turn(&mut self, context: &Context<'_>) -> Poll<()> {
+        let calls = Some(self.client.calls_made());
+        if calls == self.calls_before {
+            // HTTP/2 hands a call over once there is nothing to read.
+            if !std::mem::replace(&mut self.has_paused, true) {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            // It was no call, so HTTP/2 has an answer of its own, which nothing charges for.
+            if self.is_write_blocked {
+                return Poll::Pending;
+            }
+        }
+        ready!(self.client.unsent.poll_within_limit(context));
+        (self.calls_before, self.has_paused) = (calls, false);
+        Poll::Ready(())
+    }
+
+    fn note_write<T>(&mut self, context: &Context<'_>, written: Poll<T>) -> Poll<T> {
+        if self.is_write_blocked && written.is_ready() && self.frames.is_at_headers {
+            context.waker().wake_by_ref();
+        }
+        self.is_write_blocked = written.is_pending();
+        written
+    }
+}
+
+impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        if this.frames.is_at_headers {
+            ready!(this.poll_turn(context));
+            this.frames.is_at_headers = false;
+        }
+        if this.held_back.is_empty() {
+            this.held_back = Bytes::new();
+            let start = buffer.filled().len();
+            ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
+            let end = start + this.frames.pass(&buffer.filled()[start..]);
+            this.held_back = Bytes::copy_from_slice(&buffer.filled()[end..]);
+            buffer.set_filled(end);
+        } else {
+            let fitting = &this.held_back[..this.held_back.len().min(buffer.remaining())];
+            let passed = this.frames.pass(fitting);
+            buffer.put_slice(&fitting[..passed]);
+            this.held_back.advance(passed);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<Stream: AsyncWrite + Unpin> AsyncWrite for Intake<Stream> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write(context, bytes);
+        self.note_write(context, written)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        pieces: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write_vectored(context, pieces);
+        self.note_write(context, written)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let flushed = Pin::new(&mut self.stream).poll_flush(context);
+        self.note_write(context, flushed)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_frame_of_headers_is_found_however_the_bytes_are_cut() {
+        let frame = |kind, bytes: u16| {
+            [&[0][..], &bytes.to_be_bytes(), &[kind, 1, 1, 1, 1, 1], &vec![1; bytes.into()]]
+                .concat()
+        };
+        let bytes = [frame(0, 300), frame(1, 0), frame(1, 5), frame(9, 1), frame(1, 1)].concat();
+        for piece_bytes in 1..=bytes.len() {
+            let (mut frames, mut at, mut stops) = (Frames::default(), 0, Vec::new());
+            while at < bytes.len() {
+                at += frames.pass(&bytes[at..bytes.len().min(at + piece_bytes)]);
+                stops.extend(std::mem::take(&mut frames.is_at_headers).then(|| at - FRONT_BYTES));
+            }
+            assert_eq!(stops, [309, 318, 342]);
+        }
+    }
+}
