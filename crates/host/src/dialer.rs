@@ -11,9 +11,10 @@ use oncue_proto::{
     Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Refusal, Settings, Time,
 };
 use oncue_sync::atomic::AtomicBool;
+use smallvec::smallvec;
 
 use crate::Sink;
-use crate::lane::{Command, Completion, HostCaller, Piece, Station, finish_at_once};
+use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
 use crate::sleep::Sleep;
 
 /// Bounds how long a lane's lock is held to start one piece. A larger part of a page is cut up.
@@ -44,6 +45,8 @@ impl Ticket {
 /// The calling side of a host. It can outlive the host, and then refuses every call.
 pub struct Dialer {
     pub(crate) callers: Box<[Station<HostCaller>]>,
+    /// One for each of those.
+    pub(crate) duties: Box<[Arc<Duties>]>,
     pub(crate) link: Arc<Downlink>,
     pub(crate) sleep: Sleep,
     settings: Settings,
@@ -55,8 +58,11 @@ pub struct Dialer {
 
 impl Dialer {
     pub(crate) fn new(settings: Settings, address: SocketAddr, lanes: usize, sleep: Sleep) -> Self {
+        let duties: Box<[_]> = (0..lanes).map(|_| Arc::new(Duties::new())).collect();
+        let station = |lane| Station::new(new_caller(settings, lane, &duties[lane]));
         Self {
-            callers: (0..lanes).map(|lane| Station::new(new_caller(settings, lane))).collect(),
+            callers: (0..lanes).map(station).collect(),
+            duties,
             link: Arc::new(Downlink::new(&settings, lanes)),
             sleep,
             settings,
@@ -173,9 +179,15 @@ impl Dialer {
         if self.is_stopped() {
             return piece.refuse(|| Ending::Busy(Refusal::Stopped));
         }
-        match self.callers[lane].post(thread_stripe(), Command::Start(piece)) {
-            Err(Command::Start(piece)) => piece.refuse(|| Ending::Busy(Refusal::CallerOverloaded)),
-            _ => self.wake(lane),
+        let (duties, refusal) = (&self.duties[lane], || Ending::Busy(Refusal::CallerOverloaded));
+        let Some(duty) = duties.reserve() else { return piece.refuse(refusal) };
+        let (positions, mut outcomes) = (0..piece.len(), Vec::new());
+        if self.callers[lane].post(thread_stripe(), piece.into_command(duties, duty)).is_ok() {
+            return self.wake(lane);
+        }
+        if let Some(sink) = duties.report(duty, positions.map(|at| (at, refusal())), &mut outcomes)
+        {
+            finish_at_once(sink, outcomes);
         }
     }
 
@@ -193,11 +205,14 @@ impl Dialer {
             return false;
         }
         let lane = ticket.lane % self.callers.len();
-        let timer = Command::Timer(at, Completion::of_timer(sink, token, ticket.cancel_id));
-        if let Err(Command::Timer(_, completion)) = self.callers[lane].post(thread_stripe(), timer)
-        {
-            completion.dismiss();
-            return false;
+        let duties = &self.duties[lane];
+        let Some(duty) = duties.reserve() else { return false };
+        duties.fill(duty, sink, smallvec![Some((token, at))], true);
+        let timer = Command::Timer { at, duty, cancel_id: ticket.cancel_id };
+        if self.callers[lane].post(thread_stripe(), timer).is_err() {
+            // If there is no sink left to tell, the timer has rung already.
+            let ending = std::iter::once((0, Ending::Timeout));
+            return duties.report(duty, ending, &mut Vec::new()).is_none();
         }
         self.wake(lane);
         true
@@ -205,6 +220,9 @@ impl Dialer {
 
     /// Gives calls or a timer up. If this cannot be queued, their deadline does the same later.
     pub fn cancel(&self, Ticket { lane, cancel_id }: Ticket) {
+        if self.is_stopped() {
+            return;
+        }
         let lane = lane % self.callers.len();
         let _ = self.callers[lane].post(thread_stripe(), Command::Cancel(cancel_id));
         self.wake(lane);
@@ -215,6 +233,7 @@ impl Dialer {
         self.callers[lane].kick();
         if self.is_stopped() {
             self.callers[lane].drop_mail();
+            self.duties[lane].end_all();
         } else {
             self.sleep.wake_one();
         }
@@ -232,13 +251,15 @@ impl Dialer {
     /// Ends every open call as a timeout.
     pub(crate) fn end_all(&self) {
         for (lane, caller) in self.callers.iter().enumerate() {
-            caller.clear(new_caller(self.settings, lane));
+            caller.clear(new_caller(self.settings, lane, &self.duties[lane]));
+            self.duties[lane].end_all();
         }
     }
 }
 
-fn new_caller(settings: Settings, lane: usize) -> HostCaller {
-    HostCaller::new(Caller::new(settings, lane as u8, crate::runtime::fresh_seed()))
+fn new_caller(settings: Settings, lane: usize, duties: &Arc<Duties>) -> HostCaller {
+    let calls = Caller::new(settings, lane as u8, crate::runtime::fresh_seed());
+    HostCaller::new(calls, Arc::clone(duties))
 }
 
 /// A number that no other call of this process has, and that is not zero. Threads take them in

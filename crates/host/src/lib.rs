@@ -30,6 +30,8 @@ mod secret;
 mod service_stats;
 mod silence;
 mod sleep;
+#[cfg(all(test, not(shuttle)))]
+mod stalls;
 mod stats;
 mod stripes;
 

@@ -31,7 +31,7 @@ impl Core<'_> {
             if shared.has_queued_work() || shared.dialer.is_stopped() {
                 return Duration::ZERO;
             }
-            let wake_at = wake_at.min(shared.long_queues_due_at());
+            let wake_at = wake_at.min(shared.long_queues_due_at()).min(shared.overdue.wake_at());
             (0..shared.lanes.len()).map(|lane| shared.lane_due_at(lane)).fold(wake_at, Time::min)
                 - now
         };

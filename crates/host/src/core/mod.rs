@@ -6,6 +6,7 @@ mod guests;
 mod idle;
 mod meter;
 mod network;
+mod overdue;
 mod port;
 mod review;
 mod shared;
@@ -101,6 +102,7 @@ impl<'a> Core<'a> {
         let moved_datagrams = self.attend_lanes();
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
         let ran_handler = self.run_until(Planner::handlers_until(began_at, now));
+        self.end_overdue_calls();
         self.review();
         if !moved_datagrams && !ran_handler {
             self.idle();

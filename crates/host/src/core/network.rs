@@ -7,7 +7,7 @@ use oncue_proto::{Arrival, Buffer, Direction, RequestHandle, Time};
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
-use crate::lane::{Ended, Half, JobNews, Station, deliver};
+use crate::lane::{Ended, Half, JobNews, Station};
 use crate::{Outcome, advice, os};
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
@@ -54,7 +54,7 @@ impl Core<'_> {
         false
     }
 
-    fn attend(&mut self, lane: usize) -> bool {
+    pub(super) fn attend(&mut self, lane: usize) -> bool {
         let (shared, began_at) = (self.shared, self.meter.now());
         shared.lanes[lane].note_attended(began_at);
         let (mut visit, mut had_work) = (Visit::new(began_at, lane, self.home), false);
@@ -165,7 +165,7 @@ impl Core<'_> {
                     &shared.config.secret,
                 );
             }
-            deliver(ended, &mut core.network.outcomes);
+            shared.dialer.duties[lane].deliver(ended, &mut core.network.outcomes);
         };
         let had_work =
             self.drive_station((lane, sends_max), &shared.dialer.callers[lane], &mut endings, end);

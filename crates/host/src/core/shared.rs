@@ -11,6 +11,7 @@ use crossbeam_utils::CachePadded;
 use oncue_proto::{Counters, Drain, Time};
 use oncue_sched::{Lanes, Scheduler};
 
+use super::overdue::Overdue;
 use super::review::{Presence, Review};
 use crate::direct::Direct;
 use crate::lane::{Lane, Queue, Work};
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub(super) guests: Box<[Option<Arc<dyn Guest>>]>,
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
     pub(super) review: Review,
+    pub(super) overdue: Overdue,
     pub(super) presences: Box<[CachePadded<Presence>]>,
     pub(super) figures: Box<[CachePadded<CoreFigures>]>,
     /// By core, then by service.
@@ -63,6 +65,7 @@ impl Shared {
             handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
             pollers: pollers.into(),
             review: Review::new(&scheduler),
+            overdue: Overdue::default(),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
             config,

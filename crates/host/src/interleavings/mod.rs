@@ -1,4 +1,5 @@
 //! The structures that cores share, under many schedules: `cargo xtask interleavings`.
 
+mod duties;
 mod queues;
 mod stations;

@@ -1,22 +1,34 @@
 //! The calling half of a lane: the protocol's caller, and the timers that its users have set.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use oncue_proto::{Arrival, Caller, Counters, Ending, Machine, Refusal, Time, Transmit};
+use oncue_proto::{
+    Arrival, Call, CallKey, Caller, Counters, Ending, Machine, Refusal, Time, Transmit,
+};
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use smallvec::SmallVec;
 
-use super::{Completion, Ended, Half, Piece};
+use super::{Duties, Duty, Ended, Half};
 
 /// With more than this, the earliest ends before its time.
 const TIMERS_MAX: usize = 1 << 16;
 
 pub(crate) enum Command {
-    Start(Piece),
+    /// Starts a [piece](super::Piece).
+    Start {
+        calls: SmallVec<[Call; 1]>,
+        duty: Duty,
+        cancel_id: Option<u64>,
+    },
     /// Gives up the piece or the timer with this `cancel_id`.
     Cancel(u64),
-    /// Ends the completion at that time.
-    Timer(Time, Completion),
+    Timer {
+        at: Time,
+        duty: Duty,
+        cancel_id: u64,
+    },
 }
 
 /// A call, by its piece's key and its position there.
@@ -26,32 +38,42 @@ pub(crate) struct Place {
     position: usize,
 }
 
+struct OpenPiece {
+    duty: Duty,
+    /// Each call's, until it ends.
+    keys: SmallVec<[Option<CallKey>; 1]>,
+    open_calls: usize,
+    cancel_id: Option<u64>,
+}
+
 pub(crate) struct HostCaller {
     calls: Caller<Place>,
-    pieces: Slab<Completion>,
+    duties: Arc<Duties>,
+    pieces: Slab<OpenPiece>,
     piece_of_cancel_id: FxHashMap<u64, usize>,
-    /// That of the last output, until there are no more.
-    last_piece: Option<usize>,
-    /// By their time, and then by the order in which they were set.
-    timers: BTreeMap<(Time, u64), Completion>,
+    /// By their time, and then by the order in which they were set. Each has its `cancel_id`.
+    timers: BTreeMap<(Time, u64), (Duty, u64)>,
     timer_of_cancel_id: FxHashMap<u64, (Time, u64)>,
-    cancelled_timers: Vec<Completion>,
+    /// Timers that were cancelled, and calls that were refused while they were in the mail.
+    called_off: Vec<Ended>,
+    shed: u64,
     timers_set: u64,
     now: Time,
 }
 
 impl HostCaller {
-    pub(crate) fn new(calls: Caller<Place>) -> Self {
-        let (pieces, piece_of_cancel_id, last_piece, timers) = Default::default();
-        let (timer_of_cancel_id, cancelled_timers, timers_set, now) = Default::default();
+    pub(crate) fn new(calls: Caller<Place>, duties: Arc<Duties>) -> Self {
+        let (pieces, piece_of_cancel_id, timers) = Default::default();
+        let (timer_of_cancel_id, called_off, shed, timers_set, now) = Default::default();
         Self {
             calls,
+            duties,
             pieces,
             piece_of_cancel_id,
-            last_piece,
             timers,
             timer_of_cancel_id,
-            cancelled_timers,
+            called_off,
+            shed,
             timers_set,
             now,
         }
@@ -61,23 +83,34 @@ impl HostCaller {
         self.timers.first_key_value().map_or(Time::NEVER, |(&(at, _), _)| at)
     }
 
-    fn start(&mut self, now: Time, Piece { calls, mut completion }: Piece) {
-        let piece = self.pieces.vacant_key();
-        let keys = completion.calls.iter_mut().flatten().map(|(_, key)| key);
-        for (position, (call, key)) in calls.into_iter().zip(keys).enumerate() {
-            *key = self.calls.start_cancellable(now, call, Place { piece, position });
+    fn start(&mut self, now: Time, calls: SmallVec<[Call; 1]>, duty: Duty, cancel_id: Option<u64>) {
+        // `now` may be from before a stall, so it does not show what has been refused since.
+        let (refused_until, piece) = (self.duties.start(duty), self.pieces.vacant_key());
+        let start = |(position, call): (usize, Call)| {
+            if call.deadline > refused_until {
+                return Some(self.calls.start_cancellable(now, call, Place { piece, position }));
+            }
+            let ending = Ending::Busy(Refusal::CallerOverloaded);
+            self.called_off.push(Ended::new(duty, position, ending));
+            self.shed += 1;
+            None
+        };
+        let keys: SmallVec<_> = calls.into_iter().enumerate().map(start).collect();
+        let open_calls = keys.iter().flatten().count();
+        if open_calls > 0 {
+            self.piece_of_cancel_id.extend(cancel_id.map(|id| (id, piece)));
+            self.pieces.insert(OpenPiece { duty, keys, open_calls, cancel_id });
         }
-        self.piece_of_cancel_id.extend(completion.cancel_id.map(|id| (id, piece)));
-        self.pieces.insert(completion);
     }
 
     fn cancel(&mut self, cancel_id: u64) {
         if let Some(key) = self.timer_of_cancel_id.remove(&cancel_id) {
-            self.cancelled_timers.extend(self.timers.remove(&key));
+            let refuse = |(duty, _)| Ended::new(duty, 0, Ending::Busy(Refusal::Declined));
+            self.called_off.extend(self.timers.remove(&key).map(refuse));
         }
         let Some(&piece) = self.piece_of_cancel_id.get(&cancel_id) else { return };
-        for (position, call) in self.pieces[piece].calls.iter().enumerate() {
-            call.inspect(|&(_, key)| self.calls.cancel(key, &Place { piece, position }));
+        for (position, key) in self.pieces[piece].keys.iter().enumerate() {
+            key.inspect(|&key| self.calls.cancel(key, &Place { piece, position }));
         }
     }
 }
@@ -101,7 +134,8 @@ impl Machine for HostCaller {
     }
 
     fn counters(&self) -> Counters {
-        self.calls.counters()
+        let counters = self.calls.counters();
+        Counters { shed: counters.shed + self.shed, ..counters }
     }
 }
 
@@ -111,42 +145,44 @@ impl Half for HostCaller {
 
     fn apply(&mut self, now: Time, command: Command) {
         match command {
-            Command::Start(piece) => self.start(now, piece),
+            Command::Start { calls, duty, cancel_id } => self.start(now, calls, duty, cancel_id),
             Command::Cancel(cancel_id) => self.cancel(cancel_id),
-            Command::Timer(at, completion) => {
+            Command::Timer { at, duty, cancel_id } => {
                 self.timers_set += 1;
                 let key = (at, self.timers_set);
-                self.timer_of_cancel_id.extend(completion.cancel_id.map(|id| (id, key)));
-                self.timers.insert(key, completion);
+                self.timer_of_cancel_id.insert(cancel_id, key);
+                self.timers.insert(key, (duty, cancel_id));
             }
         }
     }
 
     fn weight(command: &Command) -> usize {
-        if let Command::Start(piece) = command { piece.len() } else { 1 }
+        if let Command::Start { calls, .. } = command { calls.len() } else { 1 }
     }
 
     fn poll_output(&mut self) -> Option<Ended> {
-        let last_piece = self.last_piece.take();
-        if let Some(mut timer) = self.cancelled_timers.pop() {
-            return Some(timer.end(0, Ending::Busy(Refusal::Declined), false));
+        if let Some(ended) = self.called_off.pop() {
+            return Some(ended);
         }
         if self.next_timer_at() <= self.now || self.timers.len() > TIMERS_MAX {
-            let (_, mut timer) = self.timers.pop_first()?;
-            timer.cancel_id.inspect(|id| _ = self.timer_of_cancel_id.remove(id));
-            return Some(timer.end(0, Ending::Timeout, false));
+            let (_, (duty, cancel_id)) = self.timers.pop_first()?;
+            self.timer_of_cancel_id.remove(&cancel_id);
+            return Some(Ended::new(duty, 0, Ending::Timeout));
         }
         let (Place { piece, position }, ending) = self.calls.poll_ending()?;
-        let mut ended = self.pieces[piece].end(position, ending, last_piece == Some(piece));
+        let open = &mut self.pieces[piece];
+        open.keys[position].take().expect("a call ends once");
+        open.open_calls -= 1;
+        let mut ended = Ended::new(open.duty, position, ending);
         if !matches!(ended.ending, Ending::Response(..)) {
             ended.unheard = self.calls.take_unheard();
             if ended.unheard.is_none() {
                 crate::advice::on_failed_call();
             }
         }
-        if !self.pieces[piece].is_over() {
-            self.last_piece = Some(piece);
-        } else if let Some(cancel_id) = self.pieces.remove(piece).cancel_id {
+        if open.open_calls == 0
+            && let Some(cancel_id) = self.pieces.remove(piece).cancel_id
+        {
             self.piece_of_cancel_id.remove(&cancel_id);
         }
         Some(ended)

@@ -1,6 +1,8 @@
 //! A lane: a socket, the protocol state of the sessions that are steered to it, and a queue.
 
 mod caller;
+mod duties;
+mod finish;
 mod piece;
 mod queue;
 mod server;
@@ -16,8 +18,9 @@ use oncue_sync::atomic::{AtomicU32, AtomicU64};
 use socket2::Socket;
 
 pub(crate) use self::caller::{Command, HostCaller};
-pub use self::piece::finish_at_once;
-pub(crate) use self::piece::{Completion, Ended, Piece, deliver};
+pub(crate) use self::duties::{Duties, Duty, Ended, Untold};
+pub use self::finish::finish_at_once;
+pub(crate) use self::piece::Piece;
 pub(crate) use self::queue::{Queue, Work};
 pub(crate) use self::server::JobNews;
 pub(crate) use self::station::{Half, Station};

@@ -166,9 +166,7 @@ impl<M: Half> Station<M> {
 
     /// Drops all mail, and the machine in favour of `empty`. For when the cores have stopped.
     pub(crate) fn clear(&self, empty: M) {
-        // What is dropped may call back, so the lock is released first.
-        let old = std::mem::replace(&mut *self.machine.lock(), empty);
-        drop(old);
+        *self.machine.lock() = empty;
         self.drop_mail();
     }
 
