@@ -8,12 +8,13 @@ use oncue_sched::RECEIVES_A_READ;
 use socket2::Socket;
 
 use crate::Secret;
-use crate::os::{self, Batch, Inbox};
+use crate::os::{self, Batch, Emptied, Inbox};
 use crate::secret::KeysView;
 
 /// A UDP socket that is set up as a lane's is. Any thread's [`Sealer`] can use it.
 pub struct SealedSocket {
     socket: Socket,
+    emptied: Emptied,
     address: SocketAddr,
 }
 
@@ -29,7 +30,7 @@ impl SealedSocket {
     /// If `listen` is unspecified, each arrival says which address was called.
     pub fn bind(listen: SocketAddr) -> io::Result<Self> {
         let (mut sockets, address) = os::bind_lanes(listen, 1)?;
-        Ok(Self { socket: sockets.remove(0), address })
+        Ok(Self { socket: sockets.remove(0), emptied: Emptied::new(), address })
     }
 }
 
@@ -42,7 +43,7 @@ impl Sealer {
     /// Reads one batch without waiting, and gives `take` each authentic datagram in clear. Returns
     /// whether there was anything to read.
     pub fn receive(&mut self, from: &SealedSocket, mut take: impl FnMut(Arrival, &[u8])) -> bool {
-        if !self.inbox.receive(&from.socket, &mut self.batch) {
+        if !self.inbox.receive(&from.socket, &from.emptied, &mut self.batch) {
             return false;
         }
         let has_more = self.batch.received.len() >= RECEIVES_A_READ;

@@ -9,6 +9,7 @@ use super::Shared;
 use super::backlog::Backlog;
 use crate::Config;
 use crate::direct::FrameSender;
+use crate::lane::Lane;
 use crate::os::{self, Batch, Inbox};
 use crate::stats::CoreFigures;
 
@@ -62,7 +63,8 @@ impl<'a> Port<'a> {
     pub(super) fn receive(&mut self, now: Time, lane: usize, is_home: bool) -> Option<&Batch> {
         let direct = self.shared.direct.as_ref();
         if direct.is_none() || !is_home || now >= self.ask_socket_at {
-            if self.inbox.receive(&self.shared.lanes[lane].socket, &mut self.batch) {
+            let Lane { socket, emptied, .. } = &self.shared.lanes[lane];
+            if self.inbox.receive(socket, emptied, &mut self.batch) {
                 return Some(&self.batch);
             }
             if is_home {

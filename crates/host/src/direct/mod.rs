@@ -24,13 +24,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use crossbeam_utils::CachePadded;
 
 pub(crate) use self::frames::FrameSender;
 use self::interface::Interface;
 use self::netlink::Netlink;
 use self::next_hops::NextHops;
 use crate::os::ring::Ring;
-use crate::os::{Batch, bpf};
+use crate::os::{Batch, Emptied, bpf};
 
 /// Twice a port's buffer. What does not fit goes to the lane's socket.
 const RING_BYTES: usize = 1 << 20;
@@ -44,6 +45,8 @@ const ALWAYS_WAKE: u32 = 2;
 /// A host's open direct path. Dropping it detaches the program.
 pub(crate) struct Direct {
     pub(crate) rings: Box<[Ring]>,
+    /// One for each ring.
+    emptied: Box<[CachePadded<Emptied>]>,
     interface: Interface,
     listen: SocketAddrV4,
     next_hops: Arc<ArcSwap<NextHops>>,
@@ -73,7 +76,8 @@ impl Direct {
         let shared = Arc::downgrade(&next_hops);
         let thread = std::thread::Builder::new().name("oncue-routes".into());
         thread.spawn(move || follow_routes(netlink, &shared))?;
-        Ok(Self { rings, interface, listen, next_hops, wake_flags, _attachment })
+        let emptied = (0..lanes).map(|_| Emptied::new().into()).collect();
+        Ok(Self { rings, emptied, interface, listen, next_hops, wake_flags, _attachment })
     }
 
     pub(crate) fn interface_name(&self) -> &str {
@@ -82,7 +86,12 @@ impl Direct {
 
     /// Reads what is waiting in a lane's ring. Returns whether there was anything.
     pub(crate) fn receive(&self, lane: usize, batch: &mut Batch) -> bool {
-        records::take(&self.rings[lane], batch, self.listen.ip().is_unspecified())
+        records::take(
+            &self.rings[lane],
+            &self.emptied[lane],
+            batch,
+            self.listen.ip().is_unspecified(),
+        )
     }
 
     pub(crate) fn sender(&self, buffer_bytes: usize) -> io::Result<FrameSender> {

@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use oncue_proto::{Arrival, Time};
+use oncue_proto::Arrival;
 use oncue_sched::RECEIVES_A_READ;
 use zerocopy::network_endian::U16;
 use zerocopy::{FromBytes, Immutable, KnownLayout};
 
 use crate::os::ring::Ring;
-use crate::os::{self, Batch, Received};
+use crate::os::{self, Batch, Clocks, Emptied, Received};
 
 /// Room for the most that the kernel merges, which is 64 KiB.
 pub(super) const RECORD_BYTES_MAX: usize = 96 << 10;
@@ -37,8 +37,17 @@ impl Record {
 }
 
 /// Reads what is waiting in `ring`. Returns whether there was anything.
-pub(super) fn take(ring: &Ring, batch: &mut Batch, notes_destination: bool) -> bool {
-    let Some(mut cursor) = ring.cursor() else { return false };
+pub(super) fn take(
+    ring: &Ring,
+    emptied: &Emptied,
+    batch: &mut Batch,
+    notes_destination: bool,
+) -> bool {
+    let (since, before) = (emptied.get(), Clocks::read());
+    let Some(mut cursor) = ring.cursor() else {
+        emptied.set(before);
+        return false;
+    };
     let mut records = ArrayVec::<Range<usize>, RECEIVES_A_READ>::new();
     let mut end = 0;
     while !records.is_full()
@@ -53,10 +62,9 @@ pub(super) fn take(ring: &Ring, batch: &mut Batch, notes_destination: bool) -> b
     let (now, wall) = os::now_and_wall();
     batch.read_at = now;
     batch.received.clear();
+    let clocks = (since, Clocks::new(now, wall));
     batch.received.extend(
-        records
-            .into_iter()
-            .map(|range| received(&batch.bytes, range, now, wall, notes_destination)),
+        records.into_iter().map(|range| received(&batch.bytes, range, clocks, notes_destination)),
     );
     true
 }
@@ -64,8 +72,7 @@ pub(super) fn take(ring: &Ring, batch: &mut Batch, notes_destination: bool) -> b
 fn received(
     bytes: &[u8],
     range: Range<usize>,
-    now: Time,
-    wall: Duration,
+    (since, now): (Clocks, Clocks),
     notes_destination: bool,
 ) -> Received {
     let (head, _) = Record::read_from_prefix(&bytes[range.clone()]).expect("the program wrote one");
@@ -74,8 +81,8 @@ fn received(
         local: notes_destination.then(|| head.destination.into()),
         has_more: false,
         at: match head.arrived_at_ns {
-            0 => now,
-            stamp_ns => now - wall.saturating_sub(Duration::from_nanos(stamp_ns)),
+            0 => now.at,
+            stamp_ns => since.arrival(Duration::from_nanos(stamp_ns), now),
         },
     };
     let range = range.start + size_of::<Record>()..range.end;

@@ -24,10 +24,12 @@ pub(crate) use self::piece::Piece;
 pub(crate) use self::queue::{Queue, Work};
 pub(crate) use self::server::JobNews;
 pub(crate) use self::station::{Half, Station};
+use crate::os::Emptied;
 
 /// The serving half of a lane. Its calling half is in the `Dialer`, which clients keep alive.
 pub(crate) struct Lane {
     pub(crate) socket: Socket,
+    pub(crate) emptied: CachePadded<Emptied>,
     pub(crate) server: Station<Server>,
     pub(crate) queue: Queue,
     attended_at_ns: CachePadded<AtomicU64>,
@@ -39,6 +41,7 @@ impl Lane {
         let (attended_at_ns, drops) = Default::default();
         Self {
             socket,
+            emptied: Emptied::new().into(),
             server: Station::new(server),
             queue: Queue::new(services, wait_max),
             attended_at_ns,

@@ -10,7 +10,7 @@ use libc::{c_int, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, msghdr, sock
 use oncue_proto::{Arrival, Time, Transmit};
 use socket2::{SockAddr, Socket};
 
-use super::{Batch, Received};
+use super::{Batch, Clocks, Emptied, Received};
 
 const BATCH: usize = oncue_sched::RECEIVES_A_READ;
 const SLOT_BYTES: usize = Batch::SLOT_BYTES;
@@ -25,17 +25,24 @@ pub(crate) struct Inbox {
     controls: [Control; BATCH],
     vectors: [iovec; BATCH],
     headers: [mmsghdr; BATCH],
+    /// When the batch's socket had last been empty.
+    since: Clocks,
 }
 
 impl Inbox {
     pub(crate) fn new() -> Self {
         // SAFETY: these are C structures of integers and pointers, for which zero is a value.
         let (names, controls, vectors, headers) = unsafe { mem::zeroed() };
-        Self { names, controls, vectors, headers }
+        Self { names, controls, vectors, headers, since: Clocks::default() }
     }
 
     /// Reads what is waiting, without blocking. Returns whether there was anything.
-    pub(crate) fn receive(&mut self, socket: &Socket, batch: &mut Batch) -> bool {
+    pub(crate) fn receive(
+        &mut self,
+        socket: &Socket,
+        emptied: &Emptied,
+        batch: &mut Batch,
+    ) -> bool {
         for (slot, bytes) in batch.bytes.chunks_mut(SLOT_BYTES).enumerate() {
             self.vectors[slot] = iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
             let header = &mut self.headers[slot].msg_hdr;
@@ -46,9 +53,14 @@ impl Inbox {
             header.msg_controllen = size_of::<Control>() as _;
         }
         let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
+        self.since = emptied.get();
+        let before = Clocks::read();
         // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths
         // it states.
         let count = unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
+        if count < BATCH as c_int {
+            emptied.set(before);
+        }
         let Ok(count) = usize::try_from(count) else { return false };
         let (now, wall) = super::now_and_wall();
         batch.read_at = now;
@@ -73,7 +85,7 @@ impl Inbox {
                     (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
                         let stamp: libc::timespec = data(next);
                         let stamp = Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32);
-                        received.arrival.at = now - wall.saturating_sub(stamp);
+                        received.arrival.at = self.since.arrival(stamp, Clocks::new(now, wall));
                     }
                     (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => received.drops = Some(data(next)),
                     (libc::SOL_UDP, libc::UDP_GRO) => {
@@ -185,19 +197,21 @@ mod tests {
     use super::*;
 
     #[test]
-    #[ignore = "known bug: clock-step-misjudges-waits"]
     fn a_datagram_is_no_younger_for_a_step_back_of_the_wall_clock() {
         let (sockets, address) = crate::os::bind_lanes(([127, 0, 0, 1], 0).into(), 1).unwrap();
         let (mut inbox, mut batch, wait) = (Inbox::new(), Batch::new(), Duration::from_millis(20));
         let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let emptied = Emptied::new();
         // The kernel takes a moment to begin its stamps.
         while batch.received.first().is_none_or(|it| batch.read_at - it.arrival.at < wait) {
             sender.send_to(&[0; 64], address).unwrap();
             std::thread::sleep(wait);
-            inbox.receive(&sockets[0], &mut batch);
+            inbox.receive(&sockets[0], &emptied, &mut batch);
         }
         let (now, wall) = crate::os::now_and_wall();
         let received = inbox.received(0, now, wall - Duration::from_secs(3600));
         assert!(now - received.arrival.at >= wait);
+        let received = inbox.received(0, now, wall + Duration::from_secs(3600));
+        assert!(now - received.arrival.at < Duration::from_secs(1800), "nor older for one forward");
     }
 }

@@ -8,6 +8,7 @@ mod datagrams;
 pub(crate) mod ring;
 mod salt;
 mod socket;
+mod stamps;
 mod vmclock;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub(crate) use self::cpus::{allowed_cpus, pinnable_cpus};
 pub(crate) use self::datagrams::{Inbox, send};
 pub use self::salt::fresh_salt;
 pub(crate) use self::socket::bind_lanes;
+pub(crate) use self::stamps::{Clocks, Emptied};
 pub(crate) use self::vmclock::map_restore_counter;
 
 /// The monotonic clock. Readings can be compared between the processes of one machine.
