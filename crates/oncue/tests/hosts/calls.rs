@@ -138,11 +138,31 @@ async fn a_write_is_not_run_again_by_a_restarted_server() {
     assert_eq!(runs.load(SeqCst), 2);
 }
 
+/// A caller whose server has stopped. Another test's host may get that port, and cannot answer.
+fn bereft() -> (oncue::Host, oncue::Client, oncue::Shard) {
+    let config = oncue::Config { secret: oncue::Secret::generate(), ..crate::config() };
+    let Pair { caller, client, shard, .. } = Pair::with(config, [echo()]);
+    (caller, client, shard)
+}
+
 #[tokio::test]
 async fn calls_end_when_nobody_answers_and_when_their_host_stops() {
-    let Pair { server, caller, client, shard } = Pair::new(echo());
-    drop(server);
-    assert_eq!(caller.client().call(&shard, ECHO, pattern(9000)).await, Outcome::Timeout);
+    let (_caller, client, shard) = bereft();
+    let patient = client.with_timeout(std::time::Duration::from_secs(5));
+    assert_eq!(patient.call(&shard, ECHO, pattern(9000)).await, Outcome::Timeout);
+
+    // A stall can take all of the default 20 ms. The request has then not left whole, and the
+    // caller has had no time to find its server silent, so it rightly says that it has not run.
+    let give_up_at = oncue::now() + crate::PATIENCE;
+    let (caller, client, shard) = loop {
+        let (caller, client, shard) = bereft();
+        match caller.client().call(&shard, ECHO, pattern(9000)).await {
+            Outcome::Timeout => break (caller, client, shard),
+            Outcome::Busy(Refusal::CallerOverloaded | Refusal::Deadline) => {}
+            other => panic!("{other:?}"),
+        }
+        assert!(oncue::now() < give_up_at, "it is always refused");
+    };
     let open = client.call(&shard, ECHO, pattern(1));
     drop(caller);
     assert_eq!(open.await, Outcome::Timeout);
