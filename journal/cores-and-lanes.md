@@ -22,7 +22,7 @@ claiming a slot and filling it, every consumer spins. Several small try-locked q
 
 **What is left.** A core that stops *inside* a step holds that lane until it runs again. Reads get round
 it, because a hedge to the same server uses another lane. The lane's writes wait, and so do the deadlines
-of the calls that it is making. That is why the default deadline is 20 ms, not 50.
+of the calls that it is making. That is why the default deadline is 20 ms, not 50. The deadlines have since been [taken out from under the lock](bugs/stalled-lane-holds-up-deadlines.md).
 
 ## One queue for each service, or one for each core
 
