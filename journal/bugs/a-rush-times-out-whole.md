@@ -1,12 +1,16 @@
-# A sudden rush can time out whole, with no refusal
-
-This is open.
+# A sudden rush timed out whole, with no refusal
 
 **How it showed.** A host of one core is sent 1,000 writes at once, four times what it can do by their deadline. Usually some 900 are `Busy`. In three runs of eight beside the other tests
-of hosts, none was, and where they were counted 900 or more timed out. Alone, the test passed 810 times of 810. `98c567c` has it too.
+of hosts, none was, and 900 or more timed out. Alone, the test passed 810 times of 810.
 
-**Cause.** Not found. It is all or nothing, and the core goes on serving meanwhile, so it looks like a state of the server's forecast and not like a stall. It may be [this](overload-ends-in-timeouts.md).
+**Cause.** We traced the server's verdicts in runs that failed. The rush came within a few samples of the load, which stayed under 0.4, so the host counted as idle and kept every refusal for the last eighth of the timeout.
+Its one thread then lost its CPU for 40 to 90 ms, across all of that eighth. The caller had been told of each deferral, but could make nothing of it: a notice promised nothing, and its own probes had sent the bytes again.
 
-**Fix.** None has been tried.
+**Fix.** A notice of deferral now *bars* the request (`proto/src/message/bar.rs`). The server takes no copy of it until the caller lifts that bar, which it does only along with the bytes.
+A call that is still barred at its deadline has not run and never will, so it ends as `Busy` whatever has become of its server. There are two new frames, `Barred` and `Unbar`.
 
-**Test.** `some_of_a_rush_that_cannot_be_served_in_time_are_refused`. It was one assertion of `a_request_that_cannot_start_in_time_*`, which keeps all its others and should get this one back with the fix.
+**Test.** `a_rush_is_refused_although_its_server_stalls_before_it_says_so`, in which 751 of 800 timed out, and `a_late_copy_cannot_run_a_write_that_its_caller_has_called_busy`.
+`a_request_that_cannot_start_in_time_*` insists on a refusal again.
+
+**Cost.** 13 bytes with each notice, with the grant that follows one, and with the bytes that follow that. If that grant is lost, the repair can take a round trip more. A probe that comes before its time is smaller.
+We first let probes carry bytes only in the first half of the timeout. That left fewer calls in doubt, but cost 1% of the prompt answers in a lasting overload.

@@ -1,11 +1,25 @@
 # Some calls of an overload time out, where they could be refused
 
-This is open.
+This is open, for the calls whose fate their caller cannot know.
 
-**How it showed.** In the first 0.2 s of five times `peak` on a simulated server, 9,661 of 600,278 calls time out. On real cores up to 6 in 1,000 do when the caller's own are full.
+**How it showed.** In the first 0.2 s of five times `peak` on a simulated server, 10,548 of 600,278 calls timed out. On real cores up to 6 in 1,000 did when the caller's own were full.
 
-**Cause.** Not traced for each. A call that has been announced ends as `Timeout` unless its refusal comes in time, even if it was deferred and never granted.
+**Cause.** We traced each at both ends, the warm-up included. All fall within about 50 ms, before the cutoff has taken hold, while the server's port drops tens of thousands of packets.
 
-**Fix.** None has been tried. The plan is to end a call as `Busy` wherever its caller can tell that it never ran.
+| the call | before | now |
+|---|---|---|
+| was deferred and its caller told so, but its refusal was lost or never sent | 24,000 | 3,400, whose probes had sent the bytes again |
+| never reached the server, and had not sent its last byte | 2,200 | none |
+| never reached the server, nor did its probes | 9,000 | 7,500 |
+| was deferred, and no word of that reached its caller | 1,800 | 2,600 |
+| was granted, and its bytes were lost or late | 1,700 | 1,800 |
+| all, with the rarer kinds | 41,888 | 16,251 |
 
-**Test.** `what_an_overload_cannot_serve_is_refused_and_does_not_time_out`.
+**Fix.** A call ends as `Busy` wherever its caller can prove that it never ran: it is [barred](a-rush-times-out-whole.md), or its last byte has never left, even if its server is silent. That leaves 3,066 of the 600,278.
+The last three kinds look to their caller just as a call does that ran and lost its answer, so `Busy` would be a guess. Only an earlier cutoff could spare them, and that has not been tried:
+the 46 ms that an overload takes to begin are what keep a stall or a burst from shedding pages.
+
+**Test.** `what_an_overload_cannot_serve_is_refused_and_does_not_time_out` still fails. `no_more_than_a_few_calls_time_out_as_an_overload_begins` holds what has been gained,
+with `a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died` and `a_write_that_was_deferred_when_its_server_restarted_runs_once_in_the_new_one`.
+
+**Cost.** That run answered 117,723 calls, and not 122,554. Not measured on real cores.

@@ -290,7 +290,9 @@ pub(super) fn as_if_by_replica(why: oncue::Refusal) -> Refusal {
 fn sign_of(input: &Input) -> Option<Sign> {
     match input {
         Input::Answer(answer, Some(held)) => Some(Sign::of(answer, *held)),
-        Input::Answer(_, None) => Some(Sign::Silence),
+        Input::Answer(_, None) | Input::Undelivered(oncue::Refusal::Unreachable) => {
+            Some(Sign::Silence)
+        }
         Input::Undelivered(why) if as_if_by_replica(*why) != Refusal::NotLeader(None) => {
             Some(Sign::Unstarted)
         }

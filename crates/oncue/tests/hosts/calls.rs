@@ -149,16 +149,19 @@ fn bereft() -> (oncue::Host, oncue::Client, oncue::Shard) {
 async fn calls_end_when_nobody_answers_and_when_their_host_stops() {
     let (_caller, client, shard) = bereft();
     let patient = client.with_timeout(std::time::Duration::from_secs(5));
-    assert_eq!(patient.call(&shard, ECHO, pattern(9000)).await, Outcome::Timeout);
+    let [small, large] = [1, 9000].map(|bytes| patient.call(&shard, ECHO, pattern(bytes)));
+    assert_eq!(small.await, Outcome::Timeout);
+    // This one cannot have run, since its last byte has never left.
+    assert_eq!(large.await, Outcome::Busy(Refusal::Unreachable));
 
-    // A stall can take all of the default 20 ms. The request has then not left whole, and the
-    // caller has had no time to find its server silent, so it rightly says that it has not run.
+    // A stall can take all of the default 20 ms. The request has then not left, so the caller
+    // rightly says that it has not run.
     let give_up_at = oncue::now() + crate::PATIENCE;
     let (caller, client, shard) = loop {
         let (caller, client, shard) = bereft();
-        match caller.client().call(&shard, ECHO, pattern(9000)).await {
+        match caller.client().call(&shard, ECHO, pattern(1)).await {
             Outcome::Timeout => break (caller, client, shard),
-            Outcome::Busy(Refusal::CallerOverloaded | Refusal::Deadline) => {}
+            Outcome::Busy(Refusal::CallerOverloaded) => {}
             other => panic!("{other:?}"),
         }
         assert!(oncue::now() < give_up_at, "it is always refused");

@@ -112,19 +112,6 @@ async fn a_read_in_the_hands_of_a_frozen_core_is_answered_by_another_replica() {
 
 #[tokio::test]
 async fn a_request_that_cannot_start_in_time_is_deferred_or_refused_and_never_starts_late() {
-    rush_one_core().await;
-}
-
-#[tokio::test]
-#[ignore = "known bug, at times: a-rush-times-out-whole"]
-async fn some_of_a_rush_that_cannot_be_served_in_time_are_refused() {
-    let [refused, timeouts] = rush_one_core().await;
-    assert!(refused > 0, "none was refused, and {timeouts} timed out");
-}
-
-/// Checks that no write starts late, or runs against its outcome. Returns how many of the rush were
-/// refused, and how many timed out.
-async fn rush_one_core() -> [usize; 2] {
     const NOTE: Method<u64, ()> = Method::write("test", "note");
     const SLEEP_US: u64 = 400;
     let runs = Arc::new(Mutex::new(Vec::new()));
@@ -148,7 +135,7 @@ async fn rush_one_core() -> [usize; 2] {
     let hurried = pair.client.with_timeout(Duration::from_micros(SLEEP_US * 250));
     let rushed = hurried.fan_out(NOTE, writes(outcomes.len(), 1000)).await;
     let timeouts = rushed.iter().filter(|it| matches!(it, Outcome::Timeout)).count();
-    let refused = rushed.iter().filter(|it| it.is_busy()).count();
+    assert!(rushed.iter().any(Outcome::is_busy), "none was refused, and {timeouts} timed out");
     outcomes.extend(rushed);
     while pair.client.call(&pair.shard, NOTE, u64::MAX).await.is_busy() {}
     let runs = runs.lock().unwrap();
@@ -162,7 +149,6 @@ async fn rush_one_core() -> [usize; 2] {
         assert!(allowed.contains(&times), "write {id} ran {times} times, and was {outcome:?}");
     }
     assert!(pair.server.stats().core_wait_max_ns <= 1_000_000);
-    [refused, timeouts]
 }
 
 #[tokio::test]

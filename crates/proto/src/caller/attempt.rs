@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::session::Session;
 use super::{Call, Caller};
 use crate::credit::{Clearance, prefix_budget};
-use crate::message::{Inbound, Outbound};
+use crate::message::{Bar, Inbound, Outbound};
 use crate::tuning::{PING_EVERY, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
 
@@ -41,6 +41,9 @@ pub(super) struct Attempt {
     pub(super) is_throttled: bool,
     /// Until when its server has said that it may wait in line, if it has.
     pub(super) delayed_until: Option<Time>,
+    pub(super) bar: Bar,
+    /// Whether the bytes that it sends next are meant to pass that.
+    pub(super) owes_unbar: bool,
 
     /// How long it may make no progress before it is overdue.
     pub(super) timeout: Duration,
@@ -56,6 +59,18 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
+    /// False only if it has not run, and never will unless more is sent.
+    pub(super) fn may_have_run(&self) -> bool {
+        self.was_announced && self.request.is_all_sent() && !self.bar.is_down()
+    }
+
+    /// A probe's bytes may save a grant, but after them a silence could mean that it ran. So they
+    /// go only if the server would take them, and there is still time for it to answer.
+    fn should_probe_with_bytes(&self, now: Time, call: &Call) -> bool {
+        let is_early = now < call.deadline - call.margin();
+        !self.bar.is_down() || is_early && self.delayed_until <= Some(now)
+    }
+
     /// Until now it has waited for its own host, which is no reason to probe.
     pub(super) fn note_first_send(&mut self, now: Time, call: &Call) {
         self.progress_at = now;
@@ -126,6 +141,8 @@ impl<T> Caller<T> {
             is_in_line: false,
             is_throttled: false,
             delayed_until: None,
+            bar: Bar::default(),
+            owes_unbar: false,
             timeout,
             path,
             progress_at: now,
@@ -244,8 +261,11 @@ impl<T> Caller<T> {
             }
             None => {
                 (attempt.owes_announce, attempt.may_be_repaired) = (true, true);
-                let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
-                attempt.request.resend(0..bytes);
+                if attempt.should_probe_with_bytes(now, &self.calls[attempt.call].call) {
+                    let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
+                    attempt.request.resend(0..bytes);
+                    attempt.owes_unbar = true;
+                }
                 self.send(key);
             }
         }

@@ -189,19 +189,14 @@ impl<T> Caller<T> {
     fn time_out(&mut self, now: Time, key: usize) {
         let open = &self.calls[key];
         let is_silent = |&it: &usize| self.sessions[self.attempts[it].session].route.is_silent();
-        // A request whose last byte has never left cannot have run. If its server is answering, the
-        // links were too full for it.
-        let is_unfinished =
-            |it: &usize| !self.attempts[*it].request.is_all_sent() && !is_silent(it);
         let is_with_a_server = open.attempts.iter().any(|&it| self.attempts[it].was_announced);
         let ending = if let Some(why) = open.refusal.filter(|_| !open.call.is_write) {
             // One server's reason says more than the others' silence.
             Ending::Busy(why)
-        } else if is_with_a_server && open.attempts.iter().all(is_unfinished) {
-            let is_ours = self.attempts[open.attempts[0]].clearance == Clearance::Waiting;
-            Ending::Busy(if is_ours { Refusal::CallerOverloaded } else { Refusal::Deadline })
-        } else if is_with_a_server {
+        } else if open.attempts.iter().any(|&it| self.attempts[it].may_have_run()) {
             Ending::Timeout
+        } else if is_with_a_server {
+            Ending::Busy(self.why_it_never_ran(now, open.attempts[0]))
         } else if open.was_sent {
             Ending::Busy(Refusal::Declined)
         } else if open.attempts.first().is_some_and(is_silent) {
@@ -223,6 +218,23 @@ impl<T> Caller<T> {
             self.abandon_attempt(attempt, true);
         }
         self.end(key, ending);
+    }
+
+    /// The attempt was still waiting for its server's cores, or for a link.
+    fn why_it_never_ran(&self, now: Time, attempt: usize) -> Refusal {
+        let this = &self.attempts[attempt];
+        let (session, call) = (&self.sessions[this.session], &self.calls[this.call].call);
+        // A server that has a line is often silent for a moment.
+        let is_unheard = this.delayed_until.is_none()
+            && session.route.is_silent()
+            && 2 * (now - session.heard_at) > now - call.started_at;
+        if session.route.is_away(now) || is_unheard {
+            Refusal::Unreachable
+        } else if this.clearance == Clearance::Waiting {
+            Refusal::CallerOverloaded
+        } else {
+            Refusal::Deadline
+        }
     }
 
     /// An attempt has made no progress for too long. It may be lost, which a probe repairs, or in
@@ -345,11 +357,12 @@ impl<T> Caller<T> {
     }
 
     pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, report: Report) {
+        let may_have_run = self.attempts[attempt].may_have_run();
         let Attempt { call: key, replica, timeout, session, number, .. } =
             self.close_attempt(attempt);
         self.sessions[session].acknowledge(number);
         let open = &mut self.calls[key];
-        if open.call.is_write && why == Reason::Forgotten {
+        if open.call.is_write && why == Reason::Forgotten && may_have_run {
             return self.end(key, Ending::Timeout);
         }
         let refusal = match why {
@@ -400,7 +413,7 @@ impl<T> Caller<T> {
     }
 
     /// The server is not the incarnation that `session` was with, so nothing sent on it will be
-    /// answered. A write that was sent may have run in the last one, and must not be sent again.
+    /// answered. A write that may have run in the last one must not be sent again.
     pub(super) fn on_reset(&mut self, now: Time, session: usize) {
         self.counters.resets += 1;
         let keys: Vec<_> = self.sessions[session].attempts.keys().collect();
@@ -409,7 +422,7 @@ impl<T> Caller<T> {
         for attempt in closed {
             // A shard that names one server twice can have two attempts of a call on one session.
             let Some(open) = self.calls.get(attempt.call) else { continue };
-            let may_have_run = open.call.is_write && attempt.was_announced;
+            let may_have_run = open.call.is_write && attempt.may_have_run();
             if !may_have_run && open.attempts_made < ATTEMPTS_MAX {
                 self.open_attempt(now, attempt.call, attempt.replica);
             } else if open.attempts.is_empty() {

@@ -107,7 +107,7 @@ pub enum Refusal {
     Deadline,
     /// Its servers would not run it, because they are stopping or their handlers declined.
     Declined,
-    /// It was never sent, because its servers have not been answering.
+    /// It was never sent, or not all of it, because its servers have not been answering.
     Unreachable,
     /// It was never sent, because this host's own cores, link or tables are full.
     CallerOverloaded,

@@ -103,6 +103,7 @@ impl<T> Caller<T> {
                 let is_empty = self.calls[attempt.call].call.payload.is_empty();
                 attempt.request.grant(limit);
                 attempt.owes_announce |= is_empty;
+                attempt.owes_unbar = true;
                 // A grant that a probe has drawn out again is no sign that data is getting through.
                 if attempt.request.ready_bytes() > 0 || attempt.rounds == 0 || is_empty {
                     self.note_progress(now, key);
@@ -120,6 +121,7 @@ impl<T> Caller<T> {
                 // The server may die, so it is looked at again while there is time to go elsewhere.
                 self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
             }
+            Frame::Barred { round, .. } => attempt.bar.note_lowered(round),
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
                 self.note_gap(now, key, start);

@@ -129,6 +129,9 @@ fn pack_attempt(
         *resends += inbound.pack(packer, attempt.number);
         return true;
     }
+    if std::mem::take(&mut attempt.owes_unbar) {
+        attempt.bar.lift(packer, attempt.number);
+    }
     if std::mem::take(&mut attempt.owes_announce) {
         attempt.was_announced = true;
         let announce = Announce {

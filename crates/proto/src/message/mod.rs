@@ -1,8 +1,10 @@
 //! One message on its way, as its sender and its receiver see it. Requests and responses alike.
 
+mod bar;
 mod inbound;
 mod outbound;
 
+pub(crate) use bar::Bar;
 pub(crate) use inbound::{Inbound, Piece};
 pub(crate) use outbound::Outbound;
 

@@ -8,7 +8,7 @@ use super::request::{Arriving, Request, Stage};
 use super::session::Session;
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::credit::Class;
-use crate::message::Inbound;
+use crate::message::{Bar, Inbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Kind, Reason, short_micros};
@@ -135,6 +135,7 @@ impl Server {
 
     /// Turns a whole request into a job, if that can start in time.
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
+        debug_assert!(!self.requests[key].bar.is_down());
         let (target, limit) = (self.requests[key].target(), self.settings.core_wait_max);
         let start_in = self.workers.start_in(target, Commitment::Committed);
         let wait = (now - arrived_at) + start_in;
@@ -259,6 +260,7 @@ impl Server {
             told_at: Time::ZERO,
             notice_of_delay: None,
             probe_due_at: at + RETRANSMISSION_MARGIN,
+            bar: Bar::default(),
             stage: Stage::Refused(Reason::Busy),
         });
         self.sessions[session_key].requests.insert(attempt, key);

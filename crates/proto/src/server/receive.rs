@@ -65,8 +65,13 @@ impl Server {
             self.on_unknown_attempt(session, attempt, frame);
             return None;
         };
-        if let Frame::Data { offset: 0, length, .. } = frame {
-            self.take_again(now, arrival.at, key, length.into());
+        match frame {
+            Frame::Unbar { round, .. } => self.requests[key].bar.note_lifted(round),
+            Frame::Data { .. } if self.requests[key].bar.is_down() => return None,
+            Frame::Data { offset: 0, length, .. } => {
+                self.take_again(now, arrival.at, key, length.into())
+            }
+            _ => {}
         }
         match (frame, &mut self.requests[key].stage) {
             (Frame::Data { offset, .. }, Stage::Arriving(arriving)) => {
@@ -134,6 +139,7 @@ impl Server {
         if let Stage::Arriving(arriving) = &self.requests[key].stage
             && arriving.has_grant()
             && arriving.inbound.is_whole()
+            && !self.requests[key].bar.is_down()
         {
             // An empty request has no bytes to send again, so it answers its grant in this way.
             return self.admit(now, arrived_at, key);

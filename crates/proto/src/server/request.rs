@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::peers::{Account, Table};
 use super::{Claim, Server, Target, Workers};
 use crate::credit::{Class, Clearance, Rank};
-use crate::message::{Inbound, Outbound, unscheduled_bytes};
+use crate::message::{Bar, Inbound, Outbound, unscheduled_bytes};
 use crate::tuning::TEND_EVERY;
 use crate::wire::{Announce, Reason};
 use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
@@ -52,6 +52,7 @@ pub(super) struct Request {
     pub(super) notice_of_delay: Option<Time>,
     /// Its caller has no reason to probe before this.
     pub(super) probe_due_at: Time,
+    pub(super) bar: Bar,
     pub(super) stage: Stage,
 }
 
@@ -120,6 +121,15 @@ impl Request {
                 Stage::Answered(answered) => answered.outbound.is_all_sent(),
                 Stage::Refused(_) => true,
             }
+    }
+
+    /// Whether it waits at its sender, with none of its bytes here or granted.
+    pub(super) fn is_at_its_sender(&self) -> bool {
+        matches!(
+            self.stage,
+            Stage::Aside { .. }
+                | Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. })
+        )
     }
 
     /// How much of it its caller may have sent.

@@ -71,10 +71,7 @@ impl Server {
             if !std::mem::take(&mut request.is_sending) {
                 continue;
             }
-            if let Some(until) = request.notice_of_delay.take() {
-                (request.told_at, request.probe_due_at) = (now, until);
-                packer.frame(Frame::Delayed { attempt, by: until - now });
-            }
+            pack_notice(now, request, &mut packer);
             if let Stage::Answered(answered) = &mut request.stage {
                 let service = request.target.map(|target| target.service as u32);
                 let message = Message {
@@ -132,6 +129,16 @@ fn pack_cutoffs(packer: &mut Packer<'_>, cutoffs: impl Iterator<Item = (u32, Cut
     }
 }
 
+/// A request is barred only once its caller is told, so until then a probe's bytes are welcome.
+fn pack_notice(now: Time, request: &mut Request, packer: &mut Packer<'_>) {
+    let Some(until) = request.notice_of_delay.take() else { return };
+    (request.told_at, request.probe_due_at) = (now, until);
+    packer.frame(Frame::Delayed { attempt: request.announce.attempt, by: until - now });
+    if request.is_at_its_sender() {
+        request.bar.lower();
+    }
+}
+
 /// Returns whether all that the request had to say fitted.
 fn pack_request(
     request: &mut Request,
@@ -143,8 +150,11 @@ fn pack_request(
     let is_ending = matches!(request.stage, Stage::Answered(_) | Stage::Refused(_));
     let report = if is_ending { reporter.report(request) } else { Report::NONE };
     match &mut request.stage {
-        Stage::Arriving(arriving) => *resends += arriving.inbound.pack(packer, attempt),
-        Stage::Aside { .. } => {}
+        Stage::Arriving(arriving) => {
+            request.bar.pack(packer, attempt);
+            *resends += arriving.inbound.pack(packer, attempt);
+        }
+        Stage::Aside { .. } => request.bar.pack(packer, attempt),
         Stage::Running { .. } => packer.frame(Frame::Running { attempt }),
         &mut Stage::Refused(reason) => packer.frame(Frame::Refuse { attempt, reason, report }),
         Stage::Answered(answered) => {

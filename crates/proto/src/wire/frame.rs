@@ -169,6 +169,8 @@ frames! {
     14 => AnnounceTraced { announce: Announce },
     15 => Delayed { attempt: u64, by: Duration },
     16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
+    17 => Barred { attempt: u64, round: u32 },
+    18 => Unbar { attempt: u64, round: u32 },
 }
 
 impl Frame {
@@ -182,6 +184,8 @@ impl Frame {
             | Self::Refuse { attempt, .. }
             | Self::Running { attempt }
             | Self::Delayed { attempt, .. }
+            | Self::Barred { attempt, .. }
+            | Self::Unbar { attempt, .. }
             | Self::Cancel { attempt } => Some(attempt),
             _ => None,
         }

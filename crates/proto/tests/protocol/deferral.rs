@@ -185,3 +185,70 @@ fn a_stall_leaves_no_call_unanswered_and_makes_none_run_twice() {
         assert!((stall_us / 20..=stall_us / 10 * 5 / 4).contains(&late), "{late} calls were late");
     }
 }
+
+#[test]
+fn a_rush_is_refused_although_its_server_stalls_before_it_says_so() {
+    // The stall begins before the callers look again at half of their time, or just after.
+    for (stall_at_us, bytes) in [(5000, 50), (5000, 5000), (15_000, 50), (15_000, 5000)] {
+        let mut world = world();
+        burst(&mut world, 2, WRITE, 50);
+        world.assert_drains();
+        let calls = burst(&mut world, 800, WRITE, bytes);
+        world.run_for(micros(stall_at_us));
+        world.stall_server(micros(30_000));
+        world.assert_drains();
+        let refused: Vec<_> = calls.iter().filter(|&&call| world.is_refused(call)).collect();
+        assert!(refused.iter().all(|&&call| world.records[call].runs.is_empty()));
+        let answered = calls.iter().filter(|&&call| world.is_answered(call)).count();
+        // Only those whose turn had come are in doubt, since their bytes have been sent again.
+        let timeouts = calls.len() - answered - refused.len();
+        assert!(
+            timeouts <= calls.len() / 40,
+            "{timeouts} timed out: {stall_at_us} µs, {bytes} bytes"
+        );
+    }
+}
+
+#[test]
+fn a_late_copy_cannot_run_a_write_that_its_caller_has_called_busy() {
+    for bytes in [0, 50] {
+        let mut world = world();
+        world.host.workers.set_start_us(READ, 8000);
+        let call = burst(&mut world, 1, WRITE, bytes)[0];
+        // The notice takes so long that the caller probes, and the network holds that probe back.
+        world.one_way = micros(600);
+        world.run_for(micros(690));
+        (world.one_way, world.recording) = (micros(1_000_000), Some(Vec::new()));
+        world.run_for(micros(500));
+        let probe = world.recording.take().unwrap().pop().expect("it has probed");
+        world.run_for(micros(500));
+        // The grant is lost, and the probe comes as if it were the answer to that.
+        world.host.workers.set_start_us(READ, 0);
+        world.run_for(micros(100));
+        assert_eq!(world.counters().grants, 1);
+        world.inject(0, probe);
+        world.run_for(micros(20_000));
+        assert!(world.is_refused(call), "{:?}", world.records[call].ending);
+        assert!(world.records[call].runs.is_empty());
+    }
+}
+
+#[test]
+fn a_write_that_was_deferred_when_its_server_restarted_runs_once_in_the_new_one() {
+    let mut world = world();
+    world.host.workers.set_start_us(READ, 50_000);
+    let calls = [0, 50, 5000].map(|bytes| burst(&mut world, 1, WRITE, bytes)[0]);
+    world.run_for(micros(1000));
+    world.restart_server();
+    world.assert_drains();
+    assert!(calls.iter().all(|&it| world.is_answered(it) && world.records[it].runs.len() == 1));
+}
+
+#[test]
+fn a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died() {
+    let mut world = world();
+    world.is_down = true;
+    let calls = [50, 50_000].map(|bytes| burst(&mut world, 1, WRITE, bytes)[0]);
+    world.assert_drains();
+    assert_eq!(calls.map(|call| world.is_refused(call)), [false, true]);
+}

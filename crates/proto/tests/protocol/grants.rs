@@ -1,6 +1,6 @@
 //! Prefixes, grants and refusals, on a wire that loses nothing.
 
-use oncue_proto::{Call, Ending, Grants, MESSAGE_BYTES_MAX, Prefix, Settings};
+use oncue_proto::{Call, Ending, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, Settings};
 
 use crate::workers::{OTHER_READ, READ, WRITE};
 use crate::world::{TIMEOUT, World, micros};
@@ -167,8 +167,10 @@ fn a_receiver_that_dies_in_mid_message_costs_a_timeout() {
     world.run_for(micros(200));
     world.is_down = true;
     world.assert_drains();
-    for record in calls.map(|call| &world.records[call]) {
-        assert_eq!(record.ending, Some((record.started_at + TIMEOUT, Ending::Timeout)));
+    // The first cannot have run, since its last byte never left.
+    let endings = [Ending::Busy(Refusal::Unreachable), Ending::Timeout];
+    for (record, ending) in calls.map(|call| &world.records[call]).into_iter().zip(endings) {
+        assert_eq!(record.ending, Some((record.started_at + TIMEOUT, ending)));
     }
 }
 
