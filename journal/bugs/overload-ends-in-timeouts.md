@@ -22,4 +22,4 @@ the 46 ms that an overload takes to begin are what keep a stall or a burst from 
 **Test.** `what_an_overload_cannot_serve_is_refused_and_does_not_time_out` still fails. `no_more_than_a_few_calls_time_out_as_an_overload_begins` holds what has been gained,
 with `a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died` and `a_write_that_was_deferred_when_its_server_restarted_runs_once_in_the_new_one`.
 
-**Cost.** That run answered 117,723 calls, and not 122,554. Not measured on real cores.
+**Cost.** Over three seeds that run answered 4 to 9% fewer calls, for a reason that we have not traced. A second of `swamped` at 1 and 1.5 times its rate answered within 1% of what it had. Not measured on real cores.
