@@ -18,6 +18,9 @@ use crate::{node, silences};
 /// A busy server refuses at once, so a call is repeated this often until its time is up.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
+const RIVAL_EPOCH: &str = "this map has another epoch of the same number, as after `trust` on two \
+    copies of it; give every node the other copy, and restart those that had this one";
+
 type Failure = (ServerEntry, Unanswered);
 
 #[derive(clap::Subcommand)]
@@ -83,7 +86,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let (caller, map) = (Caller::new(host.client(), timeout), source.latest());
             let (replicas, failures) = node::runtime(1)?.block_on(survey(&map, &caller));
             drop(host);
-            status(&replicas, &failures)
+            status(&map, replicas, &failures)
         }
         Command::Trust { shard: (cache, shard), server, force, cluster } => {
             let (source, host, timeout) = cluster.reach()?;
@@ -163,7 +166,17 @@ async fn survey(map: &Arc<ShardMap>, caller: &Caller) -> (Vec<ReplicaStatus>, Ve
     (replicas, failures)
 }
 
-fn status(replicas: &[ReplicaStatus], failures: &[Failure]) -> Result<()> {
+/// Whether the map and the replica have different epochs of one number. The replica is well by
+/// itself, but refuses every client that has this map.
+fn has_rival_epoch(map: &ShardMap, replica: &ReplicaStatus) -> bool {
+    let in_map = map.cache(&replica.cache).map(|cache| cache.epoch(replica.shard));
+    in_map.is_ok_and(|epoch| epoch.number == replica.epoch.number && epoch != replica.epoch)
+}
+
+fn status(map: &ShardMap, mut replicas: Vec<ReplicaStatus>, failures: &[Failure]) -> Result<()> {
+    for replica in replicas.iter_mut().filter(|replica| has_rival_epoch(map, replica)) {
+        replica.problem.get_or_insert_with(|| RIVAL_EPOCH.into());
+    }
     let (mut lines, mut silent) =
         (Vec::from_iter(replicas.iter().map(ToString::to_string)), vec![]);
     for (server, error) in failures {

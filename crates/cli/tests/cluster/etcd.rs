@@ -172,6 +172,17 @@ fn an_edit_of_an_old_copy_is_neither_lost_nor_sets_etcd_back() {
 }
 
 #[test]
+fn no_change_is_built_on_a_file_while_etcd_has_lost_the_map() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    open(&etcd, BY_PASSWORD);
+    printed(etcd.administer("del /oncue/map"));
+    let output = etcd.oncue("cluster repair --after-seconds 777 --map map.toml");
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("use-etcd"));
+    assert_eq!(printed(etcd.administer("get /oncue/map")), "");
+}
+
+#[test]
 fn a_command_that_reads_etcd_leaves_the_latest_map_in_its_file() {
     let Some(etcd) = SecureEtcd::start() else { return };
     let source = open(&etcd, BY_PASSWORD);

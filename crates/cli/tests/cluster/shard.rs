@@ -1,6 +1,7 @@
 //! `oncue shard`.
 
 use nix::sys::signal::Signal;
+use oncue_cache::ShardMap;
 use oncue_testing::wait_until;
 
 use crate::support::{Cluster, is_gone, oncue, respawn, signal};
@@ -59,4 +60,19 @@ fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
         (1..3).all(|server| cluster.http(server, "/ready").contains(" 200 "))
     });
     cluster.connect(0).expect(&request, &reply);
+}
+
+#[test]
+fn a_map_that_another_trust_has_changed_is_named_by_the_status() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let status = |map: &str| oncue(&["shard", "status", "--map", map]);
+    wait_until("all is well", || status(&cluster.map).status.success());
+    let mut map = ShardMap::load(cluster.map.as_ref()).unwrap();
+    map.caches[0].epochs[0].nonce ^= 1;
+    let rival = folder.path().join("rival.toml");
+    map.save(&rival).unwrap();
+    let output = status(rival.to_str().unwrap());
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success() && text.contains("give every node the other copy"), "{text}");
 }

@@ -27,7 +27,8 @@ pub(super) fn is_same(one: &ShardMap, other: &ShardMap) -> bool {
 }
 
 /// Fails unless `own` can take the place of `stored` and set no shard back.
-pub(super) fn check_follows(own: &ShardMap, stored: &ShardMap) -> Result<(), Error> {
+pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result<(), Error> {
+    let Some(stored) = stored else { return Ok(()) };
     if own.version == stored.version {
         return Err(invalid(describe_lag(Some(stored), own)));
     }

@@ -71,7 +71,7 @@ impl MapSource {
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
         let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
         let source = Self::of(path, own.clone())?;
-        let stored = source.edit_in_etcd(|latest| check_unedited(&own, latest))?;
+        let stored = source.edit_in_etcd(check_follows, |latest| check_unedited(&own, latest))?;
         file::swap(path, |kept| {
             if kept.version > stored.version || kept.is_foreign_to(&stored) {
                 return Err(invalid(format!(
@@ -142,13 +142,15 @@ impl MapSource {
     /// Changes the map in one step, and raises its version unless `change` leaves it as it was.
     ///
     /// `change` may run more than once, as when another writer comes first. It may also be shown
-    /// its own result, if etcd's answer was lost.
+    /// its own result, if etcd's answer was lost. It fails until etcd has [confirmed] the map.
+    ///
+    /// [confirmed]: Self::is_confirmed
     pub fn edit(
         &self,
         mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
     ) -> Result<Arc<ShardMap>, Error> {
         if self.0.etcd.is_some() {
-            self.edit_in_etcd(change)?;
+            self.edit_in_etcd(|own, stored| Err(invalid(describe_lag(stored, own))), change)?;
             self.keep_copy();
         } else {
             self.learn(file::swap(&self.0.path, |before| {
@@ -160,18 +162,19 @@ impl MapSource {
     }
 
     /// It starts from the latest version known, so it also mends an etcd that has lost its data.
+    /// A map that etcd never showed is only a file's word, so `check_copy` is asked whether it may
+    /// take the place of what etcd has.
     fn edit_in_etcd(
         &self,
+        check_copy: fn(&ShardMap, Option<&ShardMap>) -> Result<(), Error>,
         mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
     ) -> Result<Arc<ShardMap>, Error> {
         let etcd = self.0.etcd.as_ref().expect("the map lives in etcd");
         for _ in 0..SWAPS_MAX {
             let stored = etcd.get()?;
             let (in_etcd, before) = (self.learn_stored(&stored)?, self.latest());
-            // A map that etcd never showed is only a file's word, and may be an edit of an old
-            // copy.
-            if let Some(in_etcd) = in_etcd.as_ref().filter(|_| !self.is_confirmed()) {
-                check_follows(&before, in_etcd)?;
+            if !self.is_confirmed() {
+                check_copy(&before, in_etcd.as_ref())?;
             }
             let version = in_etcd.map(|map| map.version);
             let after = ShardMap { etcd: None, ..changed(&before, &mut change)? };

@@ -84,8 +84,14 @@ impl Folder {
             shards.is_none_or(|shards| shards == held),
             "{folder} holds the data of {held} shards; leave out --shards, or change --dir"
         );
-        ShardMap { etcd, ..earlier }.save(&path)?;
-        let map = MapSource::open(&path, None)?.edit(|map| {
+        ShardMap { etcd: etcd.clone(), ..earlier }.save(&path)?;
+        let mut source = MapSource::open(&path, None)?;
+        source.refresh()?;
+        // Every node of this folder follows this file, so it is the copy to fill etcd from.
+        if let Some(entry) = etcd.filter(|_| source.etcd_lag().is_some()) {
+            source = MapSource::move_to_etcd(&path, entry)?;
+        }
+        let map = source.edit(|map| {
             let fits = map.servers.len() == nodes.len();
             let places = map.servers.iter_mut().zip(nodes).filter(|_| fits);
             places.for_each(|(server, node)| server.address = server_address(node));
