@@ -32,6 +32,9 @@ pub(crate) struct Methods {
     pub(crate) get: RawMethod,
     /// The same for many keys, as [`oncue_store::batch`] lays them out.
     pub(crate) get_batch: RawMethod,
+    /// The same for a value of which that gave only the size. It is a method of its own, since the
+    /// transport expects each response to be like its method's last ones.
+    pub(crate) get_large: RawMethod,
     /// `Addressed` and a `WriteRequest`; an `Answer`, and maybe [`Whereabouts`].
     pub(crate) write: RawMethod,
     /// `Addressed` and the end of a request that is too large for `write` alone; nothing.
@@ -51,6 +54,7 @@ impl Methods {
             service,
             get: Method::raw_read(service, "get"),
             get_batch: Method::raw_read(service, "get-batch"),
+            get_large: Method::raw_read(service, "get-large"),
             write: Method::raw_write(service, "write"),
             stage: Method::raw_read(service, "stage"),
             barrier: Method::raw_read(service, "barrier"),

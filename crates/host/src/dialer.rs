@@ -82,6 +82,11 @@ impl Dialer {
         self.settings.core_wait_max
     }
 
+    /// The speed of the host's link.
+    pub fn link_gbit(&self) -> f64 {
+        self.settings.link_gbit
+    }
+
     /// A new identity. With a `source` it stands for another machine, with a link of its own.
     pub fn origin(&self, source: Option<IpAddr>) -> Origin {
         let link = match source {

@@ -13,8 +13,9 @@ use crate::{ItemRef, Malformed, Marks, View};
 /// The most keys in one call. A server then takes about as long as a handler should at most.
 pub const KEYS_MAX: usize = 128;
 
-/// A response ends before the key that would take it past this size, unless that is the first.
-const RESPONSE_BYTES_MAX: usize = 64 << 10;
+/// A response ends before the key that would take it past this size. If that is the first, then
+/// only its size is given, unless the caller takes large values.
+pub const RESPONSE_BYTES_MAX: usize = 64 << 10;
 
 const NO_TTL: u32 = u32::MAX;
 
@@ -67,12 +68,16 @@ pub fn parse_request(request: &[u8]) -> Result<(Get<'static>, Vec<&[u8]>), Malfo
 
 /// The answers for as many of `keys`, from the first, as one response holds, and the version to
 /// send them under. Only a lone value can need two messages, so the version is the first key's.
-pub fn answer(view: &View, keys: &[&[u8]]) -> (Vec<u8>, u64) {
+pub fn answer(view: &View, keys: &[&[u8]], takes_large: bool) -> (Vec<u8>, u64) {
     let (mut entries, mut bytes) = (Vec::with_capacity(keys.len()), 0);
     for entry in keys.iter().map(|key| view.entry(key)) {
         let size = size_of::<Description>() + entry.map_or(0, |entry| entry.item.value.len());
-        if bytes > 0 && bytes + size > RESPONSE_BYTES_MAX {
-            break;
+        if bytes + size > RESPONSE_BYTES_MAX {
+            if bytes > 0 {
+                break;
+            } else if !takes_large {
+                return (U32::new(size as u32).as_bytes().to_vec(), 0);
+            }
         }
         bytes += size;
         entries.push(entry);
@@ -93,6 +98,11 @@ fn describe(EntryRef { item, ttl_s, marks }: EntryRef<'_>) -> Description {
         value_bytes: (item.value.len() as u32).into(),
         marks: marks.to_bits(),
     }
+}
+
+/// The size of the first key's answer, if that is all that [`answer`] gave.
+pub fn size_alone(answers: &[u8]) -> Option<usize> {
+    Some(U32::read_from_bytes(answers).ok()?.get() as usize)
 }
 
 /// Takes the next key's answer off what [`answer`] made.

@@ -1,4 +1,7 @@
 //! Reading many keys with one call for each shard, instead of one for each key.
+//!
+//! No first response is large, so small reads never wait long behind them. What did not fit is
+//! asked for in further calls, which wait for [room](super::room).
 
 use std::sync::Arc;
 
@@ -9,7 +12,9 @@ use oncue_store::wire::GetRequest;
 use oncue_store::{Heard, Marks, NextCall, PAUSE, Reading, Target, check_key};
 
 use super::pause;
+use super::room::Loan;
 use super::routes::Routes;
+use crate::VALUE_BYTES_MAX;
 use crate::wire::{call_error, undecodable};
 
 /// A stored value, with all that the store knows of it.
@@ -57,12 +62,48 @@ struct Ask {
     refusals: u32,
     /// How many pauses it is to wait first. If any, that wait is its call on the page.
     pauses: u32,
+    size: Size,
+    /// Its room, or its place in the line for that.
+    loan: Option<Loan>,
+    /// That wait is its call on the page.
+    waits_for_room: bool,
+}
+
+/// What is known of a response beforehand.
+#[derive(Clone, Copy)]
+enum Size {
+    Unknown,
+    /// Its keys did not fit in an earlier one.
+    Full,
+    /// It is one value, of about this many bytes.
+    Large(usize),
 }
 
 impl Ask {
-    fn new(shard: usize, indexes: Vec<usize>) -> Self {
-        let (target, reading) = (Target::Any, Reading::default());
-        Self { shard, indexes, target, reading, wants_rest: 0, refusals: 0, pauses: 0 }
+    fn new(shard: usize, indexes: Vec<usize>, size: Size) -> Self {
+        let (reading, wants_rest, refusals, pauses, loan, waits_for_room) = Default::default();
+        let target = Target::Any;
+        Self {
+            shard,
+            indexes,
+            target,
+            reading,
+            wants_rest,
+            refusals,
+            pauses,
+            size,
+            loan,
+            waits_for_room,
+        }
+    }
+
+    fn room_needed(&self) -> Option<usize> {
+        match self.size {
+            _ if self.loan.is_some() => None,
+            Size::Unknown => None,
+            Size::Full => Some(batch::RESPONSE_BYTES_MAX),
+            Size::Large(bytes) => Some(bytes),
+        }
     }
 }
 
@@ -75,7 +116,8 @@ impl Batch {
         let mut batch = Self { routes, keys, deadline: page.deadline(), page, calls: Vec::new() };
         for keys in by_shard.chunk_by(|one, next| one.0 == next.0) {
             for keys in keys.chunks(batch::KEYS_MAX) {
-                batch.add(Ask::new(keys[0].0, keys.iter().map(|&(_, index)| index).collect()));
+                let indexes = keys.iter().map(|&(_, index)| index).collect();
+                batch.add(Ask::new(keys[0].0, indexes, Size::Unknown));
             }
         }
         batch.page.send();
@@ -89,10 +131,17 @@ impl Batch {
     pub async fn next(&mut self) -> Option<Portion> {
         loop {
             let number = self.page.next_ended().await?;
-            let (handle, ask) = self.calls[number].take().expect("a call is named once");
+            let (handle, mut ask) = self.calls[number].take().expect("a call is named once");
             let outcome = self.page.take(handle).outcome;
+            // A further call for the same keys takes a place in the line again.
+            ask.loan.take_if(|_| !ask.waits_for_room);
             if ask.pauses > 0 {
                 self.add(Ask { pauses: 0, ..ask });
+            } else if ask.waits_for_room {
+                let Outcome::Response(_) = outcome else {
+                    return fail(ask, outcome.and_then(|_| Ok(Vec::new())));
+                };
+                self.add(Ask { waits_for_room: false, ..ask });
             } else if let Some(portion) = self.hear(ask, outcome) {
                 self.page.send();
                 return Some(portion);
@@ -100,10 +149,14 @@ impl Batch {
         }
     }
 
-    fn add(&mut self, ask: Ask) {
+    fn add(&mut self, mut ask: Ask) {
         let handle = if ask.pauses > 0 {
             let (routes, pauses) = (Arc::clone(&self.routes), ask.pauses);
             let step = move |resolver| end_after(routes, pauses, resolver);
+            self.page.call_with(Box::new(step), Ok)
+        } else if let Some(bytes) = ask.room_needed() {
+            let (loan, step) = Loan::new(&self.routes, bytes, self.deadline);
+            (ask.loan, ask.waits_for_room) = (Some(loan), true);
             self.page.call_with(Box::new(step), Ok)
         } else {
             self.add_call(&ask).unwrap_or_else(|error| {
@@ -123,7 +176,10 @@ impl Batch {
         let mut request = Buffer::with_capacity(size_of::<GetRequest>() + key_bytes);
         batch::put_request(&header, keys, |piece| request.extend_from_slice(piece));
         let route = self.routes.to_read(ask.shard, ask.target)?;
-        Ok(self.page.call(&route, self.routes.cache.methods.get_batch, request))
+        let methods = &self.routes.cache.methods;
+        let is_large = matches!(ask.size, Size::Large(_));
+        let method = if is_large { methods.get_large } else { methods.get_batch };
+        Ok(self.page.call(&route, method, request))
     }
 
     /// Returns the keys that this outcome settles, and asks again for the others.
@@ -144,22 +200,35 @@ impl Batch {
             Some(Heard::Busy) => return self.ask_again_later(ask, Refusal::Declined),
             Some(Heard::Missing) | None => Bytes::new(),
         };
+        if let Some(bytes) = batch::size_alone(&answers) {
+            self.add(Ask::new(
+                ask.shard,
+                vec![ask.indexes[0]],
+                Size::Large(bytes.min(VALUE_BYTES_MAX)),
+            ));
+            self.ask_for_rest(ask.shard, &ask.indexes[1..], 1);
+            return None;
+        }
         match entries_in(&answers).filter(|it| (1..=ask.indexes.len()).contains(&it.len())) {
             Some(entries) => Some(self.settle(ask, entries)),
             None => fail(ask, Outcome::Response(Err(undecodable()))),
         }
     }
 
-    /// The keys that did not fit are likely as large, so they go in calls of as many as did fit.
     fn settle(
         &mut self,
         Ask { shard, mut indexes, .. }: Ask,
         entries: Vec<Option<Entry>>,
     ) -> Portion {
-        for rest in indexes.split_off(entries.len()).chunks(entries.len()) {
-            self.add(Ask::new(shard, rest.to_vec()));
-        }
+        self.ask_for_rest(shard, &indexes.split_off(entries.len()), entries.len());
         Portion { indexes, outcome: Outcome::Response(Ok(entries)) }
+    }
+
+    /// The keys that did not fit are likely as large, so they go in calls of as many as did fit.
+    fn ask_for_rest(&mut self, shard: usize, indexes: &[usize], fitted: usize) {
+        for rest in indexes.chunks(fitted) {
+            self.add(Ask::new(shard, rest.to_vec(), Size::Full));
+        }
     }
 
     /// The pauses grow, so that a lasting overload is not made much worse.
@@ -169,7 +238,7 @@ impl Batch {
         if oncue::now() + PAUSE * (refusals + 2) > self.deadline {
             return fail(ask, Outcome::Busy(why));
         }
-        self.add(Ask { refusals, pauses: refusals, ..Ask::new(ask.shard, ask.indexes) });
+        self.add(Ask { refusals, pauses: refusals, ..Ask::new(ask.shard, ask.indexes, ask.size) });
         None
     }
 }

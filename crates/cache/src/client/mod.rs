@@ -9,6 +9,7 @@ mod pause;
 mod place;
 mod position;
 mod read;
+mod room;
 mod routes;
 mod seen;
 mod session;

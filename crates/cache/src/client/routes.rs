@@ -12,6 +12,7 @@ use oncue_store::wire::Addressed;
 use parking_lot::Mutex;
 
 use super::gates::ServerGate;
+use super::room::Room;
 use super::seen::Sightings;
 use super::{Cache, ShardPlace};
 use crate::wire::{Whereabouts, call_error};
@@ -23,6 +24,7 @@ pub(super) struct Routes {
     pub(super) cache: Cache,
     pub(super) client: Client,
     pub(super) writes_turned_away: AtomicU64,
+    pub(super) room: Mutex<Room>,
     shards: Box<[ShardRoutes]>,
 }
 
@@ -50,7 +52,8 @@ impl Routes {
         let shards = cache.shards.iter().map(|_| ShardRoutes::default()).collect();
         // Deadlines are what limit a call; the timeout only has to allow the longest.
         let client = client.with_timeout(oncue::TIMEOUT_MAX);
-        Arc::new(Self { cache, client, writes_turned_away: AtomicU64::new(0), shards })
+        let room = Mutex::new(Room::new());
+        Arc::new(Self { cache, client, writes_turned_away: AtomicU64::new(0), room, shards })
     }
 
     pub(super) fn place(&self, shard: usize) -> &ShardPlace {

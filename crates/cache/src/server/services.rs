@@ -25,17 +25,20 @@ const STAGED_BYTES_MAX: usize = 4096;
 
 pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<ReadHook>) -> Service {
     let methods = Methods::of(cache);
-    let [for_get, for_batch, for_write, for_stage, for_barrier] =
-        [(); 5].map(|()| Arc::clone(shared));
+    let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
     let first_slot = shared.slots.iter().take_while(|slot| slot.cache != cache).count();
-    let batch_hook = hook.clone();
+    let [for_batch, for_large] = [false, true].map(|takes_large| {
+        let (shared, hook) = (Arc::clone(shared), hook.clone());
+        move |context: &Context, request: &[u8]| {
+            get_batch(&shared, first_slot, hook.as_ref(), context, (request, takes_large))
+        }
+    });
     Service::new(methods.service)
         .handle(methods.get, move |context, request| {
             get(&for_get, first_slot, hook.as_ref(), context, &request)
         })
-        .handle(methods.get_batch, move |context, request| {
-            get_batch(&for_batch, first_slot, batch_hook.as_ref(), context, &request)
-        })
+        .handle(methods.get_batch, move |context, request| for_batch(context, &request))
+        .handle(methods.get_large, move |context, request| for_large(context, &request))
         .handle_async(methods.write, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
             let deadline = Time::from_nanos(context.deadline().as_nanos());
@@ -116,14 +119,14 @@ fn get_batch(
     first_slot: usize,
     hook: Option<&ReadHook>,
     context: &Context,
-    request: &[u8],
+    (request, takes_large): (&[u8], bool),
 ) -> Result<Buffer, Failure> {
     let (get, keys) = batch::parse_request(request).map_err(malformed)?;
     read(shared, first_slot, &get, |slot, view| {
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
-        let (answers, cas) = batch::answer(view, &keys);
+        let (answers, cas) = batch::answer(view, &keys, takes_large);
         let item = ItemRef { value: &answers, flags: 0, cas };
         get.respond((view.seen(), Some(item)), || ranks(slot), join)
     })

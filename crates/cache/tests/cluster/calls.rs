@@ -5,13 +5,13 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures_lite::future::block_on;
-use oncue::Outcome;
+use oncue::{Config, Cores, Host, Outcome};
 use oncue_cache::{
     Cache, Change, Found, Item, ItemRef, Portion, ReadSink, Reply, VALUE_BYTES_MAX, Value, Write,
 };
 use oncue_testing::wait_until;
 
-use crate::harness::{Cluster, get, insist, write};
+use crate::harness::{Cluster, PATIENCE, get, insist, write};
 
 #[test]
 fn one_two_or_more_servers_read_their_own_writes() {
@@ -78,6 +78,37 @@ fn a_batch_gives_each_key_one_outcome_whatever_its_size_and_replica() {
             unread.is_empty()
         });
     }
+}
+
+/// The link is so slow that the large values take 4 s.
+#[test]
+fn a_small_batch_does_not_wait_for_a_siblings_large_values() {
+    let cluster = Cluster::new(3, 2);
+    let (writer, keys) = (cluster.session(), (0..31).map(|number| format!("k{number}")));
+    let keys = Vec::from_iter(keys.map(bytes::Bytes::from));
+    keys.iter().for_each(|key| _ = write(&writer, Write::set(&key[..], vec![7; 70_000])));
+    write(&writer, Write::set("small", vec![7; 2000]));
+    let config = Config { link_gbit: 0.005, ..Config::new(([127, 0, 0, 1], 0).into()) };
+    let host = Host::bind(Config { cores: Cores::Floating(1), ..config }).unwrap().start().unwrap();
+    let cache = Cache::new(&cluster.map, "test").unwrap().with_timeouts(PATIENCE, PATIENCE);
+    let (session, large_ended) = (cache.session(host.client()), AtomicU64::new(0));
+    session.observe(&writer.position()).unwrap();
+    let read = |keys| {
+        let mut batch = session.sibling().get_batch(keys);
+        std::iter::from_fn(move || block_on(batch.next()))
+    };
+    // The transport has to learn what size to expect.
+    read(keys.clone()).for_each(drop);
+    let ended = || large_ended.load(Ordering::Relaxed);
+    std::thread::scope(|scope| {
+        scope.spawn(|| read(keys).for_each(|_| _ = large_ended.fetch_add(1, Ordering::Relaxed)));
+        wait_until("the large values are coming", || ended() >= 4);
+        let before = ended();
+        assert!(
+            read(vec!["small".into()]).all(|it| matches!(it.outcome, Outcome::Response(Ok(_))))
+        );
+        assert!(ended() < before + 20, "it waited from {before} to {}", ended());
+    });
 }
 
 #[test]

@@ -102,6 +102,15 @@ impl Client {
         }
     }
 
+    /// The [`link_gbit`](crate::Config::link_gbit) of its host, or the default if it is an attached
+    /// service's. It is for libraries that know how large their responses will be.
+    pub fn link_gbit(&self) -> f64 {
+        match &self.identity.link {
+            Link::Own(dialer) => dialer.link_gbit(),
+            Link::Attached(_) => oncue_proto::Settings::default().link_gbit,
+        }
+    }
+
     /// Its timeout, if it was given one. It is for libraries that have a default of their own.
     pub fn chosen_timeout(&self) -> Option<Duration> {
         self.timeout
