@@ -56,6 +56,8 @@ fn check(request: &Request) {
     };
     match &request.command {
         Command::Get { keys, touch, .. } => {
+            let (count, keys) = (keys.count(), keys.split());
+            assert_eq!(count, keys.len());
             assert!((!keys.is_empty() || touch.is_some()) && !request.noreply);
             keys.iter().for_each(|key| check_key(key));
         }

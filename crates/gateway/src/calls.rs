@@ -21,7 +21,6 @@ use crate::store::{Call, Portions, Store};
 /// A step that is no longer in flight.
 pub(crate) struct Ended {
     pub(crate) step: Step,
-    pub(crate) started_at: Time,
     pub(crate) result: Result<Answer, Failure>,
 }
 
@@ -38,7 +37,6 @@ pub(crate) struct Calls<Session> {
 #[derive(Default)]
 struct Round {
     deadline: Time,
-    started_at: Time,
     /// By seat, the first step that named each key.
     steps: Vec<Option<Step>>,
     /// The others.
@@ -60,7 +58,7 @@ impl<Session: Store> Calls<Session> {
         Seat { round: self.rounds_sent, index: self.unsent.steps.len() }
     }
 
-    pub(crate) fn start(&mut self, mut step: Step, seat: Seat, started_at: Time) {
+    pub(crate) fn start(&mut self, mut step: Step, seat: Seat) {
         let change = match &mut step.action {
             Action::Write(change) => *change.take().expect("a write starts once"),
             Action::Flush(delay) => Change::FlushAll(*delay),
@@ -72,7 +70,7 @@ impl<Session: Store> Calls<Session> {
         let write = Write::new(&step.key[..], change);
         let call = self.session.write_by(step.deadline, step.shard, write);
         self.writes.push(Box::pin(async move {
-            Ended { result: result_of(call.await).map(Answer::Written), step, started_at }
+            Ended { result: result_of(call.await).map(Answer::Written), step }
         }));
     }
 
@@ -80,7 +78,7 @@ impl<Session: Store> Calls<Session> {
         if self.unsent.steps.is_empty() {
             return;
         }
-        let round = Round { started_at: oncue::now(), ..std::mem::take(&mut self.unsent) };
+        let round = std::mem::take(&mut self.unsent);
         let keys: Vec<Bytes> = round.steps.iter().flatten().map(|step| step.key.clone()).collect();
         self.reads.push((self.session.read_by(round.deadline, keys), round));
         self.rounds_sent += 1;
@@ -109,7 +107,7 @@ impl<Session: Store> Calls<Session> {
     }
 
     fn hear(&mut self, round: &mut Round, portion: Portion, ended: &mut Vec<Ended>) {
-        let (charge, started_at) = (Arc::new(Charge::new(&self.account)), round.started_at);
+        let charge = Arc::new(Charge::new(&self.account));
         let mut entries = result_of(portion.outcome).and_then(|entries| {
             let bytes = entries.iter().flatten().map(|entry| entry.value.len()).sum();
             if charge.try_add(bytes) { Ok(entries.into_iter()) } else { Err(Failure::OutOfMemory) }
@@ -119,16 +117,16 @@ impl<Session: Store> Calls<Session> {
             let read = entries.as_mut().map(|it| it.next().flatten()).map_err(|why| why.clone());
             let first = round.steps[index].take().expect("each key has one outcome");
             for step in round.joined.remove(&index).into_iter().flatten() {
-                ended.extend(self.after_read((step, started_at), read.clone(), &charge));
+                ended.extend(self.after_read(step, read.clone(), &charge));
             }
-            ended.extend(self.after_read((first, started_at), read, &charge));
+            ended.extend(self.after_read(first, read, &charge));
         }
     }
 
     /// Ends the step, unless it is a look that has something to change.
     fn after_read(
         &mut self,
-        (step, started_at): (Step, Time),
+        step: Step,
         read: Result<Option<Entry>, Failure>,
         charge: &Arc<Charge>,
     ) -> Option<Ended> {
@@ -142,7 +140,7 @@ impl<Session: Store> Calls<Session> {
                     deadline: step.deadline,
                     charge: Arc::clone(charge),
                 };
-                let end = async move { Ended { result: visit.run(entry).await, step, started_at } };
+                let end = async move { Ended { result: visit.run(entry).await, step } };
                 self.writes.push(Box::pin(end));
                 return None;
             }
@@ -150,6 +148,6 @@ impl<Session: Store> Calls<Session> {
             (_, Ok(None)) => Ok(Answer::Missing),
             (_, Err(failure)) => Err(failure),
         };
-        Some(Ended { step, started_at, result })
+        Some(Ended { step, result })
     }
 }

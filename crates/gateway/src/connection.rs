@@ -3,17 +3,18 @@
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use oncue::Time;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::Shared;
+use crate::bell::Bell;
 use crate::memory::Account;
 use crate::parser::{Command, Parser, Request};
 use crate::pipeline::Pipeline;
 use crate::seats::Progress;
-use crate::socket::Socket;
+use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
 
@@ -21,6 +22,9 @@ use crate::store::Store;
 /// beforehand, and all of it has to be done in one timeout. At worst this is ten writes that each
 /// wait for a read of the same key, and so for a flush of their own.
 const READ_AHEAD_BYTES: usize = 128;
+
+/// The same for requests that are all going to be refused.
+const REFUSED_BYTES: usize = 1024;
 
 /// A memcached client, which is one session of the store.
 pub(crate) struct Connection<'a, Client, Session> {
@@ -36,7 +40,7 @@ pub(crate) struct Connection<'a, Client, Session> {
 impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Client, Session> {
     /// Serves the client until it leaves.
     pub(crate) async fn serve(
-        stream: Client,
+        stream: Stream<Client>,
         session: Session,
         shared: &Shared,
         progress: Progress,
@@ -48,7 +52,15 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         shared.stats.add(Counter::TotalConnections, 1);
         let mut connection =
             Connection { shared, socket, parser, pipeline, progress, is_leaving: false };
-        poll_fn(|context| connection.poll(context)).await
+        let bell = Bell::new();
+        let waker = Waker::from(Arc::clone(&bell));
+        poll_fn(|task| {
+            connection.pipeline.resume(bell.answer(task.waker()));
+            let result = connection.poll(&mut Context::from_waker(&waker));
+            connection.pipeline.suspend();
+            result
+        })
+        .await
     }
 
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -83,8 +95,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         let (now, mut has_read) = (oncue::now(), false);
         while !self.is_leaving && self.pipeline.has_room(now) {
             if self.socket.has_room_for_input() {
-                let bytes_max = self.parser.missing_bytes(&self.socket.input) + READ_AHEAD_BYTES;
-                match self.socket.poll_receive(context, bytes_max)? {
+                match self.socket.poll_receive(context, self.bytes_to_read(now))? {
                     Poll::Ready(0) => self.is_leaving = true,
                     Poll::Ready(bytes) => self.pipeline.note_read(bytes, now),
                     // Without a budget, tokio is only making way for other connections.
@@ -104,7 +115,24 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
             has_read = true;
             self.parse_input(now);
         }
+        if has_read {
+            self.socket.acknowledge_if_large();
+        }
         Ok(has_read)
+    }
+
+    /// Threads that are behind cannot afford a system call for each 128 bytes of a long line. They
+    /// guess how much is left from how much has come, and boldly if requests are refused anyway.
+    fn bytes_to_read(&self, now: Time) -> usize {
+        let missing_bytes = self.parser.missing_bytes(&self.socket.input);
+        let guess = match self.socket.input.len() {
+            _ if missing_bytes > 0 => 0,
+            line_bytes @ READ_AHEAD_BYTES.. if self.pipeline.is_full(now) => 8 * line_bytes,
+            line_bytes if self.pipeline.is_crowded() => line_bytes / 2,
+            _ => 0,
+        };
+        let least = if self.pipeline.is_refusing(now) { REFUSED_BYTES } else { READ_AHEAD_BYTES };
+        missing_bytes + guess.max(least)
     }
 
     fn parse_input(&mut self, now: Time) {

@@ -4,6 +4,7 @@
 //! order that keeps the store's promises, and answers them in the order asked. `docs/gateway.md`
 //! says what a client can count on.
 
+mod bell;
 mod calls;
 mod connection;
 mod look;
@@ -20,13 +21,14 @@ mod socket;
 mod stats;
 mod step;
 mod store;
+mod tcp;
+mod turns;
 
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_cache::Session;
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -37,6 +39,7 @@ use silence::Silence;
 use stats::{Counter, Stats};
 #[doc(hidden)]
 pub use store::{Call, Portions, Store};
+use turns::Turns;
 
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
@@ -45,12 +48,6 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// seat.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// A client whose machine has gone is noticed within a minute.
-const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(30))
-    .with_interval(Duration::from_secs(5))
-    .with_retries(6);
-
 /// What all of a gateway's clients may take together.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -58,8 +55,8 @@ pub struct Limits {
     pub connections: usize,
     /// The memory for requests and replies, beyond 16 KiB for each connection.
     pub buffer_bytes: usize,
-    /// How long a request may take from being read, with its wait for earlier ones. The session's
-    /// own timeouts still bound each call to the store.
+    /// How long a request may take, with its waits for a thread and for earlier requests. The
+    /// session's own timeouts still bound each call to the store.
     pub timeout: Duration,
 }
 
@@ -74,6 +71,7 @@ struct Shared {
     stats: Stats,
     pool: Arc<Pool>,
     silence: Arc<Silence>,
+    turns: Turns,
     timeout: Duration,
 }
 
@@ -83,6 +81,7 @@ impl Shared {
             stats: Stats::new(limits.connections),
             pool: Pool::new(limits.buffer_bytes),
             silence: Silence::new(own_session, limits.timeout),
+            turns: Turns::new(limits.timeout),
             timeout: limits.timeout,
         }
     }
@@ -112,18 +111,23 @@ pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> !
         }
         let (session, shared) = (session.sibling(), Arc::clone(&shared));
         seats.take(oncue::now(), |progress| async move {
-            let served = async {
-                stream.set_nodelay(true)?;
-                SockRef::from(&stream).set_tcp_keepalive(&KEEP_ALIVE)?;
-                Connection::serve(stream, session, &shared, progress).await
-            };
-            if let Err(error) = served.await {
+            if let Err(error) = serve_tcp(stream, session, &shared, progress).await {
                 let is_cut_off = error.kind() == io::ErrorKind::OutOfMemory;
                 shared.stats.add(Counter::CutOffConnections, is_cut_off.into());
                 tracing::debug!("a connection broke: {error}");
             }
         });
     }
+}
+
+async fn serve_tcp(
+    stream: TcpStream,
+    store: impl Store,
+    shared: &Shared,
+    progress: Progress,
+) -> io::Result<()> {
+    tcp::prepare(&stream)?;
+    Connection::serve((stream, tcp::acknowledge), store, shared, progress).await
 }
 
 /// Serves one client until it leaves. It is for the fuzzers, and may change in any release.
@@ -134,7 +138,7 @@ pub async fn serve_one(
     limits: Limits,
 ) -> io::Result<()> {
     let shared = Shared::new(limits, store.clone());
-    Connection::serve(stream, store, &shared, Progress::default()).await
+    Connection::serve((stream, |_| ()), store, &shared, Progress::default()).await
 }
 
 /// A new socket has room for one line, so this does not wait.

@@ -2,10 +2,12 @@
 //!
 //! Each has one timeout from when it was read, so the connection must read no more than it can
 //! finish. [`Pipeline::has_room`] decides that. The rest stays in the socket, where no clock runs.
+//! That depends on this connection alone. What the others do decides only whether a request starts
+//! at once, or [waits for a turn](crate::turns).
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +25,7 @@ use crate::reply::Form;
 use crate::stats::Counter;
 use crate::step::{Action, Answer, Failure, Place, Step};
 use crate::store::Store;
+use crate::turns::{Held, Turn, Waiting};
 
 /// A pipeline this short is read whatever is in flight, so its client can count on all the replies
 /// within one timeout. A store with fast disks runs so many in turn in under half of the default.
@@ -54,6 +57,16 @@ pub(crate) struct Pipeline<'a, Session> {
     calls: Calls<Session>,
     order: Order,
     queue: Queue,
+    /// These come after all that are in the queue.
+    waiting: Waiting<'a>,
+    /// Both last for one poll of the connection.
+    lag: Duration,
+    turn: Option<Turn<'a>>,
+    /// Of the last request that was read.
+    deadline: Time,
+    /// Requests have waited for a turn in vain, and the socket has not been empty since. What is in
+    /// it has waited with them, so it is refused at once while the gateway is full.
+    is_turned_away: bool,
     /// A moving average over the connection's reads, once one has been answered.
     value_bytes_mean: Option<usize>,
     /// Since the connection was last idle.
@@ -78,6 +91,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             calls,
             order,
             queue,
+            waiting: Waiting::default(),
+            lag: Duration::ZERO,
+            turn: None,
+            deadline: Time::ZERO,
+            is_turned_away: false,
             value_bytes_mean,
             requests_read,
             bytes_read,
@@ -88,18 +106,46 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.queue.requests() == 0
+        self.queue.requests() == 0 && self.waiting.is_empty()
+    }
+
+    /// The connection has a thread, after waiting `lag` for it.
+    pub(crate) fn resume(&mut self, lag: Duration) {
+        self.lag = lag;
+    }
+
+    /// The connection is about to give up its thread.
+    pub(crate) fn suspend(&mut self) {
+        self.turn = None;
+    }
+
+    /// Whether the gateway's threads have fallen behind.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.shared.turns.are_needed(self.lag)
+    }
+
+    /// Whether they are so far behind that requests are refused.
+    pub(crate) fn is_full(&self, now: Time) -> bool {
+        self.shared.turns.is_full(now)
+    }
+
+    /// Whether all that is read now will be refused.
+    pub(crate) fn is_refusing(&self, now: Time) -> bool {
+        self.is_turned_away && self.is_full(now)
     }
 
     /// Whether a little more input can be read, and be done in time.
     pub(crate) fn has_room(&self, now: Time) -> bool {
-        let Some(oldest_deadline) = self.queue.oldest_deadline() else { return true };
+        if self.is_empty() {
+            return true;
+        }
         let is_short = self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
             && self.bytes_read < SHORT_PIPELINE_BYTES_MAX;
         let load = self.queue.load;
         let value_bytes = self.value_bytes_mean.unwrap_or(VALUE_BYTES_MAX);
-        let keeps_up = !self.order.has_waiting()
-            && oldest_deadline - now > self.shared.timeout / 2
+        let keeps_up = self.waiting.is_empty()
+            && !self.order.has_waiting()
+            && self.queue.oldest_start().is_some_and(|it| now - it < self.shared.timeout / 2)
             && load.steps.max(self.queue.requests()) < STEPS_MAX
             && load.writes < WRITES_MAX
             && load.write_bytes < WRITE_BYTES_MAX
@@ -146,20 +192,75 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// The socket is empty, so whatever comes next has waited behind nothing.
     pub(crate) fn note_drained(&mut self, now: Time) {
         (self.empty_since, self.survey_timer) = (self.empty_since.or(Some(now)), None);
+        self.is_turned_away = false;
         if self.is_empty() {
             (self.order, self.queue, self.requests_read, self.bytes_read) = Default::default();
         }
     }
 
-    /// Starts as much as may start of a request that has just been read.
+    /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, Request { command, noreply }: Request, now: Time) {
+        self.requests_read += 1;
+        // The store keeps a write's deadline only if those before it are no later.
+        self.deadline = self.deadline.max(now + self.shared.timeout.saturating_sub(self.lag));
         let command = match command {
-            Command::Get { keys, .. } if KEY_TIME * keys.len() as u32 > self.shared.timeout => {
+            Command::Get { keys, .. } if KEY_TIME * keys.count() as u32 > self.shared.timeout => {
                 Command::Rejected(Rejection::TooManyKeys)
             }
             command => command,
         };
-        let (command, charge) = self.pay_for(command);
+        let is_first = self.waiting.is_empty();
+        if is_first && self.is_refusing(now) {
+            self.refuse(Request { command, noreply }, self.deadline, now);
+        } else if is_first
+            && (self.turn.is_some() || !self.is_crowded() || self.steps_in(&command) == 0)
+        {
+            self.start(Request { command, noreply }, self.deadline, now);
+        } else {
+            let (command, charge) = self.pay_for(command, 0);
+            let (steps, request) = (self.steps_in(&command), Request { command, noreply });
+            let held = Held { request, steps, deadline: self.deadline, charge };
+            self.waiting.push(held, &self.shared.turns);
+        }
+    }
+
+    /// Starts the requests that wait for a turn, or refuses them, once it is known which.
+    fn poll_turn(&mut self, context: &mut Context) {
+        if let Some(Held { request, deadline, charge, .. }) = self.waiting.pass(&self.shared.turns)
+        {
+            drop(charge);
+            return self.start(request, deadline, oncue::now());
+        }
+        let Poll::Ready((requests, turn)) = self.waiting.poll(context) else { return };
+        (self.is_turned_away, self.turn) = (turn.is_none(), turn);
+        let now = oncue::now();
+        if self.turn.is_some() {
+            self.shared.turns.note_started(requests.iter().map(|held| held.steps).sum());
+        }
+        for Held { request, deadline, charge, .. } in requests {
+            drop(charge);
+            match self.turn {
+                Some(_) => self.start(request, deadline, now),
+                None => self.refuse(request, deadline, now),
+            }
+        }
+    }
+
+    /// Says `busy`, unless the request needs nothing of the store.
+    fn refuse(&mut self, request: Request, deadline: Time, now: Time) {
+        if self.steps_in(&request.command) == 0 {
+            return self.start(request, deadline, now);
+        }
+        self.count(&request.command);
+        let mut charge = Charge::new(&self.account);
+        charge.set(STEP_COST_BYTES);
+        self.queue.push(Form::Nothing, request.noreply, Load::default(), (now, deadline), charge);
+        self.queue.refuse_last();
+    }
+
+    /// Starts as much of a request as may start.
+    fn start(&mut self, Request { command, noreply }: Request, deadline: Time, now: Time) {
+        let (command, charge) = self.pay_for(command, STEP_COST_BYTES);
         self.count(&command);
         let (steps, write_bytes) = (self.steps_in(&command), command.value_bytes());
         let (form, work) = Form::split(command);
@@ -167,9 +268,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             work.as_ref().filter(|(_, action)| is_wanted(action)).map_or(0, |_| steps)
         };
         let (reads, writes) = (count_if(Action::reads), count_if(Action::writes));
-        let (load, deadline) =
-            (Load { steps, reads, writes, write_bytes }, now + self.shared.timeout);
-        let request = self.queue.push(form, noreply, load, deadline, charge);
+        let load = Load { steps, reads, writes, write_bytes };
+        let request = self.queue.push(form, noreply, load, (now, deadline), charge);
         let Some((keys, action)) = work else { return };
         self.order.reserve(keys.len());
         let (shards, is_flush) = (self.calls.session.shards(), matches!(action, Action::Flush(_)));
@@ -186,10 +286,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Charges for a command, or for its rejection if there is no memory for it.
-    fn pay_for(&self, command: Command) -> (Command, Charge) {
+    fn pay_for(&self, command: Command, step_bytes: usize) -> (Command, Charge) {
         let (steps, bytes) = (self.steps_in(&command), command.value_bytes());
         let mut charge = Charge::new(&self.account);
-        if charge.set(steps.max(1) * STEP_COST_BYTES + command.key_bytes() + bytes) || steps == 0 {
+        let cost = (steps * step_bytes).max(STEP_COST_BYTES) + command.key_bytes() + bytes;
+        if charge.set(cost) || steps == 0 {
             return (command, charge);
         }
         charge.set(STEP_COST_BYTES);
@@ -200,18 +301,17 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     fn steps_in(&self, command: &Command) -> usize {
         match command {
-            Command::Get { keys, .. } => keys.len(),
+            Command::Get { keys, .. } => keys.count(),
             Command::Write(_) | Command::MetaGet { .. } | Command::MetaWrite { .. } => 1,
             Command::FlushAll(_) => self.calls.session.shards(),
             _ => 0,
         }
     }
 
-    fn count(&mut self, command: &Command) {
-        self.requests_read += 1;
+    fn count(&self, command: &Command) {
         let stats = &self.shared.stats;
         match command {
-            Command::Get { keys, .. } => stats.add(Counter::KeysAsked, keys.len()),
+            Command::Get { keys, .. } => stats.add(Counter::KeysAsked, keys.count()),
             Command::MetaGet { .. } => stats.add(Counter::KeysAsked, 1),
             Command::Write(_) | Command::MetaWrite { .. } => stats.add(Counter::Writes, 1),
             Command::FlushAll(_) => stats.add(Counter::Flushes, 1),
@@ -230,12 +330,13 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let Some(seat) = self.order.try_begin(&step, self.calls.free_seat(step.deadline)) else {
             return Err(step);
         };
-        self.calls.start(step, seat, now);
+        self.calls.start(step, seat);
         Ok(())
     }
 
     /// Takes the outcomes that have come, and starts the steps that were waiting for them.
     pub(crate) fn poll_calls(&mut self, context: &mut Context) {
+        self.poll_turn(context);
         while let ended = self.calls.poll(context)
             && !ended.is_empty()
         {
@@ -244,10 +345,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         }
     }
 
-    fn finish(&mut self, Ended { step, started_at, result }: Ended, now: Time) {
+    fn finish(&mut self, Ended { step, result }: Ended, now: Time) {
         let shard = step.shard;
         let has_failed = matches!(result, Err(Failure::Busy | Failure::Timeout));
-        self.has_waited |= self.shared.silence.is_slow_failure(has_failed, now - started_at);
+        let took = self.shared.timeout.saturating_sub(step.deadline - now);
+        self.has_waited |= self.shared.silence.is_slow_failure(has_failed, took);
         if matches!(result, Ok(Answer::Written(_))) {
             self.shared.silence.note_answer(shard, now);
         }

@@ -33,6 +33,7 @@ struct Slot {
     form: Form,
     noreply: bool,
     deadline: Time,
+    started_at: Time,
     load: Load,
     answers: Vec<Answer>,
     open_steps: usize,
@@ -52,13 +53,17 @@ impl Queue {
         self.slots.front().map(|slot| slot.deadline)
     }
 
+    pub(crate) fn oldest_start(&self) -> Option<Time> {
+        self.slots.front().map(|slot| slot.started_at)
+    }
+
     /// Returns the request's number.
     pub(crate) fn push(
         &mut self,
         form: Form,
         noreply: bool,
         load: Load,
-        deadline: Time,
+        (started_at, deadline): (Time, Time),
         charge: Charge,
     ) -> usize {
         self.load.steps += load.steps;
@@ -69,6 +74,7 @@ impl Queue {
             form,
             noreply,
             deadline,
+            started_at,
             load,
             answers: vec![Answer::Missing; load.steps],
             open_steps: load.steps,
@@ -92,6 +98,11 @@ impl Queue {
                 }
             }
         }
+    }
+
+    /// Fails the newest request, which has no steps.
+    pub(crate) fn refuse_last(&mut self) {
+        self.slots.back_mut().expect("it has just been pushed").failure = Some(Failure::Busy);
     }
 
     /// As [`Pipeline::put_replies`](crate::pipeline::Pipeline::put_replies).

@@ -23,9 +23,16 @@ const SCARCE_BYTES_MAX: usize = 2 << 10;
 /// How long a client may sit on borrowed memory while the pool is low.
 const HOARDING_MAX: Duration = Duration::from_secs(2);
 
+/// Less than this is mostly sent in one flight, from which no sender judges the path.
+const ACKNOWLEDGED_BYTES_MIN: usize = 8 << 10;
+
+/// A stream, and how to have it acknowledge at once what has been read.
+pub(crate) type Stream<Client> = (Client, fn(&Client));
+
 /// Both buffers are charged to the connection's account.
 pub(crate) struct Socket<Client> {
     stream: Client,
+    acknowledge: fn(&Client),
     account: Arc<Account>,
     pub(crate) input: BytesMut,
     pub(crate) output: Vec<u8>,
@@ -33,6 +40,8 @@ pub(crate) struct Socket<Client> {
     output_charge: Charge,
     /// How much input there was when its buffer was last made or filled.
     received_bytes: usize,
+    /// How much has come since a reply last left, with what there was of a request by then.
+    unanswered_bytes: usize,
     /// How much of the output has left.
     sent_bytes: usize,
     /// When a request was last whole, or still small. Bytes that trickle after that do not move it.
@@ -41,15 +50,17 @@ pub(crate) struct Socket<Client> {
 }
 
 impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
-    pub(crate) fn new(stream: Client, account: &Arc<Account>) -> Self {
+    pub(crate) fn new((stream, acknowledge): Stream<Client>, account: &Arc<Account>) -> Self {
         Self {
             stream,
+            acknowledge,
             account: Arc::clone(account),
             input: BytesMut::new(),
             output: Vec::new(),
             input_charge: Charge::new(account),
             output_charge: Charge::new(account),
             received_bytes: 0,
+            unanswered_bytes: 0,
             sent_bytes: 0,
             request_at: Instant::now(),
             hoarding_timer: None,
@@ -71,7 +82,15 @@ impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
         }
         self.input.extend_from_slice(buffer.filled());
         self.received_bytes = self.input.len();
+        self.unanswered_bytes += buffer.filled().len();
         Poll::Ready(Ok(buffer.filled().len()))
+    }
+
+    /// A large request must not [wait for its reply](crate::tcp) to be acknowledged.
+    pub(crate) fn acknowledge_if_large(&self) {
+        if self.unanswered_bytes >= ACKNOWLEDGED_BYTES_MIN {
+            (self.acknowledge)(&self.stream);
+        }
     }
 
     pub(crate) fn note_whole_request(&mut self) {
@@ -98,7 +117,10 @@ impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
         while self.sent_bytes < self.output.len() {
             match Pin::new(&mut self.stream).poll_write(context, &self.output[self.sent_bytes..])? {
                 Poll::Ready(0) => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                Poll::Ready(bytes) => self.sent_bytes += bytes,
+                Poll::Ready(bytes) => {
+                    self.sent_bytes += bytes;
+                    self.unanswered_bytes = self.input.len();
+                }
                 Poll::Pending => {
                     self.output_charge.set(self.output.capacity());
                     return Poll::Pending;

@@ -71,7 +71,6 @@ fn beside(cluster: &Cluster, connections: usize, requests: &str) -> [Shares; 2] 
 }
 
 #[test]
-#[ignore = "known bug, at times: full-gateway-queues"]
 fn a_lone_request_ends_in_time_at_a_full_gateway() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
@@ -81,7 +80,6 @@ fn a_lone_request_ends_in_time_at_a_full_gateway() {
 }
 
 #[test]
-#[ignore = "known bug, at times: large-reads-starve-other-connections"]
 fn one_connections_large_reads_fail_no_small_read_of_another() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "30"]);

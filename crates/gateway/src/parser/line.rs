@@ -3,10 +3,9 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use oncue_cache::{Change, Edit, KEY_BYTES_MAX, Ttl, VALUE_BYTES_MAX, Value, Write};
 
-use super::{Command, Echo, Rejection, Request, meta};
+use super::{Command, Echo, Keys, Rejection, Request, meta};
 
 /// A larger expiry is a Unix time.
 const RELATIVE_SECONDS_MAX: u64 = 30 * 24 * 60 * 60;
@@ -74,13 +73,12 @@ impl Storage {
 pub(super) fn parse(line: &[u8], unix_time: Duration) -> Line {
     let text = line.strip_suffix(b"\n").unwrap_or(line);
     let text = text.strip_suffix(b"\r").unwrap_or(text);
-    let mut words = text.split(|&byte| byte == b' ').filter(|word| !word.is_empty());
-    let name = words.next().unwrap_or_default();
+    let (name, rest) = first_word(text);
     if let b"get" | b"gets" | b"gat" | b"gats" = name {
-        return Line::Whole(request(get(name, words, unix_time), false));
+        return Line::Whole(request(get(name, rest, unix_time), false));
     }
 
-    let words: Vec<_> = words.take(WORDS_MAX).collect();
+    let words: Vec<_> = words(rest).take(WORDS_MAX).collect();
     let (arguments, noreply) = split_noreply(name, &words);
     let (storage, length) = match (name, arguments) {
         (b"set" | b"add" | b"replace" | b"append" | b"prepend", &[_, _, _, length])
@@ -98,6 +96,16 @@ pub(super) fn parse(line: &[u8], unix_time: Duration) -> Line {
         (Err(why), Ok(length)) => Line::BeforeUnwantedValue(request(Err(why), noreply), length),
         (Err(why), Err(_)) => Line::BeforeUnknownValue(why),
     }
+}
+
+pub(super) fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(|&byte| byte == b' ').filter(|word| !word.is_empty())
+}
+
+/// With all that follows it. It is empty if there is none.
+fn first_word(text: &[u8]) -> (&[u8], &[u8]) {
+    let text = &text[text.iter().take_while(|&&byte| byte == b' ').count()..];
+    text.split_at(text.iter().take_while(|&&byte| byte != b' ').count())
 }
 
 /// A client that writes `SET`, or a tab after it, sends a value all the same.
@@ -120,22 +128,15 @@ fn split_noreply<'a>(name: &[u8], words: &'a [&'a [u8]]) -> (&'a [&'a [u8]], boo
     }
 }
 
-fn get<'a>(
-    name: &[u8],
-    mut words: impl Iterator<Item = &'a [u8]>,
-    unix_time: Duration,
-) -> Result<Command, Rejection> {
-    let mut expiry = || {
-        ttl(words.next().ok_or(Rejection::Unknown)?, unix_time).map_err(|_| Rejection::BadExpiry)
+fn get(name: &[u8], rest: &[u8], unix_time: Duration) -> Result<Command, Rejection> {
+    let (touch, rest) = match (name.starts_with(b"gat"), first_word(rest)) {
+        (_, (b"", _)) => return Err(Rejection::Unknown),
+        (true, (expiry, rest)) => {
+            (Some(ttl(expiry, unix_time).map_err(|_| Rejection::BadExpiry)?), rest)
+        }
+        (false, _) => (None, rest),
     };
-    let touch = if name.starts_with(b"gat") { Some(expiry()?) } else { None };
-    let words = words.map(key).collect::<Result<Vec<_>, _>>()?;
-    if words.is_empty() && touch.is_none() {
-        return Err(Rejection::Unknown);
-    }
-    // A copy of the keys alone, since they keep alive whatever they lie in.
-    let mut packed = Bytes::from(words.concat());
-    let keys = words.iter().map(|word| packed.split_to(word.len())).collect();
+    let keys = Keys::parse(rest)?;
     Ok(Command::Get { keys, with_cas: name.ends_with(b"s"), touch })
 }
 

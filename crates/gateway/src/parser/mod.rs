@@ -3,6 +3,7 @@
 //! Any bytes are safe to feed it, split anywhere. When it asks for more it has left at most
 //! [`BUFFERED_BYTES_MAX`] in the buffer.
 
+mod keys;
 mod line;
 mod meta;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use oncue_cache::{Ttl, VALUE_BYTES_MAX, Write};
 
 pub use crate::look::{Look, Recache};
+pub use keys::Keys;
 use line::{Line, Storage};
 pub use meta::{Echo, Field, GivenTtl};
 
@@ -44,7 +46,7 @@ pub enum Command {
     /// `get`, `gets`, `gat` or `gats`.
     Get {
         /// At least one, unless it touches.
-        keys: Vec<Bytes>,
+        keys: Keys,
         /// Whether to show each value's version.
         with_cas: bool,
         /// The time to live that each value is to get.
@@ -96,7 +98,7 @@ impl Command {
     /// The size of all its keys.
     pub fn key_bytes(&self) -> usize {
         match self {
-            Self::Get { keys, .. } => keys.iter().map(Bytes::len).sum(),
+            Self::Get { keys, .. } => keys.bytes(),
             Self::MetaGet { key, .. } => key.len(),
             Self::Write(write) | Self::MetaWrite { write, .. } => write.key.len(),
             _ => 0,

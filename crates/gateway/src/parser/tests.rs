@@ -41,7 +41,7 @@ fn noreply_is_also_a_key() {
     let requests = parse_in_pieces(b"get noreply\r\ndelete noreply\n", 1);
     assert_eq!(
         requests[0].command,
-        Command::Get { keys: vec!["noreply".into()], with_cas: false, touch: None }
+        Command::Get { keys: Keys::parse(b" noreply").unwrap(), with_cas: false, touch: None }
     );
     assert_eq!(requests[1], Request { command: write("noreply", Change::Delete), noreply: false });
 }
@@ -152,5 +152,19 @@ proptest! {
     #[test]
     fn how_the_bytes_are_split_changes_nothing(bytes in nearly_commands(), piece_bytes in 1..9usize) {
         prop_assert_eq!(parse_in_pieces(&bytes, piece_bytes), parse_in_pieces(&bytes, usize::MAX));
+    }
+}
+
+#[test]
+fn keys_are_counted_and_checked_wherever_they_lie_and_however_they_are_padded() {
+    for (before, gap, after) in (1..=250).flat_map(|it| [(it, " ", ""), (it, "   ", " ")]) {
+        let parse = |length| {
+            let text = format!(" {}{gap}{} z{after}", "a".repeat(before), "k".repeat(length));
+            Keys::parse(text.as_bytes())
+        };
+        assert_eq!(parse(251), Err(Rejection::BadFormat));
+        let keys = parse(250).unwrap();
+        assert_eq!((keys.count(), keys.bytes()), (3, before + 254));
+        assert_eq!(keys.split(), ["a".repeat(before), "k".repeat(250), "z".into()]);
     }
 }

@@ -36,6 +36,7 @@ impl Form {
             Command::Get { keys, with_cas, touch } => {
                 let touching =
                     |ttl| Action::Look(Look { touch: Some(ttl), ..Look::default() }.into());
+                let keys = keys.split();
                 let work = (keys.clone(), touch.map_or(Action::Read, touching));
                 (Self::Values { keys, with_cas }, Some(work))
             }

@@ -1,0 +1,143 @@
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures_lite::stream;
+use futures_util::future::join_all;
+use oncue::Outcome;
+use oncue_cache::{Portion, Reply, Write};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream, duplex};
+
+use super::*;
+use crate::connection::Connection;
+use crate::seats::Progress;
+use crate::{Call, Limits, Portions, Shared, Store};
+
+const WORK: Duration = Duration::from_millis(20);
+const BUSY: &str = "SERVER_ERROR busy";
+
+/// Has no keys. A read of `slow` keeps the thread for [`WORK`], and one of `dead` never ends.
+#[derive(Clone, Default)]
+struct Costly {
+    calls: Arc<AtomicUsize>,
+}
+
+impl Store for Costly {
+    fn shards(&self) -> usize {
+        1
+    }
+
+    fn write_by(&self, _: Time, _: usize, _: Write) -> Call<Outcome<Reply>> {
+        self.calls.fetch_add(1, Relaxed);
+        Box::pin(async { Outcome::Response(Ok(Reply::NotFound)) })
+    }
+
+    fn read_by(&self, _: Time, keys: Vec<Bytes>) -> Portions {
+        self.calls.fetch_add(1, Relaxed);
+        match &keys[0][..] {
+            b"slow" => std::thread::sleep(WORK),
+            b"dead" => return Box::pin(stream::pending()),
+            _ => {}
+        }
+        let outcome = Outcome::Response(Ok(vec![None; keys.len()]));
+        Box::pin(stream::once(Portion { indexes: (0..keys.len()).collect(), outcome }))
+    }
+}
+
+type Client = BufReader<DuplexStream>;
+
+/// Clients of one gateway, whose connections are all waiting for input.
+async fn connect(store: &Costly, timeout: Duration, count: usize) -> Vec<Client> {
+    let shared = Arc::new(Shared::new(Limits { timeout, ..Limits::default() }, store.clone()));
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        let ((client, stream), store, shared) = (duplex(1 << 20), store.clone(), shared.clone());
+        tokio::spawn(async move {
+            Connection::serve((stream, |_| ()), store, &shared, Progress::default()).await
+        });
+        let mut client = BufReader::new(client);
+        ask(&mut client, "mn\r\n").await;
+        clients.push(client);
+    }
+    clients
+}
+
+/// Each request has one line, and so has its reply.
+async fn ask(client: &mut Client, requests: &str) -> Vec<String> {
+    client.write_all(requests.as_bytes()).await.unwrap();
+    let (mut lines, mut replies) = (client.lines(), Vec::new());
+    for _ in requests.lines() {
+        replies.push(lines.next_line().await.unwrap().unwrap());
+    }
+    replies
+}
+
+/// The crowd is a task of its own, so that it sends all at once.
+async fn ask_all(mut clients: Vec<Client>, request: &'static str) -> Vec<String> {
+    let all = async move { join_all(clients.iter_mut().map(|it| ask(it, request))).await.concat() };
+    tokio::spawn(tokio::task::unconstrained(all)).await.unwrap()
+}
+
+#[tokio::test]
+async fn what_the_threads_cannot_start_in_time_is_refused_and_costs_no_call() {
+    let (store, timeout) = (Costly::default(), Duration::from_secs(4));
+    let crowd = connect(&store, timeout, 600).await;
+    let sent_at = Instant::now();
+    let replies = ask_all(crowd, "get slow\r\n").await;
+    assert!(sent_at.elapsed() < 2 * timeout, "{:?}", sent_at.elapsed());
+    let count = |line| replies.iter().filter(|reply| *reply == line).count();
+    assert!(count("END") > 0 && count("END") + count(BUSY) == replies.len());
+    assert_eq!(store.calls.load(Relaxed), count("END"));
+}
+
+#[tokio::test]
+async fn a_crowd_that_can_be_served_in_time_is_served_whole() {
+    let crowd = connect(&Costly::default(), Duration::from_secs(20), 100).await;
+    assert!(ask_all(crowd, "get slow\r\n").await.iter().all(|reply| reply == "END"));
+}
+
+#[tokio::test]
+async fn a_request_to_a_dead_shard_keeps_no_turn() {
+    let mut crowd = connect(&Costly::default(), Duration::from_secs(20), 100).await;
+    let mut last = crowd.pop().unwrap();
+    for (client, key) in crowd.iter_mut().zip(["slow"].into_iter().chain(["dead"; 98])) {
+        client.write_all(format!("get {key}\r\n").as_bytes()).await.unwrap();
+    }
+    assert_eq!(ask(&mut last, "get well\r\n").await, ["END"]);
+}
+
+/// A wait for each 128 bytes of this would be minutes.
+#[tokio::test]
+async fn a_long_pipeline_waits_once_at_a_full_gateway_and_is_served_when_that_has_passed() {
+    let timeout = Duration::from_secs(4);
+    let mut crowd = connect(&Costly::default(), timeout, 401).await;
+    let mut last = crowd.pop().unwrap();
+    let press = |mut client: Client| async move {
+        loop {
+            ask(&mut client, "get slow\r\n").await;
+        }
+    };
+    let mut crowd = tokio::task::JoinSet::<()>::from_iter(crowd.into_iter().map(press));
+    tokio::time::sleep(WORK).await;
+    let requests = String::from_iter((0..3000).map(|key| format!("mg key:{key}\r\n")));
+    let replies = tokio::time::timeout(2 * timeout, ask(&mut last, &requests)).await;
+    assert!(replies.expect("it waits again and again").iter().all(|it| it == BUSY || it == "EN"));
+    crowd.shutdown().await;
+    tokio::time::sleep(timeout).await;
+    assert!(ask(&mut last, &requests).await.iter().all(|reply| reply == "EN"));
+}
+
+#[tokio::test]
+async fn a_lone_request_passes_a_crowd_of_large_ones() {
+    let store = Costly::default();
+    let mut crowd = connect(&store, Duration::from_secs(60), 301).await;
+    let mut last = crowd.pop().unwrap();
+    let request = format!("get slow{}\r\n", " k".repeat(STEPS_PER_PASS));
+    tokio::spawn(ask_all(crowd, request.leak()));
+    while store.calls.load(Relaxed) < 20 {
+        tokio::time::sleep(WORK).await;
+    }
+    assert_eq!(ask(&mut last, "get well\r\n").await, ["END"]);
+    assert!(store.calls.load(Relaxed) < 200, "it waited for the others");
+}
