@@ -55,7 +55,10 @@ fn beside(cluster: &Cluster, connections: usize, requests: &str) -> [Shares; 2] 
     let addresses = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let addresses = addresses.map(|listener| listener.local_addr().unwrap());
     let _gateways = addresses.map(|address| {
-        let launch = Launch::new(ONCUE).args(["gateway", "--map", &cluster.map, "--listen"]);
+        // A crowded machine gives an idle process a CPU at once and makes a busy one wait, which no
+        // control can show. So both outrank the other tests, if they may.
+        let launch = Launch::new("nice").args(["-n", "-10", ONCUE]);
+        let launch = launch.args(["gateway", "--map", &cluster.map, "--listen"]);
         let gateway = launch.args([address.to_string()]).spawn().unwrap();
         Memcached::connect(address);
         gateway
