@@ -18,6 +18,10 @@ use crate::forward::Client;
 const FRONT_BYTES: usize = 4;
 const FLAGS_AND_STREAM_BYTES: usize = 5;
 const HEADERS: u8 = 1;
+/// About what HTTP/2 takes to keep a frame, however short it is.
+const FRAME_BYTES: usize = 256;
+/// A body is charged for when its call takes it, so the calls get a turn after this much.
+const BYTES_A_TURN: usize = 32 << 10;
 
 /// A client's connection, as HTTP/2 sees it.
 pub(crate) struct Intake<Stream> {
@@ -39,13 +43,15 @@ struct Frames {
     front: [u8; FRONT_BYTES],
     front_bytes: usize,
     is_at_headers: bool,
+    /// What those that have passed take, since the calls last had a turn.
+    turn_bytes: usize,
 }
 
 impl Frames {
-    /// How many of `bytes` there are up to the end of such a frame's front, or else all of them.
+    /// How many of `bytes` may pass: up to the end of such a frame's front, or of the turn.
     fn pass(&mut self, bytes: &[u8]) -> usize {
         let mut passed = 0;
-        while passed < bytes.len() && !self.is_at_headers {
+        while passed < bytes.len() && !self.is_at_headers && self.turn_bytes < BYTES_A_TURN {
             let skipped = self.bytes_to_next.min(bytes.len() - passed);
             self.bytes_to_next -= skipped;
             passed += skipped;
@@ -57,6 +63,7 @@ impl Frames {
                 let length = u32::from_be_bytes(self.front) >> 8;
                 self.bytes_to_next = FLAGS_AND_STREAM_BYTES + length as usize;
                 self.is_at_headers = byte == HEADERS;
+                self.turn_bytes += FRAME_BYTES + length as usize;
             }
         }
         passed
@@ -112,6 +119,11 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
+        if this.frames.turn_bytes >= BYTES_A_TURN {
+            this.frames.turn_bytes = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         if this.frames.is_at_headers {
             ready!(this.poll_turn(context));
             this.frames.is_at_headers = false;
@@ -185,5 +197,12 @@ mod tests {
             }
             assert_eq!(stops, [309, 318, 342]);
         }
+    }
+
+    #[test]
+    fn few_frames_of_one_byte_pass_before_the_calls_have_a_turn() {
+        let frame = [0, 0, 1, 0, 0, 0, 0, 0, 1, 7];
+        let passed = Frames::default().pass(&frame.repeat(10_000)) / frame.len();
+        assert!((100..200).contains(&passed), "{passed}");
     }
 }
