@@ -5,7 +5,7 @@
 **Cause.** Its uncommitted entries had the indices and term of others that were committed. Such an entry may be a saved write, so it told its peers that the logs differ, and they believed it.
 
 **Fix.** A replica that led the entry's term wrote both, and never said that its own was saved. It sets its data aside, and is admitted again like any old disk. If it is one of a pair that did save
-writes, those are committed, and the tips stop the shard as before. An image that restarts before it meets the others no longer knows that it led, and [still stops them](a-restored-leader-that-restarts-stops-its-shard.md).
+writes, those are committed, and the tips stop the shard as before. An image that restarts before it meets the others [still knows that it led](a-restored-leader-that-restarts-stops-its-shard.md).
 
 **Test.** `one_restored_image_of_a_leader_stops_no_shard`.
 

@@ -138,9 +138,10 @@ impl Replica {
 
     /// Takes the news that a peer has another entry in the place of an uncommitted one of `term`.
     /// If this replica led that term, it wrote both, so it is a restored image. That is one bad
-    /// disk and no second shard: it never said that the entry was saved.
+    /// disk and no second shard. If it has restarted, it may have forgotten saying that the entry
+    /// was saved, but then a follower has that too, and stops the shard.
     fn stop_if_author(&mut self, term: u64) -> bool {
-        let is_author = self.has_led(term);
+        let is_author = term > 0 && term == self.promises.led_term;
         if is_author {
             self.set_aside();
             self.disown_disk();

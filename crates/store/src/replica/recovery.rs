@@ -31,6 +31,8 @@ pub struct Promises {
     pub(super) term: u64,
     pub(super) vote: u64,
     pub(super) commit: u64,
+    /// The last term in which it wrote entries. Its vote does not tell, since it may have lost.
+    pub(super) led_term: u64,
     /// Where the log ended, so that the loss of its end is noticed.
     pub(super) last_index: u64,
     /// The name under which the disk votes, for as long as it is known to have forgotten nothing.

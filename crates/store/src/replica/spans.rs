@@ -35,11 +35,6 @@ pub(super) struct Opened {
 }
 
 impl Replica {
-    /// Whether this is the last term in which this process wrote entries.
-    pub(super) fn has_led(&self, term: u64) -> bool {
-        self.last_span.is_some_and(|last| last.term == term)
-    }
-
     /// As leader, it calls this before it appends anything.
     pub(super) fn open_span_if_due(&mut self) {
         let (term, index, at) = (self.term(), self.log_end().index, self.now);
@@ -58,6 +53,8 @@ impl Replica {
         let nonce = xxh3_64_with_seed(&at.as_nanos().to_le_bytes(), self.life.incarnation.start_id);
         if self.propose_in_span(Action::Open { nonce, epoch_number: self.promises.epoch.number }) {
             self.last_span = Some(Opened { term, index, at, lost });
+            // It is saved with that entry.
+            self.promises.led_term = term;
         }
     }
 }

@@ -265,7 +265,6 @@ fn one_restored_image_of_a_leader_stops_no_shard() {
 }
 
 #[test]
-#[ignore = "known bug: a-restored-leader-that-restarts-stops-its-shard"]
 fn a_restored_leader_that_restarts_before_it_meets_the_others_stops_no_shard() {
     for seed in 0..16 {
         let mut world = restore_leader(seed);
@@ -275,6 +274,27 @@ fn a_restored_leader_that_restarts_before_it_meets_the_others_stops_no_shard() {
         assert_eq!([1, 2].map(|rank| problem(&world, rank)), [None, None], "seed {seed}");
         world.clients.writing = true;
         world.check();
+    }
+}
+
+/// A commit is not flushed for its own sake, so after a restart their saved writes look unsaved.
+#[test]
+fn restored_images_that_restart_with_few_saved_writes_lose_none_unnoticed() {
+    for seed in 0..24 {
+        let mut world = restore_pair(seed, 0, [[3, 30][seed as usize % 2], 1]);
+        let saved = world.status(0).unwrap().applied;
+        PAIR.into_iter().for_each(|rank| world.kill(rank));
+        world.run_ms(1);
+        world.network.severed.clear();
+        for rank in [PAIR, [1, 0]][seed as usize / 2 % 2] {
+            world.start(rank);
+            world.run_ms([0, 500][seed as usize / 4 % 2]);
+        }
+        world.run_ms(2_000);
+        for rank in 0..3 {
+            assert!(problem(&world, rank).is_some_and(|it| it.needs_operator()), "seed {seed}");
+        }
+        assert!(world.status(1).unwrap().last_index >= saved, "seed {seed}");
     }
 }
 
