@@ -7,7 +7,7 @@
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::wire::{Get, GetRequest};
+use crate::wire::{Get, GetRequest, Place};
 use crate::{ItemRef, Malformed, Marks, View};
 
 /// The most keys in one call. A server then takes about as long as a handler should at most.
@@ -44,11 +44,12 @@ struct Description {
 
 /// Passes the pieces of a request to `put`. Each key must have passed [`crate::check_key`].
 pub fn put_request<'a>(
-    request: &GetRequest,
+    (request, others): (&GetRequest, &[Place]),
     keys: impl Iterator<Item = &'a [u8]>,
     mut put: impl FnMut(&[u8]),
 ) {
     put(request.as_bytes());
+    put(others.as_bytes());
     for key in keys {
         put(&[key.len() as u8]);
         put(key);
@@ -56,14 +57,14 @@ pub fn put_request<'a>(
 }
 
 /// Reads a request, as the read that stands for it and its keys.
-pub fn parse_request(request: &[u8]) -> Result<(Get<'static>, Vec<&[u8]>), Malformed> {
-    let (request, mut rest) = GetRequest::read_from_prefix(request).map_err(|_| Malformed)?;
+pub fn parse_request(request: &[u8]) -> Result<(Get<'_>, Vec<&[u8]>), Malformed> {
+    let (get, mut rest) = Get::parse_start(request)?;
     let mut keys = Vec::with_capacity(KEYS_MAX.min(rest.len() / 2));
     while let Some(&length) = rest.split_off_first() {
         let key = rest.split_off(..usize::from(length));
         keys.push(key.filter(|_| keys.len() < KEYS_MAX).ok_or(Malformed)?);
     }
-    Ok((Get { request, key: &[] }, keys))
+    Ok((get, keys))
 }
 
 /// The answers for as many of `keys`, from the first, as one response holds, and the version to

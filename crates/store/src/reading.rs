@@ -6,7 +6,7 @@ use std::time::Duration;
 use zerocopy::FromBytes;
 
 use crate::wire::{
-    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK, VOUCHED,
+    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK, Place, VOUCHED,
 };
 
 /// How long a client waits when a read or a write has to pause for an election.
@@ -52,6 +52,7 @@ pub struct Reading {
     earlier_calls: u32,
     /// The version and the start of the value whose rest this call fetches.
     start: Option<(u64, Vec<u8>)>,
+    vouched: Option<Place>,
 }
 
 /// What follows from a response.
@@ -76,6 +77,8 @@ pub struct NextCall<'a> {
     pub request: GetRequest,
     /// What follows that.
     pub key: &'a [u8],
+    /// What the replica has just vouched for, besides what the request had `seen`.
+    pub vouched: &'a [Place],
     /// Whether it should wait for a [`PAUSE`] first.
     pub needs_pause: bool,
     /// What hears its response.
@@ -83,6 +86,12 @@ pub struct NextCall<'a> {
 }
 
 impl Reading {
+    /// A position that is known to cover all that its caller had seen when it began. It needs no
+    /// more checks then, or a caller that keeps taking tokens would never be answered.
+    pub fn vouched(&self) -> Option<Place> {
+        self.vouched
+    }
+
     /// Takes a response, as its `header` and the `rest`, and returns `None` if that is malformed.
     /// `has_moved` is given what a replica says of where the shard is, and says if that is news.
     #[inline]
@@ -117,8 +126,12 @@ impl Reading {
         }
         let request = GetRequest { wants_rest: start.is_some().into(), ..again.request };
         let needs_pause = earlier_calls >= CALLS_WITHOUT_PAUSE && start.is_none();
-        let reading = Self { earlier_calls, start };
-        Some(Heard::Again(NextCall { target, request, key, needs_pause, reading }))
+        let (covering, vouched) = match header.verdict {
+            VOUCHED => (Some(request.seen), <[Place]>::ref_from_bytes(part).ok()?),
+            _ => (self.vouched, &[][..]),
+        };
+        let reading = Self { earlier_calls, start, vouched: covering };
+        Some(Heard::Again(NextCall { target, request, key, vouched, needs_pause, reading }))
     }
 
     /// The others are tried first, since the transport knows which of them is alive. A follower

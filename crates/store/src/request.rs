@@ -29,8 +29,8 @@ pub struct WriteRequest {
 pub struct Progress {
     /// A [`View`](crate::View) at or past this position shows everything that came before.
     pub position: u64,
-    /// The span that the position is in.
-    pub span: u64,
+    /// Of the log up to there.
+    pub fingerprint: u64,
     /// The log's clock.
     pub time_ms: u64,
 }
@@ -38,7 +38,7 @@ pub struct Progress {
 impl Progress {
     /// What a client has seen once it is told this.
     pub fn seen(self) -> Seen {
-        Seen { position: self.position, span: self.span }
+        Seen { position: self.position, fingerprint: self.fingerprint }
     }
 }
 

@@ -53,21 +53,21 @@ impl Known {
 #[repr(C)]
 pub struct Place {
     position: U64,
-    span: U64,
+    fingerprint: U64,
 }
 
 impl Place {
     /// What it stands for.
     #[inline]
     pub fn get(self) -> Seen {
-        Seen { position: self.position.get(), span: self.span.get() }
+        Seen { position: self.position.get(), fingerprint: self.fingerprint.get() }
     }
 }
 
 impl From<Seen> for Place {
     #[inline]
-    fn from(Seen { position, span }: Seen) -> Self {
-        Self { position: position.into(), span: span.into() }
+    fn from(Seen { position, fingerprint }: Seen) -> Self {
+        Self { position: position.into(), fingerprint: fingerprint.into() }
     }
 }
 
@@ -88,9 +88,13 @@ pub struct GetRequest {
     pub deadline_ns: U64,
     /// Asks for what did not fit in [`FOUND_START`].
     pub wants_rest: u8,
-    /// Asks only for [`VOUCHED`], since the caller has seen more than `seen`.
+    /// Unless it is zero, asks only for [`VOUCHED`]. So many more [`Place`]s follow, which the
+    /// caller has seen besides `seen`, or it is [`EXACTLY`].
     pub only_checks: u8,
 }
+
+/// In [`GetRequest::only_checks`], asks for that only of a replica that remembers the very entry.
+pub const EXACTLY: u8 = u8::MAX;
 
 /// What follows it depends on `verdict`.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -119,8 +123,8 @@ pub const FOUND_REST: u8 = 3;
 /// This replica is suspect, behind the caller, or gone. An [`Again`] follows, and then
 /// where the shard is, if it has moved.
 pub const ELSEWHERE: u8 = 4;
-/// The replica has what the request had seen, which `seen` repeats, and `flags` is its founding.
-/// An [`Again`] follows.
+/// The replica has all that the request had seen, and `flags` is its founding. An [`Again`]
+/// follows, and then the request's further [`Place`]s.
 pub const VOUCHED: u8 = 5;
 
 /// What a caller needs in order to ask again. The key follows.
@@ -160,6 +164,8 @@ pub struct Addressed {
 pub struct Get<'a> {
     /// Its start.
     pub request: GetRequest,
+    /// What else its caller has seen.
+    pub others: &'a [Place],
     /// Its key, which is at most 255 bytes.
     pub key: &'a [u8],
 }
@@ -168,15 +174,30 @@ impl<'a> Get<'a> {
     /// Reads a request.
     #[inline]
     pub fn parse(request: &'a [u8]) -> Result<Self, Malformed> {
-        let (request, key) = GetRequest::read_from_prefix(request).map_err(|_| Malformed)?;
-        if key.len() > u8::MAX.into() { Err(Malformed) } else { Ok(Self { request, key }) }
+        let (get, key) = Self::parse_start(request)?;
+        if key.len() > u8::MAX.into() { Err(Malformed) } else { Ok(Self { key, ..get }) }
+    }
+
+    /// Reads what comes before the key, and returns the rest.
+    #[inline]
+    pub(crate) fn parse_start(request: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
+        let (request, rest) = GetRequest::read_from_prefix(request).map_err(|_| Malformed)?;
+        let count = if request.only_checks == EXACTLY { 0 } else { request.only_checks.into() };
+        let (others, rest) =
+            <[Place]>::ref_from_prefix_with_elems(rest, count).map_err(|_| Malformed)?;
+        Ok((Self { request, others, key: &[] }, rest))
     }
 
     /// Whether `view` is of the shard that the caller means, and has what the caller has seen.
     #[inline]
     pub fn is_held_by(&self, view: &View) -> Holds {
-        match self.request.known.is_met_by(view.epoch, view.roster_version) {
-            true => view.holds(self.request.seen.get()),
+        let GetRequest { known, seen, only_checks, .. } = self.request;
+        match known.is_met_by(view.epoch, view.roster_version) {
+            true if only_checks == EXACTLY && !view.remembers(seen.get()) => Holds::Forgotten,
+            true => {
+                let mut all = self.others.iter().chain([&seen]).map(|it| view.holds(it.get()));
+                all.find(|&holds| holds != Holds::Yes).unwrap_or(Holds::Yes)
+            }
             false => Holds::NotYet,
         }
     }
@@ -196,9 +217,8 @@ impl<'a> Get<'a> {
 
     /// The response to such a request, of a replica that may answer it.
     pub fn vouch<T>(&self, view: &View, ranks: [u8; 2], join: impl FnOnce(&[&[u8]]) -> T) -> T {
-        let (seen, flags) = (self.request.seen, view.epoch.founding.into());
-        let header = GetResponse { seen, flags, ..self.header(VOUCHED) };
-        self.with_again(header, ranks, &[], join)
+        let header = GetResponse { flags: view.epoch.founding.into(), ..self.header(VOUCHED) };
+        self.with_again(header, ranks, self.others.as_bytes(), join)
     }
 
     /// The response of a replica that has this `item` at `seen`. `ranks` gives its own rank

@@ -170,11 +170,11 @@ impl Batch {
     fn add_call(&mut self, ask: &Ask) -> Result<Handle<Buffer>, oncue::CallError> {
         let keys = ask.indexes.iter().map(|&index| &self.keys[index][..]);
         keys.clone().try_for_each(check_key).map_err(|why| call_error(ErrorKind::Service, why))?;
-        let header = self.routes.read_header(ask.shard, self.deadline);
+        let (header, others) = self.routes.read_header(ask.shard, self.deadline, &ask.reading);
         let header = GetRequest { wants_rest: ask.wants_rest, ..header };
         let key_bytes: usize = keys.clone().map(|key| 1 + key.len()).sum();
         let mut request = Buffer::with_capacity(size_of::<GetRequest>() + key_bytes);
-        batch::put_request(&header, keys, |piece| request.extend_from_slice(piece));
+        batch::put_request((&header, &others), keys, |piece| request.extend_from_slice(piece));
         let route = self.routes.to_read(ask.shard, ask.target)?;
         let methods = &self.routes.cache.methods;
         let is_large = matches!(ask.size, Size::Large(_));

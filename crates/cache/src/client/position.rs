@@ -18,7 +18,9 @@ pub struct Position {
 
 impl fmt::Display for Position {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let show = |(shard, Seen { position, span }): &_| format!("{shard}:{position}.{span:x}");
+        let show = |(shard, Seen { position, fingerprint }): &_| {
+            format!("{shard}:{position}.{fingerprint:x}")
+        };
         let shards: Vec<_> = self.shards.iter().map(show).collect();
         write!(formatter, "{}@{}", self.cache, shards.join(","))
     }
@@ -30,9 +32,9 @@ impl FromStr for Position {
     fn from_str(text: &str) -> Result<Self, Error> {
         let shard = |text: &str| {
             let (shard, seen) = text.split_once(':')?;
-            let (position, span) = seen.split_once('.').unwrap_or((seen, "0"));
-            let span = u64::from_str_radix(span, 16).ok()?;
-            Some((shard.parse().ok()?, Seen { position: position.parse().ok()?, span }))
+            let (position, fingerprint) = seen.split_once('.').unwrap_or((seen, "0"));
+            let fingerprint = u64::from_str_radix(fingerprint, 16).ok()?;
+            Some((shard.parse().ok()?, Seen { position: position.parse().ok()?, fingerprint }))
         };
         let position = text.rsplit_once('@').and_then(|(cache, shards)| {
             let shards = shards.split_terminator(',').map(shard).collect::<Option<_>>()?;

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Refusal, Sink, Time};
-use oncue_store::wire::{GetRequest, GetResponse, VOUCHED};
+use oncue_store::wire::{GetRequest, GetResponse, Place, VOUCHED};
 use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -101,20 +101,31 @@ impl Routes {
         deadline: Time,
     ) -> Result<Buffer, CallError> {
         check_key(key).map_err(|error| call_error(ErrorKind::Service, error))?;
-        Ok(join(&[self.read_header(shard, deadline).as_bytes(), key]))
+        let (header, others) = self.read_header(shard, deadline, &Reading::default());
+        Ok(join(&[header.as_bytes(), others.as_bytes(), key]))
     }
 
-    pub(super) fn read_header(&self, shard: usize, deadline: Time) -> GetRequest {
-        let (latest, unchecked) = (self.seen(shard).latest(), self.seen(shard).unchecked());
-        GetRequest {
+    /// The start of a read's next call, and the places that follow it.
+    pub(super) fn read_header(
+        &self,
+        shard: usize,
+        deadline: Time,
+        reading: &Reading,
+    ) -> (GetRequest, Vec<Place>) {
+        let (seen, others) = match reading.vouched() {
+            Some(seen) => (seen, Vec::new()),
+            None => (self.seen(shard).latest().into(), self.seen(shard).unchecked()),
+        };
+        let header = GetRequest {
             shard_id: self.place(shard).id.into(),
             known: self.place(shard).known(),
-            seen: unchecked.unwrap_or(latest).into(),
+            seen,
             shard: (shard as u32).into(),
             deadline_ns: deadline.as_nanos().into(),
             wants_rest: 0,
-            only_checks: unchecked.is_some().into(),
-        }
+            only_checks: others.len() as u8,
+        };
+        (header, others)
     }
 
     /// Learns from a response how far its shard has come, and where it is. `None` if it is
@@ -131,14 +142,17 @@ impl Routes {
         let seen = header.seen.get();
         if header.verdict == VOUCHED {
             place.hear_of_founding(header.flags.get());
-            self.seen(shard).confirm(seen);
         } else {
             place.hear_of_epoch(Epoch::of_position(seen.position));
             self.seen(shard).advance(seen);
         }
         let has_moved =
             |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));
-        Some((header, reading.hear(&header, rest, has_moved)?))
+        let heard = reading.hear(&header, rest, has_moved)?;
+        if let Heard::Again(NextCall { vouched, .. }) = heard {
+            vouched.iter().for_each(|place| self.seen(shard).confirm(place.get()));
+        }
+        Some((header, heard))
     }
 
     /// The same, for a read of one key.
@@ -151,12 +165,12 @@ impl Routes {
             Heard::Found(value) => {
                 Progress::Found { value, flags: header.flags.get(), cas: header.cas.get() }
             }
-            Heard::Again(NextCall { target, request, key, needs_pause, reading }) => {
+            Heard::Again(NextCall { target, request, key, needs_pause, reading, .. }) => {
                 let deadline = Time::from_nanos(request.deadline_ns.get());
                 let to = (header.shard.get() as usize, target);
-                let wants_rest = request.wants_rest;
-                let request = GetRequest { wants_rest, ..self.read_header(to.0, deadline) };
-                let request = join(&[request.as_bytes(), key]);
+                let (next, others) = self.read_header(to.0, deadline, &reading);
+                let request = GetRequest { wants_rest: request.wants_rest, ..next };
+                let request = join(&[request.as_bytes(), others.as_bytes(), key]);
                 Progress::Again(Again { to, request, deadline, needs_pause, reading })
             }
             Heard::Busy => Progress::Failed(Outcome::Busy(Refusal::Declined)),

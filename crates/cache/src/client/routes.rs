@@ -67,7 +67,7 @@ impl Routes {
     /// The start of a request for the shard's engine.
     pub(super) fn header(&self, shard: usize, staged: u64) -> Addressed {
         let (place, seen) = (self.place(shard), self.seen(shard));
-        let seen = [seen.latest(), seen.unchecked().unwrap_or_default()].map(Into::into);
+        let seen = [seen.latest().into(), seen.unchecked().first().copied().unwrap_or_default()];
         Addressed { shard_id: place.id.into(), known: place.known(), seen, staged: staged.into() }
     }
 

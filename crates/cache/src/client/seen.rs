@@ -3,10 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crossbeam_utils::atomic::AtomicCell;
+use oncue_store::wire::Place;
 use oncue_store::{Epoch, Seen};
 use parking_lot::Mutex;
 
-/// It takes as many tokens, each of another span, with no call to their shard in between.
+/// It takes as many tokens, each of another position, with no call to their shard in between.
 const UNCHECKED_MAX: usize = 16;
 
 /// A replica's answer shows that its position follows from the one that was sent. A token's may be
@@ -24,11 +25,13 @@ impl Sightings {
         self.latest.load()
     }
 
-    /// One that a replica has to vouch for before a read is answered.
+    /// Those that a replica has to vouch for before a read is answered, oldest first.
     #[inline]
-    pub(super) fn unchecked(&self) -> Option<Seen> {
-        let has_any = self.has_unchecked.load(Ordering::Acquire);
-        has_any.then(|| self.unchecked.lock().first().copied())?
+    pub(super) fn unchecked(&self) -> Vec<Place> {
+        match self.has_unchecked.load(Ordering::Acquire) {
+            true => self.unchecked.lock().iter().map(|&seen| seen.into()).collect(),
+            false => Vec::new(),
+        }
     }
 
     pub(super) fn all(&self) -> Vec<Seen> {
@@ -49,13 +52,17 @@ impl Sightings {
         let own = self.latest();
         let (lesser, greater) = (own.min(token), own.max(token));
         let epochs = [lesser, greater].map(|it| Epoch::of_position(it.position));
-        if lesser.span != 0 && lesser.span != greater.span && epochs[0] == epochs[1] {
-            if let Some(same) = unchecked.iter_mut().find(|it| it.span == lesser.span) {
-                *same = lesser.max(*same);
-            } else {
-                // The first stay, since the session's own is among them.
-                unchecked.truncate(UNCHECKED_MAX - 1);
-                unchecked.push(lesser);
+        let is_new = lesser != greater && !unchecked.contains(&lesser);
+        if lesser.fingerprint != 0 && epochs[0] == epochs[1] && is_new {
+            unchecked.push(lesser);
+            if unchecked.len() > UNCHECKED_MAX {
+                // The first stay, since the session's own is among them. Only images of memory
+                // make two logs of one span, so one that a later one of its span covers goes first.
+                let is_covered = |it: &Seen| {
+                    unchecked.iter().any(|later| later > it && later.span() == it.span())
+                };
+                let spare = unchecked.iter().rposition(is_covered).unwrap_or(UNCHECKED_MAX - 1);
+                unchecked.remove(spare);
             }
             self.has_unchecked.store(true, Ordering::Release);
         }
@@ -67,5 +74,32 @@ impl Sightings {
         let mut unchecked = self.unchecked.lock();
         unchecked.retain(|it| *it != seen);
         self.has_unchecked.store(!unchecked.is_empty(), Ordering::Release);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(position: u64, span: u64) -> Seen {
+        Seen { position, fingerprint: span << 32 | position }
+    }
+
+    #[test]
+    fn a_token_hides_no_position_of_its_own_span() {
+        let sightings = Sightings::default();
+        sightings.advance(at(5, 1));
+        [9, 7, 9, 7].into_iter().for_each(|position| sightings.observe(at(position, 1)));
+        assert_eq!(sightings.all(), [at(5, 1), at(7, 1), at(9, 1)]);
+    }
+
+    #[test]
+    fn many_tokens_of_one_span_crowd_out_neither_its_own_position_nor_another_spans_last() {
+        let sightings = Sightings::default();
+        sightings.advance(at(1, 1));
+        (2..300).for_each(|position| sightings.observe(at(position, 1 + position / 100)));
+        let all = sightings.all();
+        assert_eq!(all.len(), UNCHECKED_MAX + 1);
+        assert!([at(1, 1), at(99, 1), at(199, 2), at(299, 3)].iter().all(|it| all.contains(it)));
     }
 }

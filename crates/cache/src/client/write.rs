@@ -238,7 +238,7 @@ impl ShardWriter {
     fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
-        let unchecked = Some(header.seen[1].get()).filter(|seen| seen.span != 0);
+        let unchecked = Some(header.seen[1].get()).filter(|seen| seen.fingerprint != 0);
         let Sending { rank, deadline, .. } = sending;
         self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
             let input = match outcome {

@@ -1,14 +1,14 @@
 //! Deletes a leaver's copy in `set-aside/` once its shard is shown to have all of it.
 //!
-//! Each of the shard's present replicas must answer a read from a client that has seen the copy's
-//! last entry. That takes a replica that is ready, and whose log has the same history up to there.
-//! A copy from an earlier epoch, a fork or a damaged disk never passes, and waits for an operator.
+//! Each of the shard's present replicas must vouch for the copy's last entry. That takes a replica
+//! that is ready, and that remembers having that very entry. A copy from an earlier epoch, a fork or
+//! a damaged disk never passes, and waits for an operator. So does one that ends too long ago.
 
 use std::time::Duration;
 
 use futures_lite::future::block_on;
 use oncue::Client;
-use oncue_store::wire::{FOUND, GetRequest, GetResponse, Known, MISSING};
+use oncue_store::wire::{EXACTLY, GetRequest, GetResponse, Known, VOUCHED};
 use oncue_store::{Epoch, Seen};
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
@@ -47,6 +47,7 @@ fn is_held_by_all(
         known: Known::new(epoch, roster.version),
         seen: end.into(),
         shard: (slot.shard as u32).into(),
+        only_checks: EXACTLY,
         ..GetRequest::new_zeroed()
     };
     let (method, request) = (Methods::of(slot.cache).get, [request.as_bytes(), b"any"].concat());
@@ -54,10 +55,7 @@ fn is_held_by_all(
         let call = admin::call(client, directory.get(&server)?.address, method, &request);
         let response = block_on(call).into_result().ok()?;
         let (response, _) = GetResponse::read_from_prefix(&response).ok()?;
-        // A later epoch answers whatever the client has seen.
-        let is_same_epoch = Epoch::of_position(response.seen.get().position).number == epoch.number;
-        Some([FOUND, MISSING].contains(&response.verdict) && is_same_epoch)
+        Some(response.verdict == VOUCHED)
     };
-    end.span != 0
-        && roster.members[..slot.replicas].iter().all(|it| has_it(it.server) == Some(true))
+    roster.members[..slot.replicas].iter().all(|it| has_it(it.server) == Some(true))
 }

@@ -48,7 +48,8 @@ impl Recovery {
     /// Its epoch, and what a client would have seen that had read all of it.
     pub fn end(&self) -> (Epoch, Seen) {
         let (epoch, summary) = (self.promises.epoch, &self.state.summary);
-        (epoch, Seen { position: epoch.position(summary.index), span: summary.spans.last() })
+        let fingerprint = summary.history.fingerprint();
+        (epoch, Seen { position: epoch.position(summary.index), fingerprint })
     }
 
     /// Every key that is still there, with the time that it has left to live.

@@ -31,7 +31,7 @@ pub(super) struct Tip {
     #[serde(with = "postcard::fixint::le")]
     hash: u64,
     #[serde(with = "postcard::fixint::le")]
-    span: u64,
+    fingerprint: u64,
 }
 
 /// What one replica makes of another's tip.
@@ -50,7 +50,7 @@ pub(super) enum Verdict {
 impl Replica {
     pub(super) fn tip(&self) -> Tip {
         let summary = &self.state.summary;
-        Tip { term: summary.term, hash: summary.hash, span: summary.spans.last() }
+        Tip { term: summary.term, hash: summary.hash, fingerprint: summary.history.fingerprint() }
     }
 
     /// Holds the tip of a replica of this rank against what this one has applied.
@@ -60,13 +60,14 @@ impl Replica {
             return Verdict::Pending;
         }
         let own_hash = || self.node.store().hash_at(index);
-        match summary.spans.holds(summary.index, index, tip.span) {
+        match summary.history.holds(summary.index, index, tip.fingerprint) {
             Holds::Never => Verdict::Differs,
             Holds::NotYet => Verdict::Pending,
             Holds::Forgotten => Verdict::CannotTell(index),
             // It has no entry yet.
-            Holds::Yes if tip.span == 0 => Verdict::Agrees(index),
-            // A restored image goes on in its span, so the span alone does not show it.
+            Holds::Yes if tip.fingerprint == 0 => Verdict::Agrees(index),
+            // A restored image goes on in its span, and the rest of a fingerprint is short, or
+            // forgotten.
             Holds::Yes => match own_hash() {
                 Some(hash) if hash != tip.hash => Verdict::Differs,
                 None if index > self.flushed_by(rank) => Verdict::CannotTell(index),

@@ -66,6 +66,7 @@ use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};
 pub use settings::{Limits, Room, Settings};
 pub use space::Intake;
+pub(crate) use spans::ENTRIES_APART;
 pub use status::{Problem, Status};
 pub use window::WRITE_WEIGHT_BYTES;
 
@@ -277,8 +278,8 @@ impl Replica {
     /// The position and log time of the last applied entry.
     pub fn progress(&self) -> Progress {
         let position = self.promises.epoch.position(self.state.summary.index);
-        let span = self.state.summary.spans.last();
-        Progress { position, span, time_ms: self.state.summary.time_ms }
+        let fingerprint = self.state.summary.history.fingerprint();
+        Progress { position, fingerprint, time_ms: self.state.summary.time_ms }
     }
 
     fn leads(&self) -> bool {

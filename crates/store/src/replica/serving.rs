@@ -75,11 +75,12 @@ impl Replica {
 
     /// Comes before [`Replica::handle_write`] and [`Replica::handle_barrier`]. If the caller means
     /// another shard than this replica has, or a later one, or has `seen` what its log lacks, it
-    /// answers `ticket` and returns true. Nothing else comes of that, since a client may be wrong.
+    /// answers `ticket` and returns true. At most a new span comes of that, since a client may be
+    /// wrong.
     pub fn turns_away(&mut self, ticket: u64, known: Known, seen: [Seen; 2]) -> bool {
         let (epoch, roster_version) = self.lineage();
         let end = self.progress().position;
-        let holds = seen.map(|seen| self.state.summary.spans.holds_seen(end, seen));
+        let holds = seen.map(|seen| self.state.summary.history.holds_seen(end, seen));
         let refusal = if !known.is_met_by(epoch, roster_version) {
             Refusal::NotLeader(None)
         } else if holds == [Holds::Yes; 2] {
@@ -94,6 +95,10 @@ impl Replica {
         } else {
             Refusal::NotLeader(None)
         };
+        if self.leads() {
+            let lacked = seen.into_iter().zip(holds).filter(|(_, holds)| *holds != Holds::Yes);
+            lacked.for_each(|(seen, _)| self.doubt_span(seen));
+        }
         self.answer(ticket, Err(refusal));
         true
     }

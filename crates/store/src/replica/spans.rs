@@ -6,7 +6,9 @@
 //!
 //! A leader that is restored from an image of its memory does not know that it has gone back. But
 //! it can do harm only out of reach of a replica that knows better. So a leader also opens a span
-//! when it loses a follower, and when it has one again.
+//! when it loses a follower, and when it has one again. The entries since that follower's mark
+//! are pinned then, since the images may have been taken at any of them. If the follower was away
+//! all along, only a client can know better, and that too ends the span.
 
 use std::time::Duration;
 
@@ -14,15 +16,26 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Replica;
 use super::log::HASHES_KEPT_MAX;
+use crate::history::PLACES_KEPT;
 use crate::state::Action;
-use crate::{REPLICAS_MAX, Time};
+use crate::{REPLICAS_MAX, Seen, Time};
 
-/// A follower that lacks this many entries counts as lost. The span that it is in then ends well
+/// A follower that lacks this many entries is behind. The span that it is in then ends well
 /// within the hashes that are kept for it.
-const ENTRIES_APART: u64 = HASHES_KEPT_MAX / 4;
+pub(crate) const ENTRIES_APART: u64 = HASHES_KEPT_MAX / 4;
+/// A span pins no more than this, so that it leaves room for what the others have pinned.
+const PINNED_MAX: u64 = PLACES_KEPT / 2;
 /// Only so many spans are remembered, so followers that come and go end none that is both younger
 /// than this and shorter than [`ENTRIES_APART`].
 const AGE_MIN: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Follower {
+    InStep,
+    Behind,
+    /// With its mark, which shows if it has been back in between.
+    AwayAt(u64),
+}
 
 /// The last span that a replica opened.
 #[derive(Clone, Copy)]
@@ -30,31 +43,61 @@ pub(super) struct Opened {
     term: u64,
     index: u64,
     at: Time,
-    /// By rank, the followers that were away or far behind.
-    lost: [bool; REPLICAS_MAX],
+    /// By rank.
+    followers: [Follower; REPLICAS_MAX],
+    /// A client has seen an entry of this span that the log lacks.
+    is_doubted: bool,
 }
 
 impl Replica {
+    /// As leader, takes a client's word that it has `seen` what this log lacks. Nobody else writes
+    /// this span, so if that is in it, the leader is an image or the client is wrong.
+    pub(super) fn doubt_span(&mut self, seen: Seen) {
+        if self.state.summary.term == self.term() && seen.span() == self.progress().seen().span() {
+            self.last_span.iter_mut().for_each(|last| last.is_doubted = true);
+        }
+    }
+
     /// As leader, it calls this before it appends anything.
     pub(super) fn open_span_if_due(&mut self) {
         let (term, index, at) = (self.term(), self.log_end().index, self.now);
-        let mut lost = [false; REPLICAS_MAX];
+        let mut followers = [Follower::InStep; REPLICAS_MAX];
         for rank in self.peer_ranks() {
-            lost[rank] = self.peers[rank].present(at).is_none()
-                || self.flushed_by(rank) + ENTRIES_APART < index;
+            let mark = self.flushed_by(rank);
+            if self.peers[rank].present(at).is_none() {
+                followers[rank] = Follower::AwayAt(mark);
+            } else if mark + ENTRIES_APART < index {
+                followers[rank] = Follower::Behind;
+            }
         }
         let is_due = self.last_span.is_none_or(|last| {
             let may_end = last.at + AGE_MIN <= at || last.index + ENTRIES_APART <= index;
-            last.term != term || last.lost != lost && may_end
+            last.term != term || (last.followers != followers || last.is_doubted) && may_end
         });
         if !is_due {
             return;
         }
         let nonce = xxh3_64_with_seed(&at.as_nanos().to_le_bytes(), self.life.incarnation.start_id);
-        if self.propose_in_span(Action::Open { nonce, epoch_number: self.promises.epoch.number }) {
-            self.last_span = Some(Opened { term, index, at, lost });
+        let (epoch_number, pins_from) = (self.promises.epoch.number, self.first_to_pin(followers));
+        if self.propose_in_span(Action::Open { nonce, epoch_number, pins_from }) {
+            self.last_span = Some(Opened { term, index, at, followers, is_doubted: false });
             // It is saved with that entry.
             self.promises.led_term = term;
         }
+    }
+
+    /// The earliest entry at which images may have been taken, if that is why the span ends.
+    fn first_to_pin(&self, followers: [Follower; REPLICAS_MAX]) -> u64 {
+        let index = self.log_end().index;
+        let earliest = index.saturating_sub(PINNED_MAX);
+        let has_left_from_behind = |pair| matches!(pair, (Follower::Behind, Follower::AwayAt(_)));
+        let has_no_mark = self.last_span.is_some_and(|last| {
+            last.is_doubted || last.followers.into_iter().zip(followers).any(has_left_from_behind)
+        });
+        if has_no_mark {
+            return earliest;
+        }
+        let marks = self.peer_ranks().map(|rank| self.flushed_by(rank));
+        marks.filter(|&mark| mark >= earliest).fold(index, u64::min)
     }
 }

@@ -16,8 +16,8 @@ pub(crate) use snapshot::Chunks;
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::batch::EntryRef;
-use crate::history::{Holds, Seen, Spans, hash_after};
-use crate::replica::{Admissions, Admitted};
+use crate::history::{History, Holds, Seen, hash_after};
+use crate::replica::{Admissions, Admitted, ENTRIES_APART};
 use crate::table::{FIRST_CAS, NEVER_MS};
 use crate::{
     Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
@@ -60,6 +60,8 @@ pub(crate) enum Action {
     Open {
         nonce: u64,
         epoch_number: u16,
+        /// The first of the entries before it that are to be pinned; see `history`.
+        pins_from: u64,
     },
 }
 
@@ -77,7 +79,7 @@ pub(crate) struct Summary {
     pub(crate) term: u64,
     /// Of all the entries so far.
     pub(crate) hash: u64,
-    pub(crate) spans: Spans,
+    pub(crate) history: History,
     pub(crate) time_ms: u64,
     pub(crate) admitted: Admitted,
     /// By rank, the term of the entry that last admitted it.
@@ -103,7 +105,7 @@ pub(crate) struct State {
 pub struct View {
     table: Table,
     position: u64,
-    spans: Spans,
+    history: History,
     time_ms: u64,
     pub(crate) epoch: Epoch,
     pub(crate) roster_version: u32,
@@ -136,13 +138,18 @@ impl View {
     /// What a client has seen once it is answered from this.
     #[inline]
     pub fn seen(&self) -> Seen {
-        Seen { position: self.position, span: self.spans.last() }
+        Seen { position: self.position, fingerprint: self.history.fingerprint() }
     }
 
     /// Whether it has what a client has seen.
     #[inline]
     pub fn holds(&self, seen: Seen) -> Holds {
-        self.spans.holds_seen(self.position, seen)
+        self.history.holds_seen(self.position, seen)
+    }
+
+    /// Whether that goes by the very entry that the client has seen, in this epoch.
+    pub fn remembers(&self, seen: Seen) -> bool {
+        self.history.remembers(self.position, seen)
     }
 }
 
@@ -152,7 +159,7 @@ impl State {
             index: 0,
             term: 0,
             hash: 0,
-            spans: Spans::default(),
+            history: History::default(),
             time_ms: 0,
             admitted: Admitted::default(),
             admission_terms: [0; REPLICAS_MAX],
@@ -166,7 +173,8 @@ impl State {
 
     pub(crate) fn view(&self, position: u64, epoch: Epoch, roster_version: u32) -> View {
         let (table, time_ms) = (self.table.clone(), self.summary.time_ms);
-        View { table, position, spans: self.summary.spans.clone(), time_ms, epoch, roster_version }
+        let history = self.summary.history.clone();
+        View { table, position, history, time_ms, epoch, roster_version }
     }
 
     /// The log time at which something next expires or is flushed.
@@ -189,9 +197,8 @@ impl State {
         assert_eq!(entry.index, self.summary.index + 1, "entries are applied in order");
         (self.summary.index, self.summary.term) = (entry.index, entry.term);
         self.summary.hash = hash_after(self.summary.hash, entry);
-        if command.as_ref().is_none_or(|it| matches!(it.action, Action::Open { .. })) {
-            self.summary.spans.open(entry.index, self.summary.hash);
-        }
+        let opens_span = command.as_ref().is_none_or(|it| matches!(it.action, Action::Open { .. }));
+        self.summary.history.push(entry.index, self.summary.hash, opens_span);
         let Command { time_ms, action } = command?;
         self.summary.time_ms = self.summary.time_ms.max(time_ms);
         self.flush_if_due();
@@ -205,8 +212,15 @@ impl State {
                     self.summary.admission_terms[rank] = entry.term;
                 }
             }
-            Action::Open { nonce, epoch_number } => self.skip_versions(nonce, epoch_number),
-            Action::Seat(roster) => self.summary.roster.catch_up(roster),
+            Action::Open { nonce, epoch_number, pins_from } => {
+                self.skip_versions(nonce, epoch_number);
+                self.summary.history.pin(pins_from);
+            }
+            Action::Seat(roster) => {
+                self.summary.roster.catch_up(roster);
+                // The leaver's log ends about here, and its copy is kept until that can be checked.
+                self.summary.history.pin(entry.index.saturating_sub(ENTRIES_APART));
+            }
             Action::Write(request) => {
                 let result =
                     self.settled(&request).unwrap_or_else(|| Ok(self.run_request(&request)));

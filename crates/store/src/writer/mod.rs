@@ -318,7 +318,7 @@ impl<Tag> Writer<Tag> {
         match answer {
             Answer::Done(replies, progress) if replies.len() == flight.tags.len() => {
                 let seen = self.known.seen().max(progress.seen());
-                (self.known.position, self.known.span) = (seen.position, seen.span);
+                (self.known.position, self.known.fingerprint) = (seen.position, seen.fingerprint);
                 self.known.time_ms = self.known.time_ms.max(progress.time_ms);
                 self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
                 self.end(replies.into_iter().map(Ending::Saved));

@@ -9,10 +9,12 @@ use crate::scenarios::{leader, problem};
 use crate::world::World;
 
 /// More entries than a replica keeps hashes of.
-const FAR: u64 = 17_000;
+pub(crate) const FAR: u64 = 17_000;
+/// More than it remembers anything of each.
+pub(crate) const FORGOTTEN: u64 = 34_000;
 
 /// A shard with a leader that has led for this long, and with nothing under way.
-fn past(seed: u64, led_ms: u64) -> World {
+pub(crate) fn past(seed: u64, led_ms: u64) -> World {
     let mut world = World::new(seed, 3);
     world.run_until("the first leads", |world| leader(world) == Some(0));
     write_entries(&mut world, 5);
@@ -20,7 +22,14 @@ fn past(seed: u64, led_ms: u64) -> World {
     world
 }
 
-fn write_entries(world: &mut World, count: u64) {
+/// The entries around a span's first are pinned, and this has left them behind.
+pub(crate) fn long_past(seed: u64) -> World {
+    let mut world = past(seed, 0);
+    write_entries(&mut world, 300);
+    world
+}
+
+pub(crate) fn write_entries(world: &mut World, count: u64) {
     let goal = world.status(0).unwrap().applied + count;
     world.clients.writing = count > 0;
     while world.status(0).unwrap().applied < goal {
@@ -33,8 +42,16 @@ fn write_entries(world: &mut World, count: u64) {
 /// Runs two futures of one past: so many entries with the third replica, and so many without. It
 /// then brings that replica into the second, where it finds its peers restored from images of their
 /// memory. They cannot reach each other yet.
-fn restore_pair(seed: u64, led_ms: u64, [true_entries, false_entries]: [u64; 2]) -> World {
-    let [mut real, mut world] = [(); 2].map(|()| past(seed, led_ms));
+fn restore_pair(seed: u64, led_ms: u64, entries: [u64; 2]) -> World {
+    restore_pair_after(seed, || past(seed, led_ms), entries)
+}
+
+pub(crate) fn restore_pair_after(
+    seed: u64,
+    past: impl Fn() -> World,
+    [true_entries, false_entries]: [u64; 2],
+) -> World {
+    let [mut real, mut world] = [past(), past()];
     write_entries(&mut real, true_entries);
     world.random = SeedableRng::seed_from_u64(!seed);
     world.servers[2].process = None;
@@ -93,6 +110,13 @@ fn restored_images_of_a_pair_are_found_out_however_long_either_log_is() {
     }
 }
 
+#[test]
+fn restored_images_that_have_written_little_are_found_out_by_a_third_far_ahead() {
+    for seed in 0..6 {
+        expect_choice(&mut restore_pair(seed, 0, [600, 3]), seed);
+    }
+}
+
 /// No hash is left to compare so far on. But the leader opened a new span when it lost the third.
 #[test]
 fn restored_images_are_found_out_by_their_spans() {
@@ -115,19 +139,22 @@ fn restart_pair(world: &mut World) {
 
 /// The third was far behind when the images were taken. It then had a snapshot, and stopped before
 /// its leader could open a span. The restored pair has no hash so far beyond the third's mark.
-fn restore_pair_beside_a_straggler(seed: u64) -> World {
+pub(crate) fn restore_pair_beside_a_straggler(
+    seed: u64,
+    [true_entries, false_entries]: [u64; 2],
+) -> World {
     let [mut real, mut world] = [(); 2].map(|()| {
         let mut world = past(seed, 10_000);
         world.kill(2);
         write_entries(&mut world, FAR);
         world
     });
-    write_entries(&mut real, 30);
+    write_entries(&mut real, true_entries);
     real.start(2);
     real.run_until("it has a snapshot", |real| real.status(2).unwrap().applied > FAR);
     real.kill(2);
     world.random = SeedableRng::seed_from_u64(!seed);
-    write_entries(&mut world, 1_000);
+    write_entries(&mut world, false_entries);
     world.servers[2].disk = real.servers[2].disk.clone();
     world.clients.reading = false;
     world.start(2);
@@ -137,7 +164,7 @@ fn restore_pair_beside_a_straggler(seed: u64) -> World {
 #[test]
 fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
     for seed in 0..6 {
-        let mut world = restore_pair_beside_a_straggler(seed);
+        let mut world = restore_pair_beside_a_straggler(seed, [30, FORGOTTEN]);
         let snapshot = world.servers[2].disk.snapshot.clone();
         world.run_until("it is set aside", |world| world.servers[2].disk.set_aside == 1);
         assert!(world.servers[2].disk.snapshot == snapshot, "seed {seed}");
@@ -150,7 +177,7 @@ fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
 #[test]
 fn restored_images_that_only_the_marks_stop_set_their_logs_aside() {
     for seed in 0..6 {
-        let mut world = restore_pair(seed, 0, [600, 3]);
+        let mut world = restore_pair_after(seed, || long_past(seed), [FORGOTTEN, 3]);
         world.network.severed.clear();
         world.run_ms(1_000);
         assert_eq!(problem(&world, 2), Some(Problem::DisksLost(PAIR.into())), "seed {seed}");
@@ -191,7 +218,6 @@ fn the_third_does_not_follow_a_pair_that_has_outgrown_its_marks() {
 }
 
 #[test]
-#[ignore = "known bug: restored-images-pass-within-their-span"]
 fn restored_images_answer_no_position_of_the_span_that_they_are_in() {
     let mut world = restore_pair(0, 0, [3, 20]);
     let seen = world.replica(2).view().unwrap().seen();
@@ -208,9 +234,8 @@ fn restored_images_that_have_restarted_since_are_not_followed() {
 }
 
 #[test]
-#[ignore = "known bug: restored-images-pass-within-their-span"]
 fn restored_images_that_have_no_hash_to_tell_by_are_not_followed() {
-    let mut world = restore_pair_beside_a_straggler(0);
+    let mut world = restore_pair_beside_a_straggler(0, [30, 1_000]);
     world.run_ms(2_000);
     assert_eq!(problem(&world, 2), Some(Problem::Diverged));
 }

@@ -96,7 +96,7 @@ impl Handlers {
         let (position, item) = shard.lock().read(key);
         let item = item.unwrap_or_else(|| PlayedShard::first_item(&self.plan, key));
         let response = get.respond(
-            (Seen { position, span: 0 }, Some((*item).as_ref())),
+            (Seen { position, fingerprint: 0 }, Some((*item).as_ref())),
             || [rank as u8, 0],
             join,
         );

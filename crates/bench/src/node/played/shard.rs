@@ -59,7 +59,7 @@ impl PlayedShard {
                 replies
             }
         };
-        Some(Answer::Done(replies, Progress { position: self.position, span: 0, time_ms }))
+        Some(Answer::Done(replies, Progress { position: self.position, fingerprint: 0, time_ms }))
     }
 
     fn set(&mut self, key: Key, change: Change) -> Option<Reply> {

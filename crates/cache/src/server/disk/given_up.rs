@@ -17,7 +17,7 @@ const KEEP: &str = "keep";
 
 impl Disk {
     /// Those of replicas that have left, each with its shard's id. Any other is there because its
-    /// log may differ from the shard's, even within a span, which is all that a read could check.
+    /// log may differ from the shard's, and only an operator decides about that.
     pub(in crate::server) fn copies_of_leavers(&self) -> Vec<(PathBuf, u64)> {
         let entries = fs::read_dir(self.folder.join(FOLDER)).into_iter().flatten().flatten();
         let paths = entries.map(|entry| entry.path()).filter(|path| !path.join(KEEP).exists());

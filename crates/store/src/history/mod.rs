@@ -1,0 +1,236 @@
+//! What names a log's contents, and not only its length.
+//!
+//! A log is a row of *spans*; `replica::spans` says where one begins. A span is named by the hash
+//! of the whole log up to its first entry, and one life of one leader writes it. But an image of
+//! that leader's memory goes on in the same span. So a place's *fingerprint* has three parts:
+//!
+//! | part | bits | tells a log that forked before | is remembered for |
+//! |---|---|---|---|
+//! | its span's name | 32 | the span began | [`SPANS_MAX`] spans |
+//! | the hash at the last multiple of [`STRIDE`] | 16 | that | [`PLACES_KEPT`] strides |
+//! | the hash at the entry itself | 16 | the entry | [`PLACES_KEPT`] entries, or while pinned |
+//!
+//! No memory could hold something of every entry for good. So those are *pinned* at which a fork
+//! is likely to be asked about: the last that an absent replica can have had.
+
+mod trail;
+
+use std::sync::Arc;
+
+use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+pub(crate) use trail::PLACES_KEPT;
+use trail::{Trail, print_of};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Epoch;
+
+/// 64 KiB at most. A new leader takes two.
+pub(crate) const SPANS_MAX: usize = 4096;
+const STRIDE: u64 = 1024;
+
+/// The hashes of a log up to some of its indices, in order.
+pub(crate) type Hashes = Vec<(u64, u64)>;
+
+/// How far somebody has seen a shard come, and in which log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seen {
+    /// See [`Epoch::position`].
+    pub position: u64,
+    /// Of the log up to there. Zero fits any log.
+    pub fingerprint: u64,
+}
+
+impl Seen {
+    /// The name of the span that it is in.
+    pub fn span(self) -> u32 {
+        parts(self.fingerprint).0
+    }
+}
+
+/// The span's name, and the prints at the stride and at the entry.
+#[inline]
+fn parts(fingerprint: u64) -> (u32, u16, u16) {
+    ((fingerprint >> 32) as u32, (fingerprint >> 16) as u16, fingerprint as u16)
+}
+
+/// Whether a log has what somebody has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holds {
+    /// It has, or its epoch has given that up.
+    Yes,
+    /// It is too short, and may yet come to have it.
+    NotYet,
+    /// It has something else in that place.
+    Never,
+    /// It no longer remembers what it has in that place.
+    Forgotten,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Span {
+    first_index: u64,
+    name: u32,
+}
+
+/// The latest spans of a log, oldest first. A copy shares them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<Span>", into = "Vec<Span>")]
+struct Spans(Arc<[Span]>);
+
+/// What is remembered of a log's entries. Copies are cheap.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct History {
+    spans: Spans,
+    strides: Trail,
+    entries: Trail,
+    /// Of the last entry.
+    fingerprint: u64,
+}
+
+/// The hash of a log that ends with `entry`, given that of the log before it.
+pub(crate) fn hash_after(hash: u64, entry: &Entry) -> u64 {
+    xxh3_64_with_seed(&entry.data, xxh3_64_with_seed(&entry.term.to_le_bytes(), hash))
+}
+
+impl History {
+    /// Takes the next entry, by the hash of the log up to it.
+    pub(crate) fn push(&mut self, index: u64, hash: u64, opens_span: bool) {
+        if opens_span {
+            self.spans.open(index, (hash >> 32) as u32);
+        }
+        if index.is_multiple_of(STRIDE) {
+            self.strides.push(index / STRIDE, hash);
+        }
+        self.entries.push(index, hash);
+        let (name, stride) = (self.spans.last(), self.strides.get(index / STRIDE).unwrap_or(0));
+        self.fingerprint =
+            u64::from(name) << 32 | u64::from(stride) << 16 | u64::from(print_of(hash));
+    }
+
+    /// Goes on remembering the entries from `first_index` to the last.
+    pub(crate) fn pin(&mut self, first_index: u64) {
+        self.entries.pin(first_index);
+    }
+
+    /// Of the last entry, or zero.
+    #[inline]
+    pub(crate) fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
+    /// Whether the log, which ends at `last_index`, has this `fingerprint` at `index`.
+    #[inline]
+    pub(crate) fn holds(&self, last_index: u64, index: u64, fingerprint: u64) -> Holds {
+        let (name, stride, entry) = parts(fingerprint);
+        let differs = |own: Option<u16>, theirs| own.is_some_and(|own| own != theirs);
+        match self.spans.holds(last_index, index, name) {
+            Holds::Yes if name == 0 => Holds::Yes,
+            _ if differs(self.strides.get(index / STRIDE), stride) => Holds::Never,
+            _ if differs(self.entries.get(index), entry) => Holds::Never,
+            holds => holds,
+        }
+    }
+
+    /// The same for a position, in a log that ends at `end`.
+    #[inline]
+    pub(crate) fn holds_seen(&self, end: u64, Seen { position, fingerprint }: Seen) -> Holds {
+        let (epoch, start) = (Epoch::of_position(position), Epoch::of_position(end));
+        match epoch.number.cmp(&start.number) {
+            std::cmp::Ordering::Less => Holds::Yes,
+            std::cmp::Ordering::Greater => Holds::NotYet,
+            std::cmp::Ordering::Equal => {
+                self.holds(end - epoch.position(0), position - epoch.position(0), fingerprint)
+            }
+        }
+    }
+
+    /// Whether [`Self::holds_seen`] goes by the very entry.
+    pub(crate) fn remembers(&self, end: u64, seen: Seen) -> bool {
+        let epoch = Epoch::of_position(end);
+        seen.span() != 0
+            && Epoch::of_position(seen.position) == epoch
+            && self.entries.get(seen.position - epoch.position(0)).is_some()
+    }
+}
+
+impl Spans {
+    /// No two have the same name, or a replica that is behind would take a span for an ended one.
+    fn open(&mut self, first_index: u64, mut name: u32) {
+        while name == 0 || self.0.iter().any(|span| span.name == name) {
+            name = name.wrapping_add(1);
+        }
+        let kept = &self.0[(self.0.len() + 1).saturating_sub(SPANS_MAX)..];
+        self.0 = kept.iter().copied().chain([Span { first_index, name }]).collect();
+    }
+
+    /// The name of the last, or zero.
+    #[inline]
+    fn last(&self) -> u32 {
+        self.0.last().map_or(0, |span| span.name)
+    }
+
+    /// Whether the log, which ends at `last_index`, has the span of this `name` at `index`.
+    #[inline]
+    fn holds(&self, last_index: u64, index: u64, name: u32) -> Holds {
+        if name == 0 || name == self.last() {
+            return if index <= last_index { Holds::Yes } else { Holds::NotYet };
+        }
+        if index > last_index {
+            let has_ended = self.0.iter().any(|span| span.name == name);
+            return if has_ended { Holds::Never } else { Holds::NotYet };
+        }
+        match self.0[..self.0.partition_point(|span| span.first_index <= index)].last() {
+            Some(span) if span.name == name => Holds::Yes,
+            None if self.0.len() == SPANS_MAX => Holds::Forgotten,
+            _ => Holds::Never,
+        }
+    }
+}
+
+impl From<Vec<Span>> for Spans {
+    fn from(spans: Vec<Span>) -> Self {
+        Self(spans.into())
+    }
+}
+
+impl From<Spans> for Vec<Span> {
+    fn from(spans: Spans) -> Self {
+        spans.0.to_vec()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_is_held_only_in_its_own_span() {
+        let mut spans = Spans::default();
+        [(1, 11), (10, 21), (20, 31)].into_iter().for_each(|(at, name)| spans.open(at, name));
+        let holds = |index, name| spans.holds(25, index, name);
+        assert_eq!([holds(9, 11), holds(10, 21), holds(25, 31), holds(9, 0)], [Holds::Yes; 4]);
+        assert_eq!([holds(26, 31), holds(26, 41), holds(26, 0)], [Holds::NotYet; 3]);
+        assert_eq!([holds(10, 11), holds(25, 41), holds(26, 21)], [Holds::Never; 3]);
+    }
+
+    #[test]
+    fn what_is_too_old_to_check_is_not_believed() {
+        let (mut spans, end) = (Spans::default(), SPANS_MAX as u64 + 1);
+        (1..=end).for_each(|index| spans.open(index, 2 * index as u32 + 1));
+        assert_eq!(spans.0.len(), SPANS_MAX);
+        assert_eq!(
+            [spans.holds(end, 1, 3), spans.holds(end, 2, 5)],
+            [Holds::Forgotten, Holds::Yes]
+        );
+    }
+
+    #[test]
+    fn a_new_span_whose_hash_is_an_old_ones_is_not_taken_for_it() {
+        let mut behind = Spans::default();
+        [(1, 11), (10, 21)].into_iter().for_each(|(at, name)| behind.open(at, name));
+        let mut ahead = behind.clone();
+        ahead.open(20, 11);
+        assert_eq!(behind.holds(15, 20, ahead.last()), Holds::NotYet);
+    }
+}

@@ -1,0 +1,179 @@
+//! Positions from a stretch of the log that restored images have lost, long after they went back.
+
+use oncue_store::wire::{EXACTLY, Get, GetRequest, GetResponse, Known, Place};
+use oncue_store::{Heard, Holds, Problem, Reading, Seen};
+use rand::SeedableRng;
+use zerocopy::{FromBytes, FromZeros, IntoBytes};
+
+use crate::forks::{
+    FAR, FORGOTTEN, long_past, restore_pair_after, restore_pair_beside_a_straggler, write_entries,
+};
+use crate::moves::Mover;
+use crate::scenarios::problem;
+use crate::world::World;
+
+fn seen(world: &mut World, rank: usize) -> Seen {
+    world.replica(rank).view().unwrap().seen()
+}
+
+fn held_by_pair(world: &mut World, seen: Seen) -> [Holds; 2] {
+    [0, 1].map(|rank| world.replica(rank).view().unwrap().holds(seen))
+}
+
+/// As the leader answers a leaver that would delete a copy which ends there.
+fn vouches(world: &mut World, end: Seen) -> bool {
+    let request = GetRequest { seen: end.into(), only_checks: EXACTLY, ..GetRequest::new_zeroed() };
+    Get { request, others: &[], key: b"" }.may_read(&world.replica(0).view().unwrap())
+}
+
+fn without_the_third() -> World {
+    let mut world = long_past(0);
+    world.kill(2);
+    write_entries(&mut world, FAR);
+    world
+}
+
+/// Returns a position so many entries into one future of the `past`, and another future, in which
+/// the third is never heard.
+fn lose_entries(past: fn() -> World, count: u64) -> (Seen, World) {
+    let [mut real, mut world] = [past(), past()];
+    write_entries(&mut real, count);
+    world.random = SeedableRng::seed_from_u64(!0);
+    world.servers[2].process = None;
+    (seen(&mut real, 0), world)
+}
+
+#[test]
+fn a_sound_position_is_held_however_old_it_is() {
+    let mut world = long_past(0);
+    let old = seen(&mut world, 0);
+    assert!(vouches(&mut world, old));
+    write_entries(&mut world, FORGOTTEN);
+    assert_eq!(held_by_pair(&mut world, old), [Holds::Yes; 2]);
+    assert!(!vouches(&mut world, old), "it can no longer be sure");
+}
+
+/// With a call for each, a session that keeps taking tokens would never be answered.
+#[test]
+fn one_call_checks_all_the_tokens_that_a_read_is_owed() {
+    let (lost, mut world) = lose_entries(|| long_past(0), 3);
+    let sound = [(); 3].map(|()| {
+        write_entries(&mut world, 10);
+        Place::from(seen(&mut world, 0))
+    });
+    let view = world.replica(0).view().unwrap();
+    let start = GetRequest { seen: sound[2], only_checks: 2, ..GetRequest::new_zeroed() };
+    let request = |others: [Place; 2]| [start.as_bytes(), others.as_bytes(), b"key"].concat();
+    for others in [[lost.into(), sound[1]], [sound[0], lost.into()]] {
+        assert_eq!(Get::parse(&request(others)).unwrap().is_held_by(&view), Holds::Never);
+    }
+
+    let request = request([sound[0], sound[1]]);
+    let get = Get::parse(&request).unwrap();
+    assert!(get.may_read(&view) && get.needs_vouching(&view));
+    let response = get.vouch(&view, [0, 0], |parts| parts.concat());
+    let (header, rest) = GetResponse::read_from_prefix(&response).unwrap();
+    let Some(Heard::Again(next)) = Reading::default().hear(&header, rest, |_| false) else {
+        panic!("it does not go on to read");
+    };
+    assert_eq!((next.key, next.vouched.as_bytes()), (&b"key"[..], sound[..2].as_bytes()));
+    assert_eq!(next.reading.vouched().map(Place::get), Some(view.seen()));
+}
+
+#[test]
+fn restored_images_go_on_refusing_what_was_seen_just_before_they_lost_the_third() {
+    let mut world = restore_pair_after(0, || long_past(0), [3, FORGOTTEN]);
+    let lost = seen(&mut world, 2);
+    for rank in [0, 1] {
+        world.kill(rank);
+        world.start(rank);
+        world.run_until("it is back", |world| world.status(rank).unwrap().ready);
+    }
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
+}
+
+/// No entry was written while it was back, so the leader never found it otherwise than away.
+#[test]
+fn restored_images_notice_the_loss_of_a_third_that_had_only_just_come_back() {
+    let past = || {
+        let mut world = long_past(0);
+        world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
+        write_entries(&mut world, FAR);
+        world.network.severed.clear();
+        world.run_ms(2_000);
+        world
+    };
+    let (mut real, mut world) = (past(), past());
+    world.servers[2].process = None;
+    for world in [&mut real, &mut world] {
+        world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
+        world.run_ms(300);
+    }
+    world.random = SeedableRng::seed_from_u64(!0);
+    write_entries(&mut real, 3);
+    write_entries(&mut world, FORGOTTEN);
+    assert_eq!(held_by_pair(&mut world, seen(&mut real, 0)), [Holds::Never; 2]);
+}
+
+#[test]
+fn restored_images_whose_third_was_long_away_refuse_a_position_well_after_the_fork() {
+    let (lost, mut world) = lose_entries(without_the_third, 1_024);
+    write_entries(&mut world, FORGOTTEN + 1_024);
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
+}
+
+#[test]
+fn restored_images_that_have_turned_a_writer_away_never_answer_it() {
+    for entries_before in [0, 100] {
+        let (lost, mut world) = lose_entries(without_the_third, 3);
+        write_entries(&mut world, entries_before);
+        assert!(world.replica(0).turns_away(u64::MAX, Known::default(), [lost, Seen::default()]));
+        write_entries(&mut world, FORGOTTEN);
+        assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
+    }
+}
+
+#[test]
+fn restored_images_are_not_followed_by_a_straggler_that_stopped_well_after_the_fork() {
+    let mut world = restore_pair_beside_a_straggler(0, [1_024, FORGOTTEN + 1_024]);
+    world.run_ms(2_000);
+    assert_eq!(problem(&world, 2), Some(Problem::Diverged));
+}
+
+#[test]
+fn restored_images_never_vouch_for_a_leavers_copy_of_the_other_log() {
+    let (lost, mut world) = lose_entries(without_the_third, 3);
+    for entries in [100, FORGOTTEN] {
+        write_entries(&mut world, entries);
+        assert!(!vouches(&mut world, lost), "after {entries}");
+    }
+}
+
+#[test]
+fn a_sound_leavers_copy_is_vouched_for_long_after_its_move() {
+    let mut world = long_past(0);
+    let mut mover = Mover::new(&world);
+    let newcomer = mover.begin(&mut world, 2);
+    let end = seen(&mut world, 2);
+    write_entries(&mut world, 300);
+    mover.tell_all(&mut world);
+    world.run_until("it is ready", |world| world.status(newcomer).unwrap().ready);
+    write_entries(&mut world, FORGOTTEN);
+    assert!(vouches(&mut world, end));
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+fn restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten() {
+    let (lost, mut world) = lose_entries(without_the_third, 3);
+    write_entries(&mut world, FORGOTTEN);
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+fn restored_images_that_have_forgotten_their_fork_are_not_followed() {
+    let mut world = restore_pair_beside_a_straggler(0, [30, FORGOTTEN]);
+    world.run_ms(2_000);
+    assert_eq!(problem(&world, 2), Some(Problem::Diverged));
+}
