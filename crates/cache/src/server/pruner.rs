@@ -1,8 +1,8 @@
 //! Deletes a leaver's copy in `set-aside/` once its shard is shown to have all of it.
 //!
 //! Each of the shard's present replicas must vouch for the copy's last entry. That takes a replica
-//! that is ready, and that remembers having that very entry. A copy from an earlier epoch, a fork or
-//! a damaged disk never passes, and waits for an operator. So does one that ends too long ago.
+//! that is ready, and that remembers having that very entry. A copy from an earlier epoch, a fork
+//! or a damaged disk never passes, and waits for an operator. So does one that ends too long ago.
 
 use std::time::Duration;
 
