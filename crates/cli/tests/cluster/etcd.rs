@@ -182,6 +182,25 @@ fn no_change_is_built_on_a_file_while_etcd_has_lost_the_map() {
     assert_eq!(printed(etcd.administer("get /oncue/map")), "");
 }
 
+/// A command cannot tell that etcd is from a backup, if its own file is no later.
+#[test]
+fn a_steward_mends_an_etcd_that_was_set_back_and_has_reached_its_version_again() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    let steward = open(&etcd, BY_PASSWORD);
+    let backup = steward.latest();
+    set_repair(&steward, 1).unwrap();
+    printed(etcd.administer("del /oncue/map"));
+    backup.save(&etcd.path("map.toml")).unwrap();
+    let command = open(&etcd, BY_PASSWORD);
+    set_repair(&command, 2).unwrap();
+    assert_eq!(command.latest().version, steward.latest().version);
+
+    let mended = steward.edit(|_| Ok(())).unwrap();
+    assert_eq!(mended.repair_after_seconds, Some(1));
+    assert_eq!(command.refresh().unwrap(), mended);
+    assert_eq!(steward.edit(|_| Ok(())).unwrap(), mended);
+}
+
 #[test]
 fn a_command_that_reads_etcd_leaves_the_latest_map_in_its_file() {
     let Some(etcd) = SecureEtcd::start() else { return };

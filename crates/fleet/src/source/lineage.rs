@@ -26,27 +26,46 @@ pub(super) fn is_same(one: &ShardMap, other: &ShardMap) -> bool {
     *one == ShardMap { etcd: one.etcd.clone(), ..other.clone() }
 }
 
-/// Fails unless `own` can take the place of `stored` and set no shard back.
+/// Fails unless `own` can take the place of `stored` and set no shard or server back.
 pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result<(), Error> {
     let Some(stored) = stored else { return Ok(()) };
     if own.version == stored.version {
         return Err(invalid(describe_lag(Some(stored), own)));
     }
-    let is_set_back = |theirs: &&CacheEntry| {
-        let Ok(ours) = own.cache(&theirs.name) else { return true };
-        let is_behind = |shard| {
-            own.roster(ours, shard).version < stored.roster(theirs, shard).version
-                || ours.epoch(shard).number < theirs.epoch(shard).number
-        };
-        ours.shards.len() != theirs.shards.len() || (0..ours.shards.len()).any(is_behind)
+    let is_changed = |theirs: &&ServerEntry| {
+        !own.servers.iter().any(|ours| (&ours.name, &ours.state) == (&theirs.name, &theirs.state))
     };
-    let Some(CacheEntry { name, .. }) = stored.caches.iter().find(is_set_back) else {
-        return Ok(());
+    // Nobody writes a move by hand, so a copy that knows more of those is the later of the two.
+    let is_later =
+        own.caches.iter().any(|it| stored.cache(&it.name).is_ok() && lacks(stored, own, it));
+    let cache = stored.caches.iter().find(|it| lacks(own, stored, it));
+    let server = stored.servers.iter().find(is_changed).filter(|_| !is_later);
+    let what = match (cache, server) {
+        (Some(cache), _) => format!("cache {}", cache.name),
+        (_, Some(server)) => format!("server {}", server.name),
+        _ => return Ok(()),
     };
     Err(invalid(format!(
-        "this copy has a higher version than etcd's, but lacks what etcd knows of the cache \
-         {name}; {EDIT_THE_LATEST}. If it is etcd's that is wrong, delete its key first"
+        "this copy has a higher version than etcd's, but lacks what etcd knows of the {what}; \
+         {EDIT_THE_LATEST}. If it is etcd's that is wrong, delete its key first"
     )))
+}
+
+/// Whether `map` lacks this cache of `other`, or an epoch, a roster or an open move of it.
+fn lacks(map: &ShardMap, other: &ShardMap, theirs: &CacheEntry) -> bool {
+    let Ok(ours) = map.cache(&theirs.name) else { return true };
+    let is_behind = |shard| {
+        let known = |map: &ShardMap, cache| {
+            (map.roster(cache, shard).version, map.wish(cache, shard).map(|it| (it.rank, it.to)))
+        };
+        let ((version, wish), (their_version, their_wish)) =
+            (known(map, ours), known(other, theirs));
+        let (epoch, their_epoch) = (ours.epoch(shard), theirs.epoch(shard));
+        version < their_version
+            || version == their_version && their_wish.is_some() && wish != their_wish
+            || epoch.number <= their_epoch.number && epoch != their_epoch
+    };
+    ours.shards.len() != theirs.shards.len() || (0..ours.shards.len()).any(is_behind)
 }
 
 /// Fails if `own` has a cache, a server or an address that would be lost by taking `latest` for it.
@@ -79,4 +98,48 @@ pub(super) fn describe_lag(stored: Option<&ShardMap>, own: &ShardMap) -> String 
          `oncue cluster use-etcd` on the latest copy, and trust no replica before then",
         own.version
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue_cache::{Epoch, MoveEntry, ServerState};
+
+    use super::*;
+
+    type Change = fn(&mut ShardMap);
+
+    fn server(number: u16) -> ServerEntry {
+        ServerEntry::new(format!("s{number}"), ([10, 0, 0, 1], 1 + number).into())
+    }
+
+    /// One shard on the first three of four servers, after these changes.
+    fn map(version: u64, changes: &[Change]) -> ShardMap {
+        let mut map = ShardMap::spread((0..4).map(server).collect(), &["a"], 1);
+        map.caches[0].epochs = vec![Epoch { number: 2, nonce: 1, founding: 1 }];
+        changes.iter().for_each(|change| change(&mut map));
+        ShardMap { version, ..map }
+    }
+
+    const ASK: Change = |map| {
+        map.caches[0].moves.insert(0, MoveEntry { rank: 0, to: 3, is_called_off: false });
+    };
+    const SETTLE: Change = |map| {
+        map.caches[0].moves.clear();
+        map.caches[0].rosters.entry(0).or_default().version = 1;
+    };
+    const ADD: Change = |map| map.servers.push(server(4));
+    const DRAIN: Change = |map| map.servers[0].state = ServerState::Draining;
+    const RIVAL: Change = |map| map.caches[0].epochs[0].nonce = 2;
+
+    #[test]
+    fn an_edit_may_not_drop_a_move_an_epoch_or_a_change_of_the_servers() {
+        let follows = |own: &[Change], stored: &[Change]| {
+            check_follows(&map(9, own), Some(&map(2, stored))).is_ok()
+        };
+        let changes = [ASK, SETTLE, ADD, DRAIN, RIVAL];
+        assert_eq!(changes.map(|change| follows(&[], &[change])), [false; 5]);
+        assert_eq!(changes.map(|change| follows(&[change], &[change])), [true; 5]);
+        // The latest copy takes the place of a backup.
+        assert!(follows(&[ASK, ADD, DRAIN], &[]) && follows(&[SETTLE], &[ASK, ADD, DRAIN]));
+    }
 }

@@ -67,7 +67,7 @@ impl MapSource {
 
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
     /// must be this cluster's, and the later of the two is kept. It fails, and changes neither, if
-    /// that would lose an edit of the file, or a roster or epoch that etcd has.
+    /// that would lose an edit of the file, or undo what etcd has of the shards and servers.
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
         let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
         let source = Self::of(path, own.clone())?;
@@ -176,9 +176,13 @@ impl MapSource {
             if !self.is_confirmed() {
                 check_copy(&before, in_etcd.as_ref())?;
             }
-            let version = in_etcd.map(|map| map.version);
-            let after = ShardMap { etcd: None, ..changed(&before, &mut change)? };
-            if version == Some(after.version) || etcd.swap(&stored, &after.to_toml()?)? {
+            let mut after = ShardMap { etcd: None, ..changed(&before, &mut change)? };
+            // An etcd that was set back can reach this version by other changes. Those who follow
+            // it take only a higher one.
+            let tied = in_etcd.filter(|map| map.version == after.version);
+            let is_stored = tied.as_ref() == Some(&after);
+            after.version += u64::from(tied.is_some() && !is_stored);
+            if is_stored || etcd.swap(&stored, &after.to_toml()?)? {
                 self.learn(after)?;
                 return Ok(self.latest());
             }
