@@ -175,19 +175,8 @@ fn assert_a_hot_key_is_contained(compute_replicas: ComputeReplicas) {
         let workload = Workload { seed, ..workload_with("peak", hot, 0.7, seconds) };
         let report = run(&workload, &options);
         assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
-        // A page whose own core stalls while making it is late before the transport has seen it.
-        let stalled = report.servers.builder_counters["stalled_in_making"];
-        let in_reach = 1.0 - stalled as f64 / report.calls.offered as f64;
-        let assert_others = |report: &Report, least: f64| {
-            let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
-            assert!(others.all(|(_, service)| service.within_slo >= least), "{report}");
-        };
-        assert_others(&report, (0.999 * in_reach).max(0.998));
-        if stalled > 0 {
-            let mut options = options.clone();
-            options.hardware.stalls_per_second = 0.0;
-            assert_others(&run(&workload, &options), 0.999);
-        }
+        let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
+        assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");
     };
     std::thread::scope(|scope| {
         for seed in [1, 3, 6, 7] {

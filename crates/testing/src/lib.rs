@@ -202,6 +202,24 @@ pub fn require(need: Need) -> bool {
     false
 }
 
+/// Whether the calling test has its process to itself. If not, this runs it again in one.
+///
+/// # Panics
+/// If that run fails.
+#[must_use]
+pub fn is_in_own_process() -> bool {
+    const VARIABLE: &str = "ONCUE_TEST_HAS_OWN_PROCESS";
+    if std::env::var_os(VARIABLE).is_some() {
+        return true;
+    }
+    let mut again = Command::new(std::env::current_exe().expect("the test's program has a path"));
+    again.args(std::thread::current().name()).arg("--exact").env(VARIABLE, "1");
+    let output = again.output().expect("the test's program starts");
+    let [report, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success() && report.contains(" 1 passed"), "{report}{errors}");
+    false
+}
+
 /// Waits until `condition` holds.
 ///
 /// # Panics

@@ -10,11 +10,9 @@ use nix::sys::signal::Signal;
 use oncue::{Config, Failure, Host, Method, Service};
 use oncue_operate::Operator;
 use oncue_rig::{Launch, Scratch};
-use oncue_testing::wait_until;
+use oncue_testing::{is_in_own_process, wait_until};
 
 use crate::support::{ONCUE, http, oncue, printed, signal};
-
-const OWN_PROCESS_VARIABLE: &str = "ONCUE_TEST_HAS_OWN_PROCESS";
 
 /// As in `docs/operating.md`: the servers one by one, and then the founding.
 #[test]
@@ -45,10 +43,7 @@ fn a_cluster_that_is_started_by_hand_logs_no_warning() {
 /// It signals its own process, so it runs itself again, alone.
 #[test]
 fn an_operated_host_is_scraped_watched_and_drained() {
-    if std::env::var_os(OWN_PROCESS_VARIABLE).is_none() {
-        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
-        again.arg(std::thread::current().name().unwrap()).env(OWN_PROCESS_VARIABLE, "1");
-        assert!(printed(again.output().unwrap()).contains("1 passed"));
+    if !is_in_own_process() {
         return;
     }
     const HALVE: Method<u64, u64> = Method::read("maths", "halve");

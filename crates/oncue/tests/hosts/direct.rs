@@ -5,7 +5,7 @@ use std::sync::{Arc, Barrier};
 
 use oncue::{Config, Cores, Datapath, Error, Host, Outcome, Service};
 use oncue_rig::{Link, Loss, Network, Node, Role};
-use oncue_testing::{Need, rebind, require, wait_until};
+use oncue_testing::{Need, is_in_own_process, rebind, require, wait_until};
 
 use crate::{ECHO, PATIENCE, config, echo, pattern};
 
@@ -117,8 +117,13 @@ async fn what_a_ring_has_no_room_for_goes_to_the_socket_and_all_is_read_once() {
     assert_eq!(server.stats().unauthentic, DATAGRAMS);
 }
 
+/// Another test's child would hold the stopped host's program until it had begun its own. So this
+/// runs itself again, alone.
 #[test]
 fn other_ports_are_left_alone_and_so_is_its_own_once_the_host_has_stopped() {
+    if !is_in_own_process() {
+        return;
+    }
     let Some(network) = network() else { return };
     let [here, there] = network.nodes() else { unreachable!() };
     let bind =
@@ -132,12 +137,9 @@ fn other_ports_are_left_alone_and_so_is_its_own_once_the_host_has_stopped() {
 
     drop(host);
     let own = bind(there, PORT);
-    own.set_nonblocking(true).unwrap();
-    // Another test's child may hold the stopped host's program until it has begun its own.
-    wait_until("a datagram gets through", || {
-        send_to(PORT);
-        own.recv(&mut [0; 200]).is_ok_and(|bytes| bytes == 100)
-    });
+    own.set_read_timeout(Some(PATIENCE)).unwrap();
+    send_to(PORT);
+    assert_eq!(own.recv(&mut [0; 200]).unwrap(), 100);
 }
 
 #[test]

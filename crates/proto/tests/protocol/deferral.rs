@@ -85,8 +85,7 @@ fn a_deferred_call_that_is_dropped_leaves_the_line() {
     assert!(world.records[call].runs.is_empty());
 }
 
-#[test]
-fn what_a_burst_has_beyond_its_deadline_is_refused_with_a_margin() {
+fn assert_excess_of_a_burst_is_refused_within(limit_us: u64) {
     let mut world = world();
     // Until its caller knows that the responses are small, a part of the burst would be held there.
     burst(&mut world, 2, WRITE, 50);
@@ -96,8 +95,19 @@ fn what_a_burst_has_beyond_its_deadline_is_refused_with_a_margin() {
     let (answered, rest): (Vec<_>, Vec<_>) = calls.iter().partition(|&&it| world.is_answered(it));
     assert!(answered.len() >= 170, "{}", answered.len());
     assert!(rest.iter().all(|&it| world.is_refused(it) && world.records[it].runs.is_empty()));
-    let late = rest.iter().filter(|&&call| world.latency(call) > micros(17_600)).count();
+    let late = rest.iter().filter(|&&call| world.latency(call) > micros(limit_us)).count();
     assert!(late <= 2, "{late} refusals were late");
+}
+
+#[test]
+fn what_a_burst_has_beyond_its_deadline_is_refused_with_a_margin() {
+    assert_excess_of_a_burst_is_refused_within(17_600);
+}
+
+#[test]
+#[ignore = "known bug: a-hopeless-call-is-refused-late"]
+fn what_a_burst_has_beyond_its_deadline_is_refused_at_once() {
+    assert_excess_of_a_burst_is_refused_within(100);
 }
 
 #[test]

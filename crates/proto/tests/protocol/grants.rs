@@ -102,8 +102,8 @@ fn a_grant_waits_until_a_core_is_about_to_be_free() {
     assert!(world.is_answered(call));
 }
 
-#[test]
-fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
+/// The wait never grows shorter. Where the refusal is early, under `bytes` have been sent.
+fn assert_refused_before_its_bytes(start_us: u64, bytes: usize) {
     for (grants, is_early) in [
         (Grants::Cpu, true),
         (Grants::SizeEarly, true),
@@ -111,13 +111,26 @@ fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
         (Grants::None, false),
     ] {
         let mut world = world(grants, 1);
-        world.host.workers.set_start_us(READ, 25_000);
+        world.host.workers.set_start_us(READ, start_us);
         let call = world.call_with(0, READ, (50_000, 8), once);
         world.assert_drains();
         assert!(matches!(world.records[call].ending, Some((_, Ending::Busy(_)))));
         assert!(world.records[call].runs.is_empty());
-        // An idle host waits to see its forecast come true, which may draw a few probes.
-        assert_eq!(world.sent[0].1 < 1500, is_early, "{grants}");
+        assert_eq!(world.sent[0].1 < bytes, is_early, "{grants}");
+    }
+}
+
+#[test]
+fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
+    // An idle host waits to see its forecast come true, which may draw a few probes.
+    assert_refused_before_its_bytes(25_000, 1500);
+}
+
+#[test]
+#[ignore = "known bug: a-hopeless-call-is-refused-late"]
+fn a_hopeless_request_costs_the_link_no_more_than_its_prefix() {
+    for start_us in [1500, 25_000] {
+        assert_refused_before_its_bytes(start_us, 1000);
     }
 }
 
@@ -140,8 +153,8 @@ fn granted_bytes_stay_within_the_budget_in_both_directions() {
     let calls: Vec<_> = (0..9).map(|at| world.call(at % 3, READ, (300_000, 1 << 20))).collect();
     for _ in 0..2000 {
         world.run_for(micros(5));
-        assert!(world.host.link.granted_bytes() <= 384 << 10);
-        assert!(world.clients[0].origin.credit_held_bytes() <= 768 << 10);
+        assert!(world.host.link.granted_bytes() <= 128 << 10);
+        assert!(world.clients[0].origin.credit_held_bytes() <= 512 << 10);
     }
     assert!(calls.iter().all(|&call| world.is_answered(call)));
 }

@@ -6,14 +6,20 @@ use rand::Rng;
 use crate::workers::READ;
 use crate::world::{World, micros};
 
-/// Loses a read on its way to the first of two replicas, whose service has a queue of `start_us`.
-/// Returns the world once the read has been answered.
-fn lose_a_read(start_us: u64) -> World {
-    let mut world = World::new(1, Settings::default(), 1);
+/// Loses a read on its way to the first of two replicas, whose service has had a queue for
+/// `queued_ms`, and now has one of `start_us`. Returns the world once the read has been answered.
+fn lose_a_read(queued_ms: u64, start_us: u64, may_retry: bool) -> World {
+    let mut world = World::new(1, Settings::default(), 2);
     world.warm_up();
+    // The load is another caller's, so the one that hedges has not heard of it.
+    world.host.workers.set_start_us(READ, 350);
+    for _ in 0..5 * queued_ms {
+        world.call(1, READ, (8, 8));
+        world.run_for(micros(200));
+    }
     world.host.workers.set_start_us(READ, start_us);
     let replicas = world.replicas(0, 2);
-    let call = world.call_with(0, READ, (8, 8), |call| Call { replicas, may_retry: false, ..call });
+    let call = world.call_with(0, READ, (8, 8), |call| Call { replicas, may_retry, ..call });
     world.is_down = true;
     world.run_for(micros(100));
     world.is_down = false;
@@ -24,10 +30,12 @@ fn lose_a_read(start_us: u64) -> World {
 
 #[test]
 fn a_hedge_runs_on_spare_capacity_and_is_ignored_without_it() {
-    let counters = [0, 260].map(|start_us| lose_a_read(start_us).counters());
-    let [idle, loaded] = counters.map(|it| (it.hedges, it.hedges_ignored > 0, it.probes > 0));
-    assert_eq!((idle, loaded), ((1, false, false), (1, true, true)));
-    assert_eq!(counters[1].refused, 0);
+    for (queued_ms, may_retry) in [(0, false), (30, true)] {
+        let counters = [0, 260].map(|it| lose_a_read(queued_ms, it, may_retry).counters());
+        let [idle, loaded] = counters.map(|it| (it.hedges, it.hedges_ignored > 0, it.probes > 0));
+        assert_eq!((idle, loaded), ((1, false, false), (1, true, true)));
+        assert_eq!(counters[1].refused, 0);
+    }
 }
 
 #[test]

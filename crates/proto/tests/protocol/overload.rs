@@ -64,6 +64,25 @@ fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
     }
 }
 
+/// Twice what the core can do for 200 ms, all of it at the top rank, which no cutoff sheds.
+#[test]
+#[ignore = "known bug: calls-wait-in-a-lasting-overload"]
+fn after_100_ms_of_overload_every_answer_and_every_refusal_is_prompt() {
+    let mut world = world();
+    let offer = |_| {
+        world.run_for(micros(COST_US / 2));
+        world.call(0, WRITE, (50, 8))
+    };
+    let calls: Vec<_> = (0..4000).map(offer).collect();
+    world.run_for(micros(100_000));
+    assert!(calls.iter().all(|&call| world.is_answered(call) || world.is_refused(call)));
+    let (answered, refused): (Vec<_>, Vec<_>) =
+        calls[2000..].iter().partition(|&&call| world.is_answered(call));
+    assert!(answered.len() >= 990, "the core idled: {}", answered.len());
+    assert!(answered.iter().all(|&call| world.latency(call) < micros(1000)));
+    assert!(refused.iter().all(|&call| world.latency(call) < micros(100)));
+}
+
 #[test]
 fn all_callers_shed_the_lowest_pages_and_none_of_a_healthy_service() {
     let mut world = world();
@@ -78,11 +97,10 @@ fn all_callers_shed_the_lowest_pages_and_none_of_a_healthy_service() {
     world.call_with(1, READ, (8, 8), lowest(READ));
     assert_eq!(world.counters().shed, shed + 1);
     world.assert_drains();
-    let answered_share = |priorities: std::ops::Range<u8>| {
-        let calls: Vec<_> = calls.iter().filter(|it| priorities.contains(&it.1)).collect();
-        calls.iter().filter(|it| world.is_answered(it.0)).count() as f64 / calls.len() as f64
-    };
-    assert!(answered_share(0..128) == 0.0 && answered_share(220..255) > 0.95);
+    for (call, priority) in calls {
+        assert!(priority > 128 || world.is_refused(call), "{priority}");
+        assert!(priority < 220 || world.is_answered(call), "{priority}");
+    }
 }
 
 #[test]
@@ -179,7 +197,7 @@ fn assert_gains_nothing(tamper: fn(&mut Vec<u8>), request_bytes: usize) {
         let [fair, ratio] =
             [|_: &mut _| {}, tamper].map(|it| latency_ratio(lanes, it, request_bytes));
         assert!(ratio > 0.95 * fair, "{ratio} against {fair} on {lanes:?}");
-        assert!(lanes == [1, 0] || ratio > 0.95, "{ratio} on {lanes:?}");
+        assert!(ratio > 0.95, "{ratio} on {lanes:?}");
     }
 }
 

@@ -33,11 +33,6 @@ pub(crate) fn put_back(world: &mut World, disks: [Disk; 2]) {
     }
 }
 
-/// A last word of the third's that reached the pair would rightly stop it before it had run.
-fn outlast_packets(world: &mut World) {
-    world.run_ms(1);
-}
-
 /// The pair has just started, and would wait for the third. A stand-in with an empty disk, which
 /// knows no better, answers for it and is gone again before the pair has a leader.
 pub(crate) fn mislead_pair(world: &mut World) {
@@ -91,7 +86,6 @@ fn a_rolled_back_pair_that_has_run_by_itself_stops_when_the_third_returns() {
         let left = go_on_from_copies(&mut world, false);
         let true_index = world.status(2).unwrap().last_index;
         (0..3).for_each(|rank| world.kill(rank));
-        outlast_packets(&mut world);
         let true_disk = world.servers[1].disk.clone();
         put_back(&mut world, left);
         let clients = std::mem::replace(&mut world.clients, Clients::new(3, &mut world.random));
@@ -124,7 +118,6 @@ fn an_old_disk_with_the_latest_term_does_not_win_a_recovery_election() {
         let left = go_on_from_copies(&mut world, false);
         let true_term = world.status(2).unwrap().last_term;
         (0..3).for_each(|rank| world.crash(rank));
-        outlast_packets(&mut world);
         let true_disks = PAIR.map(|rank| world.servers[rank].disk.clone());
         put_back(&mut world, left);
         let clients = std::mem::replace(&mut world.clients, Clients::new(3, &mut world.random));

@@ -44,6 +44,20 @@ fn writes_resume_within_200_ms_of_a_leaders_death_and_the_lead_returns() {
 }
 
 #[test]
+fn writes_resume_within_550_ms_of_a_leader_going_deaf() {
+    for seed in 0..50 {
+        let mut world = World::new(seed, 3);
+        let wait_ms = world.random.random_range(0..400);
+        world.run_ms(wait_ms);
+        world.network.cut.iter_mut().for_each(|from| from[0] = true);
+        let gap = world.await_write();
+        assert!(gap <= Duration::from_millis(550), "seed {seed}: {gap:?}");
+        world.network.cut = Default::default();
+        world.check();
+    }
+}
+
+#[test]
 fn a_split_vote_is_followed_by_another_election() {
     for seed in 0..20 {
         let mut world = World::new(seed, 3);
