@@ -61,17 +61,11 @@ pub fn stewards(map: &ShardMap) -> Vec<usize> {
 /// of a later map, so a hung etcd must not hold that up.
 pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Error> {
     let (sender, rounds) = sync_channel::<Option<(Arc<ShardMap>, Survey)>>(0);
-    let mut steward = Steward {
-        source: source.clone(),
-        ages: Ages::default(),
-        checked_at: Instant::now(),
-        set_back_at: None,
-        is_troubled: false,
-    };
+    let mut steward = Steward::new(source.clone(), Instant::now());
     spawn("steward", move || {
         for round in rounds {
             match round {
-                Some((map, survey)) => steward.act(&map, &survey),
+                Some((map, survey)) => steward.act(&map, &survey, Instant::now()),
                 None => steward.ages = Ages::default(),
             }
         }
@@ -114,19 +108,24 @@ struct Steward {
 }
 
 impl Steward {
-    fn act(&mut self, map: &ShardMap, survey: &Survey) {
-        self.ages.update(map, survey, Instant::now());
-        let since = self.set_back_at.unwrap_or_else(Instant::now);
+    fn new(source: MapSource, now: Instant) -> Self {
+        let ages = Ages::default();
+        Self { source, ages, checked_at: now, set_back_at: None, is_troubled: false }
+    }
+
+    fn act(&mut self, map: &ShardMap, survey: &Survey, now: Instant) {
+        self.ages.update(map, survey, now);
+        let since = self.set_back_at.unwrap_or(now);
         self.set_back_at = survey.is_ahead_of(map).then_some(since);
-        if self.set_back_at.is_some_and(|since| since.elapsed() < SET_BACK_PATIENCE) {
+        if self.set_back_at.is_some_and(|since| now - since < SET_BACK_PATIENCE) {
             return;
         }
         let mut planned = map.clone();
         plan::step(&mut planned, survey, &self.ages);
-        if planned == *map && self.checked_at.elapsed() < CHECK_INTERVAL {
+        if planned == *map && now - self.checked_at < CHECK_INTERVAL {
             return;
         }
-        self.checked_at = Instant::now();
+        self.checked_at = now;
         let mut deeds = Vec::new();
         let result = self.source.edit(|map| {
             deeds = plan::step(map, survey, &self.ages);

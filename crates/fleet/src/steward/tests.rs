@@ -9,7 +9,8 @@ use super::health::shards_that_need;
 use super::placing::{MOVES_TO_A_SERVER_MAX, replicas_without_room};
 use super::plan::{self, MOVE_PATIENCE};
 use super::survey::{Ages, Survey};
-use crate::edits;
+use super::{IDLE_INTERVAL, Steward};
+use crate::{MapSource, edits};
 
 const REPAIR_SECONDS: u32 = 60;
 const CAPACITY: Capacity = Capacity {
@@ -412,5 +413,25 @@ fn a_server_cannot_stop_by_a_map_from_before_it_was_given_its_shards() {
         fleet.hidden = [silent.into()].into();
         let reasons = shards_that_need(&old_map, &fleet.survey(), "s3");
         assert!(reasons.len() == 12 && reasons[0].contains("get the latest map"), "{reasons:?}");
+    }
+}
+
+/// That look is what mends an etcd which has lost the map. A file shows when it is taken.
+#[test]
+fn a_steward_with_nothing_to_do_looks_at_the_maps_home_every_ten_seconds() {
+    let (mut fleet, folder) = (Fleet::new(3, 3), tempfile::tempdir().unwrap());
+    let path = folder.path().join("map.toml");
+    fleet.map.save(&path).unwrap();
+    let source = MapSource::open(&path, None).unwrap();
+    let mut steward = Steward::new(source.clone(), fleet.now);
+    for _ in 0..3 {
+        fleet.map.version += 1;
+        fleet.map.save(&path).unwrap();
+        let changed_at = fleet.now;
+        while source.latest().version < fleet.map.version {
+            assert!(fleet.now - changed_at < Duration::from_secs(10), "it has not looked");
+            fleet.now += IDLE_INTERVAL;
+            steward.act(&source.latest(), &fleet.survey(), fleet.now);
+        }
     }
 }
