@@ -45,6 +45,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         shared: &Shared,
         progress: Progress,
     ) -> io::Result<()> {
+        let _counted = Counted(shared);
         let account = Account::new(Arc::clone(&shared.pool));
         let socket = Socket::new(stream, &account);
         let (parser, pipeline) = (Parser::default(), Pipeline::new(session, shared, &account));
@@ -151,8 +152,11 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
     }
 }
 
-impl<Client, Session> Drop for Connection<'_, Client, Session> {
+/// Outlives a connection's buffers, so that one which is no longer counted holds nothing.
+struct Counted<'a>(&'a Shared);
+
+impl Drop for Counted<'_> {
     fn drop(&mut self) {
-        self.shared.stats.connection_closed();
+        self.0.stats.connection_closed();
     }
 }

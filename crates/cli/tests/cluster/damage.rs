@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use oncue_rig::{Scratch, ServerEntry};
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, is_gone, oncue, respawn, signal};
+use crate::support::{Cluster, SHARDS, is_gone, oncue, respawn, signal};
 
 fn kill(server: &ServerEntry) {
     signal(server.pid, Signal::SIGKILL);
@@ -61,7 +61,7 @@ fn assert_loss_stops_the_shards(harms: [Harm; 2]) {
     let mut servers = [first, second, behind].map(|server| cluster.reboot(server));
     wait_until("all its shards say why they have stopped", || {
         assert!(!is_ready(&cluster, 2), "it serves what is left");
-        cluster.http(2, "/ready").matches("s0 and s1 were empty or damaged").count() == 3
+        cluster.http(2, "/ready").matches("s0 and s1 were empty or damaged").count() == SHARDS
     });
     let mut stranger = cluster.connect(1);
     assert!(stranger.first_line("get precious\r\n").starts_with("SERVER_ERROR "));
@@ -178,7 +178,9 @@ fn snapshots_that_have_changed_places_are_set_aside_and_replaced() {
             metrics.lines().filter(|line| line.contains("replica_keys{")).map(String::from),
         )
     };
-    wait_until("each shard has its own keys again", || keys(0).len() == 3 && keys(0) == keys(1));
+    wait_until("each shard has its own keys again", || {
+        keys(0).len() == SHARDS && keys(0) == keys(1)
+    });
     client.expect(&get_all, &values);
 }
 

@@ -8,7 +8,7 @@ use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
 use oncue_rig::{Disk, DiskState, Launch, Process};
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, ONCUE, http, is_gone, oncue, printed, respawn, signal};
+use crate::support::{Cluster, ONCUE, SHARDS, http, is_gone, oncue, printed, respawn, signal};
 
 fn run(cluster: &Cluster, words: &str) -> Output {
     let words = ["cluster"].into_iter().chain(words.split(' ')).chain(["--map", &cluster.map]);
@@ -64,7 +64,7 @@ fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
 
     printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
     let added = serve(&cluster, 3);
-    assert!(printed(run(&cluster, &format!("add {}", entry(&cluster, 3)))).contains("2 replicas"));
+    assert!(printed(run(&cluster, &format!("add {}", entry(&cluster, 3)))).contains("22 replicas"));
     assert!(!run(&cluster, "remove s1").status.success());
     assert!(printed(run(&cluster, "drain s1")).contains("s1 is drained"));
     printed(run(&cluster, "remove s1"));
@@ -73,7 +73,7 @@ fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
     assert!(!run(&cluster, "status").status.success());
     printed(run(&cluster, &format!("replace s2 {} --no-wait", entry(&cluster, 4))));
     let heir = serve(&cluster, 4);
-    await_line(&cluster, "s4 _ - active 3 3");
+    await_line(&cluster, "s4 _ - active 30 30");
     wait_until("s2 leaves the map", || !printed(run(&cluster, "status")).contains("s2"));
     cluster.connect(1).expect(&request, &reply);
 
@@ -117,7 +117,7 @@ fn nodes_restart_and_serve_while_etcd_is_down_and_refill_it_when_it_returns_empt
     let (request, reply) = cluster.connect(0).fill(200);
     printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
     let mut added = serve(&cluster, 3);
-    await_line(&cluster, "s3 _ - active 2 2");
+    await_line(&cluster, "s3 _ - active 22 22");
 
     let etcd = cluster.nodes.etcd.clone().unwrap();
     kill(etcd.pid);
@@ -134,7 +134,7 @@ fn nodes_restart_and_serve_while_etcd_is_down_and_refill_it_when_it_returns_empt
 
     std::fs::remove_dir_all(folder.path().join("etcd")).unwrap();
     let _etcd = respawn(&etcd.command);
-    await_line(&cluster, "s3 _ - active 2 2");
+    await_line(&cluster, "s3 _ - active 22 22");
 }
 
 #[test]
@@ -145,14 +145,14 @@ fn a_shard_that_runs_elsewhere_is_not_trusted_by_an_old_map() {
     let early_map = folder.path().join("early.toml");
     std::fs::copy(&cluster.map, &early_map).unwrap();
     let _added = serve(&cluster, 3);
-    await_line(&cluster, "s3 _ - active 2 2");
+    await_line(&cluster, "s3 _ - active 22 22");
 
     let trust = |shard| {
-        let map = early_map.to_str().unwrap();
-        oncue(&["shard", "trust", shard, "--server", "s0", "--force", "--map", map]).stderr
+        let (shard, map) = (format!("default/{shard}"), early_map.to_str().unwrap());
+        oncue(&["shard", "trust", &shard, "--server", "s0", "--force", "--map", map]).stderr
     };
     wait_until("the old map is found out", || {
-        let errors = ["default/0", "default/1", "default/2"].map(trust).concat();
+        let errors = Vec::from_iter((0..SHARDS).flat_map(trust));
         String::from_utf8_lossy(&errors).contains("has moved, as")
     });
 }
@@ -207,7 +207,7 @@ fn a_server_that_lost_its_disk_is_not_ready_until_etcd_says_what_it_holds() {
     printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
     let early_map = std::fs::read(&cluster.map).unwrap();
     let mut added = serve(&cluster, 3);
-    await_line(&cluster, "s3 _ - active 2 2");
+    await_line(&cluster, "s3 _ - active 22 22");
 
     let etcd = cluster.nodes.etcd.clone().unwrap();
     kill(etcd.pid);
@@ -226,7 +226,7 @@ fn a_server_that_lost_its_disk_is_not_ready_until_etcd_says_what_it_holds() {
     }
     let _etcd = respawn(&etcd.command);
     wait_until("it is ready", || http(address, "/ready").starts_with("HTTP/1.0 200"));
-    await_line(&cluster, "s3 _ - active 2 2");
+    await_line(&cluster, "s3 _ - active 22 22");
 }
 
 #[test]
@@ -320,7 +320,7 @@ fn a_power_cut_that_empties_etcd_stops_the_shards_until_it_is_given_the_map() {
 
     let words = format!("use-etcd {}", etcd.url);
     wait_until("etcd takes the map", || run(&cluster, &words).status.success());
-    await_line(&cluster, "s0 _ - active 3 3");
+    await_line(&cluster, "s0 _ - active 30 30");
     cluster.connect(0).expect(&request, &reply);
 }
 

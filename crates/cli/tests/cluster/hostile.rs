@@ -158,7 +158,7 @@ fn hoarders_take_bounded_memory_and_are_cut_off() {
         set("unfinished", MIB)[..MIB].to_string(),
         format!("get{}", " k".repeat(MIB / 2 - 9)),
         format!("get{}\r\n", " large".repeat(20_000)),
-        "get large\r\n".repeat(8),
+        "get large\r\n".repeat(20),
     ];
     for hoard in hoards {
         let count = |client: &mut Memcached| {
@@ -181,7 +181,7 @@ fn hoarders_take_bounded_memory_and_are_cut_off() {
         });
         drop(crowd);
         wait_until("they are gone", || client.stat("curr_connections") == 1);
-        wait_until("all is given back", || client.stat("buffer_bytes") == 0);
+        assert_eq!(client.stat("buffer_bytes"), 0);
     }
     assert!(client.stat("idle_kicks") > 0);
     client.expect(&set("large", MIB), "STORED\r\n");

@@ -9,7 +9,7 @@ use oncue_faults::Volume;
 use oncue_rig::Scratch;
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, is_frozen, is_gone, oncue, printed, signal};
+use crate::support::{Cluster, SHARDS, is_frozen, is_gone, oncue, printed, signal};
 
 fn is_ok(page: &str) -> bool {
     page.starts_with("HTTP/1.0 200")
@@ -34,7 +34,7 @@ fn a_server_whose_log_is_blocked_is_not_ready_and_loses_nothing() {
     }
     wait_until("it says why it is not ready", || {
         let page = cluster.http(2, "/ready");
-        !is_ok(&page) && page.matches("a disk is full").count() == 3
+        !is_ok(&page) && page.matches("a disk is full").count() == SHARDS
     });
     assert!(cluster.http(1, "/can-stop").contains("s2 has a disk that is full"));
     let restarted = &cluster.nodes.servers[1];

@@ -4,7 +4,7 @@ use nix::sys::signal::Signal;
 use oncue_cache::ShardMap;
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, is_gone, oncue, respawn, signal};
+use crate::support::{Cluster, SHARDS, is_gone, oncue, respawn, signal};
 
 #[test]
 fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
@@ -49,12 +49,12 @@ fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
     wait_until("it says why", || {
         let (healthy, text) = shard(&["status", "--timeout-ms", "500"]);
         !healthy
-            && text.matches("cannot safely go on without s0,").count() == 6
+            && text.matches("cannot safely go on without s0,").count() == 2 * SHARDS
             && text.contains("s0 at ")
     });
 
-    for name in ["default/0", "default/1", "default/2"] {
-        wait_until("it is trusted", || shard(&["trust", name, "--server", "s2", "--force"]).0);
+    for name in (0..SHARDS).map(|shard| format!("default/{shard}")) {
+        wait_until("it is trusted", || shard(&["trust", &name, "--server", "s2", "--force"]).0);
     }
     wait_until("both are ready", || {
         (1..3).all(|server| cluster.http(server, "/ready").contains(" 200 "))

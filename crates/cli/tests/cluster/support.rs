@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use oncue_cache::ShardMap;
 use oncue_rig::{ClusterFile, Launch, Process, Scratch, ServerEntry};
 
 pub(crate) const ONCUE: &str = env!("CARGO_BIN_EXE_oncue");
+/// What `oncue up` gives three servers.
+pub(crate) const SHARDS: usize = 3 * ShardMap::SHARDS_A_SERVER;
 
 pub(crate) fn oncue(arguments: &[&str]) -> Output {
     Command::new(ONCUE).args(arguments).output().unwrap()
@@ -61,15 +64,8 @@ impl Cluster {
     /// Three servers unless `flags` say otherwise, with the patience that a loaded machine needs.
     pub(crate) fn start(folder: &Path, flags: &[&str]) -> Cluster {
         let servers = (!flags.contains(&"--servers")).then_some("--servers=3");
-        // The tests name shards by the server that leads them, so each server leads one.
-        let count = flags.iter().skip_while(|&&flag| flag != "--servers").nth(1).unwrap_or(&"3");
-        let is_chosen = flags.contains(&"--shards") || folder.join("map.toml").exists();
-        let shards = (!is_chosen).then(|| format!("--shards={count}"));
-        let launch = Launch::new(ONCUE).args(["up"]).args(servers).args(shards).args([
-            "--timeout-ms",
-            "5000",
-            "--dir",
-        ]);
+        let launch =
+            Launch::new(ONCUE).args(["up"]).args(servers).args(["--timeout-ms", "5000", "--dir"]);
         let mut up = launch.args([folder]).args(flags).piped().spawn().unwrap();
         let mut lines = BufReader::new(up.take_stdout().unwrap()).lines();
         let (report, ready) = std::sync::mpsc::sync_channel(1);
