@@ -55,7 +55,7 @@ Each search has two terms, two entries and no limit on elections, unless it says
 | from a pair that is already replaced, in three terms: told; with a fork, two elections and one recovery election | 0.2; 3.9 |
 | clients, a forced epoch and a twin, with one entry and one election of each kind | 10.1 |
 | five with a move | 8.4 |
-| two with a founding, of which the one with a twin has only three recovery elections | 3.7 |
+| two with a founding, of which the one with a twin had only three recovery elections then, and [now has no limit](strict-tests.md) | 3.7 |
 | three with forced epochs | 13.3 |
 
 That is 84 million states. The whole run, with the weaker rules, took 142 s on 32 busy cores, 27 minutes of CPU time and 7.8 GiB.

@@ -223,8 +223,13 @@ fn every_weaker_rule_for_moves_is_unsafe() {
 }
 
 #[test]
+fn a_roster_that_is_not_saved_is_unsafe() {
+    assert_unsafe(&[Rule::RosterIsNotSaved], with_elections(MOVE_AND_TWO_RESTARTS, 1, 1));
+}
+
+#[test]
 fn founding_is_safe_and_starts_the_shard() {
-    assert_safe(Rule::Shipped, &[FOUND_AND_RESTART, FOUND_WITH_TWIN]);
+    assert_safe(Rule::Shipped, &[FOUND_AND_RESTART, with_elections(FOUND_WITH_TWIN, ANY, ANY)]);
 }
 
 #[test]
@@ -289,7 +294,6 @@ fn a_move_is_safe_within_wider_bounds() {
         Bounds { twins: &[1], restarts: 0, ..MOVE },
     ];
     assert_safe(Rule::Shipped, &bounds);
-    assert_unsafe(&[Rule::RosterIsNotSaved], with_elections(MOVE_AND_TWO_RESTARTS, 1, 1));
 }
 
 #[test]
@@ -299,7 +303,6 @@ fn an_operators_commands_are_safe_within_wider_bounds() {
     let force_the_leaver = with_elections(FORCE_THE_LEAVER, 0, 1);
     let bounds = [
         Bounds { entries: 2, ..FOUND_AND_RESTART },
-        with_elections(FOUND_WITH_TWIN, ANY, ANY),
         with_elections(FORCE_BESIDE_TWIN, ANY, ANY),
         Bounds { restarts: 1, ..force },
         Bounds { terms: 3, elections: 1, ..force },
