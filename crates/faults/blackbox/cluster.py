@@ -1,10 +1,11 @@
 """`oncue up --shaped --etcd`, and what an operator or an accident can do to it from outside."""
 
-import contextlib, ctypes, glob, json, os, re, shutil, signal, socket, subprocess, time, tomllib
+import ctypes, glob, json, os, re, shutil, signal, socket, subprocess, time, tomllib
 
 CLONE_NEWNET = 0x40000000
 SETTLE_SECONDS = 40
-MEND_SECONDS = 15
+# "About ten seconds": a steward looks that often, at the first of its rounds, which are up to 2 s apart.
+MEND_SECONDS = 12
 
 
 def connect(netns, address):
@@ -109,11 +110,11 @@ class Node:
 class Cluster:
     def __init__(self, program, folder):
         self.program, self.folder, self.nodes, self.up = program, folder, [], None
-        self.has_etcd_lost_its_disk = self.expects_damage = False
+        self.etcds_loss, self.expects_damage = None, False
 
     def start(self, server_count, flags_of):
         folder = self.folder
-        command = f"{self.program} up --shaped --etcd --servers {server_count} --shards {server_count} --dir {folder}"
+        command = f"{self.program} up --shaped --etcd --servers {server_count} --dir {folder}"
         with open(f"{folder}/up.log", "w") as log:
             self.up = subprocess.Popen(command.split(), stdout=subprocess.PIPE, stderr=log, text=True)
         assert "ready\n" in self.up.stdout, f"see {folder}/up.log"
@@ -163,18 +164,37 @@ class Cluster:
             is_moving = re.search("moves from|filling|draining|gone", text)
             return is_whole and not is_moving and all(it.is_ready() for it in self.servers if it.pid)
 
-        if self.has_etcd_lost_its_disk:
-            with contextlib.suppress(TimeoutError):
-                return wait_for("a steward mends etcd", is_settled, MEND_SECONDS)
-            self.give_etcd_the_map()
+        if self.etcds_loss:
+            self.await_mended_etcd(*self.etcds_loss)
+            self.etcds_loss = None
         wait_for("every shard has three ready replicas", is_settled)
+
+    def latest_map(self):
+        copies = [open(path).read() for path in glob.glob(f"{self.folder}/s?/last.toml")]
+        return max(copies, key=lambda text: tomllib.loads(text)["version"])
+
+    def note_that_etcd_loses_its_disk(self):
+        self.etcds_loss = tomllib.loads(self.latest_map()), {it: it.pid for it in self.servers if it.pid}
+
+    def await_mended_etcd(self, lost, pids):
+        """Only a steward that has run since before the loss can mend it. If none has restarted, one must."""
+        def is_mended():
+            get = f"ip netns exec {self.gateways[0].netns} etcdctl --endpoints {self.etcd.url} get --print-value-only"
+            stored = subprocess.run([*get.split(), lost["etcd"]["key"]], capture_output=True, text=True).stdout
+            return tomllib.loads(stored).get("version", 0) >= lost["version"]
+
+        try:
+            wait_for("a steward mends etcd", is_mended, MEND_SECONDS)
+        except TimeoutError:
+            if all(node.pid == pid for node, pid in pids.items()):
+                raise
+            self.give_etcd_the_map()
 
     def give_etcd_the_map(self):
         """What docs/fleet.md asks for if etcd has lost the map, and the stewards have restarted too."""
         print("the operator gives etcd the latest map", flush=True)
-        copies = [open(path).read() for path in glob.glob(f"{self.folder}/s?/last.toml")]
         with open(f"{self.folder}/map.toml", "w") as file:
-            file.write(max(copies, key=lambda text: tomllib.loads(text)["version"]))
+            file.write(self.latest_map())
         self.order(f"cluster use-etcd --insecure {self.etcd.url}")
 
     def accidents(self):

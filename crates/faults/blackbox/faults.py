@@ -132,7 +132,8 @@ class Faults:
 
     def kill_etcd(self):
         disk = self.random.choice(["own", "old", "empty"])
-        self.cluster.has_etcd_lost_its_disk |= disk != "own"
+        if disk != "own":
+            self.cluster.note_that_etcd_loses_its_disk()
         self.kill(self.cluster.etcd, disk)
 
     def disturb_move(self, mover):

@@ -5,6 +5,9 @@ import glob, os, re, shutil, signal, subprocess, time, tomllib
 from cluster import wait_for
 from setbacks import Setbacks
 
+# Each shard gets a command for each server, and all must get far enough to be killed half way.
+TRUSTS_AT_ONCE = 6
+
 
 def replace(path, source):
     shutil.rmtree(path, ignore_errors=True)
@@ -138,7 +141,7 @@ class Mishaps(Setbacks):
                 subprocess.Popen(
                     self.cluster.command(f"shard trust {shard} --server {node.name} --force --timeout-ms 200"),
                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-                for shard in sorted(stopped) for node in self.cluster.servers if node.pid]
+                for shard in sorted(stopped)[:TRUSTS_AT_ONCE] for node in self.cluster.servers if node.pid]
             self.linger(0.2, 0.35)
             for command in commands:
                 command.kill() if self.random.random() < 0.5 else None

@@ -170,7 +170,7 @@ class Setbacks(Faults):
         founders, holders = self.leave_founders()
         for node in founders:
             node.kill()
-        self.cluster.has_etcd_lost_its_disk = True
+        self.cluster.note_that_etcd_loses_its_disk()
         self.kill(self.cluster.etcd, "old")
         self.haunt(founders, None, holders, 3.5)
 

@@ -29,6 +29,7 @@ struct Trial {
     nodes: Nodes,
     network: Network,
     random: SmallRng,
+    outages: u64,
 }
 
 impl Trial {
@@ -54,7 +55,7 @@ impl Trial {
             let caller = Caller::new(host.client(), (&addresses, target), random, journal.clone());
             callers.spawn(move |stop| caller.run(&stop));
         }
-        let mut trial = Self { callers, journal, host, relays, nodes, network, random };
+        let mut trial = Self { callers, journal, host, relays, nodes, network, random, outages: 0 };
         trial.await_answers();
         trial
     }
@@ -80,6 +81,7 @@ impl Trial {
         let failed = |tally: Tally| tally.timed_out[server] + tally.unreachable[server];
         self.await_more("calls to the lost server fail", 12, failed);
         self.await_more("the others answer", 20, |tally| tally.answered[SERVERS]);
+        self.outages += 1;
     }
 
     fn break_processes(&mut self, rounds: usize) {
@@ -118,6 +120,9 @@ impl Trial {
         assert!(findings.is_clean(), "{findings}");
         let cases = [tally.refused, tally.dropped, tally.timed_out.iter().sum()];
         assert!(!cases.contains(&0), "the load missed a case: {tally:?}");
+        // Not in each outage, since a server that is known to be silent is sent no more calls.
+        let timeouts: u64 = tally.timed_out[..SERVERS].iter().sum();
+        assert!(timeouts >= 12 * self.outages, "{timeouts} timeouts in {} outages", self.outages);
         self.host.stats()
     }
 }
@@ -132,6 +137,16 @@ fn servers_are_killed_and_paused() {
     trial.await_answers();
     let stats = trial.finish();
     assert!(stats.resets > 0 && stats.retries > 0, "the faults did not bite: {stats:?}");
+}
+
+#[test]
+#[ignore = "needs quiet CPUs"]
+fn calls_to_servers_that_are_killed_and_paused_keep_to_the_promised_times() {
+    let mut trial = Trial::start(Network::loopback(&ROLES).unwrap(), false);
+    trial.break_processes(24);
+    let longest_ns = trial.journal.lock().longest_outcome_ns;
+    trial.finish();
+    assert!(longest_ns <= 50_000_000, "an outcome took {longest_ns} ns");
 }
 
 #[test]

@@ -21,8 +21,8 @@ use crate::doors::Door;
 use crate::fleet::{self, Fleet, Home};
 
 pub(crate) const SERVERS: usize = 3;
-/// Each server leads one while it is well, so every fault strikes a leader and two followers.
-pub(crate) const SHARDS: usize = 3;
+/// The default. Each server leads a third of them, so every fault strikes leaders and followers.
+pub(crate) const SHARDS: usize = SERVERS * ShardMap::SHARDS_A_SERVER;
 /// Without spares, the node of the network that holds the clients and the gateways.
 pub(crate) const CLIENTS: usize = SERVERS;
 
@@ -36,6 +36,8 @@ const GATEWAY_PORTS: [u16; 2] = [11211, 11212];
 
 #[derive(Default)]
 pub(crate) struct Setup {
+    /// No other trial runs meanwhile.
+    pub(crate) runs_alone: bool,
     pub(crate) is_shaped: bool,
     /// If set, there are spare servers too, and the map lives there.
     pub(crate) fleet: Option<Home>,

@@ -5,6 +5,7 @@
 //! of all sizes. A *number* takes every other operation, and goes to the linearizability checker.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::LazyLock;
 
 use oncue::Outcome;
 use oncue_cache::{Item, Reply, shard_of};
@@ -14,15 +15,23 @@ use oncue_history::{Ending, Event, Findings, Promise, Record, check, check_runs}
 
 use crate::cluster::SHARDS;
 
-pub(crate) const LISTS: std::ops::Range<u64> = 0..24;
-pub(crate) const REGISTERS: std::ops::Range<u64> = 24..48;
+/// Every shard has one of each, so that none goes unwatched.
+pub(crate) const LISTS: std::ops::Range<u64> = 0..SHARDS as u64;
+pub(crate) const REGISTERS: std::ops::Range<u64> = LISTS.end..2 * LISTS.end;
 
 pub(crate) fn name(key: u64) -> String {
-    format!("key{key}")
+    static NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
+        let name_of = |key| {
+            let mut names = (0..).map(|number| format!("key{key}-{number}"));
+            names.find(|name| shard_of(name.as_bytes(), SHARDS) == shard(key)).unwrap()
+        };
+        LISTS.chain(REGISTERS).map(name_of).collect()
+    });
+    NAMES[key as usize].clone()
 }
 
 pub(crate) fn shard(key: u64) -> usize {
-    shard_of(name(key).as_bytes(), SHARDS)
+    key as usize % SHARDS
 }
 
 /// A register's value, which like a list's ends with the ID of its last write.
@@ -138,16 +147,16 @@ impl Journal {
         self.add(occasion, event);
     }
 
-    /// The longest time for which a shard saved nothing, between its first saved write and its
-    /// last.
-    pub(crate) fn longest_write_gap_ns(&self) -> u64 {
+    /// The longest time for which a shard saved nothing, between its first saved write after
+    /// `since_ns` and its last.
+    pub(crate) fn longest_write_gap_ns(&self, since_ns: u64) -> u64 {
         let is_saved = |record: &&Record| {
             matches!(record.event, Event::Write { ending: Ending::Saved { .. }, .. })
         };
         let mut saved: Vec<_> = self
             .records
             .iter()
-            .filter(is_saved)
+            .filter(|record| is_saved(record) && record.end_ns > since_ns)
             .map(|record| (record.shard, record.end_ns))
             .collect();
         saved.sort_unstable();

@@ -9,6 +9,7 @@ mod doors;
 mod fleet;
 mod journal;
 mod trial;
+mod turn;
 
 mod faults {
     mod catch_up;
@@ -21,4 +22,5 @@ mod faults {
     mod networks;
     mod processes;
     mod repairs;
+    mod times;
 }

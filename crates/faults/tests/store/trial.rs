@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
 use oncue_cache::{Change, Value, Write};
-use oncue_faults::Crew;
+use oncue_faults::{Crew, now_ns};
+use oncue_history::{Ending, Event};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -14,7 +15,8 @@ use crate::clients::{Client, Commons, Step};
 use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but};
 use crate::doors::Door;
 use crate::fleet::{self, Home};
-use crate::journal::{LISTS, REGISTERS, Tally, name};
+use crate::journal::{Journal, LISTS, REGISTERS, Tally, name};
+use crate::turn::Turn;
 
 /// Far beyond the end of any test, unless a wall clock that jumps is believed.
 const LIST_TTL: Duration = Duration::from_secs(6 * 3600);
@@ -25,13 +27,16 @@ pub(crate) struct Trial {
     pub(crate) commons: Arc<Commons>,
     pub(crate) cluster: Cluster,
     pub(crate) random: SmallRng,
+    _turn: Turn,
 }
 
 impl Trial {
     pub(crate) fn start(setup: Setup) -> Self {
+        let _turn = Turn::take(setup.runs_alone);
         let random = oncue_faults::random();
         let cluster = Cluster::start(&setup, SmallRng::from_rng(&mut random.clone()));
-        let mut trial = Self { crew: Crew::default(), commons: Arc::default(), cluster, random };
+        let mut trial =
+            Self { crew: Crew::default(), commons: Arc::default(), cluster, random, _turn };
         trial.create_lists();
         for is_patient in [false, true] {
             for work in [Client::work_on_lists, Client::work_on_lists, Client::work_on_numbers] {
@@ -111,20 +116,49 @@ impl Trial {
     #[track_caller]
     pub(crate) fn await_more(&mut self, what: &str, more: u64, count: impl Fn(Tally) -> u64) {
         let goal = count(self.tally()) + more;
+        self.await_that(what, |journal| count(journal.tally) >= goal);
+    }
+
+    #[track_caller]
+    fn await_that(&mut self, what: &str, mut test: impl FnMut(&Journal) -> bool) {
         self.cluster.nodes.wait_until(what, || {
             self.crew.assert_running();
             let journal = self.commons.journal.lock();
             assert!(journal.findings.is_clean(), "{}", journal.findings);
-            count(journal.tally) >= goal
+            test(&journal)
+        });
+    }
+
+    /// Waits until `each` calls to every shard have had an outcome that `counts`. Only those that
+    /// begin from now on show how the shard is now.
+    #[track_caller]
+    fn await_each_shard(&mut self, what: &str, each: u64, counts: fn(&Event) -> bool) {
+        let began_ns = now_ns();
+        let (mut seen, mut owed) = (self.commons.journal.lock().records.len(), [each; SHARDS]);
+        self.await_that(what, |journal| {
+            for record in &journal.records[seen..] {
+                let (owed, is_new) = (&mut owed[record.shard as usize], record.start_ns > began_ns);
+                *owed = owed.saturating_sub(u64::from(is_new && counts(&record.event)));
+            }
+            seen = journal.records.len();
+            owed == [0; SHARDS]
+        });
+    }
+
+    #[track_caller]
+    pub(crate) fn await_reads(&mut self) {
+        self.await_each_shard("each shard answers reads", 10, |event| {
+            matches!(event, Event::Read { .. } | Event::LinearizableRead { .. })
         });
     }
 
     #[track_caller]
     pub(crate) fn await_progress(&mut self) {
-        for shard in 0..SHARDS {
-            self.await_more("each shard saves writes", 30, |tally| tally.saved[shard]);
-            self.await_more("each shard answers reads", 10, |tally| tally.read[shard]);
-        }
+        // So the shards that one server leads save 30 between them.
+        self.await_each_shard("each shard saves writes", 3, |event| {
+            matches!(event, Event::Write { ending: Ending::Saved { .. }, .. })
+        });
+        self.await_reads();
     }
 
     /// Waits until the others have taken over from `server`, and have saved writes without it.
@@ -163,7 +197,7 @@ impl Trial {
         let journal = std::mem::take(&mut *self.commons.journal.lock());
         let (tally, test) = (journal.tally, std::thread::current());
         let [outcome_ms, gap_ms] =
-            [journal.longest_outcome_ns, journal.longest_write_gap_ns()].map(|ns| ns as f64 / 1e6);
+            [journal.longest_outcome_ns, journal.longest_write_gap_ns(0)].map(|ns| ns as f64 / 1e6);
         let test = test.name().unwrap_or_default();
         println!(
             "{test}: longest outcome {outcome_ms:.1} ms, longest write gap {gap_ms:.0} ms, {tally:?}"

@@ -16,32 +16,37 @@ use crate::trial::Trial;
 const VALUE_BYTES: usize = 256 << 10;
 const WRITERS: usize = 4;
 
-/// Keeps overwriting `mib` of shard 0, at up to `mib_per_s`. Returns once all of it is written.
+/// Keeps overwriting `mib` of shard 0, at up to `mib_per_s`. Returns once all of it is saved.
 fn load_first_shard(trial: &mut Trial, mib: usize, mib_per_s: u32) {
     let keys = (0..).map(|number| format!("bulk{number}"));
     let keys = keys.filter(|key| shard_of(key.as_bytes(), SHARDS) == 0);
     let keys: Arc<[String]> = keys.take((mib << 20) / VALUE_BYTES).collect();
     let interval = Duration::from_secs(1) * (WRITERS * VALUE_BYTES) as u32 / (mib_per_s << 20);
-    let count = Arc::new(AtomicUsize::new(0));
+    let (turns, saved) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
     for _ in 0..WRITERS {
         let session = trial.cluster.cache(None, true).session(trial.cluster.host.client());
-        let (keys, count) = (keys.clone(), count.clone());
+        let (keys, turns, saved) = (keys.clone(), turns.clone(), saved.clone());
         trial.crew.spawn(move |stop| {
+            let mut turn = turns.fetch_add(1, SeqCst);
             while !stop.is_due() {
                 let next_at = Instant::now() + interval;
-                let key = &keys[count.fetch_add(1, SeqCst) % keys.len()];
-                drop(block_on(session.write(Write::set(key.clone(), vec![7; VALUE_BYTES]))));
+                let write = Write::set(keys[turn % keys.len()].clone(), vec![7; VALUE_BYTES]);
+                // A write that fails is made again, or the shard would be smaller than it seems.
+                if block_on(session.write(write)).into_result().is_ok() {
+                    saved.fetch_add(usize::from(turn < keys.len()), SeqCst);
+                    turn = turns.fetch_add(1, SeqCst);
+                }
                 std::thread::sleep(next_at.saturating_duration_since(Instant::now()));
             }
         });
     }
-    trial.cluster.nodes.wait_until("the shard is full", || count.load(SeqCst) >= keys.len());
+    trial.cluster.nodes.wait_until("the shard is full", || saved.load(SeqCst) == keys.len());
 }
 
 /// More is written during the copy than the 128 MiB of log that a follower is otherwise allowed.
 #[test]
 fn a_large_busy_shard_catches_up() {
-    let mut trial = Trial::start(Setup::default());
+    let mut trial = Trial::start(Setup { runs_alone: true, ..Setup::default() });
     load_first_shard(&mut trial, 320, 32);
     trial.cluster.nodes.kill(2);
     trial.await_progress_without(2);
@@ -78,7 +83,8 @@ fn move_until_filling(trial: &mut Trial, newcomer: usize) -> Option<usize> {
 /// The stayer that dies is the leader, so another has to take over the fill as well.
 #[test]
 fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
-    let mut trial = Trial::start(Setup { fleet: Some(Home::File), ..Setup::default() });
+    let mut trial =
+        Trial::start(Setup { runs_alone: true, fleet: Some(Home::File), ..Setup::default() });
     load_first_shard(&mut trial, 192, 24);
     let (leaver, newcomer) = (2, neighbour(2));
     let mut misses = 0;

@@ -8,7 +8,7 @@ use oncue_rig::DiskState::{Empty, Kept};
 use oncue_testing::{Need, require};
 
 use crate::clients::Client;
-use crate::cluster::{SERVERS, SHARDS, Setup};
+use crate::cluster::{SERVERS, Setup};
 use crate::trial::Trial;
 
 fn all_say(words: &str) -> impl Fn(&[ReplicaStatus]) -> bool {
@@ -69,9 +69,7 @@ fn the_memory_limit_refuses_writes_and_evicts_nothing() {
     });
     trial.cluster.await_status("they say that memory is full", &[0, 1, 2], all_say("memory limit"));
     trial.await_more("writes are refused", 100, |tally| tally.writes_refused);
-    for shard in 0..SHARDS {
-        trial.await_more("reads go on", 10, |tally| tally.read[shard]);
-    }
+    trial.await_reads();
     trial.cluster.nodes.kill(0);
     trial.cluster.reboot(0, Kept);
     trial.cluster.await_ready();
