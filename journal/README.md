@@ -63,6 +63,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [separate-machines](separate-machines.md): what one machine had hidden.
 - [fuzzing](fuzzing.md): getting past tags and checksums, and what was found there.
 - [audit](audit.md): the promises, held against what clients saw under faults.
+- [strict-tests](strict-tests.md): 21 tests that had been loosened, and what each is now.
 
 ## Bugs
 

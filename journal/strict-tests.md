@@ -1,0 +1,60 @@
+# Tests that had been loosened
+
+A review of `98c567c` found 21 tests that asked less than they once had. Each was put back and run. If it passed, it stayed. If it failed, the old form is now
+the marked test of an open bug, unless it asked for something that no document promised and that a sound system need not do. [Those are argued below](#the-old-tests-that-were-wrong).
+
+| | test | what it had become | what it is now |
+|---|---|---|---|
+| 1 | the fault tests' 50 ms and 200 ms | printed, and not asserted | **Asserted** on real processes by four tests named `*_keep_to_the_promised_times`, for quiet CPUs. They have the shipped timeouts and `core_wait_max`, and go through a gateway too. CI asserts both on a simulated clock, in `a_receiver_that_dies_in_mid_message_costs_a_timeout` and `writes_resume_within_200_ms_*`. The other tests keep their long limits, since they run on a loaded machine. |
+| 2 | a shard with full cores | 50 µs a write, and 200 was ignored | **Restored** earlier, as `so_does_one_whose_cores_are_very_slow`. |
+| 3 | what a burst has beyond its deadline | refused in 17,600 µs, not 100 | **Fails**, and is marked: [a hopeless call is refused late](bugs/a-hopeless-call-is-refused-late.md). |
+| 4 | a lasting overload | judged after a second, at 80% and 99% | **Fails**, and is marked: [calls wait in a lasting overload](bugs/calls-wait-in-a-lasting-overload.md). |
+| 5 | `all_callers_shed_*` | 95% of the high calls, and timeouts passed for refusals | **Restored**: every high call is answered, and every low one refused. |
+| 6 | the hot key | down to 0.998 | **Restored**: 0.999 in every run, with its stalls. The longer runs stay. |
+| 7 | hard bursts | an eighth of the rounds may have holes, not a tenth | **Fails** at a tenth, with 47 of 408. `every_burst_that_could_be_served_is_whole` allows none, and is the test of [that bug](bugs/servable-bursts-have-holes.md). |
+| 8 | a hopeless request | 1,500 bytes, and a wait of 25 ms | **Fails** at 1,000 bytes, for 1.5 ms and for 25. It is marked with 3. |
+| 9 | a rolled-back pair | the third's last packets died first | **Restored**: the pause is gone. |
+| 10 | a choice after the map was set back | needs a second choice | **The old test was wrong.** |
+| 11 | calls to a lost server | one timeout in all | **The old test was wrong.** A run must now have 12 timeouts for each outage. |
+| 12 | six services on a core | waits for 100 probes, not 1,000 | **The old test was wrong.** |
+| 13 | `a_caller_gains_nothing_*` | one layout was held only to its control | **Restored**: each is held to both. |
+| 14 | the command's tests, the fault tests and the black box | one shard a server | **Restored**: the default of ten. [See below](#thirty-shards). |
+| 15 | the direct path's port, once its host has stopped | tried for 120 s | **Restored**: the first datagram arrives. The test has its own process, so no other test's child holds the program. |
+| 16 | a hedge | a set wait, and no retries | **Restored**: 30 ms of another caller's load, with retries. One detail was wrong. |
+| 17 | the model | limits on elections, and two weaker rules only in ignored tests | **Restored in part.** CI searches the founding with a twin with no limit on elections, and shows that `RosterIsNotSaved` is unsafe, for four more minutes of CPU time. The other two limited searches came later than the unlimited model, so they loosened nothing. Without limits, the one with clients is among the ignored tests, and the fork has never ended. `LateCallIsObeyed` stays there too: its search had not ended after four minutes of CPU time. |
+| 18 | a deaf leader | 550 ms, not 200 | **The old limit was wrong.** CI now asserts the 550 ms on a simulated clock, in `writes_resume_within_550_ms_of_a_leader_going_deaf`. |
+| | a steward mends etcd | the black box did it after 15 s | **Restored**: unless a server has restarted since the loss, a steward must, in 12 s. CI asserts its ten seconds on a simulated clock, in `a_steward_with_nothing_to_do_looks_*`. |
+| 19 | hoarders at a gateway | 8 gets, and memory back in the end | **Restored**: 20, and at once. The gateway used to count a connection as closed just before it freed its buffers, and now does so after. |
+| 20 | granted bytes | 384 and 768 KiB | **Restored**: 128 and 512 KiB. |
+| | a page of 300 responses | 330 µs, not 70 | **The old limit was wrong.** |
+| 21 | an attached service's wait; the simulation's operator | 10 ms on small machines; looks for a second | **The old tests were wrong.** |
+
+## The old tests that were wrong
+
+- **10.** Two replicas meet a third with a higher epoch that their map lacks. Either it was chosen before them and the map was then set back, or it was chosen after them and they were overruled.
+  Epochs hold no time, so both pasts leave the same disks and messages. The old test had the pair go on. In the second past that saves writes which are then given up, and
+  `an_overruled_pair_stops_for_good_once_one_of_them_hears_of_the_later_epoch` forbids it. No rule passes both. The test still checks that nothing is set aside, and that one more choice starts the shard.
+- **11.** It waited for 12 more timeouts after each fault. But a server that is known to be silent is sent only pings, and calls to it are `Busy`, which tells their caller more. That is a promise.
+  A test that began to count after the calls in flight had timed out would wait for ever.
+- **12.** The probes are not what it checks. They only show that the calls have reached a core that is held. A caller now sends a silent server a bounded number, by the same promise, so 1,000 never come:
+  put back, it gave up after 120 s. What it asserts of the order of the calls has not changed.
+- **16.** The old test emptied the queue just before the read, and still wanted the hedge to be ignored, for the load that was past. An empty queue is spare capacity, and the promise lets a hedge run there.
+  So the queue now lasts, and the test also checks that the hedge runs if it does not.
+- **18.** The 200 ms are promised for a leader's death. A deaf leader's heartbeats keep its followers from voting, so it has to step down by itself, and an election comes after that.
+  To fit both into 200 ms it would have to step down after about 80 ms without answers, which an ordinary stall of its own core or link would cause. In simulation the longest of 50 runs took 524 ms.
+- **20.** The page's responses are 337 KB, which take about a quarter of a millisecond at 10 Gbit/s. The old 70 µs passed only while a server did not pace them to its link, since the test's wire has no rate.
+- **21.** On fewer than four CPUs the rig sets `core_wait_max` to 10 ms, and the promise is of that setting. On any larger machine the test still asserts 1 ms, which load cannot break, since a late request is deferred.
+  The simulation's operator asserts nothing. It plays a person who forces a shard that says it has stopped. One look raced with the replicas' saying so, and then nobody came. It still forces no shard that has a log entry.
+
+## Thirty shards
+
+The default number of shards found no bug. The tests that count replicas now count ten times as many. In the store's fault tests every shard has a list and a register.
+
+**Progress is counted differently.** A test used to wait for 30 saved writes at each of three shards, one shard after the other. With thirty shards that is a hundred times as many writes, and a test of 6 s
+had not ended after 60. It now waits for 3 writes and 10 reads at every shard, which is still 30 writes for each leading server. Only calls that began after the wait did are counted, where a write from before the fault used to be.
+
+**The slow tests were slow for the crowd.** The suite ran as many clusters as there are CPUs, and each uses three or four. The flood and the two tests of catching up took 120 to 160 s there.
+Alone on eight CPUs they took 7, 33 and 18 s, and about the same with thirty shards. Their load has a set size, so they now have the machine to themselves in turn, and the others run one for every four CPUs.
+Their waits and loads are as they were. That [gates close on servers that wait for CPUs](bugs/gates-close-on-servers-that-wait-for-cpus.md) may have added to it, and was not measured apart.
+
+The tests of catching up counted attempts to fill their shard, so on a busy machine it could be much smaller than they said. They now make each write until it is saved.
