@@ -13,4 +13,5 @@ A call that is still barred at its deadline has not run and never will, so it en
 `a_request_that_cannot_start_in_time_*` insists on a refusal again.
 
 **Cost.** 13 bytes with each notice, with the grant that follows one, and with the bytes that follow that. If that grant is lost, the repair can take a round trip more. A probe that comes before its time is smaller.
+Of 1,800 simulated [bursts](servable-bursts-have-holes.md), 118 have a hole, where 110 had.
 We first let probes carry bytes only in the first half of the timeout. That left fewer calls in doubt, but cost 1% of the prompt answers in a lasting overload.

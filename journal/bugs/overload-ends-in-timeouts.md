@@ -16,8 +16,10 @@ This is open, for the calls whose fate their caller cannot know.
 | all, with the rarer kinds | 41,888 | 16,251 |
 
 **Fix.** A call ends as `Busy` wherever its caller can prove that it never ran: it is [barred](a-rush-times-out-whole.md), or its last byte has never left, even if its server is silent. That leaves 3,066 of the 600,278.
-The last three kinds look to their caller just as a call does that ran and lost its answer, so `Busy` would be a guess. Only an earlier cutoff could spare them, and that has not been tried:
-the 46 ms that an overload takes to begin are what keep a stall or a burst from shedding pages.
+The last three kinds look to their caller just as a call does that ran and lost its answer, so `Busy` would be a guess. Only an earlier cutoff can spare some of them.
+
+We tried that. If an overload begins at a load of 0.6 and not 0.9, 7,300 calls time out and not 16,800, and at 0.4 it is 4,100. Both make the marked test pass, but only because the rest then fall in its warm-up, which it does not count.
+Both also fail `a_silent_server_is_sent_next_to_nothing_and_is_found_again` and `a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served`, so neither is shipped.
 
 **Test.** `what_an_overload_cannot_serve_is_refused_and_does_not_time_out` still fails. `no_more_than_a_few_calls_time_out_as_an_overload_begins` holds what has been gained,
 with `a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died` and `a_write_that_was_deferred_when_its_server_restarted_runs_once_in_the_new_one`.

@@ -4,8 +4,25 @@ This is open.
 
 **How it showed.** Of random bursts that an ideal scheduler would finish in 70% of their timeout, 6% have a hole in simulation, and 29% on real floating cores.
 
-**Cause.** The worst mix handlers of milliseconds with a service that needs the whole link. [An earlier page](../bursts.md) has the causes, and what was tried.
+**Cause.** The worst mix handlers of milliseconds with a service that needs the whole link. [An earlier page](../bursts.md) has the causes, and what was tried then.
 
-**Fix.** Nothing more has been tried.
+**Fix.** None has been found. These were tried since, each alone, on the 1,800 simulated rounds of 600 seeds. 118 of those have a hole, and 110 had before [deferred requests were barred](a-rush-times-out-whole.md).
+
+| change | rounds with a hole |
+|---|---|
+| Deferred requests may use all of the link once nothing new has come for 1 ms | 109 |
+| They are then granted twice their transfer time ahead | 111 |
+| They then fill the queue to 375 or 750 µs | 126, 120 |
+| No time is kept for a refusal outside an overload, since a barred call needs none | 109 |
+| Only half of a method's cost is kept for its run | 115 |
+| Outside an overload a forecast is halved or ignored when a request comes, or ignored when it is judged again | 117, 118, 115 |
+| A lane grants although it has just been behind with its socket | 115 |
+| No probation; an unsent call waits until nearly its deadline; no probe of a barred request carries bytes | 117, 118, 120 |
+| The five best that keep the promise of a prompt refusal, together | 97 |
+| Those, and no refusal on a forecast | 88 |
+| A request may wait 4 or 16 ms for a core, and not 1 | 87, 79 |
+
+So no one rule is to blame: two thirds of the holes stay even without the limit of 1 ms. The best set that keeps our promises gains about one round in a hundred, and spends margins that protect an incast and an overload
+on real cores, where it has not been measured. It is not shipped.
 
 **Test.** `every_burst_that_could_be_served_is_whole`.
