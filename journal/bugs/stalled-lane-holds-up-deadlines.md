@@ -5,7 +5,7 @@
 **Cause.** A call's deadline and its sink were both inside its lane. A core that the kernel stops in the middle of a step keeps that lane's lock, so no other core could end the call. Nor could any reach the endings that a stalled core had taken out, and not yet told.
 
 **Fix.** Sinks are kept outside the lane, in slots that each have a lock of their own, until the moment that they are told. The cores look through those every 1 to 5 ms. A call or a timer that is 3 ms overdue is ended by whichever core finds it, after that has tried the lane itself.
-A call that was still in the lane's mail is `Busy`, and one atomic word keeps the lane from starting it afterwards. Any other is a `Timeout`. Its datagram may leave when the stalled core goes on, which to a server is a delay in the network: such a write "may yet" run, once.
+A call that was still in the lane's mail is `Busy`, and one atomic word keeps the lane from starting it afterwards. So is one that its server has [barred](a-rush-times-out-whole.md). Any other is a `Timeout`. Its datagram may leave when the stalled core goes on, which to a server is a delay in the network: such a write "may yet" run, once.
 
 It is in the host and not in the futures, since the store, the gateways and C have sinks and no future. So pages, `until`, tonic and attached services all have it. It takes a second core: while a host's only one is stopped, the host is not running.
 

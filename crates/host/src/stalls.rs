@@ -5,7 +5,11 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use oncue_proto::{Buffer, Call, MethodId, Refusal, Replicas, Route, Time};
+use oncue_proto::{
+    Arrival, Buffer, Call, Commitment, Downlink, Machine, MethodId, Refusal, Replicas, Route,
+    Server, Settings, Time, Transmit, Workers,
+};
+use oncue_sched::{Lending, MethodSpec, Scheduler, ServiceSpec};
 
 use crate::{Config, Dialer, Outcome, Runtime, Sink, Ticket, os};
 
@@ -90,6 +94,59 @@ fn a_write_that_waited_for_a_stalled_lane_is_refused_and_never_leaves() {
     let mut ended = Vec::new();
     let is_sending = dialer.callers[lane].step(before, &mut ended, &mut Default::default());
     assert_eq!((is_sending, ended.len()), (Some(false), 1));
+}
+
+/// Passes datagrams between a lane and `server`, with their clocks standing at `now`.
+fn exchange(now: Time, (dialer, lane): (&Dialer, usize), server: &mut Server) {
+    let mut transmit = Transmit::default();
+    let arrival = Arrival { remote: transmit.remote, local: None, at: now, has_more: false };
+    for _ in 0..4 {
+        if dialer.callers[lane].step(now, &mut Vec::new(), &mut transmit) == Some(true) {
+            transmit.datagrams().for_each(|it| server.handle_datagram(now, arrival, it));
+        }
+        while server.poll_transmit(now, &mut transmit) {
+            transmit.datagrams().for_each(|it| dialer.callers[lane].deliver(now, arrival, it));
+        }
+    }
+}
+
+#[test]
+fn a_write_that_was_barred_when_its_lane_stalled_is_refused_and_never_runs() {
+    for is_granted_first in [false, true] {
+        let methods = vec![MethodSpec { name: "write", is_write: true }];
+        let service = ServiceSpec { name: "full", guaranteed_cores: 0.0, methods };
+        let (settings, method) = (Settings::default(), MethodId::new("full", "write"));
+        let workers =
+            Arc::new(Scheduler::new(&[service], 1, Lending::Lent, settings.core_wait_max));
+        let target = workers.find(method, true).unwrap();
+        let claim = || workers.claim(0, target, Commitment::Committed);
+        workers.settle(claim(), Duration::from_micros(400));
+        let queue = [(); 10].map(|()| claim());
+        let link = Arc::new(Downlink::new(&settings, 1));
+        let mut server = Server::new(settings, 0, workers.clone(), link, [1; 32]);
+
+        let unstarted = Runtime::bind(Config::new(([127, 0, 0, 1], 0).into())).unwrap();
+        let nobody = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (dialer, (sink, outcomes)) = (unstarted.dialer(), channel());
+        let payload = vec![1; 8].into();
+        let call = Call { is_write: true, method, payload, ..read_of(dialer, &nobody, PATIENCE) };
+        let (before, deadline) = (call.started_at, call.deadline);
+        let lane = dialer.start(call, (Arc::new(sink), 0), None);
+        exchange(before, (dialer, lane), &mut server);
+        assert_eq!(server.counters().deferred, 1);
+        if !is_granted_first {
+            dialer.duties[lane].end_overdue(deadline);
+        }
+        // The lane goes on with a time from before the deadline, and finds a grant.
+        queue.into_iter().for_each(|claim| workers.release(claim));
+        exchange(before + Duration::from_micros(100), (dialer, lane), &mut server);
+        assert_eq!(server.counters().grants, 1);
+        dialer.duties[lane].end_overdue(deadline);
+        let outcome =
+            if is_granted_first { Outcome::Timeout } else { Outcome::Busy(Refusal::Deadline) };
+        assert_eq!(outcomes.try_recv(), Ok(outcome));
+        assert_eq!(server.poll_job().is_some(), is_granted_first);
+    }
 }
 
 #[test]

@@ -20,8 +20,8 @@ mod wire;
 use std::net::{IpAddr, SocketAddr};
 
 pub use caller::{
-    Call, CallKey, Caller, Ending, Origin, PageCutoffs, REPLICAS_MAX, Refusal, Replicas, Route,
-    plan_page,
+    Call, CallKey, Caller, Ending, Origin, PageCutoffs, Proxy, REPLICAS_MAX, Refusal, Replicas,
+    Route, plan_page,
 };
 pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use oncue_proto::{
-    Arrival, Call, CallKey, Caller, Counters, Ending, Machine, Refusal, Time, Transmit,
+    Arrival, Call, CallKey, Caller, Counters, Ending, Machine, Proxy, Refusal, Time, Transmit,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -36,6 +36,17 @@ pub(crate) enum Command {
 pub(crate) struct Place {
     piece: usize,
     position: usize,
+    duty: Duty,
+}
+
+impl Proxy<Place> for Arc<Duties> {
+    fn vouch(&self, place: &Place) {
+        self.set_barred(place.duty, place.position, true);
+    }
+
+    fn reclaim(&self, place: &Place) -> bool {
+        self.set_barred(place.duty, place.position, false)
+    }
 }
 
 struct OpenPiece {
@@ -66,7 +77,7 @@ impl HostCaller {
         let (pieces, piece_of_cancel_id, timers) = Default::default();
         let (timer_of_cancel_id, called_off, shed, timers_set, now) = Default::default();
         Self {
-            calls,
+            calls: calls.with_proxy(Box::new(Arc::clone(&duties))),
             duties,
             pieces,
             piece_of_cancel_id,
@@ -88,7 +99,11 @@ impl HostCaller {
         let (refused_until, piece) = (self.duties.start(duty), self.pieces.vacant_key());
         let start = |(position, call): (usize, Call)| {
             if call.deadline > refused_until {
-                return Some(self.calls.start_cancellable(now, call, Place { piece, position }));
+                return Some(self.calls.start_cancellable(
+                    now,
+                    call,
+                    Place { piece, position, duty },
+                ));
             }
             let ending = Ending::Busy(Refusal::CallerOverloaded);
             self.called_off.push(Ended::new(duty, position, ending));
@@ -109,8 +124,9 @@ impl HostCaller {
             self.called_off.extend(self.timers.remove(&key).map(refuse));
         }
         let Some(&piece) = self.piece_of_cancel_id.get(&cancel_id) else { return };
+        let duty = self.pieces[piece].duty;
         for (position, key) in self.pieces[piece].keys.iter().enumerate() {
-            key.inspect(|&key| self.calls.cancel(key, &Place { piece, position }));
+            key.inspect(|&key| self.calls.cancel(key, &Place { piece, position, duty }));
         }
     }
 }
@@ -169,7 +185,7 @@ impl Half for HostCaller {
             self.timer_of_cancel_id.remove(&cancel_id);
             return Some(Ended::new(duty, 0, Ending::Timeout));
         }
-        let (Place { piece, position }, ending) = self.calls.poll_ending()?;
+        let (Place { piece, position, .. }, ending) = self.calls.poll_ending()?;
         let open = &mut self.pieces[piece];
         open.keys[position].take().expect("a call ends once");
         open.open_calls -= 1;

@@ -60,6 +60,8 @@ struct Slot {
     untold: usize,
     /// The calls that the lane has yet to report, whether or not they are told.
     unreported: usize,
+    /// By position, the calls that their server has barred. It is empty until there is one.
+    barred: Vec<bool>,
 }
 
 impl Ended {
@@ -96,7 +98,8 @@ impl Duties {
     pub(crate) fn fill(&self, duty: Duty, sink: Arc<dyn Sink>, calls: Untold, is_timer: bool) {
         let ((shelf, at), count) = (self.find(duty), calls.len());
         let mut slot = shelf.slots[at].lock();
-        *slot = Slot { sink: Some(sink), calls, untold: count, unreported: count };
+        *slot =
+            Slot { sink: Some(sink), calls, untold: count, unreported: count, barred: Vec::new() };
         // A timer is never refused: it rings.
         shelf.refused_until_ns[at].store(if is_timer { STARTED } else { 0 }, Relaxed);
         shelf.due_ns[at].store(slot.due_ns(), SeqCst);
@@ -107,6 +110,17 @@ impl Duties {
     pub(crate) fn start(&self, duty: Duty) -> Time {
         let (shelf, at) = self.find(duty);
         Time::from_nanos(shelf.refused_until_ns[at].swap(STARTED, SeqCst))
+    }
+
+    /// Says whether a call that the lane has started is known not to have run. Returns whether it
+    /// is still untold. If not, it may have been told that it will never run.
+    pub(crate) fn set_barred(&self, duty: Duty, position: usize, is_barred: bool) -> bool {
+        let (shelf, at) = self.find(duty);
+        let mut slot = shelf.slots[at].lock();
+        let count = slot.calls.len();
+        slot.barred.resize(count, false);
+        slot.barred[position] = is_barred;
+        slot.calls[position].is_some()
     }
 
     /// Gives each run of `ended` calls to its sink at once. `run` is only room to work in.
@@ -136,7 +150,7 @@ impl Duties {
         }
         let sink = slot.sink_for(run.len());
         if slot.unreported == 0 {
-            slot.calls = Untold::new();
+            (slot.calls, slot.barred) = Default::default();
             shelf.due_ns[at].store(NOT_DUE, Relaxed);
             drop(slot);
             shelf.taken.fetch_and(!(1 << at), SeqCst);
@@ -150,7 +164,8 @@ impl Duties {
         times.min().map_or(Time::NEVER, Time::from_nanos)
     }
 
-    /// Ends the calls that were due by `time`. Those that their lane has not started are refused.
+    /// Ends the calls that were due by `time`. Those that are barred, or that their lane has not
+    /// started, are refused.
     pub(crate) fn end_overdue(&self, time: Time) {
         for (shelf, at) in self.taken() {
             if shelf.due_ns[at].load(SeqCst) <= time.as_nanos()
@@ -167,7 +182,8 @@ impl Duties {
         }
     }
 
-    /// Ends every call as a timeout. It waits for locks, so it is for a host that is stopping.
+    /// Ends every call, as a timeout unless it is barred. It waits for locks, so it is for a host
+    /// that is stopping.
     pub(crate) fn end_all(&self) {
         for (shelf, at) in self.taken().filter(|(it, at)| it.due_ns[*at].load(SeqCst) != NOT_DUE) {
             let mut slot = shelf.slots[at].lock();
@@ -224,8 +240,15 @@ impl Slot {
         outcome: &Outcome<Buffer>,
         due_ns: &AtomicU64,
     ) -> Option<Unfinished> {
-        let due = self.calls.iter_mut().filter_map(|call| call.take_if(|(_, at)| *at <= time));
-        let outcomes = Vec::from_iter(due.map(|(token, _)| (token, outcome.clone())));
+        let take = |(position, call): (usize, &mut Option<(u64, Time)>)| {
+            let (token, _) = call.take_if(|(_, at)| *at <= time)?;
+            let is_barred = self.barred.get(position) == Some(&true);
+            Some((
+                token,
+                if is_barred { Outcome::Busy(Refusal::Deadline) } else { outcome.clone() },
+            ))
+        };
+        let outcomes = Vec::from_iter(self.calls.iter_mut().enumerate().filter_map(take));
         due_ns.store(self.due_ns(), SeqCst);
         Some((self.sink_for(outcomes.len())?, outcomes))
     }

@@ -37,6 +37,8 @@ pub(super) struct OpenCall<T> {
     refusal: Option<Refusal>,
     /// Whether any attempt has left this host.
     pub(super) was_sent: bool,
+    /// Whether the caller's proxy has been told that it cannot have run.
+    pub(super) is_vouched_for: bool,
     /// The time on this host's link that is kept for its response.
     pub(super) booking: Booking,
     retry_at: Time,
@@ -111,6 +113,7 @@ impl<T> Caller<T> {
             strangers: 0,
             refusal: None,
             was_sent: false,
+            is_vouched_for: false,
             booking: Booking::default(),
             retry_at: Time::NEVER,
         });

@@ -12,6 +12,7 @@
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin` | what all lanes have learned of each method |
 //! | `cutoffs` | refusing the calls and pages that an overload has no room for |
+//! | `proxy` | telling others which calls they may end as `Busy` |
 //! | `unasked` | limiting what is sent unasked by what comes back |
 
 mod attempt;
@@ -22,6 +23,7 @@ mod cutoffs;
 mod grant;
 mod hold;
 mod origin;
+mod proxy;
 mod receive;
 mod replicas;
 mod route;
@@ -43,6 +45,7 @@ pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
 use self::grant::Line;
 pub use self::origin::Origin;
+pub use self::proxy::Proxy;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
 pub use self::route::Route;
 use self::session::Sessions;
@@ -143,6 +146,7 @@ pub struct Caller<T> {
     unbooked_sent: Unbooked,
     endings: VecDeque<(T, Ending)>,
     unheard: Option<Arc<Route>>,
+    proxy: Option<Box<dyn Proxy<T>>>,
     counters: Counters,
 }
 
@@ -164,6 +168,7 @@ impl<T> Caller<T> {
             unbooked_sent: Unbooked::default(),
             endings: VecDeque::new(),
             unheard: None,
+            proxy: None,
             counters: Counters::default(),
         }
     }

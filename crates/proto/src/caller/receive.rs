@@ -121,7 +121,7 @@ impl<T> Caller<T> {
                 // The server may die, so it is looked at again while there is time to go elsewhere.
                 self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
             }
-            Frame::Barred { round, .. } => attempt.bar.note_lowered(round),
+            Frame::Barred { round, .. } => self.on_barred(key, round),
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
                 self.note_gap(now, key, start);

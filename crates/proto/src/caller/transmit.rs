@@ -89,6 +89,9 @@ impl<T> Caller<T> {
                 owes_ping = true;
                 continue;
             }
+            if !open.may_send(attempt, self.proxy.as_deref()) {
+                continue;
+            }
             if !attempt.was_announced {
                 attempt.note_first_send(now, &open.call);
             }
