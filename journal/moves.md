@@ -87,5 +87,5 @@ Filling first in every case would be simpler, but a shard that lists a dead serv
 that has been silent for two seconds is therefore put out at once, and the fill goes on across the swap. At first that cost 200 ms, because the chunk in flight had the
 old roster and was ignored. With the chunk sent again, a replacement takes 2.53 to 2.57 s, and a restart with an empty disk 2.50 to 2.56 s.
 
-**Still open.** A stayer that dies for good in the moment after the swap still needs an operator. The other could go on with a newcomer that it knows was never
-trusted, since it then holds every saved write. That changes the rule, and [the model refuted a first attempt](bugs/one-death-in-a-move-stops-a-shard.md).
+**A stayer that dies.** Until the newcomer was ready, both stayers were needed. Now [the leaver and the newcomer together stand in for one](bugs/one-death-in-a-move-stops-a-shard.md).
+That is joint consensus after all, but only for the moment of the swap, and the restart rule keeps its one form.

@@ -59,6 +59,7 @@ Each search has two terms, two entries and no limit on elections, unless it says
 | three with forced epochs | 13.3 |
 
 That is 84 million states. The whole run, with the weaker rules, took 142 s on 32 busy cores, 27 minutes of CPU time and 7.8 GiB.
+Ten searches with [an invitation](bugs/one-death-in-a-move-stops-a-shard.md) came later, and add over 25 million. Those with twins, marks, a delayed message or an operator have one election of each kind at most.
 `--ignored` adds searches of up to 35 million states each. The first model's wide bounds are among them, with no limit on elections.
 
 Three searches did not end, and had found nothing when they were stopped. All are forks from a replaced pair: with no limit on elections (32 million), with a restart (33 million), and in four terms (16 million). The first and the last were of an earlier form of the fix.

@@ -1,16 +1,28 @@
 # One death in a move stops a shard
 
-**How it showed.** If one of the two replicas that stay dies for good between the proposal of the new roster and the newcomer's admission, the shard stops until `trust --force`.
-No saved write is lost, and nothing is answered wrongly.
+**How it showed.** If one of the two replicas that stay died for good between the proposal of the new roster and the newcomer's admission, the shard stopped until `trust --force`.
+No saved write was lost, and nothing was answered wrongly.
 
-**Cause.** The two stayers commit both entries between themselves. And one that had died up to 220 ms before still seemed to be in step, so the roster was proposed to it.
+**Cause.** The two stayers had to commit both entries between themselves.
 
-**Fix.** Open, but for that last part: the leader now proposes the roster only as the other stayer flushes a fresh entry.
+**Fix.** The leaver and the newcomer together stand in for a stayer, as in Raft's joint consensus.
+- Both stayers and the newcomer first flush an *invitation*. The roster's entry then names the newcomer's disk.
+- Whoever has that entry needs a majority of the old roster and one of the new. Either of the two that share the rank may have the longest log, so the leaver may lead before the commit, and the newcomer after it.
+- The named disk votes and counts from then on, and so helps to commit its own admission.
+- A replica with an open invitation needs the newcomer's vote too in a recovery election. The newcomer compares logs if it has the roster's entry, and from that entry on it is sent only what two others have.
+- A dead leaver still goes without waiting for the fill, by the old rule, unless there has been an invitation.
 
-We built more, and took it out again. The roster's entry also admitted the newcomer's disk, and the newcomer voted before it had that entry. That passed the simulation, and left only the one flush of that entry.
-But the model gave a term two leaders. One stayer goes on with the newcomer, and comes back with an old disk. The other, which never learned that the roster was committed, then holds a recovery election with it and the leaver.
-Such an election would have to hear the newcomer too. Closing the last flush takes a commit by the leaver and the newcomer together, and so a learner that votes.
+Four simpler forms failed.
 
-**Test.** `a_shard_goes_on_by_itself_if_a_stayer_dies_at_any_moment_of_a_move` is expected to fail. `a_move_is_not_proposed_to_a_stayer_that_has_just_died` shows the part that is fixed.
+| | |
+|---|---|
+| recovery elections as they were | One stayer goes on with the newcomer, and comes back with an old disk. The other, which never learned of the commit, recovers with it and the leaver. The model gave a term two leaders. |
+| no invitation | The other stayer may not even have the roster's entry, and then nothing tells it to ask the newcomer. |
+| a dead leaver always goes at once | A stayer's former disk has an earlier proposal that names the newcomer. It hears of the roster, and the two go on as a second shard. The model found this. |
+| the newcomer is sent the whole log | It had an entry that only the leader had had. With that disk bad, it voted for nobody. The simulation found this. |
 
-**Cost.** One more entry and round trip for each move. Not measured.
+**Test.** `a_shard_goes_on_by_itself_if_a_stayer_dies_at_any_moment_of_a_move`, `a_shard_goes_on_whoever_has_heard_the_last_words_of_a_stayer`, `the_old_roster_does_not_recover_without_a_newcomer_that_may_have_saved_writes`,
+and on real servers `a_stayer_that_dies_once_a_move_is_agreed_stops_no_shard`. The model has the rule, and seven weaker ones that fail. It has no twin of the newcomer.
+
+**Cost.** The messages, the log's entries and the snapshots change. From the invitation until the move is settled, a recovery election needs four servers, where it needed three; `shard status` names the fourth.
+A move waits for one flush of the newcomer's, which was not measured.

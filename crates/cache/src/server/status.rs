@@ -62,12 +62,16 @@ pub(super) fn is_ruled_out(slot: &Slot) -> bool {
     slot.status.load().as_ref().is_some_and(|status| status.problem == Some(Problem::RuledOut))
 }
 
-fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
-    let (directory, roster) = (shared.directory.load(), slot.roster());
-    let name = |rank: &usize| match directory.get(&roster.members[*rank].server) {
+fn name_of(shared: &Shared, server: u32) -> String {
+    match shared.directory.load().get(&server) {
         Some(server) => server.name.clone(),
         None => "a server that is not in this one's map".into(),
-    };
+    }
+}
+
+fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
+    let roster = slot.roster();
+    let name = |rank: &usize| name_of(shared, roster.members[*rank].server);
     let published = slot.status.load_full();
     let problem = match &published {
         Some(_) if slot.awaits_founded_map() => Some(UNFOUNDED_MAP.into()),
@@ -105,6 +109,18 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     }
 }
 
+fn explain_wait_for_map(shared: &Shared) -> String {
+    let what_next = match &shared.silent_witnesses.lock()[..] {
+        [] => "if that takes over five seconds, see what the others wait for".into(),
+        silent @ [first, ..] => format!(
+            "they wait for an answer from {}; start each, or if one is dead for good, run \
+             `oncue cluster drain {first} --no-wait --map FILE`",
+            silent.join(" and ")
+        ),
+    };
+    format!("its servers are making sure that the shard has not moved away; {what_next}")
+}
+
 fn explain(
     shared: &Shared,
     slot: &Slot,
@@ -135,21 +151,16 @@ fn explain(
              lost the map, run `oncue cluster use-etcd` on the latest copy"
                 .into()
         }
-        Problem::WaitingForMap => {
-            let what_next = match &shared.silent_witnesses.lock()[..] {
-                [] => "if that takes over five seconds, see what the others wait for".into(),
-                silent @ [first, ..] => format!(
-                    "they wait for an answer from {}; start each, or if one is dead for good, run \
-                     `oncue cluster drain {first} --no-wait --map FILE`",
-                    silent.join(" and ")
-                ),
-            };
-            format!("its servers are making sure that the shard has not moved away; {what_next}")
-        }
+        Problem::WaitingForMap => explain_wait_for_map(shared),
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \
              bring that back, or accept the loss with {trust}",
             names(ranks)
+        ),
+        Problem::WaitingForNewcomer(server) => format!(
+            "it was moving to {}, which may hold saved writes that no other has; start that if it \
+             is down, or else accept the loss with {trust}",
+            name_of(shared, *server)
         ),
         Problem::Unconfirmed(ranks) => format!(
             "it cannot safely go on without {}, since the others have just started and the shard \

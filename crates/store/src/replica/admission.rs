@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use super::recovery::Disk;
 use super::saving::AfterFlush;
-use crate::REPLICAS_MAX;
 use crate::state::Action;
+use crate::{Member, REPLICAS_MAX};
 
 /// One life of a replica. Both parts are random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +59,14 @@ impl Life {
     }
 }
 
+/// The disk with which a newcomer took its rank. It counts before it is admitted; see `joint`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seated {
+    pub(super) rank: usize,
+    pub(super) member: Member,
+    pub(super) disk_id: u64,
+}
+
 /// What a log's admissions amount to.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Admitted {
@@ -67,6 +75,8 @@ pub(crate) struct Admitted {
     pub(super) replaced_at: [u64; REPLICAS_MAX],
     /// By rank, the name of the disk before.
     pub(super) former: [Option<u64>; REPLICAS_MAX],
+    /// That of the last move, until another disk is admitted for its rank.
+    pub(super) seated: Option<Seated>,
 }
 
 impl Admitted {
@@ -76,8 +86,14 @@ impl Admitted {
             let former = self.last[rank].replace(next).map(|last| last.disk_id);
             if former != Some(next.disk_id) {
                 (self.replaced_at[rank], self.former[rank]) = (index, former);
+                self.seated.take_if(|it| it.rank == rank && it.disk_id != next.disk_id);
             }
         }
+    }
+
+    /// A move that is called off seats nobody.
+    pub(crate) fn seat(&mut self, seated: Option<Seated>) {
+        self.seated = seated.or(self.seated);
     }
 }
 
@@ -86,8 +102,10 @@ impl Replica {
     pub(super) fn admissions_in_log(&self) -> Admitted {
         let mut logged = self.state.summary.admitted;
         for (index, action) in self.unapplied_actions() {
-            if let Action::Admit(admissions) = action {
-                logged.add(index, admissions);
+            match action {
+                Action::Admit(admissions) => logged.add(index, admissions),
+                Action::Seat(_, seated) => logged.seat(seated),
+                _ => {}
             }
         }
         logged
@@ -98,6 +116,9 @@ impl Replica {
     /// themselves. Otherwise the former disk could come back, with a proof that holds only for its
     /// own machine, and help to elect a leader that lacks what its successor has saved.
     pub(super) fn is_admitted(&self, rank: usize, logged: &Admitted) -> bool {
+        if self.is_seated(rank, logged) {
+            return true;
+        }
         let both = logged.last[rank].zip(self.peers[rank].incarnation());
         logged.replaced_at[rank] <= self.state.summary.index
             && both.is_some_and(|(admitted, running)| admitted.disk_id == running.disk_id)
@@ -107,7 +128,7 @@ impl Replica {
     pub(super) fn counts(&self, rank: usize) -> bool {
         let peer = &self.peers[rank];
         peer.standing.is_some_and(|standing| standing.epoch == self.promises.epoch)
-            && !self.is_leaving(rank)
+            && (!self.is_leaving(rank) || self.has_stand_in())
             && (self.is_admitted(rank, &self.logged_admissions)
                 || peer.recovery_vote_term == Some(self.term()))
     }
@@ -138,7 +159,10 @@ impl Replica {
         let is_due =
             last != Some(running) || !is_trusted && peer.admission_term != Some(self.term());
         let is_same_disk = last.is_some_and(|last| last.disk_id == running.disk_id);
-        (is_due && (is_same_disk || !self.life.trusted || self.can_replace_disk_of(rank)))
+        let has_recovered = !self.life.trusted && !self.stands_in();
+        // It counts already, so it helps to commit this, and nobody is shut out.
+        let is_seated = self.is_seated(rank, &self.logged_admissions);
+        (is_due && (is_same_disk || is_seated || has_recovered || self.can_replace_disk_of(rank)))
             .then_some(running)
     }
 

@@ -30,7 +30,8 @@ impl Replica {
         now: Time,
     ) {
         self.now = now;
-        if from >= self.settings.replicas || from == self.settings.rank || !self.meets(&sender) {
+        let is_own = from == self.settings.rank && sender.member == self.settings.member;
+        if from >= self.settings.replicas || is_own || !self.meets(&sender) {
             return;
         }
         // What the sender knows of the shard comes first, whoever it is and whoever it addresses.
@@ -116,8 +117,9 @@ impl Replica {
             Kind::Heartbeat => true,
             Kind::Append => self.can_queue_flushes(),
             Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
-            Kind::PreVote => self.life.trusted && !self.is_led_within(LOYALTY),
-            Kind::Vote => self.life.trusted,
+            Kind::PreVote => self.may_vote() && !self.is_led_within(LOYALTY),
+            // The library would take a newcomer for its leaver, and repeat a vote for that one.
+            Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
             Kind::PreVoteResponse | Kind::VoteResponse => self.may_take_vote_of(from),
             Kind::TimeoutNow => self.may_campaign(),
         };
@@ -128,7 +130,14 @@ impl Replica {
         let committed_before = self.node.raft.raft_log.committed;
         let ballot_before = (self.term(), self.node.raft.vote);
         let continues = (message.before(), message.hash);
-        let message = message.into_library(raft_id(from), raft_id(self.settings.rank));
+        let mut message = message.into_library(raft_id(from), raft_id(self.settings.rank));
+        match kind {
+            Kind::TimeoutNow => self.look_for_move(),
+            // A learner cannot lead, so a longer log here must not hold up the election. Whatever
+            // it has helped to save is with the leaver too, who does compare.
+            Kind::PreVote | Kind::Vote if self.is_learner() => message.log_term = u64::MAX,
+            _ => {}
+        }
         if kind == Kind::Append
             && term >= self.term()
             && !self.check_append((from, sender), continues, &message.entries)
@@ -173,6 +182,10 @@ impl Replica {
         }
     }
 
+    fn may_vote(&self) -> bool {
+        self.life.trusted || self.stands_in()
+    }
+
     /// An append that only brings news of a commit follows every write, and the library would
     /// repeat its last answer. Should that have been lost, the leader asks again, with no such
     /// news.
@@ -189,7 +202,7 @@ impl Replica {
     }
 
     /// Turns one of the library's messages into a letter, unless it must not or need not be sent.
-    pub(super) fn letter_from_library(&mut self, message: Message) -> Option<Letter> {
+    pub(super) fn letter_from_library(&mut self, mut message: Message) -> Option<Letter> {
         let to = message.to as usize - 1;
         let as_leader =
             [MessageType::MsgAppend, MessageType::MsgHeartbeat, MessageType::MsgSnapshot];
@@ -202,6 +215,9 @@ impl Replica {
         }
         if message.msg_type == MessageType::MsgSnapshot {
             self.start_transfer(to);
+        }
+        if to == LEARNER && self.is_joint() {
+            self.hold_back_from_newcomer(&mut message);
         }
         let mut message = RaftMessage::from_library(message)?;
         if message.kind == Kind::Append {
@@ -255,6 +271,12 @@ impl Replica {
                 self.send(rank, Body::Hello);
             }
         }
+        // Leaver and newcomer share a rank, and only the newcomer knows whom to greet.
+        if self.is_learner() && self.peers[LEARNER].standing.is_none() {
+            self.post_to(self.roster().members[self.settings.rank], None, Body::Hello);
+        } else if self.is_learner() || self.open_invitation().is_some() && !self.leads() {
+            self.send(LEARNER, Body::Hello);
+        }
     }
 
     pub(super) fn standing(&self) -> Standing {
@@ -266,6 +288,8 @@ impl Replica {
             epoch: self.promises.epoch,
             founding: self.founding(),
             trusted: self.life.trusted,
+            stands_in: self.stands_in(),
+            is_joint: self.is_joint(),
             confirmed: self.confirmation.is_given && self.is_in_current_epoch(),
             led: self.is_led_within(PRESENCE),
             spurns: std::array::from_fn(|rank| self.spurns(rank)),
@@ -290,7 +314,8 @@ impl Replica {
     /// Only a replica that leads or could campaign has a say.
     fn spurns(&self, rank: usize) -> bool {
         let has_say = self.life.trusted && !self.is_following();
-        has_say && self.peers[rank].standing.is_some() && !self.counts(rank)
+        let needs_both = self.is_leaving(self.settings.rank) && !self.has_stand_in();
+        has_say && self.peers[rank].standing.is_some() && (needs_both || !self.counts(rank))
     }
 
     pub(super) fn progress_of(&mut self, rank: usize) -> &mut raft::Progress {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 
+use super::learner::LEARNER;
 use super::settings::{
     ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FRESHNESS, IDLE_ANSWER_INTERVAL, LOYALTY,
     PRESENCE, next_multiple,
@@ -57,7 +58,8 @@ impl Replica {
 
     /// The rank of the leader, if it was heard from just now.
     pub fn leader(&self) -> Option<usize> {
-        (self.node.raft.leader_id as usize).checked_sub(1).filter(|_| self.is_led_within(LOYALTY))
+        let index = (self.node.raft.leader_id as usize).checked_sub(1);
+        index.filter(|&index| index != LEARNER && self.is_led_within(LOYALTY))
     }
 
     pub(super) fn hear_leader(&mut self, commit: u64, arrived_at: Time) {
@@ -85,7 +87,7 @@ impl Replica {
     pub(super) fn may_campaign(&self) -> bool {
         // The library looks through its unapplied entries first, and panics if a snapshot is
         // replacing them.
-        self.life.trusted
+        (self.life.trusted || self.may_campaign_as_newcomer())
             && self.confirmation.is_given
             && !self.leads()
             && self.node.raft.raft_log.applied == self.state.summary.index
@@ -108,13 +110,14 @@ impl Replica {
                     ELECTION_DOUBLINGS_MAX.min(self.leading.elections_lost + 1);
             }
             self.postpone_election();
+            self.look_for_move();
             self.node.campaign().expect("campaigning cannot fail");
         }
     }
 
     /// Otherwise one lost message costs a whole election. To the voter this is only a duplicate.
     pub(super) fn ask_again_for_votes(&mut self) {
-        for rank in self.peer_ranks() {
+        for rank in self.followers() {
             if let Some((term, letter)) = self.peers[rank].vote_request.take()
                 && term == self.term()
                 && self.node.raft.state == StateRole::Candidate

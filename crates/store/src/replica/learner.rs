@@ -1,9 +1,8 @@
 //! Fills a move's newcomer while the replica that it will replace still counts.
 //!
 //! Until the roster lists it, the newcomer is a learner: it takes snapshots and entries from the
-//! leader, but nothing that it says counts towards a commit or an election. So no promise rests on
-//! this module. Once it is listed, the newcomer is a suspect like any that restarted with an old
-//! disk.
+//! leader, but nothing that it says counts towards a commit or an election before that roster is
+//! proposed. See `joint` for what follows.
 
 use super::Replica;
 use super::message::{Body, Kind};
@@ -11,21 +10,13 @@ use super::peer::Peer;
 use super::settings::GIVE_UP_AFTER;
 use crate::{Member, REPLICAS_MAX};
 
-/// The learner's index among the peers, since the leaver still has the rank that they share.
+/// The learner's index among the peers, since the leaver still has the rank that they share. To the
+/// learner, it is the leaver's.
 pub(super) const LEARNER: usize = REPLICAS_MAX;
 
 /// Whether this may pass between a learner and a member.
 pub(super) fn concerns_learners(body: &Body) -> bool {
-    use Kind::{Append, AppendResponse, Heartbeat, HeartbeatResponse};
-    match body {
-        Body::Raft(it) => {
-            matches!(it.kind, Append | AppendResponse | Heartbeat | HeartbeatResponse)
-        }
-        body => matches!(
-            body,
-            Body::Hello | Body::Chunk(_) | Body::ChunkTaken { .. } | Body::TransferLost(_)
-        ),
-    }
+    !matches!(body, Body::Raft(it) if it.kind == Kind::TimeoutNow)
 }
 
 impl Replica {
@@ -47,7 +38,12 @@ impl Replica {
 
     /// Whether a leader sends to this peer, and takes its acknowledgements.
     pub(super) fn feeds(&self, index: usize) -> bool {
-        if index == LEARNER { self.peers[LEARNER].standing.is_some() } else { self.counts(index) }
+        match index {
+            // The library counts what it acknowledges.
+            LEARNER if self.is_joint() => self.is_seated(LEARNER, &self.logged_admissions),
+            LEARNER => self.peers[LEARNER].standing.is_some(),
+            _ => self.counts(index),
+        }
     }
 
     /// Whether, as leader, it is bringing up to date a learner that answers and can save.

@@ -67,6 +67,10 @@ pub(super) struct Standing {
     /// That of its latest epoch. One with an empty disk has no epoch yet, but it has a roster.
     pub(super) founding: Option<u32>,
     pub(super) trusted: bool,
+    /// It is a newcomer that votes before it is trusted.
+    pub(super) stands_in: bool,
+    /// Its log has a roster that moves a rank, and that it does not know to be committed.
+    pub(super) is_joint: bool,
     /// This start has heard from whoever would know if the shard had gone on without it.
     pub(super) confirmed: bool,
     /// It leads, or has just heard from a leader.

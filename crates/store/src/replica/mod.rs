@@ -13,6 +13,7 @@
 //! | `forks` | finding out that two logs differ |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
+//! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `serving` | writes, read barriers, log time and applying |
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
@@ -33,6 +34,7 @@ mod export;
 mod forks;
 mod headroom;
 mod incoming;
+mod joint;
 mod leading;
 mod learner;
 mod log;
@@ -58,7 +60,7 @@ mod window;
 
 use std::collections::VecDeque;
 
-pub(crate) use admission::{Admissions, Admitted};
+pub(crate) use admission::{Admissions, Admitted, Seated};
 pub use epoch::{NewEpoch, ReplicaChanged};
 pub use headroom::Headroom;
 pub use message::{Envelope, Urgency};
@@ -309,7 +311,6 @@ impl Replica {
     fn look_through_log(&mut self) {
         if !self.is_following() {
             self.look_for_move();
-            self.logged_admissions = self.admissions_in_log();
         }
     }
 

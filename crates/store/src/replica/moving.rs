@@ -2,22 +2,21 @@
 //! `tests/restart_model` checks it.
 //!
 //! 1. Once the newcomer is filled (see `learner`), the leader appends the next [`Roster`].
-//!    Whoever has that entry takes no vote and no acknowledgement from the member that is leaving,
-//!    so **the two that stay commit it between themselves**. Everything that the leaver ever helped
-//!    to save is then on both their disks.
+//!    Whoever has that entry counts the leaver only together with the newcomer (see `joint`).
+//!    Everything that the leaver ever helped to save is then on two disks of the new roster.
 //! 2. Every envelope carries its sender's roster, and a later one is saved before anything is
 //!    acknowledged under it. Only a snapshot goes on with a sender whose roster is older.
-//! 3. To the others, the newcomer is that rank restarted with an old disk, and the restart rule
-//!    lets it in.
+//! 3. The newcomer is admitted like a rank that restarted with an old disk, except that the disk
+//!    which that entry names counts already.
 //! 4. A replica takes no part in a recovery election until its host has checked that its map is the
 //!    latest. Three former members with old disks would otherwise make a second shard.
 
 use raft::StateRole;
 
-use super::Replica;
 use super::learner::{LEARNER, concerns_learners};
 use super::message::{Body, LogEnd, Standing};
 use super::settings::GIVE_UP_AFTER;
+use super::{Replica, Seated};
 use crate::state::Action;
 use crate::{Move, REPLICAS_MAX, Roster};
 
@@ -29,8 +28,10 @@ pub(super) struct Moving {
     /// A roster that was in the log, and not known to be committed, when it last looked or proposed
     /// one.
     proposed: Option<Roster>,
-    /// An entry that the other stayer must have flushed before the roster is proposed.
-    probe: Option<LogEnd>,
+    /// The last that was invited, likewise.
+    pub(super) invited: Roster,
+    /// An entry that must be flushed before this roster is proposed.
+    probe: Option<(LogEnd, Roster)>,
 }
 
 impl Replica {
@@ -90,6 +91,7 @@ impl Replica {
             self.post_to(before.members[rank], None, Body::Hello);
         }
         self.promote_learner();
+        self.look_for_move();
     }
 
     /// The sender's index among the peers, if it has this replica's roster and the two may exchange
@@ -111,10 +113,22 @@ impl Replica {
         if sender.roster != roster && !(is_fill && roster.members[from] == sender.member) {
             None
         } else if roster.members[from] == sender.member {
-            (self.is_member() || self.is_learner() && concerns_learners(body)).then_some(from)
+            let index = if from == self.settings.rank { LEARNER } else { from };
+            let is_heard = if self.is_member() {
+                index != LEARNER
+            } else {
+                self.is_learner() && concerns_learners(body)
+            };
+            is_heard.then_some(index)
         } else {
-            let next = self.moving.wish.and_then(|wish| roster.after(wish))?;
-            let is_newcomer = next.members[from] == sender.member;
+            // A leaver hands over, and fills nobody. It needs its newcomer only to win a vote.
+            let wish = self.moving.wish.filter(|_| from != self.settings.rank);
+            let wished = wish.and_then(|wish| roster.after(wish));
+            let is_newcomer = self
+                .open_invitation()
+                .into_iter()
+                .chain(wished)
+                .any(|next| next.members[from] == sender.member);
             (is_newcomer && self.is_member() && concerns_learners(body)).then_some(LEARNER)
         }
     }
@@ -123,7 +137,7 @@ impl Replica {
     /// proposes the next only under the last.
     fn roster_in_log(&self) -> Option<Roster> {
         self.unapplied_actions().find_map(|(_, action)| match action {
-            Action::Seat(roster) if roster.version > self.roster().version => Some(roster),
+            Action::Seat(roster, _) if roster.version > self.roster().version => Some(roster),
             _ => None,
         })
     }
@@ -135,20 +149,33 @@ impl Replica {
         })
     }
 
+    /// This must come before it campaigns or leads, since it tells the library who counts.
     pub(super) fn look_for_move(&mut self) {
-        self.moving.proposed = self.roster_in_log();
+        (self.moving.proposed, self.moving.invited) =
+            (self.roster_in_log(), self.invitation_in_log());
+        self.logged_admissions = self.admissions_in_log();
+        self.count_jointly((0..REPLICAS_MAX).find(|&rank| self.is_leaving(rank)));
     }
 
-    /// Whether its log would replace this peer, as of when it last looked.
+    /// Whether its log would replace anyone, as of when it last looked.
+    pub(super) fn is_joint(&self) -> bool {
+        (0..REPLICAS_MAX).any(|rank| self.is_leaving(rank))
+    }
+
+    /// Whether its log would replace this rank, as of when it last looked.
     pub(super) fn is_leaving(&self, rank: usize) -> bool {
         self.replaces(self.moving.proposed, rank)
     }
 
     /// As candidate, whether it may count this peer's vote.
     pub(super) fn may_take_vote_of(&self, rank: usize) -> bool {
-        self.life.trusted
-            && self.is_admitted(rank, &self.admissions_in_log())
-            && !self.replaces(self.roster_in_log(), rank)
+        let logged = self.admissions_in_log();
+        (self.life.trusted || self.may_campaign_as_newcomer())
+            && if rank == LEARNER {
+                self.is_seated(rank, &logged)
+            } else {
+                self.is_admitted(rank, &logged)
+            }
     }
 
     /// Whether the map wants this rank moved, so that it should not lead.
@@ -164,40 +191,60 @@ impl Replica {
         let settled = self.life.trusted
             && self.state.summary.term == self.term()
             && self.moving.proposed.is_none_or(|last| last.version <= self.roster().version);
-        (self.leads() && settled && (wish.is_called_off || self.can_spare(wish.rank)))
+        (self.leads() && settled && (wish.is_called_off || self.can_spare(wish)))
             .then_some((wish, next))
     }
 
-    /// A roster that is proposed to a dead stayer stops the shard, and one that died just now still
-    /// seems to be in step. So it must first flush another entry.
+    /// The other stayer must flush another entry first, since one that died just now still seems to
+    /// be in step. That also takes any earlier proposal out of its log. If the newcomer is filled,
+    /// the entry is an invitation.
     pub(super) fn prepare_move_if_due(&mut self) {
-        if self.moving.probe.is_none() && self.due_move().is_some() && self.propose(Action::Tick) {
-            self.moving.probe = Some(self.log_end());
+        if self.moving.probe.is_some() {
+            return;
+        }
+        let Some((wish, next)) = self.due_move() else { return };
+        let invites = !wish.is_called_off && self.peers[LEARNER].has_caught_up;
+        if self.propose(if invites { Action::Invite(next) } else { Action::Tick }) {
+            self.moving.probe = Some((self.log_end(), next));
+            self.look_for_move();
         }
     }
 
     pub(super) fn move_if_ready(&mut self) {
-        let Some(probe) = self.moving.probe.take() else { return };
-        let Some((wish, next)) = self.due_move().filter(|_| probe.term == self.term()) else {
+        let Some((probe, probed)) = self.moving.probe.take() else { return };
+        let due = self.due_move();
+        let Some((wish, next)) =
+            due.filter(|(_, next)| probe.term == self.term() && *next == probed)
+        else {
             return;
         };
+        // After any invitation, a stayer's former disk may have a proposal that names the newcomer.
+        // The two would go on together, unless the newcomer has a later entry.
+        let is_invited = !wish.is_called_off && self.open_invitation().is_some();
+        let awaits_newcomer = is_invited && self.progress_of(LEARNER).matched < probe.index;
+        let seated = self.peers[LEARNER].standing.filter(|_| is_invited).map(|it| Seated {
+            rank: wish.rank,
+            member: it.member,
+            disk_id: it.incarnation.disk_id,
+        });
         let mut stayers =
-            self.peer_ranks().filter(|&rank| rank != wish.rank && !wish.is_called_off);
-        if stayers.any(|rank| self.progress_of(rank).matched < probe.index) {
-            self.moving.probe = Some(probe);
-        } else if self.propose(Action::Seat(next)) {
-            self.moving.proposed = Some(next);
+            (0..REPLICAS_MAX).filter(|&rank| rank != wish.rank && !wish.is_called_off);
+        if awaits_newcomer || stayers.any(|rank| self.progress_of(rank).matched < probe.index) {
+            self.moving.probe = Some((probe, probed));
+        } else if self.propose(Action::Seat(next, seated)) {
+            self.look_for_move();
         }
     }
 
     /// No promise rests on this. It only keeps a move from stopping the shard. A dead leaver goes
     /// at once, because a shard that still lists it cannot hold a recovery election.
-    fn can_spare(&mut self, leaver: usize) -> bool {
+    fn can_spare(&mut self, Move { rank: leaver, to, .. }: Move) -> bool {
         let learner = &self.peers[LEARNER];
         self.settings.replicas == REPLICAS_MAX
             && leaver != self.settings.rank
-            && learner.present(self.now).is_some()
-            && (learner.has_caught_up || self.is_unanswered_by(leaver, GIVE_UP_AFTER))
+            && learner.present(self.now).is_some_and(|it| it.member == to)
+            && (learner.has_caught_up
+                || self.is_unanswered_by(leaver, GIVE_UP_AFTER) && self.open_invitation().is_none())
             && self.peer_ranks().all(|rank| rank == leaver || self.is_in_step(rank))
     }
 }

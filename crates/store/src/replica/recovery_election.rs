@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 
+use super::learner::LEARNER;
 use super::message::{Body, LogEnd, Standing};
 use super::saving::AfterFlush;
 use super::successors::Formers;
@@ -27,13 +28,15 @@ pub(super) struct RecoveryElection {
     /// Set if an operator began this epoch with this replica, which then stands whatever the others
     /// have lost, and needs this many votes.
     pub(super) forced_quorum: Option<usize>,
+    /// Its present election needs the vote of an invited newcomer too.
+    asks_newcomer: bool,
     next_at: Time,
     wait: Duration,
 }
 
 impl Default for RecoveryElection {
     fn default() -> Self {
-        Self { forced_quorum: None, next_at: Time::ZERO, wait: WAIT_MIN }
+        Self { forced_quorum: None, asks_newcomer: false, next_at: Time::ZERO, wait: WAIT_MIN }
     }
 }
 
@@ -71,8 +74,11 @@ impl Replica {
         // A bare greeting may be from a life that is over, and the vote would name its successor as
         // a former disk.
         let are_alive = self.peer_ranks().all(|rank| self.peers[rank].has_answered(self.now));
-        let is_safe =
-            are_alive && !self.has_lost_majority(&attendance) && !is_in_doubt(&attendance);
+        self.look_for_move();
+        let is_safe = are_alive
+            && self.awaited_newcomer(&attendance).is_none()
+            && !self.has_lost_majority(&attendance)
+            && !is_in_doubt(&attendance);
         if self.now < self.recovery_election.next_at
             || !self.is_member()
             || !self.is_in_current_epoch()
@@ -101,9 +107,11 @@ impl Replica {
         (election.next_at, election.wait) =
             (self.now + election.wait, WAIT_MAX.min(election.wait * 2));
         let (is_forced, log_end) = (election.forced_quorum.is_some(), self.log_end());
+        self.recovery_election.asks_newcomer = !is_forced && self.open_invitation().is_some();
+        let newcomer = self.recovery_election.asks_newcomer.then_some(LEARNER);
         // Only the incarnations that are here now are asked, and only once. One that starts later
         // may have led a higher term since the first vote was cast, and forgotten it.
-        for &(rank, _) in attendance {
+        for rank in attendance.iter().map(|(rank, _)| *rank).chain(newcomer) {
             let request = Body::RecoveryVoteRequest { term, log_end, formers, is_forced };
             self.save_then(match rank == self.settings.rank {
                 true => AfterFlush::OwnVote(term),
@@ -144,7 +152,10 @@ impl Replica {
         }
         // An admission that this log lacks is on the other two disks. The good one of those has all
         // that was saved before it too, and does compare.
-        if log_end < self.log_end() && !self.lacks_admission() {
+        // A learner has helped to save nothing, unless it has the new roster.
+        self.look_for_move();
+        let compares = (self.is_member() || self.is_joint()) && !self.lacks_admission();
+        if compares && log_end < self.log_end() {
             return;
         }
         self.prepare_recovery_vote(term, log_end, formers);
@@ -162,7 +173,8 @@ impl Replica {
         }
         self.peers[from].recovery_vote_term = Some(term);
         let votes = self.peers.iter().filter(|peer| peer.recovery_vote_term == Some(term)).count();
-        if votes >= self.recovery_votes_needed() {
+        if votes >= self.recovery_votes_needed() + usize::from(self.recovery_election.asks_newcomer)
+        {
             self.node.raft.become_leader();
             self.node.raft.bcast_append();
             let election = &mut self.recovery_election;

@@ -65,6 +65,9 @@ pub enum Problem {
     CatchingUp,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
     WaitingFor(Vec<usize>),
+    /// Too few are trusted, and a move may have gone further than they know. Its newcomer, on this
+    /// server, is away or has entries that they lack.
+    WaitingForNewcomer(u32),
     /// It and a peer have both just started, and the replicas of these ranks, which would know if
     /// the shard had gone on without them, have not answered.
     Unconfirmed(Vec<usize>),
@@ -89,7 +92,7 @@ impl Problem {
     pub fn needs_operator(&self) -> bool {
         use Problem::{DisksLost, Diverged, MapLacksEpoch, WaitingFor, WaitingForEpoch};
         matches!(self, WaitingFor(_) | DisksLost(_) | Diverged | WaitingForEpoch | MapLacksEpoch)
-            || matches!(self, Self::Unconfirmed(_) | Self::ForeignMap)
+            || matches!(self, Self::Unconfirmed(_) | Self::ForeignMap | Self::WaitingForNewcomer(_))
     }
 }
 
@@ -155,6 +158,8 @@ impl Replica {
             Some(Problem::WaitingFor(absent.collect()))
         } else if !healthy && is_in_doubt(&attendance) {
             Some(Problem::WaitingForMap)
+        } else if let Some(server) = self.awaited_newcomer(&attendance).filter(|_| !healthy) {
+            Some(Problem::WaitingForNewcomer(server))
         } else if healthy && !self.confirmation.is_given {
             let silent: Vec<_> = self.unanswered_ranks().collect();
             Some(if silent.is_empty() {

@@ -17,7 +17,7 @@ pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::batch::EntryRef;
 use crate::history::{History, Holds, Seen, hash_after};
-use crate::replica::{Admissions, Admitted, ENTRIES_APART};
+use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
 use crate::table::{FIRST_CAS, NEVER_MS};
 use crate::{
     Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
@@ -54,8 +54,10 @@ pub(crate) enum Action {
     /// Lets restarted replicas back in; see `replica::admission`.
     Admit(Admissions),
     Write(WriteRequest),
-    /// Changes who holds a rank; see `replica::moving`.
-    Seat(Roster),
+    /// Says which roster may be proposed next; see `replica::joint`.
+    Invite(Roster),
+    /// Changes who holds a rank, and names the newcomer's disk; see `replica::moving`.
+    Seat(Roster, Option<Seated>),
     /// Begins a span; see `replica::spans`.
     Open {
         nonce: u64,
@@ -86,6 +88,8 @@ pub(crate) struct Summary {
     pub(crate) admission_terms: [u64; REPLICAS_MAX],
     /// The latest in the log, or the default.
     pub(crate) roster: Roster,
+    /// The same, of those that were invited.
+    pub(crate) invited: Roster,
     last_cas: u64,
     /// The number of the last epoch for which versions were skipped.
     epoch_of_versions: u16,
@@ -164,6 +168,7 @@ impl State {
             admitted: Admitted::default(),
             admission_terms: [0; REPLICAS_MAX],
             roster: Roster::default(),
+            invited: Roster::default(),
             last_cas: FIRST_CAS,
             epoch_of_versions: Epoch::FIRST.number,
             flush_ms: NEVER_MS,
@@ -216,7 +221,9 @@ impl State {
                 self.skip_versions(nonce, epoch_number);
                 self.summary.history.pin(pins_from);
             }
-            Action::Seat(roster) => {
+            Action::Invite(roster) => self.summary.invited = roster,
+            Action::Seat(roster, seated) => {
+                self.summary.admitted.seat(seated);
                 self.summary.roster.catch_up(roster);
                 // The leaver's log ends about here, and its copy is kept until that can be checked.
                 self.summary.history.pin(entry.index.saturating_sub(ENTRIES_APART));

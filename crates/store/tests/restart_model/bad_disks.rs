@@ -101,7 +101,7 @@ impl State {
 
     /// A leaver's disk is no longer one of the shard's three once its move is committed.
     pub(crate) fn has_left(&self, replica: &Replica) -> bool {
-        let is_move = |it: &Entry| it.command == Command::Replace(replica.rank as u8);
+        let is_move = |it: &Entry| matches!(it.command, Command::Replace(rank, _) if rank == replica.rank as u8);
         self.epochs.len() == 1
             && replica.disk.machine() != NEWCOMER
             && self.epochs[0].committed.iter().any(is_move)
@@ -200,10 +200,12 @@ impl State {
     }
 
     /// The rank has a good disk again. One that was rolled back stays bad, since each of its two
-    /// machines may have cast a vote that the other does not know of.
-    pub(crate) fn mend(&mut self, rank: usize) {
+    /// machines may have cast a vote that the other does not know of. The leaver's good disk does
+    /// not make up for a newcomer's bad one.
+    pub(crate) fn mend(&mut self, rank: usize, is_newcomer: bool) {
         let has_migrated = self.bad_disks.migrated >> rank & 1 == 1;
-        let machines = self.machines_where(|it| it.rank == rank && !has_migrated);
+        let is_mended = |it: &Replica| is_newcomer || it.disk.machine() != NEWCOMER;
+        let machines = self.machines_where(|it| it.rank == rank && !has_migrated && is_mended(it));
         self.bad_disks.bad &= !machines;
         self.bad_disks.forget_telling(machines);
     }

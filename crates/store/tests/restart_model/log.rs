@@ -42,8 +42,10 @@ pub(crate) enum Command {
     /// A write of a client whose epoch has this number, which is later than the leader's.
     WriteFor(u8),
     Admit(Disks),
-    /// The newcomer takes this rank.
-    Replace(u8),
+    /// The newcomer may be about to take this rank.
+    Invite(u8),
+    /// It takes this rank. Its disk is named if that has flushed the invitation.
+    Replace(u8, Option<DiskName>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

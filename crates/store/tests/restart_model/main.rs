@@ -10,6 +10,7 @@ mod evidence;
 mod forks;
 mod log;
 mod marks;
+mod moves;
 mod properties;
 mod replica;
 mod rule;
@@ -17,6 +18,7 @@ mod shard;
 mod start;
 mod state;
 
+use moves::Invitation;
 use properties::{Promise, SAFETY, broken_promise};
 use rule::Rule;
 use shard::{Bounds, Shard};
@@ -41,6 +43,7 @@ const BASE: Bounds = Bounds {
     has_rollback: false,
     has_clients: false,
     leaver: None,
+    invitation: Invitation::Never,
     chosen: &[],
     start: Start::Elected,
 };
@@ -55,6 +58,10 @@ const TWO_RESTARTS: Bounds = Bounds { restarts: 2, ..BASE };
 const TWIN_AND_RESTART: Bounds = Bounds { restarts: 1, ..TWIN };
 const TWIN_IN_THREE_TERMS: Bounds = Bounds { terms: 3, ..TWIN };
 const MOVE_AND_TWO_RESTARTS: Bounds = Bounds { restarts: 2, ..MOVE };
+const INVITED: Bounds = Bounds { invitation: Invitation::Made, ..MOVE };
+const INVITED_AND_RECOVERY: Bounds = with_elections(Bounds { restarts: 2, ..INVITED }, 0, 1);
+const INVITED_AND_ELECTION: Bounds = with_elections(INVITED, 1, 0);
+const INVITED_BY_TWIN: Bounds = Bounds { twins: &[0], restarts: 0, ..INVITED_AND_ELECTION };
 const FORCE_AND_RESTART: Bounds = Bounds { entries: 1, restarts: 1, ..FORCE };
 /// Machine 2 stays away in its own epoch while the others begin another, and then returns.
 const FORCE_TWICE: Bounds = Bounds { chosen: &[2, 0], start: Start::Written, ..FORCE };
@@ -225,6 +232,41 @@ fn every_weaker_rule_for_moves_is_unsafe() {
 #[test]
 fn a_roster_that_is_not_saved_is_unsafe() {
     assert_unsafe(&[Rule::RosterIsNotSaved], with_elections(MOVE_AND_TWO_RESTARTS, 1, 1));
+}
+
+#[test]
+fn leaver_and_newcomer_safely_stand_in_for_a_stayer() {
+    let first_leader_leaves = Bounds { leaver: Some(0), ..INVITED };
+    let longer = Bounds { entries: 3, restarts: 0, ..INVITED };
+    assert_safe(Rule::Shipped, &[first_leader_leaves, longer, INVITED]);
+    assert_unsafe(&[Rule::LeaverAcknowledges, Rule::LeaverVotes], INVITED_AND_ELECTION);
+}
+
+#[test]
+fn so_they_do_beside_twins_marks_and_an_operator() {
+    let brief = with_elections(Bounds { restarts: 0, ..INVITED }, 1, 1);
+    let either_way = Bounds { invitation: Invitation::Possible, entries: 3, ..INVITED_BY_TWIN };
+    let delayed = Bounds { delayed: 1, recoveries: 0, ..brief };
+    let with_marks = with_elections(Bounds { has_marks: true, ..brief }, 0, 0);
+    let forced = Bounds { chosen: &[1], elections: 0, ..brief };
+    let twins = Bounds { twins: &[0], ..brief };
+    assert_safe(Rule::Shipped, &[with_marks, forced, delayed, twins, either_way]);
+}
+
+#[test]
+fn a_stayer_that_missed_a_move_does_not_recover_with_two_old_disks() {
+    use Rule::{MovesNeedNoInvitation, NewcomerVotesForAnyLog, RecoveryIgnoresNewcomer};
+    assert_safe(Rule::Shipped, &[INVITED_AND_RECOVERY]);
+    let weaker = [RecoveryIgnoresNewcomer, MovesNeedNoInvitation, NewcomerVotesForAnyLog];
+    assert_unsafe(&weaker, INVITED_AND_RECOVERY);
+}
+
+#[test]
+fn only_the_disk_that_took_the_invitation_stands_in() {
+    use Rule::*;
+    assert_safe(Shipped, &[INVITED_BY_TWIN]);
+    assert_unsafe(&[UnfilledNewcomerStandsIn, InvitedNewcomerIsPassedOver], INVITED_BY_TWIN);
+    assert_unsafe(&[AnyNewcomerStandsIn, OldInvitationsCount], INVITED_AND_ELECTION);
 }
 
 #[test]

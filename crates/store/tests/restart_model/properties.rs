@@ -3,6 +3,7 @@
 use stateright::Property;
 
 use crate::log::{Command, DiskName, Entry, Epoch, NEWCOMER, TWINS};
+use crate::moves::Invitation;
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
 use crate::shard::Shard;
@@ -112,7 +113,7 @@ fn leads_with_a_gap(state: &State, replica: &Replica) -> bool {
 fn has_inherited_a_move(state: &State) -> bool {
     let latest = state.latest();
     let is_forced = latest.map.epoch != Epoch::FIRST && latest.has_own_commit;
-    let has_moved = latest.committed.iter().any(|it| matches!(it.command, Command::Replace(_)));
+    let has_moved = latest.committed.iter().any(|it| matches!(it.command, Command::Replace(..)));
     let has_other_members = |it: &Replica| {
         it.epoch == latest.map.epoch && it.roster.replaced != latest.map.roster.replaced
     };
@@ -139,6 +140,17 @@ fn is_back(replica: &Replica) -> bool {
 
 fn leads(state: &State, machine: usize) -> bool {
     state.machines[machine].as_ref().is_some_and(|it| it.trusted && it.role == Role::Leader)
+}
+
+fn has_outlived_follower(_: &Shard, state: &State) -> bool {
+    let [newcomer, dead] = [NEWCOMER, 2].map(|machine| state.replica(machine));
+    newcomer.trusted && dead.log.len() == 1 && dead.roster.version == 0
+}
+
+fn has_outlived_leader(_: &Shard, state: &State) -> bool {
+    let [stayer, dead] = [2, 0].map(|machine| state.replica(machine));
+    let has_moved = stayer.role == Role::Leader && stayer.commit > 0 && stayer.roster.version > 0;
+    has_moved && dead.term == 1 && dead.roster.version == 0
 }
 
 pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
@@ -193,6 +205,12 @@ pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
     let can_move =
         bounds.leaver.is_some_and(|rank| rank > 0) && bounds.entries > 1 && bounds.elections > 0;
     possible(can_move, "the newcomer leads", |_, state| leads(state, NEWCOMER));
+    let goes_on_alone = bounds.invitation == Invitation::Made
+        && bounds.leaver == Some(1)
+        && bounds.entries > 1
+        && bounds.chosen.is_empty();
+    possible(goes_on_alone, "a move ends although a stayer has died", has_outlived_follower);
+    possible(goes_on_alone && bounds.elections > 0, "or its leader", has_outlived_leader);
     let can_force = is_running && !bounds.chosen.is_empty() && bounds.entries > 1;
     possible(can_force, "a forced epoch commits without the third replica", |_, state| {
         let is_away = state.replicas().any(|it| it.epoch == Epoch::FIRST && it.trusted);

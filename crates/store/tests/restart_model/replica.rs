@@ -6,10 +6,11 @@
 //! replica knows more, and knowing less only makes it count fewer peers.
 
 use crate::log::{
-    Body, Command, DiskName, Disks, Entry, Epoch, Formers, Log, LogEnd, Map, Message, Roster,
-    former_of, last_admitted, prefix,
+    Body, Command, DiskName, Disks, Entry, Epoch, Formers, Log, LogEnd, Map, Message, NEWCOMER,
+    Roster, former_of, last_admitted, prefix,
 };
 use crate::marks::{Applied, Marks};
+use crate::moves::{Invited, LEARNER, Tally};
 use crate::rule::Rule;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,6 +62,13 @@ pub(crate) struct Replica {
     pub(crate) chosen: Option<Chosen>,
     /// The peers that voted for its recovery election in this term.
     pub(crate) recovery_voters: Disks,
+    /// The newcomer's disk, if its recovery election still needs that vote.
+    pub(crate) asked_newcomer: Option<DiskName>,
+    pub(crate) invited: Invited,
+    /// During a move, its votes as candidate or its acknowledgements as leader.
+    pub(crate) tally: Tally,
+    /// The same for a round of heartbeats.
+    pub(crate) following: Tally,
     /// The ranks that have yet to answer this start. There are none once it is confirmed.
     pub(crate) unanswered: [bool; 3],
     /// Only a leader has one.
@@ -90,6 +98,10 @@ impl Replica {
             role: Role::Follower,
             chosen: None,
             recovery_voters: Disks::default(),
+            asked_newcomer: None,
+            invited: Invited::default(),
+            tally: Tally::default(),
+            following: Tally::default(),
             unanswered: [false; 3],
             commit: 0,
         }
@@ -126,7 +138,9 @@ impl Replica {
     }
 
     pub(crate) fn takes_part(&self, rule: Rule) -> bool {
-        self.is_member() && self.epoch != Epoch::NONE && !self.is_overruled(rule)
+        (self.is_member() || self.is_learner())
+            && self.epoch != Epoch::NONE
+            && !self.is_overruled(rule)
     }
 
     fn is_overruled(&self, rule: Rule) -> bool {
@@ -136,6 +150,7 @@ impl Replica {
 
     pub(crate) fn become_follower(&mut self) {
         (self.role, self.commit, self.recovery_voters) = (Role::Follower, 0, Disks::default());
+        (self.asked_newcomer, self.invited, self.tally, self.following) = Default::default();
     }
 
     /// It is a suspect until it is admitted in this term or a later one.
@@ -169,13 +184,9 @@ impl Replica {
         let applied = self.appliable(committed);
         let mut pending = self.log[applied.len()..].iter().filter_map(|it| it.admits(peer.rank));
         peer.trusted && rule == Rule::NoFence
+            || self.seats(peer.rank, peer.from, rule)
             || last_admitted(applied, peer.rank) == peer.from
                 && (pending.all(|disk| disk == peer.from) || rule == Rule::FenceIgnoresUnapplied)
-    }
-
-    fn is_leaving(&self, rank: usize) -> bool {
-        self.roster.version == 0
-            && self.log.iter().any(|entry| entry.command == Command::Replace(rank as u8))
     }
 
     /// Whether a leader sends to the sender of this message and counts its acknowledgements.
@@ -183,7 +194,7 @@ impl Replica {
         let is_voter = self.is_admitted(peer, committed, rule)
             || self.recovery_voters[peer.rank] == Some(peer.from)
             || rule == Rule::SuspectsAcknowledge;
-        is_voter && (!self.is_leaving(peer.rank) || rule == Rule::LeaverAcknowledges)
+        is_voter && (!self.shuts_out(peer) || rule == Rule::LeaverAcknowledges)
     }
 
     /// The admission that the winner of a recovery election must propose before any other.
@@ -198,12 +209,15 @@ impl Replica {
     pub(crate) fn propose(&mut self, command: Command, rule: Rule) {
         let entry = Entry { term: self.term, command };
         self.log.push(entry);
+        if self.leaver().is_some() {
+            self.invited = Invited::default();
+        }
         // On hearing another disk of a rank, the code forgets all that it knew of the last one.
         for (rank, voter) in self.recovery_voters.iter_mut().enumerate() {
             let is_succeeded = entry.admits(rank).is_some_and(|disk| Some(disk) != *voter);
             voter.take_if(|_| is_succeeded && rule != Rule::RecoveryVotersAlwaysCount);
         }
-        if let (Command::Replace(leaver), Rule::RosterNeedsNoCommit) = (command, rule) {
+        if let (Command::Replace(leaver, _), Rule::RosterNeedsNoCommit) = (command, rule) {
             self.adopt(Roster::replacing(leaver));
         }
     }
@@ -212,6 +226,7 @@ impl Replica {
         if roster.version > self.roster.version {
             self.roster = roster;
             self.trusted &= self.is_member();
+            (self.tally, self.following) = Default::default();
             if self.role != Role::Leader || !self.is_member() {
                 self.become_follower();
             }
@@ -264,16 +279,17 @@ impl Replica {
             && match message.body {
                 Body::Vote => matches!(self.role, Role::Candidate | Role::Recovering(_)),
                 Body::Acknowledge { length } => {
-                    self.role == Role::Leader && length > self.known_to_hold(message.rank)
+                    self.role == Role::Leader && self.is_news(message.rank, length)
                 }
                 Body::StillFollowing => self.role == Role::Leader,
                 _ => true,
             }
     }
 
-    /// An acknowledgement of no more entries than this would tell a leader nothing.
-    pub(crate) fn known_to_hold(&self, rank: usize) -> u8 {
-        self.marks.map_or(self.commit, |marks| marks.flushed[rank].min(self.commit))
+    /// Whether an acknowledgement of so many entries would tell a leader anything.
+    pub(crate) fn is_news(&self, rank: usize, length: u8) -> bool {
+        length > self.marks.map_or(self.commit, |marks| marks.flushed[rank].min(self.commit))
+            || self.is_invited_stayer(rank, length) && !self.invited.stayer
     }
 
     /// Returns the reply, if there is one.
@@ -285,8 +301,9 @@ impl Replica {
     ) -> Option<Message> {
         self.adopt(message.roster);
         self.take_evidence(message, rule);
-        let is_listed = self.roster.lists(message.rank, message.from);
-        if message.roster != self.roster || !is_listed || !self.is_member() {
+        let is_learner = message.from.machine() == NEWCOMER && message.roster.version == 0;
+        let is_listed = self.roster.lists(message.rank, message.from) || is_learner;
+        if message.roster != self.roster || !is_listed || !self.is_member() && !self.is_learner() {
             return None;
         }
         self.join_epoch_of(message, rule);
@@ -346,10 +363,14 @@ impl Replica {
         let may_vote = if recovery {
             is_new || is_repeat && rule == Rule::RecoveryVotesRepeat
         } else {
-            self.trusted && (is_new || is_repeat || self.vote.is_none())
+            (self.trusted || self.stands_in())
+                && (is_new || ask.trusted && (is_repeat || self.vote.is_none()))
         };
         let is_better = end < self.log_end() && !(recovery && self.lacks_admission(rule));
-        if !may_vote || is_better {
+        // In an ordinary election the leaver compares in the newcomer's stead.
+        let is_blind = self.is_learner()
+            && (self.leaver().is_none() || !recovery || rule == Rule::NewcomerVotesForAnyLog);
+        if !may_vote || is_better && !is_blind {
             return None;
         }
         if recovery {
@@ -369,19 +390,28 @@ impl Replica {
 
     fn count_vote(&mut self, vote: &Message, committed: &[Entry], rule: Rule) -> Option<Body> {
         let has_won = if self.role == Role::Candidate {
-            self.is_admitted(vote, committed, rule)
-                && (!self.is_leaving(vote.rank) || rule == Rule::LeaverVotes)
+            if !self.is_admitted(vote, committed, rule) {
+                return None;
+            }
+            let mut tally = self.tally;
+            let has_won = self.tally(&mut tally, vote, 1, rule == Rule::LeaverVotes) > 0;
+            self.tally = tally;
+            has_won
         } else {
-            self.recovery_voters[vote.rank] = Some(vote.from);
+            match self.place_of(vote) {
+                LEARNER => drop(self.asked_newcomer.take_if(|disk| *disk == vote.from)),
+                rank => self.recovery_voters[rank] = Some(vote.from),
+            }
             1 + self.recovery_voters.iter().flatten().count() >= self.recovery_votes_needed(rule)
+                && self.asked_newcomer.is_none()
         };
         if has_won {
-            self.role = Role::Leader;
+            (self.role, self.tally) = (Role::Leader, Tally::default());
         }
         None
     }
 
-    fn append(&mut self, term: u8, log: &Log, rule: Rule) -> Body {
+    pub(crate) fn append(&mut self, term: u8, log: &Log, rule: Rule) -> Body {
         self.follow(term);
         if !self.log.starts_with(log) {
             self.log = log.clone();
@@ -390,7 +420,7 @@ impl Replica {
         Body::Acknowledge { length: log.len() as u8 }
     }
 
-    /// With the leader's own copy, one acknowledgement makes a majority.
+    /// With the leader's own copy, one acknowledgement makes a majority, except during a move.
     fn count_copy(
         &mut self,
         message: &Message,
@@ -398,17 +428,22 @@ impl Replica {
         committed: &[Entry],
         rule: Rule,
     ) -> Option<Body> {
-        let log = prefix(&self.log, length);
         if !self.counts(message, committed, rule) {
             return None;
         }
-        self.note_flushes(message.rank, length);
+        self.invited.stayer |= self.is_invited_stayer(message.rank, length);
+        let (flushed, mut tally) =
+            (if self.place_of(message) == LEARNER { 0 } else { length }, self.tally);
+        let length = self.tally(&mut tally, message, length, rule == Rule::LeaverAcknowledges);
+        let log = prefix(&self.log, length);
+        self.tally = tally;
+        self.note_flushes(message.rank, flushed);
         if length > self.commit && log.last()?.term == self.term {
-            self.commit = length;
-            self.note_flushes(message.rank, length);
+            (self.commit, self.following) = (length, Tally::default());
+            self.note_flushes(message.rank, flushed);
             self.notice_admission(&log, rule);
             for entry in log {
-                if let Command::Replace(leaver) = entry.command {
+                if let Command::Replace(leaver, _) = entry.command {
                     self.adopt(Roster::replacing(leaver));
                 }
             }

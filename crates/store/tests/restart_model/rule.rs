@@ -39,8 +39,22 @@ pub(crate) enum Rule {
     // Moves.
     /// A move is committed by any two, as a write is.
     LeaverAcknowledges,
-    /// The leaver helps to elect a replica whose log would replace it.
+    /// The leaver helps to elect a replica whose log would replace it, without the newcomer.
     LeaverVotes,
+    /// The newcomer counts with any disk, and not only the one that the roster's entry names.
+    AnyNewcomerStandsIn,
+    /// That entry names it although it has not flushed the invitation.
+    UnfilledNewcomerStandsIn,
+    /// After an invitation, a roster that names no disk is proposed without the newcomer.
+    InvitedNewcomerIsPassedOver,
+    /// A leader proposes the roster although the other stayer has flushed nothing of its term.
+    OldInvitationsCount,
+    /// A recovery election of the old roster does without the newcomer.
+    RecoveryIgnoresNewcomer,
+    /// It needs the newcomer only if the candidate has the new roster in its log.
+    MovesNeedNoInvitation,
+    /// The newcomer votes in one even if its own log is further on.
+    NewcomerVotesForAnyLog,
     /// A new roster holds from the moment that it is proposed, as it would if the map decided.
     RosterNeedsNoCommit,
     /// A restart goes back to the first roster, as it would if only the map held it.

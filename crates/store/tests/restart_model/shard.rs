@@ -4,6 +4,7 @@ use stateright::{Model, Property};
 
 use crate::log::{Body, Command, DiskName, Disks, Entry, Epoch, Map, Message, Roster};
 use crate::log::{NEWCOMER, last_admitted, prefix};
+use crate::moves::{Invitation, Invited};
 use crate::properties::Promise;
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
@@ -37,6 +38,7 @@ pub(crate) struct Bounds {
     pub(crate) has_clients: bool,
     /// The rank that the map wants moved.
     pub(crate) leaver: Option<u8>,
+    pub(crate) invitation: Invitation,
     /// The machines to which the operator may hand an epoch, one after the other.
     pub(crate) chosen: &'static [usize],
     pub(crate) start: Start,
@@ -50,6 +52,11 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
+    /// The invitation comes on top of the bound.
+    fn log_max(&self) -> usize {
+        self.bounds.entries + usize::from(self.bounds.invitation == Invitation::Made)
+    }
+
     fn faults(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
         // A proven restart opens nothing new to any other replica, so the search leaves it out.
         let may_stand_again = replica.role == Role::Leader && state.elections.is_left();
@@ -91,7 +98,11 @@ impl Shard {
     fn elections(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
         let is_allowed = state.elections.is_left() && replica.term < self.bounds.terms;
         let is_confirmed = replica.is_confirmed() || self.rule == Rule::PairGoesOnAlone;
-        if is_allowed && is_confirmed && replica.trusted && replica.role != Role::Leader {
+        if is_allowed
+            && is_confirmed
+            && replica.may_campaign(self.rule)
+            && replica.role != Role::Leader
+        {
             add(Action::Campaign);
         }
         if !replica.may_stand_for_recovery(self.rule) {
@@ -119,6 +130,10 @@ impl Shard {
             if is_best && has_heard && replica.is_confirmed() && (lost < 2 || is_excused) {
                 // Its news of the others' terms may be late.
                 let highest = peers.iter().map(|peer| peer.term).fold(replica.term, u8::max);
+                let newcomer = state.machines[NEWCOMER]
+                    .iter()
+                    .filter(|_| replica.has_open_invitation(self.rule));
+                let highest = newcomer.map(|it| it.term).fold(highest, u8::max);
                 let terms = replica.term + 1..=self.bounds.terms.min(highest + 1);
                 terms.for_each(|term| add(Action::Recover { term, peers: disks }));
             }
@@ -162,9 +177,22 @@ impl Shard {
         // The code also waits until the move would go smoothly.
         let is_pending = leader.epoch == Epoch::FIRST && leader.roster.version == 0;
         let may_go = |&rank: &u8| is_pending && leader.trusted && usize::from(rank) != leader.rank;
-        let replacement = self.bounds.leaver.filter(may_go).map(Command::Replace);
-        let is_new = |&command: &_| !leader.log.contains(&Entry { term: leader.term, command });
-        replacement.filter(is_new).into_iter().map(Action::Propose).for_each(add);
+        let Some(rank) = self.bounds.leaver.filter(may_go).filter(|_| leader.leaver().is_none())
+        else {
+            return;
+        };
+        if !leader.has_invitation() && self.bounds.invitation == Invitation::Possible {
+            add(Action::Propose(Command::Invite(rank)));
+        }
+        if !leader.has_invitation() || self.rule == Rule::InvitedNewcomerIsPassedOver {
+            add(Action::Propose(Command::Replace(rank, None)));
+        }
+        let Invited { stayer, newcomer } = leader.invited;
+        let is_rash = self.rule == Rule::UnfilledNewcomerStandsIn;
+        let named = newcomer.or(is_rash.then(|| state.replica(NEWCOMER).disk));
+        if named.is_some() && (stayer || self.rule == Rule::OldInvitationsCount) {
+            add(Action::Propose(Command::Replace(rank, named)));
+        }
     }
 
     fn operator(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
@@ -208,7 +236,7 @@ impl Shard {
     /// A client of the replica's own epoch, or of an earlier one, asks for a `Command::Write`.
     fn clients(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
         let numbers = state.epochs.iter().filter(|it| it.is_founded).map(|it| it.map.epoch.number);
-        let has_room = replica.role != Role::Leader || replica.log.len() < self.bounds.entries;
+        let has_room = replica.role != Role::Leader || replica.log.len() < self.log_max();
         let is_later = |&number: &u8| number > replica.epoch.number;
         if self.bounds.has_clients && has_room {
             numbers.filter(is_later).map(Action::ClientWrite).for_each(add);
@@ -229,7 +257,10 @@ impl Shard {
             send(from.message(to.disk, Body::Hello));
         }
         let is_heeded = from.epoch == to.epoch && from.term >= to.term;
-        if !from.takes_part(self.rule) || !is_heeded || !from.roster.lists(to.rank, to.disk) {
+        // The search leaves out a learner while nothing rests on it, but see `FillNewcomer`.
+        let is_needed = from.leaver().is_some() || from.asked_newcomer == Some(to.disk);
+        let is_addressed = from.roster.lists(to.rank, to.disk) || to.is_learner() && is_needed;
+        if !from.takes_part(self.rule) || !is_heeded || !is_addressed {
             return;
         }
         let ask =
@@ -239,7 +270,9 @@ impl Shard {
             Role::Follower => {}
             Role::Candidate => send(ask(false)),
             Role::Recovering(asked) => {
-                if asked[to.rank] == Some(to.disk) || self.rule == Rule::RecoveryAsksLatecomers {
+                if [asked[to.rank], from.asked_newcomer].contains(&Some(to.disk))
+                    || self.rule == Rule::RecoveryAsksLatecomers
+                {
                     send(ask(true));
                 }
             }
@@ -249,13 +282,17 @@ impl Shard {
                     || self.rule == Rule::LeaderSendsToAnyone
                 {
                     let is_news = |&length: &u8| {
-                        length > from.known_to_hold(to.rank)
+                        from.is_news(to.rank, length)
                             || to.term < from.term
                             || to.role != Role::Follower
                             || !to.log.starts_with(&from.log[..length.into()])
                     };
+                    let shortest = (self.bounds.invitation == Invitation::Made).into();
                     // A batch or a snapshot may stop short of the end of the log.
-                    (0..=from.log.len() as u8).filter(is_news).map(append).for_each(&mut *send);
+                    (shortest..=from.log.len() as u8)
+                        .filter(is_news)
+                        .map(append)
+                        .for_each(&mut *send);
                     // The search tries only the linearizable reads that would miss something.
                     let is_behind =
                         (1..state.committed(from.epoch).len()).contains(&from.commit.into());
@@ -299,11 +336,21 @@ impl Model for Shard {
                 fates.iter().for_each(|&fate| add(Action::Receive(message.clone(), fate)));
             };
             state.delayed.iter().filter(|it| it.to == replica.disk).cloned().for_each(&mut receive);
-            for from in state.replicas().filter(|from| from.rank != replica.rank) {
+            let is_other = |from: &&Replica| {
+                from.rank != replica.rank
+                    || (from.disk.machine() == NEWCOMER) != (machine == NEWCOMER)
+            };
+            for from in state.replicas().filter(is_other) {
                 self.messages(state, from, replica, &mut receive);
             }
-            // Until it hears of its move, the newcomer has nothing to lose and nothing to do.
+            // A learner only answers, and at first nothing rests on its disk.
             if machine == NEWCOMER && !replica.is_member() {
+                if replica.is_learner()
+                    && (replica.vote.is_some()
+                        || state.replicas().any(|it| it.leaver().is_some() && it.has_invitation()))
+                {
+                    self.faults(state, replica, add);
+                }
                 continue;
             }
             self.faults(state, replica, add);
@@ -316,16 +363,31 @@ impl Model for Shard {
             if !replica.trusted || self.bounds.has_marks {
                 add(Action::Apply);
             }
-            if replica.role == Role::Leader && replica.log.len() < self.bounds.entries {
+            if replica.role == Role::Leader && replica.log.len() < self.log_max() {
                 self.proposals(state, replica, add);
             }
-            // An operator's commands add so many states that those searches do without learners.
-            let is_learner = |it: &Replica| !it.is_member() && it.log.is_empty();
+            // An operator's commands add so many states that those searches do without this fill.
+            let is_empty = |it: &Replica| it.is_learner() && it.log.is_empty();
             if replica.role == Role::Leader
+                && self.bounds.invitation == Invitation::Never
                 && self.bounds.chosen.is_empty()
-                && state.machines[NEWCOMER].as_ref().is_some_and(is_learner)
+                && state.machines[NEWCOMER].as_ref().is_some_and(is_empty)
             {
-                (1..=replica.log.len() as u8).map(Action::FillNewcomer).for_each(add);
+                (1..=replica.log.len() as u8).map(Action::FillNewcomer).for_each(&mut *add);
+            }
+            // This one lets its disk be named. After that, it is sent appends like anyone.
+            let follows = |it: &Replica| {
+                it.is_learner() && it.term <= replica.term && it.epoch == replica.epoch
+            };
+            if replica.role == Role::Leader
+                && replica.invites_within(replica.log.len() as u8)
+                && replica.log.len() < self.log_max()
+                && self.bounds.leaver != Some(replica.rank as u8)
+                && (replica.invited.stayer || self.rule == Rule::OldInvitationsCount)
+                && replica.invited.newcomer.is_none()
+                && state.machines[NEWCOMER].as_ref().is_some_and(follows)
+            {
+                add(Action::FillNewcomer(replica.log.len() as u8));
             }
         }
     }
@@ -333,6 +395,10 @@ impl Model for Shard {
     fn next_state(&self, before: &State, (machine, action): Self::Action) -> Option<State> {
         let mut state = before.clone();
         state.act(machine, action, self.rule)?;
+        if let Some(leaver) = self.bounds.leaver {
+            let replicas = state.machines.iter_mut().flatten();
+            replicas.for_each(|it| it.forget_what_is_of_no_use(leaver.into(), self.log_max()));
+        }
         (state != *before).then_some(state)
     }
 

@@ -4,6 +4,7 @@ use crate::bad_disks::BadDisks;
 use crate::log::{
     Body, Command, DiskName, Entry, Epoch, Log, Map, NEWCOMER, Roster, TWINS, prefix,
 };
+use crate::moves::{Invitation, Invited};
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
 use crate::shard::{Bounds, Shard};
@@ -27,7 +28,9 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
     let Bounds { leaver, start, .. } = bounds;
     let starts_empty = start == Start::EmptyDisks;
     let write = Entry { term: 1, command: Command::Write };
-    let log = prefix(&[write], (start == Start::Written).into());
+    let mut log = prefix(&[write], (start == Start::Written).into());
+    let invited = leaver.filter(|_| bounds.invitation == Invitation::Made);
+    log.extend(invited.map(|rank| Entry { term: 1, command: Command::Invite(rank) }));
     let replica = |rank, machine| {
         let empty = Replica::new(rank, DiskName::first_of(machine), bounds.has_marks);
         let has_epoch = !starts_empty || rule == Rule::EmptyDisksFound;
@@ -40,6 +43,8 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
         Replica { epoch, whole, trusted, role, term: trusted.into(), log, voted_out, ..empty }
     };
     let [first, second, third] = [0, 1, 2].map(|rank| Some(replica(rank, rank)));
+    let invited = Invited { stayer: invited.is_some_and(|rank| rank > 0), newcomer: None };
+    let first = first.map(|leader| Replica { invited, ..leader });
     let newcomer = leaver.map(|rank| replica(rank.into(), NEWCOMER));
     let mut record = Record::new(Map { epoch: Epoch::FIRST, roster: Roster::default() }, None);
     (record.is_founded, record.terms_led) = (!starts_empty, u8::from(!starts_empty) << 1);

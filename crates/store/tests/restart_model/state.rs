@@ -201,6 +201,9 @@ impl State {
             }
             Action::Recover { term, peers } => {
                 replica.stand_for_recovery(term, peers, rule);
+                if replica.has_open_invitation(rule) {
+                    self.replica_mut(machine).asked_newcomer = Some(self.replica(NEWCOMER).disk);
+                }
                 self.recoveries.spend();
             }
             Action::Forget(rank) => replica.recovery_voters[rank] = None,
@@ -211,9 +214,7 @@ impl State {
                     replica.propose(Command::WriteFor(number), rule);
                 }
             }
-            Action::FillNewcomer(length) => {
-                self.replica_mut(NEWCOMER).log = prefix(&self.replica(machine).log, length);
-            }
+            Action::FillNewcomer(length) => self.fill_newcomer(machine, length, rule),
             Action::Receive(message, fate) => self.transmit(message, fate, rule)?,
             Action::ReadMap(map) => replica.read_map(map, rule),
             Action::SwapMap(map) => {
@@ -226,6 +227,15 @@ impl State {
         let machines = &self.machines;
         self.delayed.retain(|message| machines.iter().flatten().any(|it| it.could_use(message)));
         Some(())
+    }
+
+    fn fill_newcomer(&mut self, machine: usize, length: u8, rule: Rule) {
+        let leader = self.replica(machine);
+        let (term, log) = (leader.term, prefix(&leader.log, length));
+        if leader.invites_within(length) {
+            self.replica_mut(machine).invited.newcomer = Some(self.replica(NEWCOMER).disk);
+        }
+        self.replica_mut(NEWCOMER).append(term, &log, rule);
     }
 
     fn start_twin(&mut self, machine: usize, found: Found, rule: Rule) {
@@ -269,10 +279,12 @@ impl State {
         let reply = self.step(machine, |it, committed| it.receive(message, committed, rule));
         let replica = self.replica(machine);
         let is_stopped = replica.disk != disk && replica.epoch == epoch;
-        let passes_barrier = message.body == Body::StillFollowing
+        let is_followed = message.body == Body::StillFollowing
             && replica.could_use(message)
             && !replica.disbelieves(message, rule)
             && replica.counts(message, self.committed_for(replica), rule);
+        let mut following = replica.following;
+        let passes_barrier = is_followed && replica.tally(&mut following, message, 1, false) > 0;
         let is_accused = replica.has_forked && !self.lapses.has_rival_commits;
         let is_overwritten = replica.epoch == epoch && !replica.log.starts_with(&had);
         let knows_better = (0..3).any(|rank| replica.is_replaced(rank, message.applied, rule));
@@ -283,6 +295,7 @@ impl State {
         self.lapses.has_overwritten_applied |= is_overwritten;
         self.lapses.has_missed_fork |= misses_fork;
         self.lapses.has_stale_barrier |= passes_barrier;
+        self.replica_mut(machine).following = following;
         reply
     }
 
@@ -298,10 +311,10 @@ impl State {
         }
         let is_current = replica.epoch == self.latest().map.epoch && !self.is_stale_twin(&replica);
         if replica.trusted && !was_trusted && is_current {
-            self.mend(replica.rank);
+            self.mend(replica.rank, machine == NEWCOMER);
         }
         if let Some(gone) = (0..3).find(|&it| self.has_left(self.replica(it)) && !had_left[it]) {
-            self.mend(gone);
+            self.mend(gone, false);
         }
         self.machines[machine] = Some(replica);
         result

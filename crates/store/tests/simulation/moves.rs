@@ -211,7 +211,7 @@ fn a_late_heartbeat_does_not_turn_the_operator_away() {
     run(1040);
 }
 
-fn started(seed: u64, rank: usize) -> (World, Mover, usize) {
+pub(crate) fn started(seed: u64, rank: usize) -> (World, Mover, usize) {
     let mut world = World::new(seed, 3);
     let mut mover = Mover::new(&world);
     let newcomer = mover.begin(&mut world, rank);
@@ -263,7 +263,7 @@ fn a_move_waits_for_its_newcomer_and_can_be_called_off() {
 }
 
 /// At first the move is in the leader's log and cannot be committed. Later the newcomer is not yet
-/// trusted.
+/// trusted. It is paused meanwhile, or the shard would go on by itself.
 #[test]
 fn trusting_the_longest_log_gets_past_a_stayer_that_dies_at_any_moment_of_a_move() {
     let mut stops = 0;
@@ -272,6 +272,7 @@ fn trusting_the_longest_log_gets_past_a_stayer_that_dies_at_any_moment_of_a_move
         mover.tell_all(&mut world);
         world.run_ms(delay_ms);
         world.crash(2);
+        world.servers[newcomer].paused_until = world.now + Duration::from_millis(1_500);
         world.run_ms(1_500);
         let statuses = [0, 1, newcomer].map(|index| (world.status(index).unwrap(), index));
         if statuses.iter().all(|(status, _)| !status.ready) {
@@ -310,7 +311,7 @@ fn lose_stayer(
     world.check();
 }
 
-const CASTS: [(usize, usize); 6] = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
+pub(crate) const CASTS: [(usize, usize); 6] = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
 
 #[test]
 fn a_move_is_not_proposed_to_a_stayer_that_has_just_died() {
@@ -320,7 +321,6 @@ fn a_move_is_not_proposed_to_a_stayer_that_has_just_died() {
 }
 
 #[test]
-#[ignore = "known bug: one-death-in-a-move-stops-a-shard"]
 fn a_shard_goes_on_by_itself_if_a_stayer_dies_at_any_moment_of_a_move() {
     for (cast, delay_ms) in CASTS.into_iter().flat_map(|it| (0..150).map(move |ms| (it, ms))) {
         lose_stayer(cast, delay_ms, |_, _| true);

@@ -207,10 +207,29 @@ pub(super) fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
     stopped.map(trust).reduce(|sum, more| sum + more)
 }
 
-/// The one interruption that needs an operator. No saved write is lost, but no replica can know
-/// that.
+/// The newcomer is paused, so that it is likely not to be admitted yet.
 #[test]
-fn a_stayer_that_dies_before_the_newcomer_is_filled_stops_the_shard_and_loses_nothing() {
+fn a_stayer_that_dies_once_a_move_is_agreed_stops_no_shard() {
+    with_and_without_proofs(|bring_back| {
+        let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
+        for _ in 0..2 {
+            let Cast { newcomer, stayer, .. } = catch_move(&mut trial, Stage::Agreed);
+            trial.cluster.nodes.process(newcomer).pause();
+            trial.cluster.nodes.kill(stayer);
+            trial.await_failures();
+            trial.cluster.nodes.process(newcomer).resume();
+            trial.await_progress();
+            bring_back(&mut trial.cluster, stayer, Kept);
+            trial.await_rest();
+        }
+        trial.finish();
+    });
+}
+
+/// Like any reboot beside a dead replica, this needs an operator. No saved write is lost, but no
+/// replica can know that.
+#[test]
+fn a_stayer_that_dies_as_the_newcomer_reboots_stops_the_shard_and_loses_nothing() {
     with_and_without_proofs(|bring_back| {
         let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
         let mut trusted = 0;
@@ -219,7 +238,8 @@ fn a_stayer_that_dies_before_the_newcomer_is_filled_stops_the_shard_and_loses_no
             trial.cluster.nodes.process(newcomer).pause();
             trial.cluster.nodes.kill(stayer);
             trial.await_failures();
-            trial.cluster.nodes.process(newcomer).resume();
+            trial.cluster.nodes.kill(newcomer);
+            trial.cluster.reboot(newcomer, Kept);
             oncue_testing::wait_until("the shards go on without the stayer", || {
                 let count = trust_stopped(&trial.cluster, stayer);
                 count.inspect(|count| trusted += count).is_none()
