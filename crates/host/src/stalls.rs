@@ -187,3 +187,20 @@ fn timers_that_have_ended_leave_nothing_to_watch() {
     }
     assert_eq!(dialer.duties[0].due_at(), Time::NEVER);
 }
+
+/// They are cancelled in one step, and what is cancelled last is told first.
+#[test]
+fn an_ending_that_a_stalled_core_holds_is_told_as_it_is() {
+    let (runtime, (sink, rings)) = (host_and_nobody().0, channel());
+    let (dialer, (_release, released)) = (runtime.dialer(), channel());
+    let sinks: [Arc<dyn Sink>; 2] = [Arc::new(sink), Arc::new(Stuck(released.into()))];
+    let stalled = stall(dialer, 0);
+    for sink in sinks {
+        let (at, ticket) =
+            (os::now() + Duration::from_secs(5), Ticket { lane: 0, ..Ticket::fresh() });
+        assert!(dialer.start_timer(at, (sink, 0), ticket));
+        dialer.cancel(ticket);
+    }
+    drop(stalled);
+    assert_eq!(rings.recv_timeout(PATIENCE), Ok(Outcome::Busy(Refusal::Declined)));
+}

@@ -158,7 +158,8 @@ impl Core<'_> {
         let end = |core: &mut Self, ended: &mut Vec<Ended>| {
             shared.presences[core.index].calls.add(ended.len() as u64);
             // Before the outcome, since a program may exit on that.
-            if let Some(server) = ended.iter().find_map(|it| it.unheard.as_ref()) {
+            if let Some(server) = ended.iter().find_map(|it| it.unheard.clone()) {
+                shared.dialer.duties[lane].leave(ended);
                 advice::on_unheard_server(
                     core.meter.now(),
                     server.address(),

@@ -9,8 +9,9 @@ use oncue_proto::Time;
 
 use super::Core;
 
-/// A lane knows more of how a call has ended, so it has this long after the deadline to tell.
-const LANE_SLACK: Duration = Duration::from_millis(3);
+/// A lane knows more of how a call has ended, so it has this many looks after the deadline to tell.
+/// They are counted, and not timed, since a stall of the whole host gives the lane no chance.
+const SLACK_LOOKS: usize = 3;
 const LOOK_GAP_MIN: Duration = Duration::from_millis(1);
 /// A call that starts after one look is seldom overdue before the next.
 const LOOK_GAP_MAX: Duration = Duration::from_millis(5);
@@ -19,8 +20,10 @@ const LOOK_GAP_MAX: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub(super) struct Overdue {
     look_at_ns: CachePadded<AtomicU64>,
-    /// When the first call that the last look saw will be overdue. Only this wakes a core.
+    /// When the first call that the last look saw will be due. Only this wakes a core.
     wake_at_ns: AtomicU64,
+    /// When the last looks were, the latest first.
+    looked_at_ns: [AtomicU64; SLACK_LOOKS],
 }
 
 impl Overdue {
@@ -37,16 +40,19 @@ impl Core<'_> {
         if shared.overdue.look_at_ns.fetch_update(Relaxed, Relaxed, claim).is_err() {
             return;
         }
+        let shift = |later_ns, look: &AtomicU64| look.swap(later_ns, Relaxed);
+        let due_by =
+            Time::from_nanos(shared.overdue.looked_at_ns.iter().fold(now.as_nanos(), shift));
         let mut wake_at = Time::NEVER;
         for (lane, duties) in shared.dialer.duties.iter().enumerate() {
-            let overdue_at = duties.due_at() + LANE_SLACK;
-            if overdue_at <= now {
+            let due_at = duties.due_at();
+            if due_at <= due_by {
                 shared.overdue.wake_at_ns.store(0, Relaxed);
-                // The whole machine may have stalled, and the lane be free.
+                // The lane may only have been left, and be free.
                 self.attend(lane);
-                duties.end_overdue(now - LANE_SLACK);
+                duties.end_overdue(due_by);
             }
-            wake_at = wake_at.min(overdue_at);
+            wake_at = wake_at.min(due_at);
         }
         shared.overdue.wake_at_ns.store(wake_at.as_nanos(), Relaxed);
         let look_at = wake_at.clamp(now + LOOK_GAP_MIN, now + LOOK_GAP_MAX);

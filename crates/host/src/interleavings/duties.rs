@@ -35,7 +35,10 @@ fn enter(duties: &Duties, sink: &Arc<Told>, calls: &[(u64, Time)]) -> Duty {
 }
 
 fn time_out(duties: &Duties, duty: Duty, position: usize) {
-    duties.deliver(&mut vec![Ended::new(duty, position, Ending::Timeout)], &mut Vec::new());
+    let mut ended = vec![Ended::new(duty, position, Ending::Timeout)];
+    // So that both ways to a sink are explored.
+    duties.leave(&mut ended[..position]);
+    duties.deliver(&mut ended, &mut Vec::new());
 }
 
 #[test]

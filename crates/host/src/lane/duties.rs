@@ -57,6 +57,8 @@ struct Slot {
     /// Until it has been told of every call.
     sink: Option<Arc<dyn Sink>>,
     calls: Untold,
+    /// Outcomes that a core has left here while it tells other sinks. They are out of `calls`.
+    left: SmallVec<[(u64, Outcome<Buffer>); 1]>,
     untold: usize,
     /// The calls that the lane has yet to report, whether or not they are told.
     unreported: usize,
@@ -99,7 +101,7 @@ impl Duties {
         let ((shelf, at), count) = (self.find(duty), calls.len());
         let mut slot = shelf.slots[at].lock();
         *slot =
-            Slot { sink: Some(sink), calls, untold: count, unreported: count, barred: Vec::new() };
+            Slot { sink: Some(sink), calls, untold: count, unreported: count, ..Slot::default() };
         // A timer is never refused: it rings.
         shelf.refused_until_ns[at].store(if is_timer { STARTED } else { 0 }, Relaxed);
         shelf.due_ns[at].store(slot.due_ns(), SeqCst);
@@ -123,8 +125,24 @@ impl Duties {
         slot.calls[position].is_some()
     }
 
+    /// Leaves the outcomes in their slots, before this core does what may stall it, such as waking
+    /// a thread. Whoever finds them overdue then tells those. They must still be delivered.
+    pub(crate) fn leave(&self, ended: &mut [Ended]) {
+        for run in ended.chunk_by_mut(|one, next| one.duty == next.duty) {
+            let (shelf, at) = self.find(run[0].duty);
+            let mut slot = shelf.slots[at].lock();
+            for Ended { position, ending, .. } in run {
+                if let Some((token, _)) = slot.calls[*position].take() {
+                    slot.left.push((token, std::mem::replace(ending, Ending::Timeout).into()));
+                }
+            }
+        }
+    }
+
     /// Gives each run of `ended` calls to its sink at once. `run` is only room to work in.
     pub(crate) fn deliver(&self, ended: &mut Vec<Ended>, run: &mut Vec<(u64, Outcome<Buffer>)>) {
+        let first_run = ended.iter().take_while(|it| it.duty == ended[0].duty).count();
+        self.leave(&mut ended[first_run..]);
         let mut ended = ended.drain(..).peekable();
         while let Some(duty) = ended.peek().map(|first| first.duty) {
             let own = std::iter::from_fn(|| ended.next_if(|next| next.duty == duty));
@@ -144,6 +162,7 @@ impl Duties {
     ) -> Option<Arc<dyn Sink>> {
         let (shelf, at) = self.find(duty);
         let mut slot = shelf.slots[at].lock();
+        run.extend(std::mem::take(&mut slot.left));
         for (position, ending) in endings {
             slot.unreported -= 1;
             run.extend(slot.calls[position].take().map(|(token, _)| (token, ending.into())));
@@ -248,7 +267,8 @@ impl Slot {
                 if is_barred { Outcome::Busy(Refusal::Deadline) } else { outcome.clone() },
             ))
         };
-        let outcomes = Vec::from_iter(self.calls.iter_mut().enumerate().filter_map(take));
+        let mut outcomes = std::mem::take(&mut self.left).into_vec();
+        outcomes.extend(self.calls.iter_mut().enumerate().filter_map(take));
         due_ns.store(self.due_ns(), SeqCst);
         Some((self.sink_for(outcomes.len())?, outcomes))
     }
