@@ -36,18 +36,21 @@ fn lone_gets(address: SocketAddr) -> Shares {
     }
 }
 
-/// Sends `requests` again whenever all their replies have come.
-fn press(mut stream: TcpStream, requests: &str, end: Instant) {
+/// Sends `requests` again whenever all their replies have come. Returns the longest wait.
+fn press(mut stream: TcpStream, requests: &str, end: Instant) -> Duration {
+    let mut longest = Duration::ZERO;
     let (requests, mut piece) = (format!("{requests}mn\r\n"), [0; 4096]);
     while Instant::now() < end {
         stream.write_all(requests.as_bytes()).unwrap();
-        let mut replies = Vec::new();
+        let (mut replies, sent_at) = (Vec::new(), Instant::now());
         while !replies.ends_with(b"MN\r\n") {
             let length = stream.read(&mut piece).unwrap();
             assert!(length > 0, "the gateway hung up");
             replies.extend(&piece[..length]);
         }
+        longest = longest.max(sent_at.elapsed());
     }
+    longest
 }
 
 /// How a lone client fares at a gateway that `connections` press, and at one that none does.
@@ -93,4 +96,30 @@ fn one_connections_large_reads_fail_no_small_read_of_another() {
     let requests = String::from_iter((0..31).map(|key| format!("mg large:{key}\r\n")));
     let [pressed, control] = beside(&cluster, 1, &requests);
     assert!(pressed.failed <= control.failed + 0.03, "{pressed:?}, and elsewhere {control:?}");
+}
+
+#[test]
+#[ignore = "known bug, at times: gateways-that-share-cpus-reply-late"]
+fn gateways_that_share_two_cpus_reply_in_time_in_a_flood() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
+    let allowed = nix::sched::sched_getaffinity(nix::unistd::Pid::this()).unwrap();
+    let cpus = (0..nix::sched::CpuSet::count()).filter(|&cpu| allowed.is_set(cpu).unwrap());
+    let cpus = Vec::from_iter(cpus.take(2).map(|cpu| cpu.to_string())).join(",");
+    let gateways = [(); 2].map(|()| {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let launch = Launch::new("taskset").args(["-c", &cpus, ONCUE, "gateway"]);
+        let launch = launch.args(["--map", &cluster.map, "--listen", &address.to_string()]);
+        let gateway = launch.spawn().unwrap();
+        Memcached::connect(address);
+        (gateway, address)
+    });
+    let crowd = Vec::from_iter((0..256).map(|it| TcpStream::connect(gateways[it % 2].1).unwrap()));
+    let requests = &String::from_iter((0..31).map(|key| format!("set k{key} 0 0 1\r\nv\r\n")));
+    let end = Instant::now() + RUN;
+    let longest = thread::scope(|scope| {
+        let start = |stream| scope.spawn(move || press(stream, requests, end));
+        Vec::from_iter(crowd.into_iter().map(start)).into_iter().map(|it| it.join().unwrap()).max()
+    });
+    assert!(longest <= Some(Duration::from_millis(50)), "{longest:?}");
 }

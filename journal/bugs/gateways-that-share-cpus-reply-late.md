@@ -1,0 +1,14 @@
+# Gateways that share their CPUs reply late in a flood
+
+This is open.
+
+**How it showed.** Two gateways shared two CPUs, and a flood of writes kept those about 80% busy. In most runs from 1 to 30 requests in 10,000 took over 50 ms, and the slowest 55 to 77.
+With faults and no flood, two runs in seven had a few replies of up to 54 ms.
+
+**Cause.** Twelve threads take turns on two CPUs. In a trace of the flood, connections that had been woken waited up to 31 ms for their thread, and a timer of 1 ms took up to 39.
+A request may use 40 ms, so a wait of over 10 near its end makes it late. The replies without a flood were not traced.
+
+**Fix.** None was found. Fewer threads (two or one for the connections, and one for calls) and a scheduler's slice of 0.3 ms each left late replies in most runs.
+Give each gateway CPUs of its own, or a shorter `--timeout-ms`.
+
+**Test.** `gateways_that_share_two_cpus_reply_in_time_in_a_flood`.
