@@ -4,7 +4,7 @@
 
 **Cause.** A refusal that found no room was still queued, and a connection could have 1,024 of them. HTTP/2 opened every stream that it could read before the gateway heard of any, and queued resets of its own for malformed ones.
 
-**Fix.** The gateway lets a connection's streams in one at a time, and charges for each before it reads the next. While a refusal that found no room is unsent, or a reset of HTTP/2's own cannot be written, the start of the next stream stays unread. Neither needs a window, so a client that reads is never stuck.
+**Fix.** The gateway lets a connection's streams in one at a time, and charges for each before it reads the next. While a refusal that found no room is unsent, or a reset of HTTP/2's own cannot be written, the start of the next stream stays unread. Neither needs a window, so a client that reads is never stuck. HTTP/2 also remembers its resets for 5 s, so a client whose malformed streams outnumber its calls by 64 is read no further.
 No client is cut off early for it any more, so one that pauses still learns every outcome. A call that is refused at once no longer takes the room that is kept for responses. A field is charged at what it takes, and not at what HTTP/2 counts. The same two floods now take 71 and 69 MiB.
 A body is charged for when its call takes it, so reading also pauses after every 32 KiB of frames. That brought a flood of one-byte frames from about 220 MiB to 135.
 

@@ -22,6 +22,9 @@ const HEADERS: u8 = 1;
 const FRAME_BYTES: usize = 256;
 /// A body is charged for when its call takes it, so the calls get a turn after this much.
 const BYTES_A_TURN: usize = 32 << 10;
+/// HTTP/2 remembers each stream that it has reset for seconds. A client is broken if it has opened
+/// this many more that were no calls than ones that were.
+const STRAYS_MAX: u64 = 64;
 
 /// A client's connection, as HTTP/2 sees it.
 pub(crate) struct Intake<Stream> {
@@ -32,6 +35,8 @@ pub(crate) struct Intake<Stream> {
     held_back: Bytes,
     /// How many calls the client had made when its last stream was let in.
     calls_before: Option<u64>,
+    /// The streams that were let in, and were no calls.
+    strays: u64,
     has_paused: bool,
     is_write_blocked: bool,
 }
@@ -79,6 +84,7 @@ impl<Stream> Intake<Stream> {
             frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
             held_back: Bytes::copy_from_slice(preface),
             calls_before: None,
+            strays: 0,
             has_paused: false,
             is_write_blocked: false,
         }
@@ -98,7 +104,12 @@ impl<Stream> Intake<Stream> {
                 return Poll::Pending;
             }
         }
+        // It still gets its responses, until it is cut off for a ping whose answer is not read.
+        if self.strays > self.client.calls_made() + STRAYS_MAX {
+            return Poll::Pending;
+        }
         ready!(self.client.unsent.poll_within_limit(context));
+        self.strays += u64::from(calls == self.calls_before);
         (self.calls_before, self.has_paused) = (calls, false);
         Poll::Ready(())
     }
