@@ -14,7 +14,7 @@ use crate::Error;
 
 /// Raised whenever a release can no longer read the folders of the one before. The stamp's own
 /// layout must never change.
-pub(super) const FORMAT: u32 = 10;
+pub(super) const FORMAT: u32 = 11;
 
 /// `what` is a folder or a file.
 pub(super) fn other_format(what: &Path, format: u32) -> Error {
@@ -73,7 +73,7 @@ mod tests {
     #[test]
     fn promises_change_their_layout_only_with_the_format() {
         let bytes = oncue_store::encode(&oncue_store::Promises::default()).len();
-        assert_eq!((FORMAT, bytes), (10, 39), "old promises would be unreadable; raise FORMAT");
+        assert_eq!((FORMAT, bytes), (11, 39), "old promises would be unreadable; raise FORMAT");
     }
 
     #[test]
