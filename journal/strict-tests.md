@@ -15,7 +15,7 @@ the marked test of an open bug, unless it asked for something that no document p
 | 8 | a hopeless request | 1,500 bytes, and a wait of 25 ms | **Fails** at 1,000 bytes, for 1.5 ms and for 25. It is marked with 3. |
 | 9 | a rolled-back pair | the third's last packets died first | **Restored**: the pause is gone. |
 | 10 | a choice after the map was set back | needs a second choice | **The old test was wrong.** |
-| 11 | calls to a lost server | one timeout in all | **The old test was wrong.** A run must now have 12 timeouts for each outage. |
+| 11 | calls to a lost server | one timeout in all | **The old test was wrong.** A run must now have 6 timeouts for each outage, which is half of the calls in flight. On quiet CPUs it had 19. |
 | 12 | six services on a core | waits for 100 probes, not 1,000 | **The old test was wrong.** |
 | 13 | `a_caller_gains_nothing_*` | one layout was held only to its control | **Restored**: each is held to both. |
 | 14 | the command's tests, the fault tests and the black box | one shard a server | **Restored**: the default of ten. [See below](#thirty-shards). |

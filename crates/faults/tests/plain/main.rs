@@ -120,9 +120,10 @@ impl Trial {
         assert!(findings.is_clean(), "{findings}");
         let cases = [tally.refused, tally.dropped, tally.timed_out.iter().sum()];
         assert!(!cases.contains(&0), "the load missed a case: {tally:?}");
-        // Not in each outage, since a server that is known to be silent is sent no more calls.
+        // Half of a caller's open calls. The rest may not have left, and a server that is known to
+        // be silent is sent no more.
         let timeouts: u64 = tally.timed_out[..SERVERS].iter().sum();
-        assert!(timeouts >= 12 * self.outages, "{timeouts} timeouts in {} outages", self.outages);
+        assert!(timeouts >= 6 * self.outages, "{timeouts} timeouts in {} outages", self.outages);
         self.host.stats()
     }
 }
