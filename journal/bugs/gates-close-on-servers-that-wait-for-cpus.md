@@ -1,4 +1,4 @@
-# Gates refuse a light load on servers that wait for CPUs
+# Gates refused a light load on servers that wait for CPUs
 
 **How it showed.** The gates that ended [the collapse](write-flood-collapses.md) brought it. Four servers of two cores each shared two CPUs, with 40 shards.
 Connections sent pipelines of 32 small writes, and rested for 0.1 s after a failure. These are the writes saved in a second, in one run of each:
@@ -10,12 +10,15 @@ Connections sent pipelines of 32 small writes, and rested for 0.1 s after a fail
 
 At four connections 66% were `Busy`, where 0.2% had been, and under 1% timed out either way.
 
-**Cause.** On such servers an attempt takes 7 to 10 ms of its 22 at any load, and more than one in 1,000 gets no answer. So the gate grows cautious, aims at 4.4 ms,
-which no window can reach, and closes to about three places. A caller cannot tell servers that are slow from servers that many other callers are flooding.
+**Cause.** On such servers an attempt takes 7 to 10 ms of its 22 at any load, and more than one in 1,000 gets no answer. So the gate grew cautious, aimed at 4.4 ms,
+which no window can reach, and closed to about three places. A caller cannot tell servers that are slow from servers that many other callers are flooding.
 
-**Fix.** Open. A larger allowance for small windows did not help. Keeping 32 places while writes are saved within three quarters of their timeout left 16% `Busy` at four
-connections, but 7% timed out at 16 to 64. Not tried: a server that says in its answers how many calls wait for its cores.
+**Fix.** It has two parts.
 
-Until then, give each core of a server a CPU of its own.
+- [The server says how many places may be kept](../../docs/control.md#gates). It fits its attempts' times to the number that are open, so it knows whether fewer would be quicker.
+  A fixed 20 places for each server raised the rates as much, but up to 4% timed out when the machine was slowest.
+- A pipeline's first write to a shard left alone, and the others waited a whole attempt for it, after which they were refused for want of time. Where attempts are slow, they now wait up to a millisecond and go together.
 
-**Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`.
+**Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`.
+
+**Cost.** Where an attempt takes over an eighth of its timeout, a write takes up to a millisecond longer. Such servers still [refuse some writes short of capacity](flood-on-shared-cpus-times-out.md).

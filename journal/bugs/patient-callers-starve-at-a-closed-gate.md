@@ -15,5 +15,5 @@ Keeping places without the first part let a hundred patient callers bring the co
 
 **Test.** `a_patient_caller_is_served_whole_by_servers_that_wait_long_for_cpus`. `a_flood_from_patient_callers_is_refused_and_the_rest_is_saved` guards against the collapse. `a_patient_caller_gets_past_a_dead_server_within_200_ms` fails without the bound by the mean. The second part shows only in the two fault tests.
 
-**Cost.** Patient callers [get past a dead server late](patient-callers-fail-over-late-on-slow-disks.md) if its writes were slow.
+**Cost.** Patient callers [got past a dead server late](patient-callers-fail-over-late-on-slow-disks.md) if its writes were slow. The fix of that changed the first part, and [the places that a server lets its callers keep](gates-close-on-servers-that-wait-for-cpus.md) have replaced the second.
 In the simulated flood of 300 patient callers, 0.7% of writes time out where 0.4% did, and 39,000 a second are saved where 29,000 were.

@@ -13,4 +13,4 @@ are their own: they are not measured, and they widen the window that they fill. 
 
 **Cost.** In the simulated flood of 300 callers just past capacity, 3.4 writes in 1,000 time out where 2.4 did. With fewer callers nothing changed. It was not measured on real processes.
 
-**What is left.** [Stuck shards' attempts still hold places](stuck-shards-hold-a-gates-places.md).
+**Since then,** stuck shards [have places of their own](stuck-shards-hold-a-gates-places.md), and do not widen the window.

@@ -59,7 +59,7 @@ pub use server::disk::{Log, snapshots};
 pub use server::{ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
 /// For the benchmark, which plays servers. It may change in any release.
 #[doc(hidden)]
-pub use wire::add_held_time;
+pub use wire::add_notice;
 
 /// The host's clock, as the store's core takes it.
 fn now() -> oncue_store::Time {

@@ -5,9 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue::{Buffer, CallError, ErrorKind, MESSAGE_BYTES_MAX, Method, RawMethod};
+use oncue_store::gate::Notice;
 use oncue_store::wire::PART_BYTES_MAX;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U16, U32};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::{CacheEntry, ShardMap};
 
@@ -94,14 +97,25 @@ pub(crate) fn undecodable() -> CallError {
     call_error(ErrorKind::Undecodable, oncue_store::Malformed)
 }
 
-/// Ends the response to a write or a barrier with the time for which its replica held it. The rest
-/// of an attempt's time shows its sender the queues on the way.
-pub fn add_held_time(response: &mut Vec<u8>, held: Duration) {
-    response.extend(u32::try_from(held.as_micros()).unwrap_or(u32::MAX).to_le_bytes());
+/// Ends the response to a write or a barrier with its server's word to the caller's gate.
+pub fn add_notice(response: &mut Vec<u8>, Notice { held, places, rest }: Notice) {
+    let micros = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
+    let (held_us, rest_us) = (micros(held).into(), micros(rest).into());
+    response.extend(NoticeBytes { held_us, rest_us, places: places.into() }.as_bytes());
 }
 
-/// Undoes [`add_held_time`].
-pub(crate) fn split_held_time(response: &[u8]) -> (&[u8], Duration) {
-    let (start, held_us) = response.split_last_chunk().unwrap_or((&[], &[0; 4]));
-    (start, Duration::from_micros(u32::from_le_bytes(*held_us).into()))
+/// Undoes [`add_notice`].
+pub(crate) fn split_notice(response: &[u8]) -> (&[u8], Notice) {
+    let time = |micros: U32| Duration::from_micros(micros.get().into());
+    NoticeBytes::read_from_suffix(response).map_or((&[], Notice::default()), |(start, it)| {
+        (start, Notice { held: time(it.held_us), places: it.places.get(), rest: time(it.rest_us) })
+    })
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct NoticeBytes {
+    held_us: U32,
+    rest_us: U32,
+    places: U16,
 }

@@ -156,6 +156,8 @@ pub struct Addressed {
     pub seen: [Place; 2],
     /// Random, and the same in a `stage` and its `write`. Zero if nothing is staged.
     pub staged: U64,
+    /// How many places are in use at the caller's [gate](crate::gate).
+    pub places: U16,
 }
 
 /// A read, at the replica that is asked. Each response is given to `join` as parts, so that the

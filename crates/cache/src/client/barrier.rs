@@ -15,7 +15,7 @@ use super::pause;
 use super::read::{ReadSink, Reader};
 use super::routes::Routes;
 use super::write::as_if_by_replica;
-use crate::wire::split_held_time;
+use crate::wire::split_notice;
 
 /// Leaves time to find the new leader when the old one is dead. Each silence adds as much again.
 const ATTEMPT_TIME: Duration = Duration::from_millis(10);
@@ -68,12 +68,12 @@ impl Barrier {
 
     pub(super) fn take_verdict(mut self, verdict: Verdict, gate: &Arc<ServerGate>) {
         self.routes.cache.barrier_gates.crowd.fetch_sub(1, Relaxed);
-        let Verdict::Go { patience } = verdict else {
+        let Verdict::Go { patience, places } = verdict else {
             return self.give_up(oncue::Refusal::Overloaded);
         };
         self.attempts += 1;
         let (routes, gate, sent_at) = (Arc::clone(&self.routes), Arc::clone(gate), crate::now());
-        let header = routes.header(self.shard, 0);
+        let header = routes.header(self.shard, 0, places);
         let call = (routes.cache.methods.barrier, header.as_bytes().into());
         let time = ATTEMPT_TIME * (1 + self.silences) + patience;
         let deadline = self.deadline.min(oncue::now() + time);
@@ -97,11 +97,11 @@ impl Barrier {
         let (answer, sign) = match outcome {
             Outcome::Response(Ok(bytes)) => {
                 let answer = place.read_answer(&bytes);
-                let sign = Sign::of(&answer, split_held_time(&bytes).1);
+                let sign = Sign::of(&answer, split_notice(&bytes).1);
                 (answer, Some(sign))
             }
             Outcome::Response(Err(error)) => {
-                gate.leave(None);
+                gate.leave(shard, None);
                 return self.sink.finish(0, Outcome::Response(Err(error)));
             }
             Outcome::Busy(why) => {
@@ -111,13 +111,10 @@ impl Barrier {
             }
             Outcome::Timeout => (Answer::Unknown, Some(Sign::Silence)),
         };
-        gate.leave(sign.map(|sign| Sample {
-            sign,
+        gate.leave(
             shard,
-            sent_at,
-            size_time: Duration::ZERO,
-            timeout,
-        }));
+            sign.map(|sign| Sample { sign, sent_at, size_time: Duration::ZERO, timeout }),
+        );
         self.silences += u32::from(answer == Answer::Unknown);
         let next = match answer {
             Answer::Done(_, progress) => {
@@ -170,7 +167,7 @@ mod tests {
         let waiting = Vec::from_iter((0..200).map(|_| patient.get_linearizable(b"k")));
         assert!(block_on(session(Duration::from_millis(500)).get_linearizable(b"k")).is_busy());
 
-        places.for_each(|_| gate.leave(None));
+        places.for_each(|_| gate.leave(0, None));
         assert!(waiting.into_iter().all(|it| matches!(block_on(it), Outcome::Response(Err(_)))));
     }
 }

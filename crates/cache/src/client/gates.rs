@@ -69,14 +69,14 @@ impl ServerGate {
     }
 
     /// Gives back a place, and lets the next have it.
-    pub(super) fn leave(self: &Arc<Self>, sample: Option<Sample>) {
+    pub(super) fn leave(self: &Arc<Self>, shard: usize, sample: Option<Sample>) {
         let mut state = self.0.lock();
-        state.gate.leave(sample, crate::now());
+        state.gate.leave(shard, sample, crate::now());
         self.serve(&mut state);
     }
 
-    pub(super) fn has_saved_since(&self, sent_at: oncue_store::Time) -> bool {
-        self.0.lock().gate.has_saved_since(sent_at)
+    pub(super) fn excuses_silence(&self, sent_at: oncue_store::Time) -> bool {
+        self.0.lock().gate.excuses_silence(sent_at)
     }
 
     /// Keeps one timer going for as long as any writer waits. `route` leads to the server.

@@ -65,10 +65,16 @@ impl Routes {
     }
 
     /// The start of a request for the shard's engine.
-    pub(super) fn header(&self, shard: usize, staged: u64) -> Addressed {
+    pub(super) fn header(&self, shard: usize, staged: u64, places: u16) -> Addressed {
         let (place, seen) = (self.place(shard), self.seen(shard));
         let seen = [seen.latest().into(), seen.unchecked().first().copied().unwrap_or_default()];
-        Addressed { shard_id: place.id.into(), known: place.known(), seen, staged: staged.into() }
+        Addressed {
+            shard_id: place.id.into(),
+            known: place.known(),
+            seen,
+            staged: staged.into(),
+            places: places.into(),
+        }
     }
 
     /// The route for a read, which the cache may confine to one server.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
-use oncue_store::gate::{Sample, Sign, Verdict, Want};
+use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
 use oncue_store::wire::{Addressed, PART_BYTES_MAX};
 use oncue_store::{Answer, Attempt, Ending, Refusal, Step, Writer, encode};
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use super::gates::{ServerGate, Waiter};
 use super::pause;
 use super::routes::Routes;
 use super::writers::Writers;
-use crate::wire::{join, split_held_time};
+use crate::wire::{join, split_notice};
 use crate::{Reply, Write};
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
@@ -37,9 +37,9 @@ pub(super) struct ShardWriter {
 
 enum Input {
     Write(Write, Time, Done),
-    /// With the time for which the replica held the attempt, if the answer is the replica's own.
-    Answer(Answer, Option<Duration>),
-    /// It had no answer in time, from a server that is saving other writes.
+    /// With its server's notice, if the answer is the replica's own.
+    Answer(Answer, Option<Notice>),
+    /// It had no answer in time, from a server that is saving other writes or is flooded.
     Overdue,
     /// The attempt did not reach the replica's log.
     Undelivered(oncue::Refusal),
@@ -66,6 +66,7 @@ struct Sending {
     deadline: Time,
     sent_at: oncue_store::Time,
     size_time: Duration,
+    places: u16,
 }
 
 impl Drop for ShardWriter {
@@ -110,7 +111,7 @@ impl ShardWriter {
             Next::Queue(gate, rank) => gate.watch(&self.routes.client, || {
                 self.routes.to_replica(self.shard, rank).map(Cow::into_owned)
             }),
-            Next::Leave(gate) => gate.leave(None),
+            Next::Leave(gate) => gate.leave(self.shard, None),
             Next::Pause => {
                 let this = Arc::clone(self);
                 pause::then(&self.routes.client, move || this.handle(Input::Resume));
@@ -183,10 +184,10 @@ impl ShardWriter {
             verdict
         });
         let next = match step {
-            Step::Send(Attempt { replica: rank, request, deadline, size_time }) => {
+            Step::Send(Attempt { replica: rank, request, deadline, size_time, places }) => {
                 let gate = passed.expect("it sends only with a place");
                 let deadline = Time::from_nanos(deadline.as_nanos() as u64);
-                let sending = Sending { gate, rank, deadline, sent_at: now, size_time };
+                let sending = Sending { gate, rank, deadline, sent_at: now, size_time, places };
                 Next::Send(sending, encode(request))
             }
             Step::Pause => Next::Pause,
@@ -216,10 +217,10 @@ impl ShardWriter {
 
     fn send(self: &Arc<Self>, sending: Sending, request: Vec<u8>) {
         if request.len() <= PART_BYTES_MAX {
-            let header = self.routes.header(self.shard, 0);
+            let header = self.routes.header(self.shard, 0, sending.places);
             return self.send_write(sending, join(&[header.as_bytes(), &request]));
         }
-        let header = self.routes.header(self.shard, rand::random::<u64>() | 1);
+        let header = self.routes.header(self.shard, rand::random::<u64>() | 1, sending.places);
         let (start, end) = request.split_at(PART_BYTES_MAX);
         let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
         let (this, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
@@ -247,7 +248,7 @@ impl ShardWriter {
                     if let (Answer::Done(..), Some(seen)) = (&answer, unchecked) {
                         this.routes.seen(this.shard).confirm(seen);
                     }
-                    Input::Answer(answer, Some(split_held_time(&bytes).1))
+                    Input::Answer(answer, Some(split_notice(&bytes).1))
                 }
                 Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
                     Input::Error(error)
@@ -263,15 +264,12 @@ impl ShardWriter {
 
     fn finish(self: &Arc<Self>, Sending { gate, sent_at, size_time, .. }: Sending, input: Input) {
         let timeout = self.timeout();
-        gate.leave(sign_of(&input).map(|sign| Sample {
-            sign,
-            shard: self.shard,
-            sent_at,
-            size_time,
-            timeout,
-        }));
+        gate.leave(
+            self.shard,
+            sign_of(&input).map(|sign| Sample { sign, sent_at, size_time, timeout }),
+        );
         self.handle(match input {
-            Input::Answer(_, None) if gate.has_saved_since(sent_at) => Input::Overdue,
+            Input::Answer(_, None) if gate.excuses_silence(sent_at) => Input::Overdue,
             input => input,
         });
     }
@@ -289,7 +287,7 @@ pub(super) fn as_if_by_replica(why: oncue::Refusal) -> Refusal {
 /// What the end of an attempt says of the queues on its way, if anything.
 fn sign_of(input: &Input) -> Option<Sign> {
     match input {
-        Input::Answer(answer, Some(held)) => Some(Sign::of(answer, *held)),
+        Input::Answer(answer, Some(notice)) => Some(Sign::of(answer, *notice)),
         Input::Answer(_, None) | Input::Undelivered(oncue::Refusal::Unreachable) => {
             Some(Sign::Silence)
         }

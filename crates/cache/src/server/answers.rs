@@ -4,31 +4,41 @@
 //! cores. So the engine wakes one handler of each few, and that one wakes the others.
 
 use std::cell::LazyCell;
-use std::time::Duration;
 
 use futures_channel::oneshot;
-use oncue_store::{Answer, Time};
+use oncue_store::Answer;
+use oncue_store::gate::{Notice, Usher, Visit};
 
 /// Waking this many holds a core no longer than a brief request does.
 const RELAYED_MAX: usize = 16;
 
 /// The engine's end of a handler's wait. If it is dropped, the answer is [`Answer::Unknown`].
 pub(super) struct Waiter {
-    sender: oneshot::Sender<(Timed, Vec<(Waiter, Timed)>)>,
-    /// When the engine gave its write or barrier to a replica.
-    taken_at: Option<Time>,
+    sender: oneshot::Sender<(Noted, Vec<(Waiter, Noted)>)>,
+    /// Set once the engine has taken its write or barrier.
+    visit: Option<(Kind, Visit)>,
 }
 
-/// An answer, and the time for which the replica held the write.
-type Timed = (Answer, Duration);
+/// Callers have separate gates for these, so each has its own usher.
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    Write,
+    Barrier,
+}
+
+#[derive(Default)]
+pub(super) struct Ushers([Usher; 2]);
+
+/// An answer, and the word to its caller's gate.
+type Noted = (Answer, Notice);
 
 /// A waiter, and the answer that it will be given.
-pub(super) fn wait() -> (Waiter, impl Future<Output = Timed>) {
+pub(super) fn wait() -> (Waiter, impl Future<Output = Noted>) {
     let (sender, receiver) = oneshot::channel();
-    let waiter = Waiter { sender, taken_at: None };
+    let waiter = Waiter { sender, visit: None };
     let answer = async move {
         let Ok((answer, relayed)) = receiver.await else {
-            return (Answer::Unknown, Duration::ZERO);
+            return (Answer::Unknown, Notice::default());
         };
         relayed.into_iter().for_each(|(waiter, answer)| waiter.send(answer));
         answer
@@ -37,32 +47,35 @@ pub(super) fn wait() -> (Waiter, impl Future<Output = Timed>) {
 }
 
 impl Waiter {
-    pub(super) fn taken_at(self, now: Time) -> Self {
-        Self { taken_at: Some(now), ..self }
+    pub(super) fn taken(self, kind: Kind, visit: Visit) -> Self {
+        Self { visit: Some((kind, visit)), ..self }
     }
 
     /// For a write that no replica has held.
     pub(super) fn answer(self, answer: Answer) {
-        self.send((answer, Duration::ZERO));
+        self.send((answer, Notice::default()));
     }
 
-    fn send(self, answer: Timed) {
+    fn send(self, answer: Noted) {
         // This fails only if the handler has stopped waiting.
         let _ = self.sender.send((answer, Vec::new()));
     }
 }
 
-pub(super) fn send_all(answers: impl Iterator<Item = (Waiter, Answer)>) {
-    let now = LazyCell::new(crate::now);
-    let mut answers = answers.map(|(waiter, answer)| {
-        let held = waiter.taken_at.map(|taken_at| now.saturating_sub(taken_at));
-        (waiter, (answer, held.unwrap_or_default()))
-    });
-    while let Some((Waiter { sender, .. }, answer)) = answers.next() {
-        if let Err((_, relayed)) =
-            sender.send((answer, answers.by_ref().take(RELAYED_MAX).collect()))
-        {
-            relayed.into_iter().for_each(|(waiter, answer)| waiter.send(answer));
+impl Ushers {
+    pub(super) fn send_all(&mut self, answers: impl Iterator<Item = (Waiter, Answer)>) {
+        let now = LazyCell::new(crate::now);
+        let mut answers = answers.map(|(waiter, answer)| {
+            let notice =
+                waiter.visit.map(|(kind, visit)| self.0[kind as usize].answer(visit, *now));
+            (waiter, (answer, notice.unwrap_or_default()))
+        });
+        while let Some((Waiter { sender, .. }, answer)) = answers.next() {
+            if let Err((_, relayed)) =
+                sender.send((answer, answers.by_ref().take(RELAYED_MAX).collect()))
+            {
+                relayed.into_iter().for_each(|(waiter, answer)| waiter.send(answer));
+            }
         }
     }
 }
@@ -80,7 +93,7 @@ mod tests {
         let answer = |number| Answer::Refused(Refusal::TooHeavy(number));
         let (waiters, waits): (Vec<_>, Vec<_>) = (0..100).map(|_| wait()).unzip();
         let kept: Vec<_> = waits.into_iter().step_by(3).collect();
-        send_all(waiters.into_iter().zip((0..).map(answer)));
+        Ushers::default().send_all(waiters.into_iter().zip((0..).map(answer)));
         let answers = block_on(join_all(kept)).into_iter().map(|(answer, _)| answer);
         assert!(answers.eq((0..100).step_by(3).map(answer)));
     }

@@ -2,17 +2,19 @@
 //! waits for anything.
 
 use std::collections::VecDeque;
+use std::iter::once;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use oncue::{Buffer, Times};
+use oncue_store::gate::Visit;
 use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
 use oncue_store::{Answer, Conditions, Refusal, Replica, Surroundings, Time, WriteRequest, decode};
 use zerocopy::FromBytes;
 
 use super::ServerConfig;
-use super::answers::Waiter;
+use super::answers::{Kind, Waiter};
 use super::driver::Driven;
 use super::holdings::{Holding, Order};
 use super::links::Links;
@@ -149,15 +151,18 @@ impl Engine {
             Input::Write { slot, answer, .. } if self.shared.slots[slot].awaits_founded_map() => {
                 answer.answer(Answer::Refused(Refusal::Overloaded))
             }
-            Input::Write { arrived_at, answer, .. } if arrived_at + self.wait_max < now => {
-                self.shared.turned_away.add(Bound::Engine, 1);
-                answer.answer(Answer::Refused(Refusal::Overloaded))
-            }
             Input::Write { slot, header, payload, arrived_at, deadline, answer } => {
+                let visit =
+                    Visit { places: header.places.get(), arrived_at, taken_at: now, deadline };
+                let answer = answer.taken(Kind::Write, visit);
+                if arrived_at + self.wait_max < now {
+                    self.shared.turned_away.add(Bound::Engine, 1);
+                    let refusal = (answer, Answer::Refused(Refusal::Overloaded));
+                    return self.outlets.ushers.send_all(once(refusal));
+                }
                 self.waits.record(now.saturating_sub(arrived_at));
                 match self.read_request(&payload) {
                     Ok(request) => {
-                        let answer = answer.taken_at(now);
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             if !replica.turns_away(
                                 ticket,
@@ -171,8 +176,10 @@ impl Engine {
                     Err(refusal) => answer.answer(Answer::Refused(refusal)),
                 }
             }
-            Input::Barrier { slot, header, answer } => {
-                let answer = answer.taken_at(now);
+            Input::Barrier { slot, header, arrived_at, deadline, answer } => {
+                let visit =
+                    Visit { places: header.places.get(), arrived_at, taken_at: now, deadline };
+                let answer = answer.taken(Kind::Barrier, visit);
                 self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                     if !replica.turns_away(ticket, header.known, header.seen.map(Place::get)) {
                         replica.handle_barrier(ticket, now)

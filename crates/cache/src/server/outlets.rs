@@ -12,7 +12,7 @@ use oncue_store::{
     Answer, Epoch, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time, View,
 };
 
-use super::answers::{self, Waiter};
+use super::answers::{Ushers, Waiter};
 use super::holdings::Order;
 use super::links::Links;
 use super::shared::Shared;
@@ -45,6 +45,7 @@ pub(super) struct Outlets {
     pub(super) queues: Queues,
     /// For each replica that is leaving, what to drop once the disk has finished its work.
     pub(super) farewells: BTreeMap<usize, Sender<()>>,
+    pub(super) ushers: Ushers,
     published: BTreeMap<usize, Published>,
     /// Views that later writes have replaced.
     outgrown: Vec<Arc<View>>,
@@ -54,8 +55,8 @@ pub(super) struct Outlets {
 
 impl Outlets {
     pub(super) fn new(shared: Arc<Shared>, links: Links, queues: Queues) -> Self {
-        let (farewells, outgrown, published, saves) = Default::default();
-        Self { shared, links, queues, farewells, outgrown, published, saves }
+        let (farewells, outgrown, published, saves, ushers) = Default::default();
+        Self { shared, links, queues, farewells, outgrown, published, saves, ushers }
     }
 
     /// Has another thread free this memory, if that thread has room.
@@ -148,7 +149,7 @@ impl Surroundings for Outlets {
     }
 
     fn answer(&mut self, answers: impl Iterator<Item = (Waiter, Answer)>) {
-        answers::send_all(answers.inspect(|(_, answer)| {
+        self.ushers.send_all(answers.inspect(|(_, answer)| {
             let bound = match answer {
                 Answer::Refused(Refusal::Overloaded) => Bound::Waiting,
                 Answer::Refused(Refusal::NoRoom) => Bound::Room,

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures_channel::oneshot;
 use oncue::{Buffer, Context, Failure, Service};
+use oncue_store::gate::Notice;
 use oncue_store::wire::{Addressed, Get, Known};
 use oncue_store::{Answer, Holds, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
 use serde::de::DeserializeOwned;
@@ -17,7 +17,7 @@ use super::slot::Slot;
 use super::turned_away::Bound;
 use super::{ReadHook, status, witness};
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, Methods, REPLICATE, RESERVE, STATUS, STORE_SERVICE, add_held_time, join,
+    BEGIN_EPOCH, COMPARE, Methods, REPLICATE, RESERVE, STATUS, STORE_SERVICE, add_notice, join,
 };
 
 /// More than the end of the largest request.
@@ -40,8 +40,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         .handle(methods.get_batch, move |context, request| for_batch(context, &request))
         .handle(methods.get_large, move |context, request| for_large(context, &request))
         .handle_async(methods.write, move |context, payload| {
-            let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
-            let deadline = Time::from_nanos(context.deadline().as_nanos());
+            let (arrived_at, deadline) = times_of(&context);
             ask_engine(&for_write, payload, &|slot, header, payload, answer| {
                 if !for_write.slots[slot].admits(payload.len()) {
                     for_write.turned_away.add(Bound::Shed, 1);
@@ -54,9 +53,10 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             ..=STAGED_BYTES_MAX => for_stage.submit(Input::Stage(payload)).map(|()| Buffer::new()),
             _ => Err(malformed(())),
         })
-        .handle_async(methods.barrier, move |_, payload| {
+        .handle_async(methods.barrier, move |context, payload| {
+            let (arrived_at, deadline) = times_of(&context);
             ask_engine(&for_barrier, payload, &|slot, header, _, answer| {
-                Ok(Input::Barrier { slot, header, answer })
+                Ok(Input::Barrier { slot, header, arrived_at, deadline, answer })
             })
         })
 }
@@ -89,6 +89,11 @@ pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Se
             })
         })
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
+}
+
+/// When a call arrived, and its deadline.
+fn times_of(context: &Context) -> (Time, Time) {
+    [context.arrived_at(), context.deadline()].map(|it| Time::from_nanos(it.as_nanos())).into()
 }
 
 /// Reads a request that starts with the cluster and the server that it is meant for.
@@ -201,9 +206,9 @@ fn ask_engine(
     let shared = Arc::clone(shared);
     async move {
         let (slot, known, refusal) = submitted?;
-        let (answer, held) = match refusal {
+        let (answer, notice) = match refusal {
             None => answer.await,
-            Some(refusal) => (Answer::Refused(refusal), Duration::ZERO),
+            Some(refusal) => (Answer::Refused(refusal), Notice::default()),
         };
         if answer == Answer::Refused(Refusal::OtherHistory) {
             return Err(other_history());
@@ -214,7 +219,7 @@ fn ask_engine(
         } else if matches!(answer, Answer::Done(..)) && known.founding == 0 {
             response.extend(encode(&shared.slots[slot].latest().epoch.founding));
         }
-        add_held_time(&mut response, held);
+        add_notice(&mut response, notice);
         Ok(response.into())
     }
 }

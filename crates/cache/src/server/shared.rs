@@ -46,6 +46,8 @@ pub(super) enum Input {
     Barrier {
         slot: usize,
         header: Addressed,
+        arrived_at: Time,
+        deadline: Time,
         answer: Waiter,
     },
     Latest {

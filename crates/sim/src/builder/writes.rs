@@ -162,6 +162,7 @@ impl Builder {
                     known: Default::default(),
                     seen: Default::default(),
                     staged: u64::from(number).into(),
+                    places: 1.into(),
                 };
                 let payload = join(&[header.as_bytes(), &request]);
                 let route = self.client(client, context).routes.to([server], context.random);

@@ -2,16 +2,21 @@
 //!
 //! An attempt that has left can end as a timeout, and costs both hosts work even if it is refused.
 //! So the excess of a flood waits here, where giving up is cheap and is a clean `Busy`. Each shard
-//! has a line of its own and they take turns, so one that is stuck holds up no other.
+//! has a line of its own and they take turns, so one that is stuck holds up no other. The server's
+//! [`Usher`] says with each answer what may be sent.
 
 mod pace;
+mod slope;
+mod stuck;
+mod usher;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::pace::Pace;
 pub use self::pace::{Sample, Sign};
-use crate::Time;
+pub use self::usher::{Notice, Usher, Visit};
+use crate::{PAUSE, Time};
 
 /// A writer needs this much of its timeout for each that already waits in its process, which must
 /// be able to refuse them all in time.
@@ -22,8 +27,6 @@ const LINE_WRITERS_MIN: usize = 4;
 const OVERLOAD_MEMORY: Duration = Duration::from_millis(100);
 /// A shard's writes cost its servers less if they come together, so a turn is for this many.
 const TURN_ATTEMPTS: usize = 8;
-/// Attempts at a server that is away cost it nothing, but this host must still end them in time.
-const AWAY_OPEN_MAX: u32 = 1024;
 
 /// A writer that has an attempt to make.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +48,8 @@ pub enum Verdict {
     Go {
         /// How much longer than usual its attempt should be given.
         patience: Duration,
+        /// How many places are in use, which its attempt tells the server.
+        places: u16,
     },
     /// Its writes that must end by then are not to be sent.
     Refuse {
@@ -74,9 +79,8 @@ pub struct Gate<Waiter> {
 
 impl<Waiter> Default for Gate<Waiter> {
     fn default() -> Self {
-        let (pace, lines, turn_taken, last_number, review_at, overloaded_until) =
-            Default::default();
-        let is_away = false;
+        let (lines, turn_taken, last_number, review_at, overloaded_until) = Default::default();
+        let (pace, is_away) = (Pace::new(), false);
         Self { pace, lines, turn_taken, last_number, review_at, overloaded_until, is_away }
     }
 }
@@ -91,18 +95,25 @@ impl<Waiter> Gate<Waiter> {
     ) -> Option<Verdict> {
         let needed = self.pace.time_needed(want.timeout);
         let send_by = want.deadline.saturating_sub(needed);
-        let may_go = self.lines.is_empty() && self.has_room(now) || self.pace.exempts(want.shard);
+        let may_go = self.lines.iter().all(|line| !self.has_room(line.shard, now))
+            && self.has_room(want.shard, now);
+        let is_exempt = self.pace.exempts(want.shard, now);
+        // A writer has one attempt open at a time, so the rest of a pipeline would wait a whole
+        // attempt for the first write. Where that is long, a moment in line lets them go together.
+        let gathers = self.pace.is_slow(want.timeout) && now + 2 * PAUSE < send_by;
         // An idle gate always tries, or it would never learn that attempts are quick again.
-        if may_go && (now < send_by || self.pace.is_idle(now)) {
-            return Some(self.admit(want.deadline.saturating_sub(now)));
+        if (may_go && !gathers || is_exempt) && (now < send_by || self.pace.is_idle(now)) {
+            return Some(self.admit(want.shard, want.deadline, now));
         }
         if send_by <= now {
+            self.pace.heed(false);
             return Some(Verdict::Refuse { until: now + needed });
         }
         let place = self.lines.iter().position(|line| line.shard == want.shard);
         let is_long = place.is_some_and(|it| self.lines[it].waiters.len() >= LINE_WRITERS_MIN);
         if is_long && TIMEOUT_A_WAITING_WRITER * want.crowd as u32 > want.timeout {
             self.overloaded_until = now + OVERLOAD_MEMORY;
+            self.pace.heed(false);
             return Some(Verdict::Refuse { until: want.deadline });
         }
         let place = place.unwrap_or_else(|| {
@@ -123,20 +134,19 @@ impl<Waiter> Gate<Waiter> {
         }
     }
 
-    /// Takes back a place, with how its attempt ended if one was made.
-    pub fn leave(&mut self, sample: Option<Sample>, now: Time) {
-        self.pace.close(sample, self.has_waiters(), now);
+    /// Takes back a shard's place, with how its attempt ended if one was made.
+    pub fn leave(&mut self, shard: usize, sample: Option<Sample>, now: Time) {
+        let is_wanted = self.has_waiters() && self.pace.is_full(now);
+        self.pace.close(shard, sample, is_wanted, now);
     }
 
-    /// If the server has saved any write since an attempt was sent, that one's silence is no reason
-    /// to try another replica.
-    pub fn has_saved_since(&self, sent_at: Time) -> bool {
-        self.pace.saved_at > sent_at
+    /// If the server has saved any write since an attempt was sent, or has lately said that it is
+    /// flooded, that one's silence is no reason to try another replica.
+    pub fn excuses_silence(&self, sent_at: Time) -> bool {
+        !self.is_away && self.pace.excuses_silence(sent_at)
     }
 
     /// While it has, [`Gate::poll`] is due after each [`Gate::leave`] and every [`PAUSE`].
-    ///
-    /// [`PAUSE`]: crate::PAUSE
     pub fn has_waiters(&self) -> bool {
         !self.lines.is_empty()
     }
@@ -149,25 +159,27 @@ impl<Waiter> Gate<Waiter> {
             self.review_at = first.and_then(|(_, line)| send_by(line)).unwrap_or(Time::MAX);
             if let Some((place, _)) = first.filter(|_| self.review_at <= now) {
                 self.overloaded_until = now + OVERLOAD_MEMORY;
+                self.pace.heed(false);
                 let (until, waiter) = self.take(place, false);
                 return Some((waiter, Verdict::Refuse { until }));
             }
         }
-        if self.lines.is_empty() || !self.has_room(now) {
+        if !self.lines.iter().any(|line| self.has_room(line.shard, now)) {
             return None;
         }
-        if self.turn_taken >= TURN_ATTEMPTS {
+        while self.turn_taken >= TURN_ATTEMPTS || !self.has_room(self.lines[0].shard, now) {
             self.lines.rotate_left(1);
             self.turn_taken = 0;
         }
         self.turn_taken += 1;
+        let shard = self.lines[0].shard;
         // If some must be refused, it is those that are the most likely to time out.
         let (deadline, waiter) = self.take(0, now < self.overloaded_until);
-        Some((waiter, self.admit(deadline.saturating_sub(now))))
+        Some((waiter, self.admit(shard, deadline, now)))
     }
 
-    fn has_room(&self, now: Time) -> bool {
-        self.pace.has_room(now) || self.is_away && self.pace.open_count() < AWAY_OPEN_MAX
+    fn has_room(&self, shard: usize, now: Time) -> bool {
+        self.pace.has_room(shard, self.is_away, now)
     }
 
     fn take(&mut self, place: usize, wants_last: bool) -> (Time, Waiter) {
@@ -180,11 +192,12 @@ impl<Waiter> Gate<Waiter> {
         taken.expect("no line is empty").1
     }
 
-    fn admit(&mut self, time_left: Duration) -> Verdict {
-        self.pace.open();
-        let time_left = if self.is_away { Duration::ZERO } else { time_left };
+    fn admit(&mut self, shard: usize, deadline: Time, now: Time) -> Verdict {
+        let places = self.pace.open(shard, now);
+        let time_left = if self.is_away { Duration::ZERO } else { deadline.saturating_sub(now) };
         Verdict::Go {
-            patience: self.pace.patience().max(self.pace.patience_when_closed(time_left)),
+            patience: self.pace.patience().max(self.pace.patience_with(time_left)),
+            places,
         }
     }
 }

@@ -61,6 +61,8 @@ pub struct Attempt<'a> {
     pub deadline: Time,
     /// The part of its time that it was given for its size.
     pub size_time: Duration,
+    /// As in its gate's [`Verdict`].
+    pub places: u16,
 }
 
 /// What the caller of [`Writer::poll`] does next.
@@ -78,8 +80,8 @@ pub enum Step<'a> {
 enum Phase {
     Ready,
     AtGate,
-    /// It has a place at the gate, and that much patience.
-    Admitted(Duration),
+    /// It has a place at the gate.
+    Admitted(Verdict),
     Sent,
     MustPause,
     Paused,
@@ -211,7 +213,7 @@ impl<Tag> Writer<Tag> {
 
     /// Says what to do next. Call it after each of the other calls, then [`Writer::take_ended`].
     pub fn poll(&mut self, now: Time) -> Step<'_> {
-        self.poll_through(now, |_, _| Some(Verdict::Go { patience: Duration::ZERO }))
+        self.poll_through(now, |_, _| Some(Verdict::Go { patience: Duration::ZERO, places: 1 }))
     }
 
     /// The same, but each attempt must pass a gate, which is told its replica and its deadline. If
@@ -223,9 +225,9 @@ impl<Tag> Writer<Tag> {
     ) -> Step<'_> {
         let mut verdict = match self.phase {
             Phase::Sent | Phase::Paused | Phase::AtGate => return Step::Wait,
-            Phase::Admitted(patience) => {
+            Phase::Admitted(verdict) => {
                 self.phase = Phase::Ready;
-                Some(Verdict::Go { patience })
+                Some(verdict)
             }
             Phase::Ready | Phase::MustPause => None,
         };
@@ -237,7 +239,9 @@ impl<Tag> Writer<Tag> {
         }
         while let Some(deadline) = self.first_deadline() {
             match verdict.take().or_else(|| gate(self.leader, deadline)) {
-                Some(Verdict::Go { patience }) => return Step::Send(self.send(patience, now)),
+                Some(Verdict::Go { patience, places }) => {
+                    return Step::Send(self.send(patience, places, now));
+                }
                 Some(Verdict::Refuse { until }) => self.end_until(until.max(deadline)),
                 None => {
                     self.phase = Phase::AtGate;
@@ -254,7 +258,7 @@ impl<Tag> Writer<Tag> {
         assert_eq!(self.phase, Phase::AtGate);
         self.phase = Phase::Ready;
         match verdict {
-            Verdict::Go { patience } => self.phase = Phase::Admitted(patience),
+            Verdict::Go { .. } => self.phase = Phase::Admitted(verdict),
             Verdict::Refuse { until } => self.end_until(until),
         }
     }
@@ -276,7 +280,7 @@ impl<Tag> Writer<Tag> {
         }
     }
 
-    fn send(&mut self, patience: Duration, now: Time) -> Attempt<'_> {
+    fn send(&mut self, patience: Duration, places: u16, now: Time) -> Attempt<'_> {
         if self.flight.is_none() {
             self.flight = self.next_flight(now);
         }
@@ -293,7 +297,7 @@ impl<Tag> Writer<Tag> {
         let time = (time + size_time) * (1 + flight.extensions) + patience;
         let deadline = flight.deadline.min(now + time);
         flight.is_last_attempt = deadline == flight.deadline;
-        Attempt { replica: self.leader, request, deadline, size_time }
+        Attempt { replica: self.leader, request, deadline, size_time, places }
     }
 
     /// Ends a [`Step::Pause`].

@@ -73,7 +73,6 @@ fn so_is_a_flood_from_many_callers_with_a_few_writes_each() {
 }
 
 #[test]
-#[ignore = "known bug: thousand-light-callers-flood-a-server"]
 fn so_is_a_flood_from_a_thousand_callers() {
     expect_refusals_and_no_collapse(Setup { callers: 1_000, ..USUAL }, SECOND);
 }
@@ -115,7 +114,6 @@ fn a_patient_caller_is_served_whole_where_every_attempt_is_slow() {
 
 /// Fewer attempts would be no quicker, so a gate that closes only fails writes.
 #[test]
-#[ignore = "known bug: gates-close-on-servers-that-wait-for-cpus"]
 fn a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates() {
     let [with, without] = [true, false].map(|has_gates| {
         let cpu_wait = Duration::from_micros(2_500);
@@ -123,6 +121,14 @@ fn a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates(
     });
     assert!(without.saved >= without.offered * 8 / 10, "the servers are too slow: {without:?}");
     assert!(with.saved >= without.saved * 95 / 100, "{with:?} against {without:?}");
+}
+
+/// There is no time for a second attempt after the first.
+#[test]
+fn a_pipeline_to_a_slow_shard_is_saved_whole() {
+    let mut world = World::new(Setup { flush: Duration::from_millis(12), ..USUAL });
+    world.run(CAPACITY / 100, SECOND);
+    expect_whole(sum(world.pipeline(&[0, 1, 0, 0, 1])));
 }
 
 /// Many of its attempts are given up and repeated, as on a machine with ten threads for each CPU.
@@ -170,7 +176,6 @@ fn nor_do_many_stuck_shards_on_a_server_whose_other_writes_are_sparse() {
 }
 
 #[test]
-#[ignore = "known bug: stuck-shards-hold-a-gates-places"]
 fn nor_do_patient_writes_to_all_the_other_shards_of_a_server() {
     let mut world = World::new(USUAL);
     world.other_timeout = Some(2 * SECOND);
@@ -208,7 +213,6 @@ fn a_patient_caller_gets_past_a_dead_server_within_200_ms() {
 }
 
 #[test]
-#[ignore = "known bug: patient-callers-fail-over-late-on-slow-disks"]
 fn a_patient_caller_gets_past_a_dead_server_with_a_slow_disk_as_quickly() {
     (1..=20).map(Duration::from_millis).for_each(expect_quick_failover_for_the_patient);
 }

@@ -1,4 +1,5 @@
-//! Callers, with the writers and gates that ship, and played servers, on a simulated clock.
+//! Callers, with the writers and gates that ship, and played servers, with the ushers that ship, on
+//! a simulated clock.
 //!
 //! Every call costs its caller's core and its server's, in the order of arrival, even if it is then
 //! refused or comes too late. So without the gates a flood leaves nothing saved in time.
@@ -6,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use oncue_store::gate::{Gate, Sample, Sign, Verdict, Want};
+use oncue_store::gate::{Gate, Notice, Sample, Sign, Usher, Verdict, Visit, Want};
 use oncue_store::{
     Answer, Ending, Hints, PAUSE, Progress, Refusal, Reply, Step, Time, Write, WriteRequest, Writer,
 };
@@ -53,13 +54,16 @@ struct Call {
     server: usize,
     sent_at: Time,
     size_time: Duration,
+    places: u16,
 }
 
 enum Event {
     Arrive(u64, WriteRequest, Time),
-    /// The answer reaches the caller's socket, with the time for which the replica held the call.
-    Return(u64, Answer, Duration),
-    End(u64, Option<(Answer, Duration)>),
+    /// A server is done with a call. One that came too late has no answer.
+    Finish(u64, usize, Visit, Option<Answer>),
+    /// The answer reaches the caller's socket.
+    Return(u64, Answer, Notice),
+    End(u64, Option<(Answer, Notice)>),
     Resume(WriterId),
     Tick(usize, usize),
 }
@@ -86,6 +90,7 @@ pub(crate) struct World {
     death: Option<(usize, Time)>,
     callers: Vec<Caller>,
     servers_busy_until: [Time; SERVERS],
+    ushers: [Usher; SERVERS],
     /// A write's tag is its number, which is also its key, and when it was made.
     writers: BTreeMap<WriterId, Writer<(u64, Time)>>,
     calls: BTreeMap<u64, Call>,
@@ -110,6 +115,7 @@ impl World {
             death: None,
             callers: (0..setup.callers).map(|_| Caller { leaders, ..Caller::default() }).collect(),
             servers_busy_until: Default::default(),
+            ushers: Default::default(),
             writers: BTreeMap::new(),
             calls: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -142,6 +148,15 @@ impl World {
         std::mem::take(&mut self.tallies)
     }
 
+    /// Makes the writes of one session's pipeline at once, and gives their tally.
+    pub(crate) fn pipeline(&mut self, shards: &[usize]) -> [Tally; SHARDS] {
+        self.pass(self.now + self.setup.timeout);
+        self.tallies = Default::default();
+        shards.iter().for_each(|&shard| self.write((0, shard)));
+        self.pass(self.now + 2 * self.setup.timeout);
+        std::mem::take(&mut self.tallies)
+    }
+
     fn timeout_of(&self, session: usize) -> Duration {
         self.other_timeout.filter(|_| session % 2 == 1).unwrap_or(self.setup.timeout)
     }
@@ -164,10 +179,18 @@ impl World {
             self.now = first.key().0;
             match first.remove() {
                 Event::Arrive(number, request, deadline) => self.serve(number, &request, deadline),
-                Event::Return(number, answer, held) => {
+                Event::Finish(number, server, visit, answer) => {
+                    let notice = self.ushers[server].answer(visit, self.now);
+                    let Some(answer) = answer else { continue };
+                    self.schedule(
+                        self.now + self.setup.trip,
+                        Event::Return(number, answer, notice),
+                    );
+                }
+                Event::Return(number, answer, notice) => {
                     let Some(call) = self.calls.get(&number) else { continue };
                     let at = self.use_callers_core(call.writer);
-                    self.schedule(at, Event::End(number, Some((answer, held))));
+                    self.schedule(at, Event::End(number, Some((answer, notice))));
                 }
                 Event::End(number, answer) => self.end(number, answer),
                 Event::Resume(id) => {
@@ -204,12 +227,13 @@ impl World {
     }
 
     fn serve(&mut self, number: u64, request: &WriteRequest, deadline: Time) {
-        let Some(&Call { writer, server, .. }) = self.calls.get(&number) else { return };
+        let Some(&Call { writer, server, places, .. }) = self.calls.get(&number) else { return };
         if self.dead_for(server).is_some() {
             return;
         }
         let at = self.now.max(self.servers_busy_until[server]) + self.vary(self.setup.server_cost);
         self.servers_busy_until[server] = at;
+        let visit = Visit { places, arrived_at: self.now, taken_at: at, deadline };
         let first = writer.1 % SERVERS;
         let leader = match self.dead_for(first) {
             Some(time) if time >= ELECTION => (first + 1) % SERVERS,
@@ -219,8 +243,10 @@ impl World {
             (Answer::Refused(Refusal::NotLeader(Some(leader))), Duration::ZERO)
         } else if request.writes.is_empty() {
             (Answer::Refused(Refusal::Expired { time_ms: 0 }), Duration::ZERO)
-        } else if at >= deadline || self.stuck_shards.contains(&writer.1) {
+        } else if self.stuck_shards.contains(&writer.1) {
             return;
+        } else if at >= deadline {
+            return self.schedule(at, Event::Finish(number, server, visit, None));
         } else {
             let last = self.last_sequences.insert(writer, request.sequence).unwrap_or(0);
             assert!(last <= request.sequence, "a request overtook an earlier one");
@@ -234,7 +260,8 @@ impl World {
         // The leader waits before it takes the call, and it and a follower wait while it is held.
         let (before, held) =
             (self.wait_for_cpu(), held + self.wait_for_cpu() + self.wait_for_cpu());
-        self.schedule(at + before + held + self.setup.trip, Event::Return(number, answer, held));
+        let visit = Visit { taken_at: at + before, ..visit };
+        self.schedule(at + before + held, Event::Finish(number, server, visit, Some(answer)));
     }
 
     fn wait_for_cpu(&mut self) -> Duration {
@@ -250,22 +277,21 @@ impl World {
         self.setup.trip * if is_large { 6 } else { 2 }
     }
 
-    fn end(&mut self, number: u64, answer: Option<(Answer, Duration)>) {
-        let Some(Call { writer: id, server, sent_at, size_time }) = self.calls.remove(&number)
+    fn end(&mut self, number: u64, answer: Option<(Answer, Notice)>) {
+        let Some(Call { writer: id, server, sent_at, size_time, .. }) = self.calls.remove(&number)
         else {
             return;
         };
         let caller = id.0 % self.setup.callers;
         if self.setup.has_gates {
-            let sign = answer.as_ref().map_or(Sign::Silence, |(it, held)| Sign::of(it, *held));
-            let sample =
-                Sample { sign, shard: id.1, sent_at, size_time, timeout: self.timeout_of(id.0) };
-            self.callers[caller].gates[server].0.leave(Some(sample), self.now);
+            let sign = answer.as_ref().map_or(Sign::Silence, |(it, notice)| Sign::of(it, *notice));
+            let sample = Sample { sign, sent_at, size_time, timeout: self.timeout_of(id.0) };
+            self.callers[caller].gates[server].0.leave(id.1, Some(sample), self.now);
             self.open_gate(caller, server);
         }
         let writer = self.writers.get_mut(&id).unwrap();
         let stays =
-            answer.is_none() && self.callers[caller].gates[server].0.has_saved_since(sent_at);
+            answer.is_none() && self.callers[caller].gates[server].0.excuses_silence(sent_at);
         let after = |replica| if stays { replica } else { (replica + 1) % SERVERS };
         writer.handle_answer_choosing(answer.map_or(Answer::Unknown, |(answer, _)| answer), after);
         self.callers[caller].leaders[id.1] = writer.hints().leader;
@@ -308,7 +334,9 @@ impl World {
             Step::Send(attempt) => {
                 let (server, size_time, number) =
                     (attempt.replica, attempt.size_time, self.last_number);
-                self.calls.insert(number, Call { writer: id, server, sent_at: now, size_time });
+                let places = attempt.places;
+                self.calls
+                    .insert(number, Call { writer: id, server, sent_at: now, size_time, places });
                 let at =
                     self.use_callers_core(id) + self.crossing(attempt.request) - self.setup.trip;
                 self.schedule(at, Event::Arrive(number, attempt.request.clone(), attempt.deadline));
@@ -320,7 +348,7 @@ impl World {
             Step::Wait => (0..SERVERS).for_each(|server| self.watch(caller, server)),
         }
         if let Some(server) = place_at {
-            self.callers[caller].gates[server].0.leave(None, now);
+            self.callers[caller].gates[server].0.leave(shard, None, now);
         }
         for ((number, made_at), ending) in writer.take_ended() {
             assert!(now <= made_at + timeout + PAUSE, "a write ended after {:?}", now - made_at);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use oncue::{Buffer, Time};
 use oncue_proto::{Answer, Status, Target};
 use oncue_sched::{MethodSpec, ServiceSpec};
+use oncue_store::gate::Notice;
 use oncue_store::wire::{Addressed, Get};
 use oncue_store::{Refusal, Seen, encode};
 use parking_lot::Mutex;
@@ -118,7 +119,7 @@ impl Handlers {
         let is_saved = matches!(answer, oncue_store::Answer::Done(..));
         let wait = if is_saved { SAVE_TIME } else { Duration::ZERO };
         let mut response = encode(&answer);
-        oncue_cache::add_held_time(&mut response, wait);
+        oncue_cache::add_notice(&mut response, Notice { held: wait, ..Notice::default() });
         Some(Handled { wait, ..Handled::after(0, response.into()) })
     }
 

@@ -1,0 +1,170 @@
+//! A server's half of the gates: what it tells each caller that it may send.
+//!
+//! A caller sees only that its own attempts are slow. The server sees all callers' attempts, so it
+//! knows whether fewer would be quicker, and it can give turns to more callers than it has places.
+
+use std::time::Duration;
+
+use super::slope::Slope;
+use crate::{PAUSE, Time};
+
+/// So many open attempts are no flood, however slow they are, unless they stand in a queue.
+const PLACES_FEW: f32 = 24.0;
+/// Of those, callers may keep as many as add this share of an attempt's time to it.
+const KEPT_DELAY_SHARE: f32 = 0.1;
+/// A queue is standing once so many attempts in a row have not been prompt.
+const STANDING_ATTEMPTS: u32 = 24;
+/// A wait is prompt if it is under this, or under a quarter of the mean. Waits for a CPU are of all
+/// lengths, but in a queue that a flood keeps up everyone waits about as long as the one before.
+const WAIT_PROMPT: Duration = Duration::from_millis(1);
+/// The means are of about this long.
+const MEMORY: Duration = Duration::from_millis(20);
+const RATE_MEMORY: Duration = Duration::from_millis(100);
+/// Crowded attempts are a flood once they take this share of their time.
+const FLOODED_SHARE: f32 = 0.3;
+/// In a flood turns are given at this share of the rate that is being served, so that it drains.
+const DRAINING_SHARE: f32 = 0.9;
+/// The rate then grows by `exp((time / this)²)`: slowly at first, since it was about right.
+const RECOVERY_TIME: Duration = Duration::from_secs(3);
+/// A flood's first turns are put off by so many times the excess of its attempts' time. Only the
+/// callers that have been answered know of it, so they must make room for the others.
+const ONSET_FACTOR: f32 = 12.0;
+const ONSET_REST_MAX: Duration = Duration::from_millis(200);
+/// No turn is further off, or a caller would be slow to hear that a flood is over.
+pub(super) const REST_MAX: Duration = Duration::from_millis(500);
+
+/// An attempt that has reached its server.
+#[derive(Clone, Copy, Debug)]
+pub struct Visit {
+    /// The places that its caller is using, from its [`Verdict`](super::Verdict).
+    pub places: u16,
+    /// When it reached the server.
+    pub arrived_at: Time,
+    /// When its replica took it, or it was refused.
+    pub taken_at: Time,
+    /// When its caller stops waiting.
+    pub deadline: Time,
+}
+
+/// What goes back with each answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Notice {
+    /// The time for which the replica held the attempt.
+    pub held: Duration,
+    /// The caller may keep this many places, since fewer would make no attempt quicker.
+    pub places: u16,
+    /// If this is not zero the caller has one place, and its next turn is this far off.
+    pub rest: Duration,
+}
+
+/// Watches the attempts that one server answers, and gives each its [`Notice`].
+#[derive(Default)]
+pub struct Usher {
+    /// Fading sums over the attempts: their number, that of those whose callers have one place, and
+    /// the seconds that they waited, took in all and were allowed.
+    count: f32,
+    lone: f32,
+    waited: f32,
+    took: f32,
+    allowed: f32,
+    /// Attempts a second.
+    rate: f32,
+    answered_at: Time,
+    slow_in_a_row: u32,
+    slope: Slope,
+    /// When there was last a flood, and the rate that was served then.
+    flood: Option<(Time, f32)>,
+    last_turn_at: Time,
+}
+
+impl Usher {
+    /// Call it as each attempt is answered.
+    pub fn answer(&mut self, visit: Visit, now: Time) -> Notice {
+        self.measure(visit, now);
+        let open = self.open();
+        let is_standing = self.slow_in_a_row >= STANDING_ATTEMPTS;
+        let is_waiting = self.waited > self.count * WAIT_PROMPT.as_secs_f32() / 2.0;
+        let is_crowded = is_standing || is_waiting && open > PLACES_FEW;
+        let excess = (self.took - FLOODED_SHARE * self.allowed) / self.count;
+        // Heavier callers' windows end their own flood, and a light one beside them does not pay.
+        let needs_turns = 2.0 * self.lone > self.count;
+        if needs_turns && is_crowded && excess > 0.0 && self.slow_in_a_row > 0 {
+            self.flood = Some((now, self.rate.max(self.count / MEMORY.as_secs_f32())));
+            let rest = Duration::from_secs_f32(ONSET_FACTOR * excess);
+            self.last_turn_at = self.last_turn_at.max(now + rest.min(ONSET_REST_MAX));
+        }
+        let share = (f32::from(visit.places) / open).min(1.0);
+        let harmless = self.slope.open_within(KEPT_DELAY_SHARE * self.allowed / self.count);
+        Notice {
+            held: now.saturating_sub(visit.taken_at),
+            places: if is_standing { 0 } else { (share * harmless.min(PLACES_FEW)) as u16 },
+            rest: if visit.places <= 1 { self.next_turn(now) - now } else { Duration::ZERO },
+        }
+    }
+
+    /// The time that attempts spend here in a second is the number that are open.
+    fn open(&self) -> f32 {
+        self.took / MEMORY.as_secs_f32()
+    }
+
+    fn measure(&mut self, Visit { places, arrived_at, taken_at, deadline }: Visit, now: Time) {
+        let age = now.saturating_sub(std::mem::replace(&mut self.answered_at, now));
+        let kept = |memory| (-age.div_duration_f32(memory)).exp();
+        self.rate = self.rate * kept(RATE_MEMORY) + 1.0 / RATE_MEMORY.as_secs_f32();
+        let since_arrival = |at: Time| at.saturating_sub(arrived_at).as_secs_f32();
+        let (kept, wait) = (kept(MEMORY), since_arrival(taken_at));
+        self.slope.add(self.open() * kept, since_arrival(now));
+        self.count = self.count * kept + 1.0;
+        self.lone = self.lone * kept + f32::from(places <= 1);
+        self.waited = self.waited * kept + wait;
+        self.took = self.took * kept + since_arrival(now);
+        self.allowed = self.allowed * kept + since_arrival(deadline);
+        let is_prompt = wait < WAIT_PROMPT.as_secs_f32().max(self.waited / self.count / 4.0);
+        self.slow_in_a_row = if is_prompt { 0 } else { self.slow_in_a_row.saturating_add(1) };
+    }
+
+    /// Callers that are down to one place can send less only by resting. Each is given the next
+    /// free turn, so together they send at a known rate, however many they are and however seldom
+    /// each hears from us.
+    fn next_turn(&mut self, now: Time) -> Time {
+        let Some((flooded_at, rate)) = self.flood else { return now };
+        let calm = now.saturating_sub(flooded_at).div_duration_f32(RECOVERY_TIME);
+        let gap = Duration::from_secs_f32((-calm * calm).exp() / (DRAINING_SHARE * rate));
+        self.last_turn_at = (self.last_turn_at + gap).clamp(now, now + REST_MAX);
+        // A caller's timer is no finer.
+        if self.last_turn_at < now + PAUSE { now } else { self.last_turn_at }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Answers 5,000 attempts in a second. `visit` gives each one's places and its wait.
+    fn notices(visit: impl Fn(u32) -> (u16, Duration)) -> Vec<Notice> {
+        let mut usher = Usher::default();
+        Vec::from_iter((0..5_000).map(|number| {
+            let (now, (places, wait)) = (1_000 * MS + MS / 5 * number, visit(number));
+            let (arrived_at, taken_at) = (now - MS - wait, now - MS);
+            usher
+                .answer(Visit { places, arrived_at, taken_at, deadline: arrived_at + 22 * MS }, now)
+        }))
+    }
+
+    #[test]
+    fn a_light_caller_rests_in_a_flood_of_its_like_and_not_beside_a_heavy_one() {
+        let among_light = notices(|_| (1, 10 * MS));
+        assert!(among_light[100..].iter().all(|it| it.rest > 10 * MS && it.rest <= REST_MAX));
+        let beside_heavy = notices(|number| (if number % 10 == 0 { 1 } else { 50 }, 10 * MS));
+        assert!(beside_heavy.iter().all(|it| it.rest.is_zero()));
+    }
+
+    #[test]
+    fn no_place_is_kept_in_a_standing_queue_however_short() {
+        assert!(notices(|_| (4, 2 * MS))[100..].iter().all(|it| it.places == 0));
+        let at_times = notices(|number| (4, 2 * MS * (number % 2)));
+        assert!(at_times[100..].iter().all(|it| it.places >= 4));
+    }
+}
