@@ -14,6 +14,7 @@ So a lane now marks a barred call in its slot, and must take the mark back befor
 
 **Test.** `a_rush_is_refused_although_its_server_stalls_before_it_says_so`, in which 751 of 800 timed out, and `a_late_copy_cannot_run_a_write_that_its_caller_has_called_busy`.
 `a_write_that_was_barred_when_its_lane_stalled_is_refused_and_never_runs`. `a_request_that_cannot_start_in_time_*` insists on a refusal again.
+`no_order_of_frames_runs_a_write_twice_or_runs_one_that_was_busy` fails if a bar is ignored, or its number is at either end. The swarm's first 200 seeds notice none of those.
 
 **Cost.** 13 bytes with each notice, with the grant that follows one, and with the bytes that follow that. If that grant is lost, the repair can take a round trip more. A probe that comes before its time is smaller. A barred call takes its slot's lock twice more, under its lane's.
 Of 1,800 simulated [bursts](servable-bursts-have-holes.md), 118 have a hole, where 110 had.

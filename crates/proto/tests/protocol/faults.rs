@@ -9,7 +9,7 @@ use crate::world::{Record, TIMEOUT, Weather, World, micros};
 
 const CLIENTS: usize = 3;
 
-fn seeds(count: u64) -> impl Iterator<Item = u64> {
+pub(crate) fn seeds(count: u64) -> impl Iterator<Item = u64> {
     let chosen = std::env::var("ONCUE_SEED").ok().map(|seed| seed.parse().unwrap());
     chosen.map_or(0..count, |seed| seed..seed + 1).inspect(|seed| println!("ONCUE_SEED={seed}"))
 }
