@@ -45,7 +45,8 @@ impl CatchUp {
         let lasted = *self.allowance_lasted.get_or_insert(elapsed);
         let is_over_least_rate = 6 * u128::from(excess_bytes) * lasted.as_micros()
             >= 5 * u128::from(self.allowance_bytes) * (elapsed - lasted).as_micros();
-        is_over_least_rate && 2 * excess_bytes > delivered_bytes
+        // A catch-up outlasts its backlog by a beat or two, and then there is nothing to wait for.
+        is_over_least_rate && 2 * excess_bytes > delivered_bytes && delivered_bytes < written_bytes
     }
 }
 
@@ -142,5 +143,24 @@ impl Replica {
             (held_by_present.min(held_by_catching_up), limits.log_for_absent_bytes),
             (held_by_catching_up, limits.log_for_present_bytes()),
         ]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_write_waits_for_a_follower_that_has_the_whole_log() {
+        let (began_at, now) = (Time::ZERO, Time::from_millis(12));
+        let mut catch_up = CatchUp {
+            held_index: 0,
+            offset: 0,
+            began_at,
+            allowance_bytes: 40_000,
+            allowance_lasted: None,
+        };
+        assert!(catch_up.is_outrun(95_000, 90_000, now));
+        assert!(!catch_up.is_outrun(95_000, 95_000, now));
     }
 }
