@@ -24,6 +24,7 @@ use tower_service::Service;
 use crate::Gateway;
 use crate::connection::STREAMS_MAX;
 use crate::memory::{Account, Charge};
+use crate::unread::{RequestBody, Waits};
 use crate::unsent::{Room, Unsent};
 
 /// About what a call's task and its stream take.
@@ -40,6 +41,7 @@ pub(crate) struct Client {
     channel: Channel,
     address: HeaderValue,
     account: Arc<Account>,
+    waits: Arc<Waits>,
     patience: Duration,
     calls: Semaphore,
     calls_made: AtomicU64,
@@ -53,6 +55,7 @@ impl Client {
             channel: gateway.channel.clone(),
             address: peer.ip().to_string().parse().expect("an address is plain text"),
             account: Arc::new(Account::new(&gateway.memory)),
+            waits: Arc::clone(&gateway.waits),
             patience: gateway.limits.patience,
             calls: Semaphore::new(CALLS_MAX),
             calls_made: AtomicU64::new(0),
@@ -87,6 +90,7 @@ impl Client {
     ) -> impl Future<Output = Response<WholeBody>> + use<> {
         self.calls_made.fetch_add(1, Relaxed);
         let (client, mut is_closing) = (Arc::clone(self), self.is_closing.subscribe());
+        let request = request.map(|body| RequestBody::new(body, &self.waits));
         let admitted = match self.admit(&request) {
             Ok(charge) => Ok((request, charge)),
             // The room beyond the limit is kept for the outcomes of calls that may have run.
@@ -114,7 +118,7 @@ impl Client {
         }
     }
 
-    fn admit(&self, request: &Request<Incoming>) -> Result<Charge, Box<Response<WholeBody>>> {
+    fn admit(&self, request: &Request<RequestBody>) -> Result<Charge, Box<Response<WholeBody>>> {
         let kind = request.headers().get(CONTENT_TYPE).map(HeaderValue::as_bytes);
         let is_grpc = kind
             .is_some_and(|it| it == b"application/grpc" || it.starts_with(b"application/grpc+"));
@@ -136,7 +140,7 @@ impl Client {
 
     async fn call(
         &self,
-        mut request: Request<Incoming>,
+        mut request: Request<RequestBody>,
         charge: Charge,
     ) -> Result<Response<WholeBody>, Status> {
         let _place = self.calls.try_acquire().map_err(|_| {
@@ -210,7 +214,7 @@ fn without_catalogue(status: Status) -> Status {
 
 /// A request's body, which is charged for as it comes.
 struct Counted {
-    body: Incoming,
+    body: RequestBody,
     charge: Arc<Charge>,
 }
 
@@ -222,7 +226,7 @@ impl Body for Counted {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let frame = ready!(self.body.poll_frame(context));
         Poll::Ready(frame.map(|frame| {
             let frame = frame.map_err(|error| Status::cancelled(error.to_string()))?;
             let bytes = frame.data_ref().map_or(0, Bytes::len);

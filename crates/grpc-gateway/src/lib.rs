@@ -8,6 +8,7 @@ mod forward;
 mod intake;
 mod memory;
 mod tls;
+mod unread;
 mod unsent;
 
 use std::pin::pin;
@@ -23,6 +24,7 @@ use tokio::task::JoinSet;
 
 use self::memory::Memory;
 pub use self::tls::Tls;
+use self::unread::Waits;
 
 /// A failure to accept is usually a want of files, which trying again at once would not mend.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -56,6 +58,7 @@ struct Gateway {
     tls: Option<Tls>,
     limits: Limits,
     memory: Arc<Memory>,
+    waits: Arc<Waits>,
     /// How many connections have found no place.
     turned_away: AtomicU64,
 }
@@ -71,8 +74,9 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
 ) {
     let memory = Arc::new(Memory::new(limits.buffer_bytes));
+    let waits = Arc::new(Waits::new(limits.patience / connection::MOMENTS));
     let gateway =
-        Arc::new(Gateway { channel, tls, limits, memory, turned_away: AtomicU64::new(0) });
+        Arc::new(Gateway { channel, tls, limits, memory, waits, turned_away: AtomicU64::new(0) });
     let (mut connections, mut stop) = (JoinSet::new(), pin!(stop));
     let (leave, leaving) = watch::channel(());
     let mut was_full = false;

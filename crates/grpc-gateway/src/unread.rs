@@ -1,0 +1,72 @@
+//! Hears the start of a request's body, even if its call has been refused before that came.
+//!
+//! HTTP/2 takes a short frame that nobody reads for an attack, and never forgets it. After some two
+//! thousand it closes the connection, and the outcomes of the calls that are open there are lost.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body::{Body, Frame};
+use hyper::body::Incoming;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+/// On all connections together. Each takes a few kilobytes, and an honest one is soon over.
+const WAITS_MAX: usize = 4096;
+
+/// Bounds the waits for bodies that nobody wants.
+pub(crate) struct Waits {
+    places: Arc<Semaphore>,
+    longest: Duration,
+}
+
+impl Waits {
+    pub(crate) fn new(longest: Duration) -> Self {
+        Self { places: Arc::new(Semaphore::new(WAITS_MAX)), longest }
+    }
+}
+
+/// A request's body. If it is dropped before its first frame, a task waits for that.
+pub(crate) struct RequestBody {
+    /// Until it is dropped.
+    body: Option<Incoming>,
+    /// Until its first frame.
+    waits: Option<Arc<Waits>>,
+}
+
+impl RequestBody {
+    pub(crate) fn new(body: Incoming, waits: &Arc<Waits>) -> Self {
+        Self { body: Some(body), waits: Some(Arc::clone(waits)) }
+    }
+
+    pub(crate) fn poll_frame(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let body = self.body.as_mut().expect("it has not been dropped");
+        let frame = ready!(Pin::new(body).poll_frame(context));
+        self.waits = None;
+        Poll::Ready(frame)
+    }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        if let Some(waits) = self.waits.take()
+            && let Some(mut body) = self.body.take().filter(|body| !body.is_end_stream())
+            && let Ok(place) = Arc::clone(&waits.places).try_acquire_owned()
+            && let Ok(runtime) = Handle::try_current()
+        {
+            runtime.spawn(async move {
+                let first_frame = poll_fn(|context| Pin::new(&mut body).poll_frame(context));
+                let _ = timeout(waits.longest, first_frame).await;
+                drop(place);
+            });
+        }
+    }
+}
