@@ -13,6 +13,8 @@ replicating and flushing, after the write can no longer be refused. A gate also 
 
 **Fix.** Open. A lower target (15% of the timeout) kept timeouts at 0.2% or less, but halved the rate. Counting only queues of over 2 or 3 ms raised the rate and
 gave 1 to 6% of timeouts. [The server's notices](gates-close-on-servers-that-wait-for-cpus.md) did not end it: the test then passed in three runs of four, and had 4.1 timeouts in 1,000 in the other.
+They raised the timeouts along with the rates: with four servers on two CPUs that other programs also used, 0.3 to 1.4% timed out at 32 to 256 connections, where up to 0.4% had, and about twice as many were saved.
+In simulation, a flood of servers that wait 2.8 ms for a CPU keeps to 4 timeouts in 1,000 only by saving about a third of what a light load does.
 With four servers on two CPUs, four fifths of a write's time is spent after its leader has taken it, and a disk's two flushes together are about a tenth.
 Letting calls wait 30 ms for a core changed nothing that stood out from the noise, nor did sending every frame at once.
 Not tried: longer turns for each shard, one call for many sessions' writes, and a leader that forecasts by its slow rounds and not its quickest.

@@ -16,9 +16,11 @@ which no window can reach, and closed to about three places. A caller cannot tel
 **Fix.** It has two parts.
 
 - [The server says how many places may be kept](../../docs/control.md#gates). It fits its attempts' times to the number that are open, so it knows whether fewer would be quicker.
-  A fixed 20 places for each server raised the rates as much, but up to 4% timed out when the machine was slowest.
+  A fixed 20 places for each server raised the rates as much, but up to 4% timed out when the machine was slowest. A gate with too many silences gives the places up in a flood.
 - A pipeline's first write to a shard left alone, and the others waited a whole attempt for it, after which they were refused for want of time. Where attempts are slow, they now wait up to a millisecond and go together.
 
-**Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`.
+**Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`, `few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus`.
 
-**Cost.** Where an attempt takes over an eighth of its timeout, a write takes up to a millisecond longer. Such servers still [refuse some writes short of capacity](flood-on-shared-cpus-times-out.md).
+**Cost.** Where an attempt takes over an eighth of its timeout, a write takes up to a millisecond longer. Such servers still [refuse some writes short of capacity, and more time out than before](flood-on-shared-cpus-times-out.md).
+With the fixed 20 places, four connections saved 4,200 to 7,200 a second in four runs, with under 1% `Busy`. Between those runs `98c567c` saved 7,400, and the gates without the second part about 1,100.
+The final form was measured mostly while other programs used the same CPUs. It then saved 550 to 890, against 440 to 620 before.

@@ -106,14 +106,14 @@ impl<Waiter> Gate<Waiter> {
             return Some(self.admit(want.shard, want.deadline, now));
         }
         if send_by <= now {
-            self.pace.heed(false);
+            self.pace.heed(None);
             return Some(Verdict::Refuse { until: now + needed });
         }
         let place = self.lines.iter().position(|line| line.shard == want.shard);
         let is_long = place.is_some_and(|it| self.lines[it].waiters.len() >= LINE_WRITERS_MIN);
         if is_long && TIMEOUT_A_WAITING_WRITER * want.crowd as u32 > want.timeout {
             self.overloaded_until = now + OVERLOAD_MEMORY;
-            self.pace.heed(false);
+            self.pace.heed(None);
             return Some(Verdict::Refuse { until: want.deadline });
         }
         let place = place.unwrap_or_else(|| {
@@ -159,7 +159,7 @@ impl<Waiter> Gate<Waiter> {
             self.review_at = first.and_then(|(_, line)| send_by(line)).unwrap_or(Time::MAX);
             if let Some((place, _)) = first.filter(|_| self.review_at <= now) {
                 self.overloaded_until = now + OVERLOAD_MEMORY;
-                self.pace.heed(false);
+                self.pace.heed(None);
                 let (until, waiter) = self.take(place, false);
                 return Some((waiter, Verdict::Refuse { until }));
             }

@@ -60,6 +60,10 @@ const LARGE_TRIPS: u32 = 3;
 const CAUTION_STEP: f32 = 0.2;
 /// It settles where this share of the writers have no answer in time.
 const SILENT_SHARE: f32 = 0.0015;
+/// The share of writers that are refused is a mean of about this many.
+const REFUSED_MEMORY: f32 = 256.0;
+/// A cautious gate gives up the places that it may keep as its writers want so many times as many.
+const FLOODED_DEMANDS: [f32; 2] = [1.5, 2.5];
 /// An attempt is sent only with the mean left, and this many mean deviations.
 const DEVIATIONS_NEEDED: u32 = 5;
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
@@ -127,7 +131,7 @@ pub(super) struct Pace {
     peak: f32,
     window: f32,
     /// The places that the server last said it may keep.
-    places_kept: f32,
+    places_told: f32,
     /// The latest rest between attempts, and its end.
     rest: Duration,
     rests_until: Time,
@@ -147,6 +151,8 @@ pub(super) struct Pace {
     deviation: Duration,
     /// Zero while attempts are answered, and up to one while too many are silent.
     caution: f32,
+    /// The share of its writers that it has lately refused.
+    refused: f32,
     /// The quickest trips of this period and the last.
     trips: [Duration; 2],
     period_ends_at: Time,
@@ -255,7 +261,7 @@ impl Pace {
                 .saturating_sub(sample.sent_at)
                 .saturating_sub(sample.size_time / SIZE_TIME_PARTS);
             self.measure(shard, sample, took, now);
-            self.heed(sample.sign == Sign::Silence);
+            self.heed(Some(sample.sign));
             self.rest(sample, now);
             self.resize(shard, sample, (took, is_wanted), now);
         }
@@ -277,7 +283,7 @@ impl Pace {
                 self.period_ends_at = now + PATH_MEMORY;
             }
             (self.trips[0], self.answered_at) = (self.trips[0].min(whole_trip), now);
-            self.places_kept =
+            self.places_told =
                 f32::from(places) / (1.0 + size_time.div_duration_f32(PLACE_SIZE_TIME));
         } else if sign == Sign::Silence {
             self.shards.note_silence(shard, now);
@@ -318,8 +324,10 @@ impl Pace {
     }
 
     /// Refusing more than it takes to keep timeouts rare would fail writes that could be saved.
-    pub(super) fn heed(&mut self, was_silent: bool) {
-        let step = CAUTION_STEP * (f32::from(was_silent) - SILENT_SHARE);
+    /// There is no `sign` for a writer that the gate has refused.
+    pub(super) fn heed(&mut self, sign: Option<Sign>) {
+        self.refused += (f32::from(sign.is_none()) - self.refused) / REFUSED_MEMORY;
+        let step = CAUTION_STEP * (f32::from(sign == Some(Sign::Silence)) - SILENT_SHARE);
         self.caution = (self.caution + step).clamp(0.0, 1.0);
     }
 
@@ -333,7 +341,7 @@ impl Pace {
         let load = took
             .saturating_sub(self.path(sample.timeout))
             .div_duration_f32(self.target(sample.timeout));
-        let kept = if now < self.answered_at + NOTICE_LIFE { self.places_kept } else { 0.0 };
+        let kept = self.places_kept(now);
         let step = match sample.sign {
             _ if now < self.rests_until => -WINDOW_MAX,
             Sign::Saved(_) if self.window < kept => 1.0,
@@ -358,6 +366,18 @@ impl Pace {
         if sample.sign == Sign::Silence {
             self.silent_shard = Some(shard);
         }
+    }
+
+    /// Keeping places saves a light load from being refused. In a flood much is refused anyway, and
+    /// it matters more that few writes time out.
+    fn places_kept(&self, now: Time) -> f32 {
+        if now >= self.answered_at + NOTICE_LIFE {
+            return 0.0;
+        }
+        // Closing the gate does not raise this, so a light load always gets its places back.
+        let wanted = self.peak.min(self.window) / (1.0 - self.refused).max(1.0 / REFUSED_MEMORY);
+        let (demand, [from, to]) = (wanted / self.places_told.max(1.0), FLOODED_DEMANDS);
+        self.places_told * (1.0 - self.caution * ((demand - from) / (to - from)).clamp(0.0, 1.0))
     }
 
     /// What an attempt should take in an overload. A small window may take longer, so callers tend

@@ -123,6 +123,19 @@ fn a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates(
     assert!(with.saved >= without.saved * 95 / 100, "{with:?} against {without:?}");
 }
 
+/// One attempt in fifty is too slow however few are open, so the gate must send fewer than it may.
+#[test]
+fn few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus() {
+    let mut world = World::new(Setup { cpu_wait: Duration::from_micros(2_800), ..USUAL });
+    world.run(CAPACITY, SECOND);
+    let tally = sum(world.run(CAPACITY, 2 * SECOND));
+    println!("{tally:?}");
+    assert!(tally.timeouts <= tally.offered * 4 / 1000, "{tally:?}");
+    world.run(CAPACITY / 5, SECOND);
+    let tally = sum(world.run(CAPACITY / 5, SECOND));
+    assert!(tally.saved >= tally.offered * 8 / 10, "it stayed closed: {tally:?}");
+}
+
 /// There is no time for a second attempt after the first.
 #[test]
 fn a_pipeline_to_a_slow_shard_is_saved_whole() {
