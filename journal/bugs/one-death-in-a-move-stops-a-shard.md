@@ -21,7 +21,18 @@ Four simpler forms failed.
 | a dead leaver always goes at once | A stayer's former disk has an earlier proposal that names the newcomer. It hears of the roster, and the two go on as a second shard. The model found this. |
 | the newcomer is sent the whole log | It had an entry that only the leader had had. With that disk bad, it voted for nobody. The simulation found this. |
 
+The fix brought three bugs of its own, which the simulation showed. The model has none of them: it restores no image of a newcomer, and has no timers or status.
+
+| | now | test |
+|---|---|---|
+| Marks stopped only a replica that was admitted. So a restored image of a newcomer, from during its fill, elected a stayer that lagged, and saved writes were lost. | It does not stand in while it is short of a mark that follows its own admission. | `a_restored_image_of_a_newcomer_does_not_stand_in` |
+| A leaver that one stayer followed kept the lead for ever, though it could commit nothing. No recovery election came. | A leader must be followed by a majority of both rosters. | `a_leaver_that_cannot_commit_gives_up_the_lead` |
+| A member without the invitation said that it was catching up, while the others waited for a dead newcomer. So `trust` declined. | Standings name the newcomer that is awaited. | `a_member_that_lacks_the_invitation_*` |
+
+As with any restored image, marks cannot tell if the stayer has heard of nothing later, here since before the newcomer was admitted.
+
 **Test.** `a_shard_goes_on_by_itself_if_a_stayer_dies_at_any_moment_of_a_move`, `a_shard_goes_on_whoever_has_heard_the_last_words_of_a_stayer`, `the_old_roster_does_not_recover_without_a_newcomer_that_may_have_saved_writes`,
+`random_faults_in_the_last_moments_of_a_move_break_no_promise`, `no_one_death_stops_a_move_that_is_called_off_or_follows_another`,
 and on real servers `a_stayer_that_dies_once_a_move_is_agreed_stops_no_shard`. The model has the rule, and seven weaker ones that fail. It has no twin of the newcomer.
 
 **Cost.** The messages, the log's entries and the snapshots change. From the invitation until the move is settled, a recovery election needs four servers, where it needed three; `shard status` names the fourth.

@@ -290,6 +290,7 @@ impl Replica {
             trusted: self.life.trusted,
             stands_in: self.stands_in(),
             is_joint: self.is_joint(),
+            awaited_newcomer: self.awaited_newcomer(),
             confirmed: self.confirmation.is_given && self.is_in_current_epoch(),
             led: self.is_led_within(PRESENCE),
             spurns: std::array::from_fn(|rank| self.spurns(rank)),

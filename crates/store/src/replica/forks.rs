@@ -154,7 +154,7 @@ impl Replica {
     pub(super) fn is_vouched_for_by(&self, rank: usize) -> Option<bool> {
         let applied = self.state.summary.index;
         match self.peers[rank].its_verdict {
-            // Nothing ever rested on a learner's log.
+            // Whatever rested on a learner's log is on two other disks.
             _ if applied == 0 || self.is_learner() => Some(true),
             Verdict::Agrees(index) if index == applied => Some(true),
             Verdict::CannotTell(index) if index == applied => Some(false),

@@ -15,7 +15,6 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Message};
 use raft::{Changer, ProgressTracker};
 
 use super::learner::LEARNER;
-use super::recovery_election::Attendance;
 use super::{Admitted, Replica, raft_id};
 use crate::state::Action;
 use crate::{REPLICAS_MAX, Roster};
@@ -70,6 +69,7 @@ impl Replica {
             && !self.roster().rules_out(member)
             && self.is_in_current_epoch()
             && !self.has_diverged()
+            && !self.is_old_newcomer()
     }
 
     /// It may have an entry that the stayer lacks, and then only it can win.
@@ -110,16 +110,17 @@ impl Replica {
     }
 
     /// The server of an invited newcomer without whose vote it cannot win a recovery election, and
-    /// that is away, or has entries that none of these replicas has.
-    pub(super) fn awaited_newcomer(&self, attendance: &Attendance) -> Option<u32> {
+    /// that is away, or has entries that no member here has.
+    pub(super) fn awaited_newcomer(&self) -> Option<u32> {
         let (invited, roster) = (self.open_invitation()?, self.roster());
         let newcomer = invited.members.into_iter().find(|it| !roster.members.contains(it))?;
-        let learner = &self.peers[LEARNER];
+        let peers = self.peer_ranks().filter_map(|rank| self.peers[rank].present(self.now));
+        let ends = peers.filter(|it| it.epoch == self.promises.epoch).map(|it| it.log_end);
+        let (best, learner) = (ends.fold(self.log_end(), Ord::max), &self.peers[LEARNER]);
         let would_vote = learner.has_answered(self.now)
             && learner.standing.is_some_and(|it| {
-                let is_no_further = attendance.iter().any(|(_, other)| it.log_end <= other.log_end);
                 (it.member, it.epoch) == (newcomer, self.promises.epoch)
-                    && (is_no_further || !it.is_joint || it.lacks_admission)
+                    && (it.log_end <= best || !it.is_joint || it.lacks_admission)
             });
         (!would_vote).then_some(newcomer.server)
     }

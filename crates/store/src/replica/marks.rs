@@ -7,6 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::admission::Incarnation;
 use super::forks::Verdict;
 use super::log::Log;
 use super::message::Standing;
@@ -112,6 +113,17 @@ impl Replica {
         {
             self.disown_disk();
         }
+    }
+
+    /// Whether it is a restored image of a newcomer, from before it knew of its admission. A sound
+    /// newcomer may be short of the leaver's mark, but not of one that follows its own admission.
+    pub(super) fn is_old_newcomer(&self) -> bool {
+        let (rank, admitted) = (self.settings.rank, &self.state.summary.admitted);
+        let Mark { flushed, replaced_at } = self.promises.marks[rank];
+        let is_own = |it: Incarnation| it.disk_id == self.life.incarnation.disk_id;
+        let may_be_own =
+            admitted.replaced_at[rank] < replaced_at || admitted.last[rank].is_some_and(is_own);
+        may_be_own && replaced_at <= flushed && self.log_end().index < flushed
     }
 
     /// Whether its log lacks an admission that is known to be committed. Such a log is never the

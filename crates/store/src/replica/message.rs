@@ -71,6 +71,8 @@ pub(super) struct Standing {
     pub(super) stands_in: bool,
     /// Its log has a roster that moves a rank, and that it does not know to be committed.
     pub(super) is_joint: bool,
+    /// The server that its recovery election would wait for. A peer may lack the invitation.
+    pub(super) awaited_newcomer: Option<u32>,
     /// This start has heard from whoever would know if the shard had gone on without it.
     pub(super) confirmed: bool,
     /// It leads, or has just heard from a leader.

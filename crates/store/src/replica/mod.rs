@@ -73,6 +73,7 @@ pub use status::{Problem, Status};
 pub use window::WRITE_WEIGHT_BYTES;
 
 use self::admission::{Incarnation, Life};
+use self::learner::LEARNER;
 use self::log::Log;
 use self::message::LogEnd;
 use self::peer::Peer;
@@ -318,9 +319,14 @@ impl Replica {
         self.settings.replicas / 2 + 1
     }
 
-    /// Whether this replica and the peers that pass `test` are a majority.
+    /// Whether this replica and the peers that pass `test` are a majority, of both rosters if its
+    /// log has a new one.
     fn majority_with(&self, test: impl Fn(&Peer) -> bool) -> bool {
-        1 + self.peer_ranks().filter(|&rank| test(&self.peers[rank])).count() >= self.majority()
+        let passes = |&index: &usize| index == self.settings.rank || test(&self.peers[index]);
+        let ranks = 0..self.settings.replicas;
+        let next = ranks.clone().map(|rank| if self.is_leaving(rank) { LEARNER } else { rank });
+        ranks.filter(passes).count() >= self.majority()
+            && (!self.is_joint() || next.filter(passes).count() >= self.majority())
     }
 
     fn peer_ranks(&self) -> impl Iterator<Item = usize> + use<> {

@@ -76,7 +76,7 @@ impl Replica {
         let are_alive = self.peer_ranks().all(|rank| self.peers[rank].has_answered(self.now));
         self.look_for_move();
         let is_safe = are_alive
-            && self.awaited_newcomer(&attendance).is_none()
+            && self.awaited_newcomer().is_none()
             && !self.has_lost_majority(&attendance)
             && !is_in_doubt(&attendance);
         if self.now < self.recovery_election.next_at

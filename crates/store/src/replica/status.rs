@@ -135,6 +135,7 @@ impl Replica {
     fn problem(&self, ready: bool) -> Option<Problem> {
         let attendance = self.attendance();
         let healthy = self.has_healthy_majority(&attendance);
+        let newcomer = attendance.iter().find_map(|(_, standing)| standing.awaited_newcomer);
         let is_map_behind = self.latest_epoch() > self.promises.epoch.max(self.epoch_in_map);
         if self.has_foreign_map() {
             Some(Problem::ForeignMap)
@@ -158,7 +159,7 @@ impl Replica {
             Some(Problem::WaitingFor(absent.collect()))
         } else if !healthy && is_in_doubt(&attendance) {
             Some(Problem::WaitingForMap)
-        } else if let Some(server) = self.awaited_newcomer(&attendance).filter(|_| !healthy) {
+        } else if let Some(server) = newcomer.filter(|_| !healthy) {
             Some(Problem::WaitingForNewcomer(server))
         } else if healthy && !self.confirmation.is_given {
             let silent: Vec<_> = self.unanswered_ranks().collect();

@@ -1,6 +1,7 @@
 //! Moves in which the leaver and the newcomer take the place of a stayer.
 
 use oncue_store::Problem;
+use rand::prelude::*;
 
 use crate::moves::{CASTS, Mover, started};
 use crate::world::World;
@@ -90,4 +91,125 @@ fn a_power_cut_at_any_moment_of_a_move_needs_no_operator() {
         mover.await_settled(&mut world);
         world.check();
     }
+}
+
+/// The leaver wins the election after a power cut, and one stayer goes on following it. But the
+/// newcomer's disk has a new name, so it can commit nothing without the other, which reboots again.
+#[test]
+fn a_leaver_that_cannot_commit_gives_up_the_lead() {
+    let mut cases = 0;
+    for (seed, lead_ms) in (0..4).flat_map(|seed| (0..5).map(move |ms| (seed, ms))) {
+        let (mut world, mut mover) = about_to_move(seed, 0, lead_ms);
+        (0..=NEWCOMER).for_each(|index| world.crash(index));
+        (0..=NEWCOMER).for_each(|index| world.start(index));
+        let leads = |world: &World, index| world.status(index).unwrap().leads;
+        world.run_until("one leads", |world| (0..=NEWCOMER).any(|it| leads(world, it)));
+        cases += u32::from(leads(&world, 0));
+        world.crash(2);
+        world.start(2);
+        mover.await_settled(&mut world);
+        world.check();
+    }
+    assert!(cases > 0);
+}
+
+/// The image was taken during the fill, so its proof fits the disk that the roster's entry names.
+#[test]
+fn a_restored_image_of_a_newcomer_does_not_stand_in() {
+    for (seed, delay_ms) in (0..60).step_by(2).enumerate() {
+        let (mut world, mut mover, _) = started(seed as u64, 1);
+        mover.tell_all(&mut world);
+        world.run_ms(20 + delay_ms);
+        let image = world.servers[NEWCOMER].disk.clone();
+        mover.await_settled(&mut world);
+        world.settle();
+        world.run_ms(300);
+        world.network.severed.extend([(0, 2), (NEWCOMER, 2)]);
+        world.await_write();
+        world.run_ms(50);
+        world.kill(0);
+        world.swap_disk(NEWCOMER, image);
+        world.run_ms(5);
+        world.servers[NEWCOMER].has_proof = true;
+        world.start(NEWCOMER);
+        world.network.severed.clear();
+        world.run_ms(2_000);
+        assert!(!world.status(2).unwrap().leads, "seed {seed}");
+        world.start(0);
+        world.check();
+    }
+}
+
+/// `trust` declines as long as any member says that it needs no operator.
+#[test]
+fn a_member_that_lacks_the_invitation_also_says_that_it_waits_for_the_newcomer() {
+    let mut cases = 0;
+    for lead_ms in 0..8 {
+        let (mut world, mut mover) = about_to_move(1, 1, 10);
+        world.crash(1);
+        world.run_ms(10 - lead_ms);
+        (0..=NEWCOMER).for_each(|index| world.crash(index));
+        (0..3).for_each(|index| world.start(index));
+        world.run_ms(2_000);
+        let waits = Some(Problem::WaitingForNewcomer(NEWCOMER as u32));
+        let problems = [0, 1, 2].map(|index| world.status(index).unwrap().problem);
+        if problems.contains(&waits) {
+            assert!(problems.iter().all(|problem| *problem == waits), "{problems:?}");
+            let best = (0..3).max_by_key(|&index| world.status(index).unwrap().log_end());
+            mover.force(&mut world, best.unwrap());
+            cases += 1;
+        }
+        world.start(NEWCOMER);
+        mover.await_settled(&mut world);
+        world.check();
+    }
+    assert!(cases > 0);
+}
+
+/// Faults come thick and fast from just before the invitation. Returns how many moves were made or
+/// called off, and how many writes were saved.
+pub(crate) fn run(seed: u64) -> [u64; 2] {
+    let (mut world, mut mover) = about_to_move(seed, seed as usize % 3, seed / 3 % 8);
+    world.proof_odds = [0.0, 0.7][seed as usize / 24 % 2];
+    // These keep the move from ending before the other faults have come.
+    for _ in 0..world.random.random_range(1..5) {
+        let [from, to] = [(); 2].map(|()| world.random.random_range(0..=NEWCOMER));
+        world.network.severed.insert((from, to));
+        world.run_ms(seed % 2);
+    }
+    for gap_ms_max in [3, 30, 200] {
+        for _ in 0..12 {
+            mover.strike(&mut world);
+            let gap_ms = world.random.random_range(0..gap_ms_max);
+            world.run_ms(gap_ms);
+        }
+    }
+    mover.finish(&mut world);
+    world.check();
+    [mover.made + mover.called_off, world.saved_since(0) as u64]
+}
+
+/// The first move is made or called off, and the second begins as soon as anyone knows which.
+pub(crate) fn lose_one_in_two_moves(seed: u64) -> [u64; 1] {
+    let (mut world, mut mover) = about_to_move(seed, seed as usize % 3, seed / 3 % 8);
+    let [is_called_off, is_early] = [(); 2].map(|()| world.random.random_bool(0.3));
+    let dead = world.random.random_range(0..=NEWCOMER + usize::from(!is_early));
+    if is_called_off {
+        mover.call_off();
+        mover.tell_all(&mut world);
+    }
+    if !is_early {
+        mover.await_settled(&mut world);
+        let rank = world.random.random_range(0..3);
+        mover.begin(&mut world, rank);
+        mover.tell_all(&mut world);
+    }
+    let delay_ms = world.random.random_range(0..if is_early { 10 } else { 150 });
+    world.run_ms(delay_ms);
+    world.crash(dead);
+    world.await_write();
+    world.start(dead);
+    mover.await_settled(&mut world);
+    world.check();
+    [world.saved_since(0) as u64]
 }
