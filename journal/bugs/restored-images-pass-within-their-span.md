@@ -15,4 +15,4 @@ No bounded memory can do this for every entry, so [a corner is left](restored-im
 **Test.** `restored_images_answer_no_position_of_the_span_that_they_are_in`, `restored_images_that_have_no_hash_to_tell_by_are_not_followed`, `crates/store/tests/simulation/fingerprints.rs` and `a_token_hides_no_position_of_its_own_span`.
 
 **Cost.** Up to 192 KiB of memory for each replica, and about 290 KiB in each snapshot. A span's name has 32 bits where it had 63, and each hash 16, so a position that only one of those can tell passes once in 65,536.
-A session that has used a shard, and then observes a token with another position in it, makes one more call. Until it does, its own token has both, and at most 17 for a shard. Speed was not measured.
+A session that has used a shard, and then observes a token with another position in it, makes one more call. Until it does, its own token has both: 17 for a shard, or [one for each span](a-token-goes-unchecked.md) if those are more. Speed was not measured.

@@ -30,7 +30,7 @@ pub use codec::{Malformed, decode, encode};
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
-pub use history::{Holds, Seen};
+pub use history::{Holds, SPANS_MAX, Seen};
 pub use raft::eraftpb::Entry;
 pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
 pub use replica::{

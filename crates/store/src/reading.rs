@@ -6,7 +6,8 @@ use std::time::Duration;
 use zerocopy::FromBytes;
 
 use crate::wire::{
-    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK, Place, VOUCHED,
+    Again, ELSEWHERE, FOUND, FOUND_START, GetRequest, GetResponse, MISSING, NO_RANK, OTHERS_MAX,
+    Place, VOUCHED,
 };
 
 /// How long a client waits when a read or a write has to pause for an election.
@@ -127,7 +128,10 @@ impl Reading {
         let request = GetRequest { wants_rest: start.is_some().into(), ..again.request };
         let needs_pause = earlier_calls >= CALLS_WITHOUT_PAUSE && start.is_none();
         let (covering, vouched) = match header.verdict {
-            VOUCHED => (Some(request.seen), <[Place]>::ref_from_bytes(part).ok()?),
+            VOUCHED => {
+                let vouched = <[Place]>::ref_from_bytes(part).ok()?;
+                ((vouched.len() < OTHERS_MAX).then_some(request.seen), vouched)
+            }
             _ => (self.vouched, &[][..]),
         };
         let reading = Self { earlier_calls, start, vouched: covering };

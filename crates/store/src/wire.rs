@@ -93,6 +93,9 @@ pub struct GetRequest {
     pub only_checks: u8,
 }
 
+/// The most places that follow a [`GetRequest`]. A caller that sends so many may have more.
+pub const OTHERS_MAX: usize = 64;
+
 /// In [`GetRequest::only_checks`], asks for that only of a replica that remembers the very entry.
 pub const EXACTLY: u8 = u8::MAX;
 

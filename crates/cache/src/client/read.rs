@@ -114,7 +114,7 @@ impl Routes {
     ) -> (GetRequest, Vec<Place>) {
         let (seen, others) = match reading.vouched() {
             Some(seen) => (seen, Vec::new()),
-            None => (self.seen(shard).latest().into(), self.seen(shard).unchecked()),
+            None => self.seen(shard).owed(),
         };
         let header = GetRequest {
             shard_id: self.place(shard).id.into(),
@@ -150,7 +150,7 @@ impl Routes {
             |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));
         let heard = reading.hear(&header, rest, has_moved)?;
         if let Heard::Again(NextCall { vouched, .. }) = heard {
-            vouched.iter().for_each(|place| self.seen(shard).confirm(place.get()));
+            self.seen(shard).confirm(vouched);
         }
         Some((header, heard))
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use arc_swap::ArcSwapOption;
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, RawMethod, Shard, Sink, Time};
 use oncue_store::Target;
-use oncue_store::wire::Addressed;
+use oncue_store::wire::{Addressed, Place};
 use parking_lot::Mutex;
 
 use super::gates::ServerGate;
@@ -65,9 +65,14 @@ impl Routes {
     }
 
     /// The start of a request for the shard's engine.
-    pub(super) fn header(&self, shard: usize, staged: u64, places: u16) -> Addressed {
-        let (place, seen) = (self.place(shard), self.seen(shard));
-        let seen = [seen.latest().into(), seen.unchecked().first().copied().unwrap_or_default()];
+    pub(super) fn header(
+        &self,
+        shard: usize,
+        seen: [Place; 2],
+        staged: u64,
+        places: u16,
+    ) -> Addressed {
+        let place = self.place(shard);
         Addressed {
             shard_id: place.id.into(),
             known: place.known(),

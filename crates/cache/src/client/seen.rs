@@ -1,42 +1,48 @@
 //! What a session has seen of one shard.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crossbeam_utils::atomic::AtomicCell;
-use oncue_store::wire::Place;
-use oncue_store::{Epoch, Seen};
+use oncue_store::wire::{OTHERS_MAX, Place};
+use oncue_store::{Epoch, SPANS_MAX, Seen};
 use parking_lot::Mutex;
 
-/// It takes as many tokens, each of another position, with no call to their shard in between.
+/// Beyond so many tokens with no call to their shard in between, only a span's last is added.
 const UNCHECKED_MAX: usize = 16;
 
 /// A replica's answer shows that its position follows from the one that was sent. A token's may be
-/// of another log than the session's own, so the lesser of the two is kept until a replica has it.
+/// of another log than the session's own, or than a reply that is on its way, so both are kept
+/// until a replica has them.
 #[derive(Default)]
 pub(super) struct Sightings {
     latest: AtomicCell<Seen>,
+    has_called: AtomicBool,
     has_unchecked: AtomicBool,
     unchecked: Mutex<Vec<Seen>>,
 }
 
 impl Sightings {
+    /// What a call must carry: the latest, and the oldest of those that have yet to be vouched for.
     #[inline]
-    pub(super) fn latest(&self) -> Seen {
-        self.latest.load()
-    }
-
-    /// Those that a replica has to vouch for before a read is answered, oldest first.
-    #[inline]
-    pub(super) fn unchecked(&self) -> Vec<Place> {
-        match self.has_unchecked.load(Ordering::Acquire) {
-            true => self.unchecked.lock().iter().map(|&seen| seen.into()).collect(),
-            false => Vec::new(),
+    pub(super) fn owed(&self) -> (Place, Vec<Place>) {
+        if !self.has_called.load(Ordering::Acquire) {
+            // So a token is either in this call, or is observed by one who knows of the call.
+            let _unchecked = self.unchecked.lock();
+            self.has_called.store(true, Ordering::Release);
         }
+        let latest = self.latest.load();
+        if !self.has_unchecked.load(Ordering::Acquire) {
+            return (latest.into(), Vec::new());
+        }
+        let unchecked = self.unchecked.lock();
+        let oldest = unchecked.iter().take(OTHERS_MAX).map(|&seen| seen.into());
+        (self.latest.load().into(), oldest.collect())
     }
 
     pub(super) fn all(&self) -> Vec<Seen> {
-        let unchecked = self.unchecked.lock();
-        let all = unchecked.iter().copied().chain([self.latest()]);
+        let (unchecked, latest) = (self.unchecked.lock(), self.latest.load());
+        let all = unchecked.iter().copied().filter(|&seen| seen != latest).chain([latest]);
         all.filter(|seen| seen.position > 0).collect()
     }
 
@@ -49,31 +55,58 @@ impl Sightings {
     /// Takes a token's.
     pub(super) fn observe(&self, token: Seen) {
         let mut unchecked = self.unchecked.lock();
-        let own = self.latest();
+        let own = self.latest.load();
+        if token == own {
+            return;
+        }
         let (lesser, greater) = (own.min(token), own.max(token));
         let epochs = [lesser, greater].map(|it| Epoch::of_position(it.position));
-        let is_new = lesser != greater && !unchecked.contains(&lesser);
-        if lesser.fingerprint != 0 && epochs[0] == epochs[1] && is_new {
-            unchecked.push(lesser);
-            if unchecked.len() > UNCHECKED_MAX {
-                // The first stay, since the session's own is among them. Only images of memory
-                // make two logs of one span, so one that a later one of its span covers goes first.
-                let is_covered = |it: &Seen| {
-                    unchecked.iter().any(|later| later > it && later.span() == it.span())
-                };
-                let spare = unchecked.iter().rposition(is_covered).unwrap_or(UNCHECKED_MAX - 1);
-                unchecked.remove(spare);
-            }
-            self.has_unchecked.store(true, Ordering::Release);
+        if epochs[0] == epochs[1] {
+            keep(&mut unchecked, lesser);
         }
+        if token == greater && self.has_called.load(Ordering::Acquire) {
+            keep(&mut unchecked, token);
+        }
+        self.has_unchecked.store(!unchecked.is_empty(), Ordering::Release);
         self.advance(token);
     }
 
-    /// A replica has vouched for this one.
-    pub(super) fn confirm(&self, seen: Seen) {
+    /// A replica has vouched for these. The last stays while any others do, since those may be of
+    /// another log.
+    pub(super) fn confirm(&self, places: &[Place]) {
+        if places.is_empty() || !self.has_unchecked.load(Ordering::Acquire) {
+            return;
+        }
         let mut unchecked = self.unchecked.lock();
-        unchecked.retain(|it| *it != seen);
+        let is_vouched = |seen: &mut Seen| places.iter().any(|place| place.get() == *seen);
+        let last = unchecked.extract_if(.., is_vouched).max();
+        if let Some(last) = last.filter(|_| !unchecked.is_empty()) {
+            unchecked.insert(0, last);
+        }
         self.has_unchecked.store(!unchecked.is_empty(), Ordering::Release);
+    }
+}
+
+fn keep(unchecked: &mut Vec<Seen>, seen: Seen) {
+    if seen.fingerprint == 0 || unchecked.contains(&seen) {
+        return;
+    }
+    unchecked.push(seen);
+    if unchecked.len() <= UNCHECKED_MAX {
+        return;
+    }
+    // Only images of memory make two logs of one span, so a later one of its span covers a place.
+    // The first stay longest, since the session's own is among them.
+    let mut lasts = BTreeMap::new();
+    for &seen in &*unchecked {
+        lasts.entry(seen.span()).and_modify(|last| *last = seen.max(*last)).or_insert(seen);
+    }
+    if let Some(covered) = unchecked.iter().rposition(|seen| lasts[&seen.span()] != *seen) {
+        unchecked.remove(covered);
+    } else if unchecked.len() > SPANS_MAX + 1 {
+        // Either it is of an earlier epoch, or the others are more than any replica remembers.
+        let least = unchecked.iter().copied().min();
+        unchecked.retain(|&seen| Some(seen) != least);
     }
 }
 
@@ -101,5 +134,43 @@ mod tests {
         let all = sightings.all();
         assert_eq!(all.len(), UNCHECKED_MAX + 1);
         assert!([at(1, 1), at(99, 1), at(199, 2), at(299, 3)].iter().all(|it| all.contains(it)));
+    }
+
+    #[test]
+    fn no_span_is_dropped_until_there_are_more_than_a_replica_remembers() {
+        let (sightings, count) = (Sightings::default(), SPANS_MAX as u64 + 9);
+        (1..=count).for_each(|position| sightings.observe(at(position, position)));
+        let kept = (8..=count).map(|position| at(position, position));
+        assert!(kept.eq(sightings.all()));
+    }
+
+    #[test]
+    fn a_reply_to_an_earlier_call_hides_no_token() {
+        let sightings = Sightings::default();
+        sightings.owed();
+        sightings.observe(at(9, 1));
+        sightings.advance(at(12, 2));
+        assert_eq!(sightings.all(), [at(9, 1), at(12, 2)]);
+    }
+
+    #[test]
+    fn a_token_that_comes_during_a_check_hides_nothing_of_that_check() {
+        let sightings = Sightings::default();
+        sightings.owed();
+        sightings.advance(at(5, 1));
+        sightings.observe(at(7, 1));
+        let (_, sent) = sightings.owed();
+        sightings.observe(at(9, 2));
+        sightings.confirm(&sent);
+        assert_eq!(sightings.all(), [at(7, 1), at(9, 2)]);
+        sightings.confirm(&sightings.owed().1);
+        assert!(sightings.owed().1.is_empty());
+    }
+
+    #[test]
+    fn the_first_token_of_a_new_session_needs_no_check_of_its_own() {
+        let sightings = Sightings::default();
+        sightings.observe(at(9, 1));
+        assert!(sightings.owed().1.is_empty());
     }
 }

@@ -9,8 +9,10 @@ use std::time::Duration;
 use crossbeam_utils::atomic::AtomicCell;
 use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
 use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
-use oncue_store::wire::{Addressed, PART_BYTES_MAX};
-use oncue_store::{Answer, Attempt, Ending, Refusal, Step, Writer, encode};
+use oncue_store::wire::{Addressed, PART_BYTES_MAX, Place};
+use oncue_store::{
+    Answer, Attempt, Ending, Heard, NextCall, Reading, Refusal, Step, Writer, encode,
+};
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -216,11 +218,52 @@ impl ShardWriter {
     }
 
     fn send(self: &Arc<Self>, sending: Sending, request: Vec<u8>) {
+        let (latest, mut others) = self.routes.seen(self.shard).owed();
+        others.retain(|other| other.get() != latest.get());
+        match others[..] {
+            [] => self.send_checked(sending, request, [latest, Place::default()]),
+            [other] => self.send_checked(sending, request, [latest, other]),
+            _ => self.check_tokens(sending, request),
+        }
+    }
+
+    /// A write has room for two places, so the replica first vouches for them all, as for a read.
+    fn check_tokens(self: &Arc<Self>, sending: Sending, request: Vec<u8>) {
+        let Sending { rank, deadline, .. } = sending;
+        let (header, others) = self.routes.read_header(self.shard, deadline, &Reading::default());
+        if others.is_empty() {
+            // Another call has had them checked since.
+            return self.send_checked(sending, request, [header.seen, Place::default()]);
+        }
+        let check = (self.routes.cache.methods.get, join(&[header.as_bytes(), others.as_bytes()]));
+        let this = Arc::clone(self);
+        self.routes.attempt((self.shard, rank), check, deadline, move |outcome| {
+            let input = match outcome {
+                Outcome::Response(Ok(bytes)) => match this.routes.hear(&Reading::default(), &bytes)
+                {
+                    Some((_, Heard::Again(NextCall { vouched: [_, ..], reading, .. }))) => {
+                        return match reading.vouched() {
+                            Some(it) => this.send_checked(sending, request, [it, Place::default()]),
+                            None => this.send(sending, request),
+                        };
+                    }
+                    _ => Input::Undelivered(oncue::Refusal::Declined),
+                },
+                Outcome::Response(Err(error)) => Input::Error(error),
+                Outcome::Busy(why) => Input::Undelivered(why),
+                Outcome::Timeout => Input::Undelivered(oncue::Refusal::Unreachable),
+            };
+            this.finish(sending, input);
+        });
+    }
+
+    fn send_checked(self: &Arc<Self>, sending: Sending, request: Vec<u8>, seen: [Place; 2]) {
         if request.len() <= PART_BYTES_MAX {
-            let header = self.routes.header(self.shard, 0, sending.places);
+            let header = self.routes.header(self.shard, seen, 0, sending.places);
             return self.send_write(sending, join(&[header.as_bytes(), &request]));
         }
-        let header = self.routes.header(self.shard, rand::random::<u64>() | 1, sending.places);
+        let staged = rand::random::<u64>() | 1;
+        let header = self.routes.header(self.shard, seen, staged, sending.places);
         let (start, end) = request.split_at(PART_BYTES_MAX);
         let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
         let (this, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
@@ -239,14 +282,13 @@ impl ShardWriter {
     fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
-        let unchecked = Some(header.seen[1].get()).filter(|seen| seen.fingerprint != 0);
         let Sending { rank, deadline, .. } = sending;
         self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
             let input = match outcome {
                 Outcome::Response(Ok(bytes)) => {
                     let answer = this.routes.place(this.shard).read_answer(&bytes);
-                    if let (Answer::Done(..), Some(seen)) = (&answer, unchecked) {
-                        this.routes.seen(this.shard).confirm(seen);
+                    if let Answer::Done(..) = answer {
+                        this.routes.seen(this.shard).confirm(&header.seen);
                     }
                     Input::Answer(answer, Some(split_notice(&bytes).1))
                 }

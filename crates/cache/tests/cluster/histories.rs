@@ -5,7 +5,7 @@ use std::process::Command;
 
 use futures_lite::future::block_on;
 use oncue::Outcome;
-use oncue_cache::{Session, Write};
+use oncue_cache::{Position, Session, VALUE_BYTES_MAX, Write};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, insist, write};
@@ -68,6 +68,70 @@ fn a_token_of_another_log_is_not_hidden_by_a_later_position() {
         expect_errors(&heir);
     }
     assert_eq!(get(&cluster.session(), "other"), Some(b"v".into()));
+}
+
+#[test]
+fn a_token_of_another_log_is_not_hidden_by_a_reply_that_was_on_its_way() {
+    let mut cluster = Cluster::new(3, 1);
+    let lost = lose_a_write(&mut cluster).0.position();
+    for _ in 0..5 {
+        let session = cluster.session();
+        let earlier = session.get(b"other");
+        session.observe(&lost).unwrap();
+        _ = block_on(earlier);
+        expect_errors(&session);
+    }
+}
+
+#[test]
+fn a_write_is_held_against_every_token_that_its_session_has_observed() {
+    let mut cluster = Cluster::new(3, 1);
+    let early = cluster.session();
+    write(&early, Write::set("early", "v"));
+    let (writer, other) = lose_a_write(&mut cluster);
+    let sound = [(); 3].map(|()| {
+        write(&other, Write::set("other", "w"));
+        other.position()
+    });
+    // The second is too large for one call.
+    for value in [vec![1], vec![2; VALUE_BYTES_MAX]] {
+        let [misled, well_led] = [(); 2].map(|()| cluster.session());
+        let tokens = [early.position(), writer.position(), other.position()];
+        tokens.iter().for_each(|token| misled.observe(token).unwrap());
+        expect_error(|| misled.write(Write::set("k", value.clone())));
+
+        sound.iter().for_each(|token| well_led.observe(token).unwrap());
+        write(&well_led, Write::set("k", value.clone()));
+        assert_eq!(well_led.position().to_string().matches(':').count(), 1);
+        assert_eq!(get(&well_led, "k"), Some(value));
+    }
+}
+
+/// Each is of a span of its own, as if leaders had come and gone, and is of an earlier epoch, which
+/// any log holds. They are more than one call can check.
+#[test]
+fn a_token_of_another_log_is_not_crowded_out_by_those_of_other_spans() {
+    let mut cluster = Cluster::new(3, 1);
+    let (writer, other) = lose_a_write(&mut cluster);
+    let crowd: Vec<_> = (1..200u64).map(|span| format!("0:{span}.{:x}", span << 32)).collect();
+    let crowd = format!("test@{}", crowd.join(",")).parse().unwrap();
+    let crowded = |tokens: &[Position]| {
+        let session = cluster.session();
+        [&crowd].into_iter().chain(tokens).for_each(|token| session.observe(token).unwrap());
+        session
+    };
+    let sound = [(); 2].map(|()| {
+        write(&other, Write::set("other", "w"));
+        other.position()
+    });
+    expect_errors(&crowded(&[writer.position(), sound[0].clone(), sound[1].clone()]));
+
+    let [reader, writer] = [(); 2].map(|()| crowded(&sound));
+    assert_eq!(get(&reader, "other"), Some(b"w".into()));
+    write(&writer, Write::set("other", "x"));
+    for session in [reader, writer] {
+        assert_eq!(session.position().to_string().matches(':').count(), 1);
+    }
 }
 
 #[test]

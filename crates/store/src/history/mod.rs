@@ -25,8 +25,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Epoch;
 
-/// 64 KiB at most. A new leader takes two.
-pub(crate) const SPANS_MAX: usize = 4096;
+/// How many spans a replica remembers. That is 64 KiB at most, and a new leader takes two.
+pub const SPANS_MAX: usize = 4096;
 const STRIDE: u64 = 1024;
 
 /// The hashes of a log up to some of its indices, in order.
@@ -125,7 +125,7 @@ impl History {
         let (name, stride, entry) = parts(fingerprint);
         let differs = |own: Option<u16>, theirs| own.is_some_and(|own| own != theirs);
         match self.spans.holds(last_index, index, name) {
-            Holds::Yes if name == 0 => Holds::Yes,
+            holds if name == 0 => holds,
             _ if differs(self.strides.get(index / STRIDE), stride) => Holds::Never,
             _ if differs(self.entries.get(index), entry) => Holds::Never,
             holds => holds,
@@ -212,6 +212,13 @@ mod tests {
         assert_eq!([holds(9, 11), holds(10, 21), holds(25, 31), holds(9, 0)], [Holds::Yes; 4]);
         assert_eq!([holds(26, 31), holds(26, 41), holds(26, 0)], [Holds::NotYet; 3]);
         assert_eq!([holds(10, 11), holds(25, 41), holds(26, 21)], [Holds::Never; 3]);
+    }
+
+    #[test]
+    fn a_position_without_a_fingerprint_is_only_too_early_for_a_replica_that_is_behind() {
+        let (mut history, end) = (History::default(), STRIDE + 5);
+        (1..=end).for_each(|index| history.push(index, index, index == 1));
+        assert_eq!([end, end + 1].map(|at| history.holds(end, at, 0)), [Holds::Yes, Holds::NotYet]);
     }
 
     #[test]
