@@ -16,6 +16,7 @@ Going on from a place in the first snapshot would cost less, but no other replic
 
 **Test.** `a_replica_catches_up_while_its_leaders_keep_being_unseated`, `leaders_that_die_after_a_sixth_of_a_snapshot_each_send_it_between_them`, `what_is_deleted_or_touched_between_two_senders_does_not_come_back`,
 `a_leader_that_is_unseated_finishes_its_snapshot_and_its_successors_go_on_from_there` and `a_snapshot_that_takes_longer_to_save_than_a_leader_lives_is_installed`.
+`random_faults_in_the_midst_of_large_snapshots_leave_the_replicas_alike` searches these paths, which the other searches hardly reach with their snapshots of one chunk.
 
 **Cost.** The messages change, and so does what a replica saves with its log. During a catch-up the other follower holds as much log in memory as the leader. Remains are charged to the memory limit, and are kept for five minutes at most.
 After a death, both sides read every item once, so a leader must live for that long, and for the fingerprints and the changed items to cross. None of this was measured on real servers.

@@ -3,6 +3,7 @@
 **How it showed.** In the simulation, two machines are restored from images of their memory, and are not told so. Their third was already away, or far behind, when the images were taken. They write more than 32,768 entries.
 A client whose last position is among the first 1,024 entries that they lost is then answered, if no writer with a lost position has called meanwhile. A third that stopped there, in the midst of catching up, sets its log aside and follows.
 Later positions of the span pass too after 33 million entries, and so do pinned ones whose room later pins have taken.
+So does a token that its session gives up for a later one of the same span, as it does once sixteen are waiting to be checked.
 Versions [repeat](versions-repeat-when-the-log-goes-back.md) until the span ends, which matters to a client that holds one without its position.
 
 **Cause.** The pair remembers nothing of the entries by which the two logs differ there, and nothing told it that those were worth keeping.

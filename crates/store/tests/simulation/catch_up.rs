@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use oncue_store::{Change, Headroom, Problem, Room, Write, WriteRequest};
+use rand::Rng;
 
+use crate::faults::{Faults, heal};
 use crate::network::{Packet, Speeds};
+use crate::seeds;
 use crate::world::World;
 
 const KEYS: u64 = 2_000;
@@ -252,20 +255,23 @@ fn leaders_that_die_after_a_sixth_of_a_snapshot_each_send_it_between_them() {
     }
 }
 
+fn delete_and_touch(world: &mut World, load: &mut Load, leader: usize) {
+    load.sent += 1;
+    let key = |at: u64| format!("key{}", (load.sent * 7 + at * 53) % KEYS);
+    let deletes = (0..20).map(|at| Write::new(key(at), Change::Delete));
+    let touches =
+        (20..40).map(|at| Write::new(key(at), Change::Touch(Some(Duration::from_secs(9_999)))));
+    let writes = deletes.chain(touches).collect();
+    let request = WriteRequest { client: 2, sequence: load.sent, expires_ms: u64::MAX / 2, writes };
+    let time = Duration::from_secs(1);
+    world.servers[leader].deliver(Packet::Write { ticket: 0, request, time }, world.now);
+    world.run_ms(20);
+}
+
 #[test]
 fn what_is_deleted_or_touched_between_two_senders_does_not_come_back() {
     let change = |world: &mut World, load: &mut Load, leader: usize| {
-        load.sent += 1;
-        let key = |at: u64| format!("key{}", (load.sent * 7 + at * 53) % KEYS);
-        let deletes = (0..20).map(|at| Write::new(key(at), Change::Delete));
-        let touches =
-            (20..40).map(|at| Write::new(key(at), Change::Touch(Some(Duration::from_secs(9_999)))));
-        let writes = deletes.chain(touches).collect();
-        let request =
-            WriteRequest { client: 2, sequence: load.sent, expires_ms: u64::MAX / 2, writes };
-        let time = Duration::from_secs(1);
-        world.servers[leader].deliver(Packet::Write { ticket: 0, request, time }, world.now);
-        world.run_ms(20);
+        delete_and_touch(world, load, leader);
         restart(world, load, leader);
     };
     let (_, mut world) = leaders_until_back(returned(1, 100), 600, change);
@@ -309,6 +315,55 @@ fn a_snapshot_that_takes_longer_to_save_than_a_leader_lives_is_installed() {
         world.servers[2].snapshot_save_time = Duration::from_secs(2);
         leaders_until_back((world, load), 600, unseat);
     }
+}
+
+/// The other searches have snapshots of one chunk, which are never broken off half way. It returns
+/// how many were installed, and how many senders were killed.
+fn run_among_faults(seed: u64) -> [u64; 2] {
+    let (mut world, mut load) = returned(seed, [20, 60][seed as usize % 2]);
+    world.network.speeds = Some(Speeds { snapshot_bytes_per_ms: 3_000, ..SPEEDS });
+    world.proof_odds = 0.7;
+    let (mut faults, mut broken_off) = (Faults::default(), 0);
+    for _ in 0..60 {
+        let leader = (0..3).find(|&rank| world.status(rank).is_some_and(|it| it.leads));
+        let is_half_sent =
+            (0..3).any(|rank| world.status(rank).is_some_and(|it| it.chunks_received > 5));
+        let rank = world.random.random_range(0..3);
+        world.servers[rank].snapshot_save_time = Duration::from_millis([0, 50, 400][rank]);
+        match (leader.filter(|_| is_half_sent), world.random.random_range(0..4)) {
+            (Some(leader), 0) => {
+                delete_and_touch(&mut world, &mut load, leader);
+                restart(&mut world, &mut load, leader);
+                broken_off += 1;
+            }
+            (Some(leader), 1) => {
+                world.servers[leader].paused_until = world.now + Duration::from_millis(300)
+            }
+            _ => faults.strike(&mut world),
+        }
+        let gap_ms = world.random.random_range(0..400);
+        load.run_ms(&mut world, gap_ms);
+    }
+    heal(&mut world);
+    world.run_ms(1_500);
+    world.check();
+    let views = [0, 1, 2].map(|rank| world.replica(rank).view().unwrap());
+    for key in (0..KEYS).map(|key| format!("key{key}")) {
+        let entries =
+            views.each_ref().map(|it| it.entry(key.as_bytes()).map(|it| (it.item, it.ttl_s)));
+        assert!(entries.iter().all(|it| *it == entries[0]), "{key} differs, seed {seed}");
+    }
+    assert!((0..3).all(|rank| world.replica(rank).incoming_bytes() == 0));
+    assert!((0..3).all(|rank| world.replica(rank).snapshot_recipients().next().is_none()));
+    [world.servers.iter().map(|server| server.snapshots_installed).sum(), broken_off]
+}
+
+#[test]
+fn random_faults_in_the_midst_of_large_snapshots_leave_the_replicas_alike() {
+    // A run costs as much as many of the others.
+    let runs: Vec<_> = seeds().step_by(10).map(run_among_faults).collect();
+    let totals = [0, 1].map(|column| runs.iter().map(|run| run[column]).sum::<u64>());
+    assert!(runs.len() < 40 || totals.iter().all(|&it| it > 80), "the runs test too little");
 }
 
 #[test]

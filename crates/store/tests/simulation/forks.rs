@@ -235,9 +235,11 @@ fn restored_images_that_have_restarted_since_are_not_followed() {
 
 #[test]
 fn restored_images_that_have_no_hash_to_tell_by_are_not_followed() {
-    let mut world = restore_pair_beside_a_straggler(0, [30, 1_000]);
-    world.run_ms(2_000);
-    assert_eq!(problem(&world, 2), Some(Problem::Diverged));
+    for seed in 0..6 {
+        let mut world = restore_pair_beside_a_straggler(seed, [30, 1_000]);
+        world.run_ms(2_000);
+        assert_eq!(problem(&world, 2), Some(Problem::Diverged), "seed {seed}");
+    }
 }
 
 /// It is cut off in the middle of writes, so it may have applied more than its mark says.
