@@ -15,7 +15,7 @@ the marked test of an open bug, unless it asked for something that no document p
 | 8 | a hopeless request | 1,500 bytes, and a wait of 25 ms | **Fails** at 1,000 bytes, for 1.5 ms and for 25. It is marked with 3. |
 | 9 | a rolled-back pair | the third's last packets died first | **Restored**: the pause is gone. |
 | 10 | a choice after the map was set back | needs a second choice | **The old test was wrong.** |
-| 11 | calls to a lost server | one timeout in all | **The old test was wrong.** A run must now have 6 timeouts for each outage, which is half of the calls in flight. On quiet CPUs it had 19. |
+| 11 | calls to a lost server | one timeout in all | **Restored**: 12 timeouts in each outage. The old test's load was wrong, so new hosts make those that it cannot. |
 | 12 | six services on a core | waits for 100 probes, not 1,000 | **The old test was wrong.** |
 | 13 | `a_caller_gains_nothing_*` | one layout was held only to its control | **Restored**: each is held to both. |
 | 14 | the command's tests, the fault tests and the black box | one shard a server | **Restored**: the default of ten. [See below](#thirty-shards). |
@@ -24,7 +24,7 @@ the marked test of an open bug, unless it asked for something that no document p
 | 17 | the model | limits on elections, and two weaker rules only in ignored tests | **Restored in part.** CI searches the founding with a twin with no limit on elections, and shows that `RosterIsNotSaved` is unsafe, for four more minutes of CPU time. The other two limited searches came later than the unlimited model, so they loosened nothing. Without limits, the one with clients is among the ignored tests, and the fork has never ended. `LateCallIsObeyed` stays there too: its search had not ended after four minutes of CPU time. |
 | 18 | a deaf leader | 550 ms, not 200 | **The old limit was wrong.** CI now asserts the 550 ms on a simulated clock, in `writes_resume_within_550_ms_of_a_leader_going_deaf`. |
 | | a steward mends etcd | the black box did it after 15 s | **Restored**: unless a server has restarted since the loss, a steward must, in 12 s. CI asserts its ten seconds on a simulated clock, in `a_steward_with_nothing_to_do_looks_*`. |
-| 19 | hoarders at a gateway | 8 gets, and memory back in the end | **Restored**: 20, and at once. The gateway used to count a connection as closed just before it freed its buffers, and now does so after. |
+| 19 | hoarders at a gateway | 8 gets, and memory back in the end | **Restored in part**: 20, and at once, [by a fix](bugs/a-closed-connection-still-holds-memory.md). The hoarders also came in turn. Together they **fail** at times, and that form is [marked](bugs/values-on-their-way-pass-a-gateways-pool.md). |
 | 20 | granted bytes | 384 and 768 KiB | **Restored**: 128 and 512 KiB. |
 | | a page of 300 responses | 330 µs, not 70 | **The old limit was wrong.** |
 | 21 | an attached service's wait; the simulation's operator | 10 ms on small machines; looks for a second | **The old tests were wrong.** |
@@ -35,7 +35,7 @@ the marked test of an open bug, unless it asked for something that no document p
   Epochs hold no time, so both pasts leave the same disks and messages. The old test had the pair go on. In the second past that saves writes which are then given up, and
   `an_overruled_pair_stops_for_good_once_one_of_them_hears_of_the_later_epoch` forbids it. No rule passes both. The test still checks that nothing is set aside, and that one more choice starts the shard.
 - **11.** It waited for 12 more timeouts after each fault. But a server that is known to be silent is sent only pings, and calls to it are `Busy`, which tells their caller more. That is a promise.
-  A test that began to count after the calls in flight had timed out would wait for ever.
+  A test that began to count after the calls in flight had timed out would wait for ever. A new host knows of no silence, so its calls are sent, and do time out.
 - **12.** The probes are not what it checks. They only show that the calls have reached a core that is held. A caller now sends a silent server a bounded number, by the same promise, so 1,000 never come:
   put back, it gave up after 120 s. What it asserts of the order of the calls has not changed.
 - **16.** The old test emptied the queue just before the read, and still wanted the hedge to be ignored, for the load that was past. An empty queue is spare capacity, and the promise lets a hedge run there.
@@ -48,10 +48,11 @@ the marked test of an open bug, unless it asked for something that no document p
 
 ## Thirty shards
 
-The default number of shards found no bug. The tests that count replicas now count ten times as many. In the store's fault tests every shard has a list and a register.
+The default number of shards found no bug. The tests that count replicas now count ten times as many. In the store's fault tests every shard has a list and a register,
+and the first three have eight lists each, as they had when they were the only ones.
 
 **Progress is counted differently.** A test used to wait for 30 saved writes at each of three shards, one shard after the other. With thirty shards that is a hundred times as many writes, and a test of 6 s
-had not ended after 60. It now waits for 3 writes and 10 reads at every shard, which is still 30 writes for each leading server. Only calls that began after the wait did are counted, where a write from before the fault used to be.
+had not ended after 60. It now waits for 30 writes at each of the first three, 3 at each of the others, and 10 reads at all. Only calls that began after the wait did are counted, where a write from before the fault used to be.
 
 **The slow tests were slow for the crowd.** The suite ran as many clusters as there are CPUs, and each uses three or four. The flood and the two tests of catching up took 120 to 160 s there.
 Alone on eight CPUs they took 7, 33 and 18 s, and about the same with thirty shards. Their load has a set size, so they now have the machine to themselves in turn, and the others run one for every four CPUs.

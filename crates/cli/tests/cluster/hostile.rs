@@ -147,9 +147,19 @@ fn ten_thousand_connections_are_served_and_the_next_is_told() {
     wait_until("they are gone", || client.stat("curr_connections") == 1);
 }
 
-/// Without the pool, each kind would take 300 MiB or more.
 #[test]
 fn hoarders_take_bounded_memory_and_are_cut_off() {
+    assert_hoarders_are_bounded(true);
+}
+
+#[test]
+#[ignore = "known bug, at times: values-on-their-way-pass-a-gateways-pool"]
+fn hoarders_that_come_at_once_take_no_more() {
+    assert_hoarders_are_bounded(false);
+}
+
+/// Without the pool, each kind would take 300 MiB or more.
+fn assert_hoarders_are_bounded(come_in_turn: bool) {
     let gateway = Gateway::start(&["--buffers-mib", "16"]);
     let mut client = Memcached::connect(gateway.address);
     client.expect(&(set("large", MIB) + &set("small", 1)), "STORED\r\nSTORED\r\n");
@@ -168,7 +178,7 @@ fn hoarders_take_bounded_memory_and_are_cut_off() {
         let join = |_| {
             let stream = gateway.leave_with(hoard.as_bytes());
             // Values on their way are bounded by the link and the timeout, which here is very long.
-            if hoard.ends_with('\n') {
+            if come_in_turn && hoard.ends_with('\n') {
                 let _ = stream.peek(&mut [0]);
             }
             stream

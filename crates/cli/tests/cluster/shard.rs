@@ -53,8 +53,12 @@ fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
             && text.contains("s0 at ")
     });
 
-    for name in (0..SHARDS).map(|shard| format!("default/{shard}")) {
-        wait_until("it is trusted", || shard(&["trust", &name, "--server", "s2", "--force"]).0);
+    for number in 0..SHARDS {
+        let name = format!("default/{number}");
+        // Each command waits for the dead server, by default for two seconds.
+        let haste = if number < 3 { &[][..] } else { &["--timeout-ms", "400"] };
+        let words = [&["trust", &name, "--server", "s2", "--force"], haste].concat();
+        wait_until("it is trusted", || shard(&words).0);
     }
     wait_until("both are ready", || {
         (1..3).all(|server| cluster.http(server, "/ready").contains(" 200 "))

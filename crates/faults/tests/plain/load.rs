@@ -83,14 +83,26 @@ impl Caller {
         Self { client, shard, target, random, open: HashMap::new(), journal }
     }
 
-    pub(crate) fn run(mut self, stop: &Stop) {
+    pub(crate) fn run(self, stop: &Stop) {
+        self.run_until(|| stop.is_due());
+    }
+
+    /// Makes as many calls as it keeps in flight, and waits for their outcomes.
+    pub(crate) fn run_once(self) {
+        self.run_until(|| true);
+    }
+
+    fn run_until(mut self, is_over: impl Fn() -> bool) {
         let (sender, endings) = mpsc::sync_channel(4 * CALLS_IN_FLIGHT);
         let mailbox = Arc::new(Mailbox(sender));
-        while !stop.is_due() {
+        loop {
             while self.open.len() < CALLS_IN_FLIGHT {
                 self.start(&mailbox);
             }
             self.end(endings.recv().unwrap());
+            if is_over() {
+                break;
+            }
         }
         // The channel closes when the library has let go of the last call's sink.
         drop(mailbox);

@@ -29,7 +29,12 @@ struct Trial {
     nodes: Nodes,
     network: Network,
     random: SmallRng,
-    outages: u64,
+}
+
+fn calling_host(network: &Network) -> Host {
+    let home = &network.nodes()[SERVERS];
+    let binding = home.enter(|| Host::bind(Config::new((home.ip(), 0).into()))).unwrap();
+    binding.unwrap().start().unwrap()
 }
 
 impl Trial {
@@ -46,16 +51,14 @@ impl Trial {
             nodes.add(launch.args(["errand", &address.to_string()]).args([trace]).args(alias));
             addresses.push(relays.last().map_or(address, Relay::address));
         }
-        let home = &network.nodes()[SERVERS];
-        let binding = home.enter(|| Host::bind(Config::new((home.ip(), 0).into()))).unwrap();
-        let host = binding.unwrap().start().unwrap();
+        let host = calling_host(&network);
         let (mut callers, journal) = (Crew::default(), Arc::<Mutex<Journal>>::default());
         for target in 0..=SERVERS {
             let random = SmallRng::from_rng(&mut random);
             let caller = Caller::new(host.client(), (&addresses, target), random, journal.clone());
             callers.spawn(move |stop| caller.run(&stop));
         }
-        let mut trial = Self { callers, journal, host, relays, nodes, network, random, outages: 0 };
+        let mut trial = Self { callers, journal, host, relays, nodes, network, random };
         trial.await_answers();
         trial
     }
@@ -78,10 +81,23 @@ impl Trial {
 
     /// Waits until calls to `server` fail, while those that may go elsewhere are still answered.
     fn await_outage(&mut self, server: usize) {
+        let goal = self.journal.lock().tally.timed_out[server] + 12;
         let failed = |tally: Tally| tally.timed_out[server] + tally.unreachable[server];
         self.await_more("calls to the lost server fail", 12, failed);
+        // A host sends nothing to a server that it knows to be silent, so new ones make the rest.
+        let addresses = self.network.nodes()[..SERVERS].iter().map(|it| (it.ip(), PORT).into());
+        let (addresses, journal) = (Vec::from_iter(addresses), &self.journal);
+        let mut random = SmallRng::from_rng(&mut self.random.clone());
+        self.nodes.wait_until("calls to the lost server time out", || {
+            let has_enough = || journal.lock().tally.timed_out[server] >= goal;
+            if !has_enough() {
+                let (host, random) = (calling_host(&self.network), SmallRng::from_rng(&mut random));
+                Caller::new(host.client(), (&addresses, server), random, journal.clone())
+                    .run_once();
+            }
+            has_enough()
+        });
         self.await_more("the others answer", 20, |tally| tally.answered[SERVERS]);
-        self.outages += 1;
     }
 
     fn break_processes(&mut self, rounds: usize) {
@@ -120,10 +136,6 @@ impl Trial {
         assert!(findings.is_clean(), "{findings}");
         let cases = [tally.refused, tally.dropped, tally.timed_out.iter().sum()];
         assert!(!cases.contains(&0), "the load missed a case: {tally:?}");
-        // Half of a caller's open calls. The rest may not have left, and a server that is known to
-        // be silent is sent no more.
-        let timeouts: u64 = tally.timed_out[..SERVERS].iter().sum();
-        assert!(timeouts >= 6 * self.outages, "{timeouts} timeouts in {} outages", self.outages);
         self.host.stats()
     }
 }

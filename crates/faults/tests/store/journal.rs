@@ -13,11 +13,14 @@ use oncue_faults::pattern;
 use oncue_history::linearizability::{self, Operation};
 use oncue_history::{Ending, Event, Findings, Promise, Record, check, check_runs};
 
-use crate::cluster::SHARDS;
+use crate::cluster::{SERVERS, SHARDS};
 
-/// Every shard has one of each, so that none goes unwatched.
-pub(crate) const LISTS: std::ops::Range<u64> = 0..SHARDS as u64;
-pub(crate) const REGISTERS: std::ops::Range<u64> = LISTS.end..2 * LISTS.end;
+/// The first shard of each server has eight lists. In a load that was spread evenly, calls would
+/// seldom meet in a shard, and a pipeline would never have two lists in one.
+pub(crate) const BUSY_SHARDS: usize = SERVERS;
+/// Every shard has a list and a register, so that none goes unwatched.
+pub(crate) const LISTS: std::ops::Range<u64> = 0..(SHARDS + 7 * BUSY_SHARDS) as u64;
+pub(crate) const REGISTERS: std::ops::Range<u64> = LISTS.end..LISTS.end + SHARDS as u64;
 
 pub(crate) fn name(key: u64) -> String {
     static NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
@@ -31,7 +34,8 @@ pub(crate) fn name(key: u64) -> String {
 }
 
 pub(crate) fn shard(key: u64) -> usize {
-    key as usize % SHARDS
+    let is_extra = (SHARDS as u64..LISTS.end).contains(&key);
+    key as usize % if is_extra { BUSY_SHARDS } else { SHARDS }
 }
 
 /// A register's value, which like a list's ends with the ID of its last write.

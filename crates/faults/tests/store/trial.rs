@@ -15,7 +15,7 @@ use crate::clients::{Client, Commons, Step};
 use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but};
 use crate::doors::Door;
 use crate::fleet::{self, Home};
-use crate::journal::{Journal, LISTS, REGISTERS, Tally, name};
+use crate::journal::{BUSY_SHARDS, Journal, LISTS, REGISTERS, Tally, name};
 use crate::turn::Turn;
 
 /// Far beyond the end of any test, unless a wall clock that jumps is believed.
@@ -129,12 +129,17 @@ impl Trial {
         });
     }
 
-    /// Waits until `each` calls to every shard have had an outcome that `counts`. Only those that
-    /// begin from now on show how the shard is now.
+    /// Waits until each shard has had the calls that it is `owed`, with an outcome that `counts`.
+    /// Only those that begin from now on show how the shard is now.
     #[track_caller]
-    fn await_each_shard(&mut self, what: &str, each: u64, counts: fn(&Event) -> bool) {
+    fn await_each_shard(
+        &mut self,
+        what: &str,
+        mut owed: [u64; SHARDS],
+        counts: fn(&Event) -> bool,
+    ) {
         let began_ns = now_ns();
-        let (mut seen, mut owed) = (self.commons.journal.lock().records.len(), [each; SHARDS]);
+        let mut seen = self.commons.journal.lock().records.len();
         self.await_that(what, |journal| {
             for record in &journal.records[seen..] {
                 let (owed, is_new) = (&mut owed[record.shard as usize], record.start_ns > began_ns);
@@ -147,15 +152,15 @@ impl Trial {
 
     #[track_caller]
     pub(crate) fn await_reads(&mut self) {
-        self.await_each_shard("each shard answers reads", 10, |event| {
+        self.await_each_shard("each shard answers reads", [10; SHARDS], |event| {
             matches!(event, Event::Read { .. } | Event::LinearizableRead { .. })
         });
     }
 
     #[track_caller]
     pub(crate) fn await_progress(&mut self) {
-        // So the shards that one server leads save 30 between them.
-        self.await_each_shard("each shard saves writes", 3, |event| {
+        let owed = std::array::from_fn(|shard| if shard < BUSY_SHARDS { 30 } else { 3 });
+        self.await_each_shard("each shard saves writes", owed, |event| {
             matches!(event, Event::Write { ending: Ending::Saved { .. }, .. })
         });
         self.await_reads();
