@@ -59,3 +59,22 @@ Alone on eight CPUs they took 7, 33 and 18 s, and about the same with thirty sha
 Their waits and loads are as they were. That [gates close on servers that wait for CPUs](bugs/gates-close-on-servers-that-wait-for-cpus.md) may have added to it, and was not measured apart.
 
 The tests of catching up counted attempts to fill their shard, so on a busy machine it could be much smaller than they said. They now make each write until it is saved.
+
+## The second look
+
+Someone who had not made these changes held them against the old forms. The arguments for 10, 12, 16, 18, 20 and 21 are sound. Three things were not as strict as at first, and the table has what they are now.
+
+- **11** asked for 6 timeouts an outage, on average. It now waits for 12 in each, as it first did.
+- **19** still let its hoarders come in turn.
+- **Thirty shards had thinned the load.** Between two faults the cluster saved about 460 writes, and a server's limits for logs are shared among its shards, so those were still passed. But each shard got 15,
+  and none had two lists. The first three now get about 100 each, and the others as many as before. That is 1.6 times the writes, so the waits take longer.
+
+The planted bugs are still named, and the black box still sees the writes that `believe_unwitnessed` loses, with 60 shards.
+
+Some tests are slow or fail on a machine with five times more work than CPUs. None of their limits was changed.
+
+- `old_datagrams_are_played_again_across_restarts` waits for a megabyte to cross a lossy relay in 300 ms. On such a machine at most 2 tries in 100 do, and the code from before the barred requests does no better.
+  A larger buffer for the relay did not help.
+- `a_hot_key_hurts_no_other_service` has a small margin, but it is a seeded simulation. Only a change to the code can fail it.
+- Two tests of former servers once gave up a wait, which was not traced. One wait now covers 90 moves, where it covered 9.
+- `shard trust` waits two seconds for a dead server, for each shard. Its test gives all but three a shorter timeout.
