@@ -5,9 +5,9 @@
 **Cause.** The transport holds calls in one line until the link has room for their responses, and expects each to be like its method's last ones. All reads were one method, so a small read
 waited behind 25 ms of large ones, and was itself taken to be large. A connection's limit on bytes could not help, since nobody knew a value's size before it came.
 
-**Fix.** A batch's response has at most 64 KiB, and gives only the size of a larger value. That is fetched by a method of its own, `get-large`. All such further calls, of all a gateway's connections,
+**Fix.** A batch's response has at most 64 KiB of values, and gives only the sizes of the others. They are fetched by a method of their own, `get-large`. All such further calls, of all a gateway's connections,
 wait in the client until fewer than 3 ms of responses are awaited. A call that gets no answer gives up its room after 10 ms, so a dead shard holds none for long.
 
 **Test.** `one_connections_large_reads_fail_no_small_read_of_another`, `a_small_batch_does_not_wait_for_a_siblings_large_values`.
 
-**Cost.** A value over 64 KiB takes one more round trip, or two if another such came before it in its shard. That time was not measured. Gateways need servers that have the new method.
+**Cost.** A value over 64 KiB takes one more round trip. That time was not measured. Since only 3 ms are awaited at once, large values cannot fill a link whose calls take longer than that. Gateways need servers that have the new method.

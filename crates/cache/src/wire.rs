@@ -35,7 +35,7 @@ pub(crate) struct Methods {
     pub(crate) get: RawMethod,
     /// The same for many keys, as [`oncue_store::batch`] lays them out.
     pub(crate) get_batch: RawMethod,
-    /// The same for a value of which that gave only the size. It is a method of its own, since the
+    /// The same for values of which that gave only the size. It is a method of its own, since the
     /// transport expects each response to be like its method's last ones.
     pub(crate) get_large: RawMethod,
     /// `Addressed` and a `WriteRequest`; an `Answer`, and maybe [`Whereabouts`].

@@ -1,18 +1,18 @@
 //! Reading many keys with one call for each shard, instead of one for each key.
 //!
-//! No first response is large, so small reads never wait long behind them. What did not fit is
-//! asked for in further calls, which wait for [room](super::room).
+//! The first responses are small, even together, so small reads never wait long behind them. They
+//! give the sizes of the values that did not fit, whose calls then wait for [room].
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use oncue::{Buffer, Client, ErrorKind, Handle, Outcome, Page, Refusal, Resolver, Time};
-use oncue_store::batch::{self, EntryRef};
+use oncue_store::batch::{self, Answer, EntryRef, RESPONSE_BYTES_MAX};
 use oncue_store::wire::GetRequest;
 use oncue_store::{Heard, Marks, NextCall, PAUSE, Reading, Target, check_key};
 
 use super::pause;
-use super::room::Loan;
+use super::room::{self, Loan};
 use super::routes::Routes;
 use crate::VALUE_BYTES_MAX;
 use crate::wire::{call_error, undecodable};
@@ -48,6 +48,8 @@ pub struct Batch {
     keys: Vec<Bytes>,
     page: Page,
     deadline: Time,
+    /// The bytes of values that a first call may bring.
+    free_share: u32,
     /// By the number of the page's call.
     calls: Vec<Option<(Handle<Buffer>, Ask)>>,
 }
@@ -62,25 +64,16 @@ struct Ask {
     refusals: u32,
     /// How many pauses it is to wait first. If any, that wait is its call on the page.
     pauses: u32,
-    size: Size,
+    /// The size of its values, once an earlier response has given that.
+    bytes: Option<usize>,
     /// Its room, or its place in the line for that.
     loan: Option<Loan>,
     /// That wait is its call on the page.
     waits_for_room: bool,
 }
 
-/// What is known of a response beforehand.
-#[derive(Clone, Copy)]
-enum Size {
-    Unknown,
-    /// Its keys did not fit in an earlier one.
-    Full,
-    /// It is one value, of about this many bytes.
-    Large(usize),
-}
-
 impl Ask {
-    fn new(shard: usize, indexes: Vec<usize>, size: Size) -> Self {
+    fn new(shard: usize, indexes: Vec<usize>, bytes: Option<usize>) -> Self {
         let (reading, wants_rest, refusals, pauses, loan, waits_for_room) = Default::default();
         let target = Target::Any;
         Self {
@@ -91,18 +84,9 @@ impl Ask {
             wants_rest,
             refusals,
             pauses,
-            size,
+            bytes,
             loan,
             waits_for_room,
-        }
-    }
-
-    fn room_needed(&self) -> Option<usize> {
-        match self.size {
-            _ if self.loan.is_some() => None,
-            Size::Unknown => None,
-            Size::Full => Some(batch::RESPONSE_BYTES_MAX),
-            Size::Large(bytes) => Some(bytes),
         }
     }
 }
@@ -112,13 +96,14 @@ impl Batch {
         let shards = keys.iter().map(|key| routes.cache.shard_of(key));
         let mut by_shard: Vec<_> = shards.zip(0..).collect();
         by_shard.sort_unstable();
-        let mut page = client.page();
-        let mut batch = Self { routes, keys, deadline: page.deadline(), page, calls: Vec::new() };
-        for keys in by_shard.chunk_by(|one, next| one.0 == next.0) {
-            for keys in keys.chunks(batch::KEYS_MAX) {
-                let indexes = keys.iter().map(|&(_, index)| index).collect();
-                batch.add(Ask::new(keys[0].0, indexes, Size::Unknown));
-            }
+        let shards = by_shard.chunk_by(|one, next| one.0 == next.0);
+        let calls = shards.flat_map(|keys| keys.chunks(batch::KEYS_MAX));
+        let (free_share, mut page) =
+            (room::free_share(&routes, calls.clone().count()), client.page());
+        let deadline = page.deadline();
+        let mut batch = Self { routes, keys, page, deadline, free_share, calls: Vec::new() };
+        for keys in calls {
+            batch.add(Ask::new(keys[0].0, keys.iter().map(|&(_, index)| index).collect(), None));
         }
         batch.page.send();
         batch
@@ -154,7 +139,7 @@ impl Batch {
             let (routes, pauses) = (Arc::clone(&self.routes), ask.pauses);
             let step = move |resolver| end_after(routes, pauses, resolver);
             self.page.call_with(Box::new(step), Ok)
-        } else if let Some(bytes) = ask.room_needed() {
+        } else if let Some(bytes) = ask.bytes.filter(|_| ask.loan.is_none()) {
             let (loan, step) = Loan::new(&self.routes, bytes, self.deadline);
             (ask.loan, ask.waits_for_room) = (Some(loan), true);
             self.page.call_with(Box::new(step), Ok)
@@ -173,12 +158,15 @@ impl Batch {
         let (header, others) = self.routes.read_header(ask.shard, self.deadline, &ask.reading);
         let header = GetRequest { wants_rest: ask.wants_rest, ..header };
         let key_bytes: usize = keys.clone().map(|key| 1 + key.len()).sum();
-        let mut request = Buffer::with_capacity(size_of::<GetRequest>() + key_bytes);
-        batch::put_request((&header, &others), keys, |piece| request.extend_from_slice(piece));
-        let route = self.routes.to_read(ask.shard, ask.target)?;
         let methods = &self.routes.cache.methods;
-        let is_large = matches!(ask.size, Size::Large(_));
-        let method = if is_large { methods.get_large } else { methods.get_batch };
+        let (method, room) = match ask.bytes {
+            None => (methods.get_batch, self.free_share),
+            // A value may have grown since.
+            Some(_) => (methods.get_large, u32::MAX),
+        };
+        let mut request = Buffer::with_capacity(size_of::<(GetRequest, u32)>() + key_bytes);
+        batch::put_request((&header, &others), room, keys, |it| request.extend_from_slice(it));
+        let route = self.routes.to_read(ask.shard, ask.target)?;
         Ok(self.page.call(&route, method, request))
     }
 
@@ -200,34 +188,37 @@ impl Batch {
             Some(Heard::Busy) => return self.ask_again_later(ask, Refusal::Declined),
             Some(Heard::Missing) | None => Bytes::new(),
         };
-        if let Some(bytes) = batch::size_alone(&answers) {
-            self.add(Ask::new(
-                ask.shard,
-                vec![ask.indexes[0]],
-                Size::Large(bytes.min(VALUE_BYTES_MAX)),
-            ));
-            self.ask_for_rest(ask.shard, &ask.indexes[1..], 1);
-            return None;
+        let Some(parts) = parts_of(&answers).filter(|it| it.len() == ask.indexes.len()) else {
+            return fail(ask, Outcome::Response(Err(undecodable())));
+        };
+        let (mut indexes, mut left_out) = (Vec::with_capacity(parts.len()), Vec::new());
+        let mut entries = Vec::with_capacity(parts.len());
+        for (index, part) in ask.indexes.into_iter().zip(parts) {
+            match part {
+                Answer::Whole(entry) => {
+                    indexes.push(index);
+                    entries.push(entry.map(|entry| share(&answers, entry)));
+                }
+                Answer::Size(bytes) => left_out.push((index, bytes.min(VALUE_BYTES_MAX))),
+            }
         }
-        match entries_in(&answers).filter(|it| (1..=ask.indexes.len()).contains(&it.len())) {
-            Some(entries) => Some(self.settle(ask, entries)),
-            None => fail(ask, Outcome::Response(Err(undecodable()))),
-        }
+        self.ask_for_rest(ask.shard, left_out);
+        let outcome = Outcome::Response(Ok(entries));
+        (!indexes.is_empty()).then_some(Portion { indexes, outcome })
     }
 
-    fn settle(
-        &mut self,
-        Ask { shard, mut indexes, .. }: Ask,
-        entries: Vec<Option<Entry>>,
-    ) -> Portion {
-        self.ask_for_rest(shard, &indexes.split_off(entries.len()), entries.len());
-        Portion { indexes, outcome: Outcome::Response(Ok(entries)) }
-    }
-
-    /// The keys that did not fit are likely as large, so they go in calls of as many as did fit.
-    fn ask_for_rest(&mut self, shard: usize, indexes: &[usize], fitted: usize) {
-        for rest in indexes.chunks(fitted) {
-            self.add(Ask::new(shard, rest.to_vec(), Size::Full));
+    /// Each call is for as many of these keys as their sizes let fit, or for one large value.
+    fn ask_for_rest(&mut self, shard: usize, left_out: Vec<(usize, usize)>) {
+        let mut left_out = left_out.into_iter().peekable();
+        while let Some((first, mut bytes)) = left_out.next() {
+            let mut indexes = vec![first];
+            while let Some((index, more)) =
+                left_out.next_if(|&(_, more)| bytes + more <= RESPONSE_BYTES_MAX)
+            {
+                indexes.push(index);
+                bytes += more;
+            }
+            self.add(Ask::new(shard, indexes, Some(bytes)));
         }
     }
 
@@ -238,7 +229,7 @@ impl Batch {
         if oncue::now() + PAUSE * (refusals + 2) > self.deadline {
             return fail(ask, Outcome::Busy(why));
         }
-        self.add(Ask { refusals, pauses: refusals, ..Ask::new(ask.shard, ask.indexes, ask.size) });
+        self.add(Ask { refusals, pauses: refusals, ..Ask::new(ask.shard, ask.indexes, ask.bytes) });
         None
     }
 }
@@ -252,14 +243,14 @@ fn fail(ask: Ask, outcome: Outcome<Vec<Option<Entry>>>) -> Option<Portion> {
     Some(Portion { indexes: ask.indexes, outcome })
 }
 
-fn entries_in(answers: &Bytes) -> Option<Vec<Option<Entry>>> {
-    let share = |EntryRef { item, ttl_s, marks }: EntryRef<'_>| {
-        let value = answers.slice_ref(item.value);
-        Entry { value, flags: item.flags, cas: item.cas, ttl_s, marks }
-    };
-    let (mut rest, mut entries) = (&answers[..], Vec::new());
-    while !rest.is_empty() {
-        entries.push(batch::take_answer(&mut rest).ok()?.map(share));
+fn parts_of(mut answers: &[u8]) -> Option<Vec<Answer<'_>>> {
+    let mut parts = Vec::new();
+    while !answers.is_empty() {
+        parts.push(batch::take_answer(&mut answers).ok()?);
     }
-    Some(entries)
+    Some(parts)
+}
+
+fn share(answers: &Bytes, EntryRef { item, ttl_s, marks }: EntryRef<'_>) -> Entry {
+    Entry { value: answers.slice_ref(item.value), flags: item.flags, cas: item.cas, ttl_s, marks }
 }

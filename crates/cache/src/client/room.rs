@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use oncue::{Buffer, Outcome, Refusal, Resolver, Time};
 use oncue_store::PAUSE;
+use oncue_store::batch::RESPONSE_BYTES_MAX;
 
 use super::pause;
 use super::routes::Routes;
@@ -22,6 +23,13 @@ const LOAN_TIME: Duration = Duration::from_millis(10);
 
 /// A call with less time than this would turn a `Busy` into a `Timeout`.
 const CALL_TIME_MIN: Duration = PAUSE.saturating_mul(3);
+
+/// How many bytes of values each of a batch's first `calls` may bring. They wait for no room, so
+/// together they get no more than is ever lent, or than one response holds.
+pub(super) fn free_share(routes: &Routes, calls: usize) -> u32 {
+    let bytes = (LINK_TIME_MAX.as_nanos() as f64 * routes.client.link_gbit() / 8.0) as usize;
+    (bytes.max(RESPONSE_BYTES_MAX) / calls.max(1)).min(RESPONSE_BYTES_MAX) as u32
+}
 
 /// A call's deadline, and its number. The earliest goes first.
 type Ticket = (Time, u64);

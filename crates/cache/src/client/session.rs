@@ -101,8 +101,9 @@ impl Session {
 
     /// Reads many keys with one call for each shard, or for each 128 of its keys. That is several
     /// times cheaper than [`Session::get_many`] where keys share shards, but they then also share
-    /// their outcome. Keys that are refused are asked for again while there is time. A value over
-    /// 64 KiB takes a further call, and those of all siblings go a few at a time.
+    /// their outcome. Keys that are refused are asked for again while there is time. Values that
+    /// do not fit in 64 KiB for each call, or in 3 ms of the link for all, take further calls.
+    /// Those of all siblings go a few at a time.
     pub fn get_batch(&self, keys: Vec<Bytes>) -> Batch {
         Batch::start(Arc::clone(&self.routes), &self.read_client(), keys)
     }

@@ -27,10 +27,10 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
     let methods = Methods::of(cache);
     let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
     let first_slot = shared.slots.iter().take_while(|slot| slot.cache != cache).count();
-    let [for_batch, for_large] = [false, true].map(|takes_large| {
+    let [for_batch, for_large] = [(); 2].map(|()| {
         let (shared, hook) = (Arc::clone(shared), hook.clone());
         move |context: &Context, request: &[u8]| {
-            get_batch(&shared, first_slot, hook.as_ref(), context, (request, takes_large))
+            get_batch(&shared, first_slot, hook.as_ref(), context, request)
         }
     });
     Service::new(methods.service)
@@ -124,14 +124,14 @@ fn get_batch(
     first_slot: usize,
     hook: Option<&ReadHook>,
     context: &Context,
-    (request, takes_large): (&[u8], bool),
+    request: &[u8],
 ) -> Result<Buffer, Failure> {
-    let (get, keys) = batch::parse_request(request).map_err(malformed)?;
+    let (get, room, keys) = batch::parse_request(request).map_err(malformed)?;
     read(shared, first_slot, &get, |slot, view| {
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
-        let (answers, cas) = batch::answer(view, &keys, takes_large);
+        let (answers, cas) = batch::answer(view, &keys, room);
         let item = ItemRef { value: &answers, flags: 0, cas };
         get.respond((view.seen(), Some(item)), || ranks(slot), join)
     })

@@ -80,13 +80,45 @@ fn a_batch_gives_each_key_one_outcome_whatever_its_size_and_replica() {
     }
 }
 
-/// The link is so slow that the large values take 4 s.
+/// Each call ends in one portion.
+#[test]
+fn a_large_value_costs_the_small_ones_of_its_shard_no_calls() {
+    let cluster = Cluster::new(3, 1);
+    let session = cluster.session();
+    let lengths = [100_000, 40_000, 30_000, 30_000, 100_000].into_iter().chain([0, 10].repeat(20));
+    let key = |number| bytes::Bytes::from(format!("k{number}"));
+    let stored = Vec::from_iter(lengths.enumerate().map(|(number, length)| (key(number), length)));
+    stored.iter().for_each(|(key, it)| _ = write(&session, Write::set(&key[..], vec![7; *it])));
+    let mut batch = session.get_batch((0..100).map(key).collect());
+    let mut calls = Vec::from_iter(std::iter::from_fn(|| block_on(batch.next())).map(|portion| {
+        let Outcome::Response(Ok(entries)) = portion.outcome else { panic!("{portion:?}") };
+        let lengths = entries.into_iter().map(|entry| Some(entry?.value.len()));
+        assert!(lengths.eq(portion.indexes.iter().map(|&index| Some(stored.get(index)?.1))));
+        portion.indexes
+    }));
+    calls.sort();
+    assert_eq!(calls, [vec![0], [1].into_iter().chain(5..100).collect(), vec![2, 3], vec![4]]);
+}
+
 #[test]
 fn a_small_batch_does_not_wait_for_a_siblings_large_values() {
-    let cluster = Cluster::new(3, 2);
-    let (writer, keys) = (cluster.session(), (0..31).map(|number| format!("k{number}")));
-    let keys = Vec::from_iter(keys.map(bytes::Bytes::from));
-    keys.iter().for_each(|key| _ = write(&writer, Write::set(&key[..], vec![7; 70_000])));
+    let keys = (0..31).map(|number| format!("k{number}").into());
+    a_small_batch_passes(&Cluster::new(3, 2), keys.collect(), 70_000);
+}
+
+#[test]
+fn a_small_batch_does_not_wait_for_a_siblings_values_from_many_shards() {
+    let key_in = |shard| {
+        let mut keys = (0..).map(|number| bytes::Bytes::from(format!("k{number}")));
+        keys.find(|key| oncue_cache::shard_of(key, 31) == shard).unwrap()
+    };
+    a_small_batch_passes(&Cluster::new(3, 31), (0..31).map(key_in).collect(), 60_000);
+}
+
+/// The link is so slow that the values of `keys` take 3 s or more.
+fn a_small_batch_passes(cluster: &Cluster, keys: Vec<bytes::Bytes>, value_bytes: usize) {
+    let writer = cluster.session();
+    keys.iter().for_each(|key| _ = write(&writer, Write::set(&key[..], vec![7; value_bytes])));
     write(&writer, Write::set("small", vec![7; 2000]));
     let config = Config { link_gbit: 0.005, ..Config::new(([127, 0, 0, 1], 0).into()) };
     let host = Host::bind(Config { cores: Cores::Floating(1), ..config }).unwrap().start().unwrap();
