@@ -5,7 +5,7 @@
 **Cause.** Room was judged only within one connection. Once the threads were full, a request waited for one with no clock, and its timeout started only when it was read.
 
 **Fix.** A request's time runs from when its connection was woken. Threads that are over 1 ms behind go on reading, but a request starts only in its turn, which comes when a thread has nothing
-else to do. One that has a quarter of its time left by then is `busy`, as is what lay in the socket behind it. A refused `get` is never taken apart into keys, and long lines are read in larger pieces.
+else to do. One that has a quarter of its time left by then is `busy`, as is what lay in the socket behind it. A refused `get` is never taken apart into keys, and while requests are being refused [long lines are read in larger pieces](a-long-get-takes-its-pipeline-out-of-the-socket.md).
 Refusing whenever the threads are late would fail bursts that fit in a timeout. A bound on what is in flight would let a dead shard use it up.
 
 **Test.** `a_lone_request_ends_in_time_at_a_full_gateway`, `what_the_threads_cannot_start_in_time_is_refused_and_costs_no_call`,

@@ -2,17 +2,19 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use oncue::Time;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::unconstrained;
 
 use crate::Shared;
 use crate::bell::Bell;
 use crate::memory::Account;
 use crate::parser::{Command, Parser, Request};
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, SHORT_PIPELINE_BYTES_MAX};
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
@@ -96,7 +98,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         let (now, mut has_read) = (oncue::now(), false);
         while !self.is_leaving && self.pipeline.has_room(now) {
             if self.socket.has_room_for_input() {
-                match self.socket.poll_receive(context, self.bytes_to_read(now))? {
+                match self.poll_receive(context, now)? {
                     Poll::Ready(0) => self.is_leaving = true,
                     Poll::Ready(bytes) => self.pipeline.note_read(bytes, now),
                     // Without a budget, tokio is only making way for other connections.
@@ -122,14 +124,24 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         Ok(has_read)
     }
 
-    /// Threads that are behind cannot afford a system call for each 128 bytes of a long line. They
-    /// guess how much is left from how much has come, and boldly if requests are refused anyway.
+    /// Giving up the thread within a line would add a wait that is not counted in its time. So that
+    /// is done only in one that is longer than a short pipeline.
+    fn poll_receive(&mut self, context: &mut Context, now: Time) -> Poll<io::Result<usize>> {
+        let (bytes, input) = (self.bytes_to_read(now), &self.socket.input);
+        let is_in_line = self.parser.missing_bytes(input) == 0
+            && (READ_AHEAD_BYTES..SHORT_PIPELINE_BYTES_MAX).contains(&input.len());
+        let receive = pin!(poll_fn(|context| self.socket.poll_receive(context, bytes)));
+        if is_in_line { pin!(unconstrained(receive)).poll(context) } else { receive.poll(context) }
+    }
+
+    /// A full gateway cannot afford a system call for each 128 bytes of a long line, so it guesses
+    /// how much is left from how much has come. Any other must not: a guess that is too large reads
+    /// requests that then have no time, and that would have been served.
     fn bytes_to_read(&self, now: Time) -> usize {
         let missing_bytes = self.parser.missing_bytes(&self.socket.input);
         let guess = match self.socket.input.len() {
             _ if missing_bytes > 0 => 0,
             line_bytes @ READ_AHEAD_BYTES.. if self.pipeline.is_full(now) => 8 * line_bytes,
-            line_bytes if self.pipeline.is_crowded() => line_bytes / 2,
             _ => 0,
         };
         let least = if self.pipeline.is_refusing(now) { REFUSED_BYTES } else { READ_AHEAD_BYTES };

@@ -30,7 +30,7 @@ use crate::turns::{Held, Turn, Waiting};
 /// A pipeline this short is read whatever is in flight, so its client can count on all the replies
 /// within one timeout. A store with fast disks runs so many in turn in under half of the default.
 const SHORT_PIPELINE_REQUESTS_MAX: usize = 32;
-const SHORT_PIPELINE_BYTES_MAX: usize = 32 << 10;
+pub(crate) const SHORT_PIPELINE_BYTES_MAX: usize = 32 << 10;
 
 /// Beyond these, a longer one waits in the socket. Writes are fewer, since no more should be in
 /// flight than a shard saves in a few milliseconds.
@@ -120,7 +120,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Whether the gateway's threads have fallen behind.
-    pub(crate) fn is_crowded(&self) -> bool {
+    fn is_crowded(&self) -> bool {
         self.shared.turns.are_needed(self.lag)
     }
 

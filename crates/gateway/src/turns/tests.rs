@@ -50,6 +50,10 @@ type Client = BufReader<DuplexStream>;
 /// Clients of one gateway, whose connections are all waiting for input.
 async fn connect(store: &Costly, timeout: Duration, count: usize) -> Vec<Client> {
     let shared = Arc::new(Shared::new(Limits { timeout, ..Limits::default() }, store.clone()));
+    connect_to(&shared, store, count).await
+}
+
+async fn connect_to(shared: &Arc<Shared>, store: &Costly, count: usize) -> Vec<Client> {
     let mut clients = Vec::new();
     for _ in 0..count {
         let ((client, stream), store, shared) = (duplex(1 << 20), store.clone(), shared.clone());
@@ -140,4 +144,32 @@ async fn a_lone_request_passes_a_crowd_of_large_ones() {
     }
     assert_eq!(ask(&mut last, "get well\r\n").await, ["END"]);
     assert!(store.calls.load(Relaxed) < 200, "it waited for the others");
+}
+
+/// All that is read together has one timeout, however long it takes to do in turn.
+#[tokio::test]
+async fn what_follows_a_long_line_stays_in_the_socket_though_the_threads_are_behind() {
+    for keys in [2000, 2500, 3000] {
+        let store = Costly::default();
+        let limits = Limits { timeout: Duration::from_secs(600), ..Limits::default() };
+        let shared = Arc::new(Shared::new(limits, store.clone()));
+        let mut client = connect_to(&shared, &store, 1).await.remove(0);
+        let _anothers_turn = shared.turns.free.acquire().await;
+        let requests = format!("get dead{}\r\n{}", " k".repeat(keys), "delete x\r\n".repeat(999));
+        client.write_all(requests.as_bytes()).await.unwrap();
+        while store.calls.load(Relaxed) == 0 {
+            tokio::time::sleep(WORK).await;
+        }
+        // A short pipeline, and one read more.
+        assert!(store.calls.load(Relaxed) <= 32 + 13, "{:?} were read", store.calls);
+    }
+}
+
+#[tokio::test]
+async fn the_line_of_a_short_pipeline_waits_for_its_thread_only_once() {
+    let (store, (mut client, stream)) = (Costly::default(), duplex(1 << 20));
+    client.write_all(format!("get{}\r\n", " profile:1".repeat(3000)).as_bytes()).await.unwrap();
+    let limits = Limits { timeout: Duration::from_secs(600), ..Limits::default() };
+    futures_lite::future::poll_once(crate::serve_one(stream, store.clone(), limits)).await;
+    assert_eq!(store.calls.load(Relaxed), 1);
 }
