@@ -1,13 +1,19 @@
-# A flood's neighbour that grew lost calls
+# A flood's neighbour that grows loses calls
 
-**How it showed.** In simulation, a service went from 10% to 20% of its host while another there was flooded. It lost its calls in 96% of the pages that call both.
+This is open.
 
-**Cause.** Growth of over 15% in a neighbour was taken for a surge of whole pages, which are then shed whole, however little of the host the neighbour used.
+**How it showed.** In simulation, a service goes from 10% to 20% of its host while another there is flooded. It loses its calls in 96% of the pages that call both.
 
-**Fix.** Only the use that is also beyond the neighbour's share of the cores counts towards that cutoff. The share is the scheduler's: its guarantee, and an even part of what nobody is guaranteed.
+**Cause.** Growth of over 15% in a neighbour is taken for a surge of whole pages, which are then shed whole, however little of the host the neighbour uses.
 
-**Test.** `a_flood_sheds_no_call_of_a_neighbour_that_grows_within_its_share`, and `a_neighbour_that_grows_beyond_its_share_serves_only_pages_that_can_be_whole`.
-The older tests of growth now give their neighbour no share, so that they still test what they did.
+**Fix.** We applied that cutoff only to a neighbour that is over its share of the cores. That passed the test, and we took it out again, since it made a worse bug.
+A host cannot tell such a neighbour from a surge, so in a surge it served the calls of pages that had a hole, and had no cores for the rest. On four real servers of two cores under `steady`, in three runs of 5 s each:
 
-**Cost.** A host cannot tell such a neighbour from a surge, so in a surge it now serves more calls of pages that have a hole. We simulated `steady` on four servers of four cores, with a step to 1.2 times its rate for 1.4 s, which is about 1.7 times their capacity.
-Over four seeds, 29 to 32% of the run's pages were whole, where 39 to 44% had been, and 10% more calls were answered. Started cold into an overload, it made no difference. Not measured on real cores.
+| the workload's rate times | pages whole, without it | with it | calls that timed out, without it | with it |
+|---|---|---|---|---|
+| 1.5 | 27 to 34% | 14 to 15% | up to 0.2% | 0.3 to 0.4% |
+| 2.25 | 15 to 22% | 9% | 0.1 to 0.3% | 0.8 to 1.0% |
+
+Not tried: holding the neighbour's growth against that of the calls which the flooded service is offered. In a surge the two grow together.
+
+**Test.** `a_flood_sheds_no_call_of_a_neighbour_that_grows_within_its_share`.

@@ -76,7 +76,7 @@ pub(crate) const OVERLOAD_BACKOFF: u32 = 8;
 pub(crate) const MEAN_ROUNDS: f32 = 8.0;
 
 /// Beside an overloaded service, a neighbour serves pages that have a hole until its use of the
-/// cores has grown by this factor, and is over its share.
+/// cores has grown by this factor.
 pub(crate) const GROWTH_MAX: f32 = 1.15;
 
 // Choosing a replica.

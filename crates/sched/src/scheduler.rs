@@ -251,10 +251,6 @@ impl Workers for Scheduler {
         Duration::from_nanos(self.ledger.used_ns(target.service))
     }
 
-    fn share(&self, target: Target) -> f32 {
-        self.shares[target.service] as f32 / self.pools.len() as f32
-    }
-
     fn version(&self, target: Target) -> u64 {
         self.versions[target.service].as_ref().map_or(0, |it| it.load(Relaxed))
     }

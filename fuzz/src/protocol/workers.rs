@@ -49,10 +49,6 @@ impl Workers for Service {
         Duration::ZERO
     }
 
-    fn share(&self, _: Target) -> f32 {
-        1.0
-    }
-
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         self.claims.fetch_add(1, Relaxed);
         Claim { lane, target, commitment, cost_ns: 0 }

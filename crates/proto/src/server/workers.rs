@@ -70,9 +70,6 @@ pub trait Workers: Send + Sync {
     /// All the core time that the service has had.
     fn used(&self, target: Target) -> Duration;
 
-    /// The part of the host's cores that the service is due, however busy its neighbours are.
-    fn share(&self, target: Target) -> f32;
-
     /// A number that changes whenever another process takes over the service.
     fn version(&self, _target: Target) -> u64 {
         0

@@ -251,7 +251,6 @@ fn a_page_is_refused_whole_once_two_of_its_services_are_overloaded() {
 /// Overloads the first service, beside a second whose use of the host goes from 30% to `percent`.
 fn overload_beside_a_neighbour_at(percent: u64) -> World {
     let mut world = World::new(1, Settings::default(), 1);
-    world.host.workers.drop_shares();
     run_beside_a_neighbour_at(&mut world, 30);
     world.host.workers.set_start_us(READ, 25_000);
     run_beside_a_neighbour_at(&mut world, percent);

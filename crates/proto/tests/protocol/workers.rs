@@ -1,7 +1,7 @@
 //! Workers whose queues a test sets by hand, or one core that has a queue of its own.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
@@ -17,8 +17,6 @@ pub(crate) struct FakeWorkers {
     used_us: [AtomicU64; 2],
     /// Zero stands for any number of cores.
     cost_ns: AtomicU64,
-    /// Otherwise each service is due half of the host.
-    has_no_shares: AtomicBool,
     /// By commitment.
     claimed_ns: [AtomicU64; 4],
 }
@@ -35,11 +33,6 @@ impl FakeWorkers {
 
     pub(crate) fn add_used_us(&self, method: MethodId, micros: u64) {
         self.used_us[self.find(method, false).unwrap().service].fetch_add(micros, Relaxed);
-    }
-
-    /// Leaves a neighbour nothing to go by but its usual use.
-    pub(crate) fn drop_shares(&self) {
-        self.has_no_shares.store(true, Relaxed);
     }
 
     pub(crate) fn open_claims(&self) -> i64 {
@@ -81,10 +74,6 @@ impl Workers for FakeWorkers {
 
     fn used(&self, target: Target) -> Duration {
         Duration::from_micros(self.used_us[target.service].load(Relaxed))
-    }
-
-    fn share(&self, _: Target) -> f32 {
-        if self.has_no_shares.load(Relaxed) { 0.0 } else { 0.5 }
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
