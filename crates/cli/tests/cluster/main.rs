@@ -2,7 +2,6 @@
 
 mod clean_start;
 mod config;
-mod crowds;
 mod damage;
 mod epochs;
 mod errors;

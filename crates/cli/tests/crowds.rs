@@ -1,8 +1,16 @@
 //! What a gateway's other clients cost one that asks for little. These have the default timeout, so
 //! each has a control: the same client at a second gateway, in the same seconds.
+//!
+//! They are a program of their own, so that no other test runs beside them. Their floods would
+//! starve its servers, and it would make their gateways late.
+
+#[expect(dead_code, reason = "the cluster tests use the rest")]
+#[path = "cluster/support.rs"]
+mod support;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,6 +19,9 @@ use oncue_rig::{Launch, Scratch};
 use crate::support::{Cluster, Memcached, ONCUE};
 
 const RUN: Duration = Duration::from_secs(4);
+
+/// Each test holds this. One that has failed poisons it, and it is still held by the next.
+static MACHINE: Mutex<()> = Mutex::new(());
 
 /// Of one client's `get`s.
 #[derive(Debug)]
@@ -59,7 +70,7 @@ fn beside(cluster: &Cluster, connections: usize, requests: &str) -> [Shares; 2] 
     let addresses = addresses.map(|listener| listener.local_addr().unwrap());
     let _gateways = addresses.map(|address| {
         // A crowded machine gives an idle process a CPU at once and makes a busy one wait, which no
-        // control can show. So both outrank the other tests, if they may.
+        // control can show. So both outrank whatever else runs, if they may.
         let launch = Launch::new("nice").args(["-n", "-10", ONCUE]);
         let launch = launch.args(["gateway", "--map", &cluster.map, "--listen"]);
         let gateway = launch.args([address.to_string()]).spawn().unwrap();
@@ -78,6 +89,7 @@ fn beside(cluster: &Cluster, connections: usize, requests: &str) -> [Shares; 2] 
 
 #[test]
 fn a_lone_request_ends_in_time_at_a_full_gateway() {
+    let _alone = MACHINE.lock();
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
     let keys = String::from_iter((0..600).map(|key| format!(" profile:{key}")));
@@ -87,6 +99,7 @@ fn a_lone_request_ends_in_time_at_a_full_gateway() {
 
 #[test]
 fn one_connections_large_reads_fail_no_small_read_of_another() {
+    let _alone = MACHINE.lock();
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
     let value = "v".repeat(1_000_000);
@@ -101,6 +114,7 @@ fn one_connections_large_reads_fail_no_small_read_of_another() {
 #[test]
 #[ignore = "known bug, at times: gateways-that-share-cpus-reply-late"]
 fn gateways_that_share_two_cpus_reply_in_time_in_a_flood() {
+    let _alone = MACHINE.lock();
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
     let allowed = nix::sched::sched_getaffinity(nix::unistd::Pid::this()).unwrap();
