@@ -78,3 +78,14 @@ Some tests are slow or fail on a machine with five times more work than CPUs. No
 - `a_hot_key_hurts_no_other_service` has a small margin, but it is a seeded simulation. Only a change to the code can fail it.
 - Two tests of former servers once gave up a wait, which was not traced. One wait now covers 90 moves, where it covered 9.
 - `shard trust` waits two seconds for a dead server, for each shard. Its test gives all but three a shorter timeout.
+
+**The black box's `times` fails on a disk with the default shards.** These are all of its runs, with seed 1, on eight CPUs, at `4c44913`. Other work shared the disk, and in one run the CPUs too.
+
+| shards | data in | runs | result |
+|---|---|---|---|
+| 60 | a disk | 3 | **All failed.** From 3 to 18 lone writes in a run were `Busy` or timed out when none should be, mostly 170 to 450 ms after a server came back. |
+| 60 | memory | 1 | clean |
+| 6 | a disk | 1 | clean |
+| 6 | memory | 1 | clean |
+
+No read failed outside a gateway's own cut, no outcome took 50 ms, and no answer was wrong. The cause was not traced. A server that comes back takes the lead of ten shards at about that time.
