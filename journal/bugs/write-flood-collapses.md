@@ -12,7 +12,7 @@ small frame, up to 32 a stream, and those queued with the flood.
 **Test.** All of `crates/store/tests/flood/main.rs`, which also shows the collapse without the gates, and
 `a_receiver_that_is_slow_to_start_calls_gets_few_frames_and_all_envelopes_soon`.
 
-**Cost.** The answer to a write is four bytes longer. On a long path an entry can wait half a round trip for its frame. Just under capacity, a few percent can be
+**Cost.** The answer to a write is four bytes longer. Just under capacity, a few percent can be
 `Busy` where fewer timed out before.
 
 These are writes saved a second, in two runs each on a shared virtual machine whose speed drifted by a third. Each connection keeps 16 small `set`s open, and there are 30 shards.

@@ -194,3 +194,22 @@ fn a_receiver_that_is_slow_to_start_calls_gets_few_frames_and_all_envelopes_soon
         assert!(behind <= 80, "{behind} envelopes wait, in {} frames", queue.len());
     }
 }
+
+#[test]
+fn on_a_long_path_no_envelope_waits_for_frames_that_are_only_travelling() {
+    const STEP: Duration = Duration::from_micros(100);
+    const STEPS_A_ROUND_TRIP: usize = 20;
+    let (mut pair, mut on_their_way) = (Pair::new(), VecDeque::new());
+    // The first shows how long the path is.
+    let first = pair.send(Urgency::Entries, b"first");
+    pair.now += STEP * STEPS_A_ROUND_TRIP as u32;
+    pair.end(&first[0], true);
+    for step in 0..10 * STEPS_A_ROUND_TRIP {
+        if on_their_way.len() == STEPS_A_ROUND_TRIP {
+            pair.end(&on_their_way.pop_front().unwrap(), true);
+        }
+        on_their_way.extend(pair.send(Urgency::Entries, b"entry"));
+        assert!(!pair.sender.has_more(), "the envelope of step {step} waits");
+        pair.now += STEP;
+    }
+}
