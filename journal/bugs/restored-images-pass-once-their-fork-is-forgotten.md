@@ -5,6 +5,7 @@ A client whose last position is among the first 1,024 entries that they lost is 
 Later positions of the span pass too after 33 million entries, and so do pinned ones whose room later pins have taken.
 So does a token that its session gives up for a later one of the same span, as it does once sixteen are waiting to be checked.
 Versions [repeat](versions-repeat-when-the-log-goes-back.md) until the span ends, which matters to a client that holds one without its position.
+So does the lesser of two answers that one session gets at once, from the pair and from a third that is cut off.
 
 **Cause.** The pair remembers nothing of the entries by which the two logs differ there, and nothing told it that those were worth keeping.
 

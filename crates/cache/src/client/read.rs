@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Refusal, Sink, Time};
-use oncue_store::wire::{GetRequest, GetResponse, Place, VOUCHED};
+use oncue_store::wire::{FOUND, GetRequest, GetResponse, MISSING, Place, VOUCHED};
 use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -144,7 +144,10 @@ impl Routes {
             place.hear_of_founding(header.flags.get());
         } else {
             place.hear_of_epoch(Epoch::of_position(seen.position));
-            self.seen(shard).advance(seen);
+            match header.verdict {
+                FOUND | MISSING => self.seen(shard).advance(seen),
+                _ => self.seen(shard).hear_of(seen),
+            }
         }
         let has_moved =
             |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));

@@ -46,29 +46,44 @@ impl Sightings {
         all.filter(|seen| seen.position > 0).collect()
     }
 
-    /// Takes a replica's word.
+    /// Takes the word of a replica that has given no answer, so the session is owed no less.
+    pub(super) fn hear_of(&self, seen: Seen) {
+        if seen > self.latest.load() {
+            self.advance(seen);
+        }
+    }
+
+    /// Takes the position of an answer. Its call may have left before the latest came, from another
+    /// log. That would be of another span, so the lesser is then kept for a check.
     #[inline]
     pub(super) fn advance(&self, seen: Seen) {
-        _ = self.latest.fetch_update(|latest| (seen > latest).then_some(seen));
+        let in_its_span = |latest: Seen| (latest.span() == seen.span()).then(|| latest.max(seen));
+        let raise = |latest| in_its_span(latest).filter(|&it| it != latest);
+        if self.latest.fetch_update(raise).is_err_and(|latest| in_its_span(latest).is_none()) {
+            self.merge(&mut self.unchecked.lock(), seen);
+        }
+    }
+
+    /// Keeps the lesser of this and the latest, and makes the greater the latest.
+    fn merge(&self, unchecked: &mut Vec<Seen>, seen: Seen) {
+        // Whoever reads the new latest must also look for the old one, and waits for it.
+        self.has_unchecked.store(true, Ordering::SeqCst);
+        let (Ok(own) | Err(own)) = self.latest.fetch_update(|own| (seen > own).then_some(seen));
+        if Epoch::of_position(own.position) == Epoch::of_position(seen.position) && own != seen {
+            keep(unchecked, own.min(seen));
+        }
+        self.has_unchecked.store(!unchecked.is_empty(), Ordering::Release);
     }
 
     /// Takes a token's.
     pub(super) fn observe(&self, token: Seen) {
         let mut unchecked = self.unchecked.lock();
-        let own = self.latest.load();
-        if token == own {
-            return;
-        }
-        let (lesser, greater) = (own.min(token), own.max(token));
-        let epochs = [lesser, greater].map(|it| Epoch::of_position(it.position));
-        if epochs[0] == epochs[1] {
-            keep(&mut unchecked, lesser);
-        }
-        if token == greater && self.has_called.load(Ordering::Acquire) {
+        let is_ahead = token > self.latest.load();
+        self.merge(&mut unchecked, token);
+        if is_ahead && self.has_called.load(Ordering::Acquire) {
             keep(&mut unchecked, token);
+            self.has_unchecked.store(!unchecked.is_empty(), Ordering::Release);
         }
-        self.has_unchecked.store(!unchecked.is_empty(), Ordering::Release);
-        self.advance(token);
     }
 
     /// A replica has vouched for these. The last stays while any others do, since those may be of
@@ -151,6 +166,21 @@ mod tests {
         sightings.observe(at(9, 1));
         sightings.advance(at(12, 2));
         assert_eq!(sightings.all(), [at(9, 1), at(12, 2)]);
+    }
+
+    #[test]
+    fn of_two_answers_that_may_be_of_two_logs_neither_hides_the_other() {
+        for answers in [[at(9, 1), at(12, 2)], [at(12, 2), at(9, 1)]] {
+            let sightings = Sightings::default();
+            answers.into_iter().for_each(|seen| sightings.advance(seen));
+            let (latest, others) = sightings.owed();
+            assert_eq!((latest.get(), others.len(), others[0].get()), (at(12, 2), 1, at(9, 1)));
+            // One check settles it, and a replica that is only behind asks for no other.
+            sightings.confirm(&others);
+            sightings.hear_of(at(9, 1));
+            sightings.advance(at(13, 2));
+            assert_eq!(sightings.all(), [at(13, 2)]);
+        }
     }
 
     #[test]

@@ -200,8 +200,10 @@ impl ShardWriter {
     }
 
     fn hear(&self, writer: &mut Writer<Done>, answer: Answer) {
+        if let Answer::Done(_, progress) = &answer {
+            self.routes.seen(self.shard).advance(progress.seen());
+        }
         writer.handle_answer_choosing(answer, |rank| self.routes.next_rank(self.shard, rank));
-        self.routes.seen(self.shard).advance(writer.progress().seen());
         self.routes.place(self.shard).share(writer.hints());
     }
 
