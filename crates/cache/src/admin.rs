@@ -154,20 +154,20 @@ pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaS
     ask_status(client, server).await.and_then(|(_, replicas, _)| Ok(replicas))
 }
 
-/// The status of every replica on one of a map's servers, and what the server itself can take. It
-/// is an error if anyone else answers at that address.
+/// The status of every replica on one of a map's servers, what the server itself can take, and the
+/// names of the caches that it started with. It is an error if anyone else answers at that address.
 pub async fn report(
     client: &Client,
     map: &ShardMap,
     server: &ServerEntry,
-) -> Outcome<(Vec<ReplicaStatus>, Capacity)> {
+) -> Outcome<(Vec<ReplicaStatus>, Capacity, Vec<String>)> {
     ask_status(client, server.address).await.and_then(|(nameplate, replicas, capacity)| {
         let stranger = |who| {
             let advice = "stop that one, or correct the map";
             call_error(ErrorKind::Service, format!("its address is taken by {who}; {advice}"))
         };
         nameplate.check(&replicas, map, &server.name).map_err(stranger)?;
-        Ok((replicas, capacity))
+        Ok((replicas, capacity, nameplate.epochs.into_iter().map(|(cache, _)| cache).collect()))
     })
 }
 

@@ -157,7 +157,7 @@ async fn survey(map: &Arc<ShardMap>, caller: &Caller) -> (Vec<ReplicaStatus>, Ve
     let (mut replicas, mut failures) = (Vec::<ReplicaStatus>::new(), Vec::<Failure>::new());
     for result in calls.join_all().await {
         match result {
-            Ok((statuses, _)) => replicas.extend(statuses),
+            Ok((statuses, ..)) => replicas.extend(statuses),
             Err(failure) => failures.push(failure),
         }
     }

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Output;
 
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
+use oncue_cache::CacheEntry;
 use oncue_rig::{Disk, DiskState, Launch, Process};
 use oncue_testing::{Need, require, wait_until};
 
@@ -55,6 +56,11 @@ fn await_line(cluster: &Cluster, words: &str) {
     });
 }
 
+#[track_caller]
+fn await_words(cluster: &Cluster, words: &str) {
+    wait_until(words, || String::from_utf8_lossy(&run(cluster, "status").stdout).contains(words));
+}
+
 #[test]
 fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
     let folder = tempfile::tempdir().unwrap();
@@ -80,6 +86,41 @@ fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
     drop((added, heir));
     cluster.stop(SIGTERM);
     Cluster::start(folder.path(), &[]).connect(0).expect(&request, &reply);
+}
+
+#[test]
+fn an_add_that_waits_for_a_new_cache_names_each_step_that_is_left() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let log = folder.path().join("add.log");
+    printed(run(&cluster, &format!("add {} --no-wait", entry(&cluster, 3))));
+    printed(run(&cluster, "drain s3"));
+    let mut added = serve(&cluster, 3);
+    await_line(&cluster, "s3 _ - drained 0 0");
+    let mut map = oncue_cache::ShardMap::load(Path::new(&cluster.map)).unwrap();
+    // So many that the newcomer's share cannot be made up of the other cache's alone.
+    let shards = vec![vec![0, 1, 2]; 6];
+    let more = CacheEntry { name: "more".into(), shards, epochs: vec![], ..map.caches[0].clone() };
+    map.caches.push(more);
+    map.version += 1;
+    map.save(Path::new(&cluster.map)).unwrap();
+    await_words(&cluster, "s0, s1, s2 started before the cache more was added");
+
+    let restart = |server: &oncue_rig::ServerEntry| {
+        kill(server.pid);
+        respawn(&server.command)
+    };
+    let _restarted = Vec::from_iter(cluster.nodes.servers.iter().map(restart));
+    await_words(&cluster, "the cache more is not founded; run `oncue cluster found`");
+    printed(run(&cluster, "found"));
+
+    let words = ["cluster", "add", &entry(&cluster, 3), "--map", &cluster.map];
+    let mut adding = Launch::new(ONCUE).args(words).log_to(&log).spawn().unwrap();
+    let advice = "; s3 started before the cache more was added, and can hold none of it; restart";
+    wait_until(advice, || std::fs::read_to_string(&log).unwrap().contains(advice));
+    added.restart().unwrap();
+    wait_until("it ends", || adding.exit_status().is_some());
+    assert!(adding.wait().success());
 }
 
 #[test]

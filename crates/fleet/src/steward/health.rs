@@ -73,6 +73,31 @@ pub(super) fn shards_that_need(map: &ShardMap, survey: &Survey, name: &str) -> V
     founded.filter_map(explain).chain(unlisted_shards(map, survey, name)).collect()
 }
 
+/// A line for each cache whose adding was left half done, with the next step. No steward can take
+/// that step, and moves wait for it.
+pub fn unfinished_caches(map: &ShardMap, survey: &Survey) -> Vec<String> {
+    let counts = map.replica_counts();
+    let explain = |cache: &CacheEntry| {
+        let name = &cache.name;
+        let lacks_it = |&(server, &count): &(&ServerEntry, &usize)| {
+            (server.state.takes_shards() || count > 0)
+                && survey.caches.get(&server.name).is_some_and(|known| !known.contains(name))
+        };
+        let lacking = map.servers.iter().zip(&counts).filter(lacks_it);
+        let lacking = Vec::from_iter(lacking.map(|(server, _)| server.name.as_str()));
+        if !lacking.is_empty() {
+            return Some(format!(
+                "{} started before the cache {name} was added, and can hold none of it; restart \
+                 each with this map, once `oncue cluster can-stop` passes for it",
+                lacking.join(", ")
+            ));
+        }
+        let is_unfounded = (0..cache.shards.len()).any(|it| is_new(map, survey, (cache, it)));
+        is_unfounded.then(|| format!("the cache {name} is not founded; run `oncue cluster found`"))
+    };
+    map.caches.iter().filter_map(explain).collect()
+}
+
 /// Whether the shard was never founded, as in a cache that waits for its servers to restart.
 fn is_new(map: &ShardMap, survey: &Survey, (cache, shard): (&CacheEntry, usize)) -> bool {
     let knows_no_epoch = |server: usize| {

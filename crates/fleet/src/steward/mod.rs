@@ -17,7 +17,7 @@ use std::sync::mpsc::sync_channel;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-pub use health::reasons_not_to_stop;
+pub use health::{reasons_not_to_stop, unfinished_caches};
 use oncue::Client;
 use oncue_cache::{ServerState, ShardMap, exit_on_panic};
 pub use placing::{clashes, replicas_without_room};

@@ -21,6 +21,8 @@ pub struct Survey {
     pub servers: BTreeMap<String, Vec<ReplicaStatus>>,
     /// What each of those servers can take.
     pub capacities: BTreeMap<String, Capacity>,
+    /// The caches that each of them started with. It can hold no shard of another.
+    pub caches: BTreeMap<String, Vec<String>>,
 }
 
 impl Survey {
@@ -45,9 +47,10 @@ impl Survey {
             let silent: Vec<_> = servers.iter().filter(|it| !survey.hears(&it.name)).collect();
             let calls = Vec::from_iter(silent.iter().map(|it| admin::report(&client, map, it)));
             for (server, answer) in silent.into_iter().zip(join_all(calls).await) {
-                if let Ok((replicas, capacity)) = answer.into_result() {
+                if let Ok((replicas, capacity, caches)) = answer.into_result() {
                     survey.servers.insert(server.name.clone(), replicas);
                     survey.capacities.insert(server.name.clone(), capacity);
+                    survey.caches.insert(server.name.clone(), caches);
                 }
             }
         }

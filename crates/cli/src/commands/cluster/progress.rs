@@ -101,8 +101,9 @@ fn obstacle(map: &ShardMap, survey: &Survey) -> String {
     }
     let awaited = map.servers.iter().filter(|server| server.state.takes_shards());
     let silent = awaited.map(|server| server.name.as_str()).filter(|name| !survey.hears(name));
+    let unfinished = steward::unfinished_caches(map, survey).into_iter().next();
     match &silent.take(5).collect::<Vec<_>>()[..] {
-        [] => "`oncue cluster status` shows each move".into(),
+        [] => unfinished.unwrap_or("`oncue cluster status` shows each move".into()),
         names => format!("no answer from {}; start it with `oncue serve`", names.join(", ")),
     }
 }

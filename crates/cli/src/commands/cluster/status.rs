@@ -57,6 +57,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(server_table(&map, &survey));
     lines.extend(silences.iter().map(silences::describe));
     lines.extend(steward::replicas_without_room(&map, &survey));
+    lines.extend(steward::unfinished_caches(&map, &survey));
     let (mut count, mut short) = (0, 0);
     for cache in &map.caches {
         for shard in 0..cache.shards.len() {
