@@ -88,4 +88,25 @@ Some tests are slow or fail on a machine with five times more work than CPUs. No
 | 6 | a disk | 1 | clean |
 | 6 | memory | 1 | clean |
 
-No read failed outside a gateway's own cut, no outcome took 50 ms, and no answer was wrong. The cause was not traced. A server that comes back takes the lead of ten shards at about that time.
+No read failed outside a gateway's own cut, no outcome took 50 ms, and no answer was wrong.
+
+**The cause is the one disk that the six servers share, and not the leads that go back.** A server that starts reads its log and its snapshots from the device, as fast as it can. The flushes of the other five wait behind those reads,
+and a write needs [a save of under 8 ms](../docs/promises.md). The device read up to 8 MiB ahead, and other work used it too. Further runs, with 60 shards, timed every flush from inside the servers:
+
+| the data of the five, and of the one that starts | starts | the five's longest flush in the next 300 ms: median, and most | in 300 ms, half a second later | result |
+|---|---|---|---|---|
+| one disk | 6 | 12 and 19 ms | 4 and 4 ms | 1 write failed, and 6 outcomes took up to 53 ms later on |
+| the same again, with the disk busier | 6 | 19 and 29 ms | 5 and 12 ms | 9 writes failed |
+| the same, with `98c567c`, which has one flush a save | 6 | 10 and 28 ms | 2 and 4 ms | 3 writes failed |
+| memory, with 0.5 ms added to each flush, as on disks of their own | 6 | 7 and 11 ms | 2 and 3 ms | clean |
+| one disk; only restarts | 11 | 9 and 18 ms | 2 and 4 ms | clean |
+| memory, and the disk for the one; only restarts | 11 | 0.2 and 2 ms | 0.3 and 0.6 ms | clean |
+| the disk, and memory for the one; only restarts | 11 | 6 and 21 ms | 3 and 6 ms | 5 writes failed over a second after a start, at flushes of up to 34 ms |
+
+The starts are those with data to read. A flush's time includes its thread's wait for a CPU, which is all that the long ones in memory can be. The median flush on the disk took 0.3 to 0.8 ms.
+
+Of the 13 writes that failed in the first three rows, 11 were sent before the server's replicas had saved anything, so none of them could have led yet. Twelve met a flush of 8 to 29 ms at another server, and the last came just after one.
+The first three runs have no flush times, and one run with six shards does not show that their number matters. The script was not changed. For `times`, give it a `TMPDIR` in memory, or a disk that keeps to the 8 ms while it is read.
+
+A handover does hold up its shard's writes, while the new leader and its voter each save. With 1 ms added to each flush, the lone writes around it took up to 22 ms. Two more met a wait for a CPU, and one of those failed.
+With 3 ms, which is near the limit, a few failed there, and a few at other times.
