@@ -14,6 +14,8 @@ A host cannot tell such a neighbour from a surge, so in a surge it served the ca
 | 1.5 | 27 to 34% | 14 to 15% | up to 0.2% | 0.3 to 0.4% |
 | 2.25 | 15 to 22% | 9% | 0.1 to 0.3% | 0.8 to 1.0% |
 
+The same befalls a neighbour that was [overloaded itself on a host that has known no calm](host-that-starts-into-a-surge-collapses.md).
+
 Not tried: holding the neighbour's growth against that of the calls which the flooded service is offered. In a surge the two grow together.
 
 **Test.** `a_flood_sheds_no_call_of_a_neighbour_that_grows_within_its_share`.

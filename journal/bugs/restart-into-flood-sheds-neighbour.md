@@ -8,4 +8,4 @@
 
 **Test.** `a_flood_sheds_no_call_of_a_neighbour_on_a_host_that_has_restarted`.
 
-**Cost.** A host that starts into a surge of whole pages takes it for a flood, and serves some pages that will have a hole. That was not measured.
+**Cost.** A host that starts into a surge of whole pages takes it for a flood, until a second service is overloaded. Without that way out [it collapsed](host-that-starts-into-a-surge-collapses.md).
