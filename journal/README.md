@@ -68,3 +68,4 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 ## Bugs
 
 - [`bugs`](bugs/README.md): a page for each bug that a review found, with its cause, its fix and what that cost.
+- [cost-of-the-fixes](cost-of-the-fixes.md): all of them together, timed against the release before.
