@@ -7,6 +7,9 @@
   with 0.8% failing. The second flush may be much of that: with the gates held open it saved 1,100, with 11% failing.
 - With 300 callers and three servers in one process on eight CPUs, up to 2.2% timed out.
 - With values of 500 KB and servers of one CPU, 1 to 2% timed out at two to four times the connections that fill them, and 0.3% or less beyond that.
+- With values of 500 KB, four servers on two CPUs and 64 connections, 7 to 9% timed out and 25 to 55 were saved a second. Some steps of 1.5 s had elections, which were not traced.
+  `98c567c` saved one a second there, and half timed out.
+- With such values, 100 callers and three servers in one process, 5 to 65 were saved in 2 s, where eight writers saved over 1,000. Another caller's small writes were mostly refused meanwhile. That was not traced either.
 
 **Cause.** Where threads wait for CPUs, an attempt takes 6 ms with no flood at all, and one in a hundred takes three times the median. Most of that is spent in
 replicating and flushing, after the write can no longer be refused. A gate also grows bold again after 5,000 answers, and the next stall then catches all that is open.

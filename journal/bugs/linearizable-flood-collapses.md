@@ -9,7 +9,7 @@ another caller's sparse writes failed.
 
 **Test.** `a_linearizable_read_waits_at_a_full_gate_and_gives_its_place_back`.
 
-**Cost.** A read can be `Busy` at its gate, also [short of capacity where threads wait for CPUs](flood-on-shared-cpus-times-out.md). The best rate on quiet CPUs was not measured.
+**Cost.** A read can be `Busy` at its gate, also [short of capacity where threads wait for CPUs](gates-close-on-servers-that-wait-for-cpus.md). The best rate on quiet CPUs was not measured.
 These are single runs of 2 s, in one process on crowded CPUs:
 
 | reads open | answered, before | after | timed out, before | after | other caller's writes saved, before | after |

@@ -30,6 +30,6 @@ These are writes saved a second, in two runs each on a shared virtual machine wh
 With 800 connections on one key it saved 242,000 a second, against 61,000. With 512 on values of 30 KB it saved 4,400, against 360.
 The longest outage after a server's death, in a run of 16 faults, was 96 ms.
 
-**What is left.** [Timeouts on shared CPUs](flood-on-shared-cpus-times-out.md), and
-[a full gateway's own queue](full-gateway-queues.md). Refusing takes a full gateway's time, so a flood that never rests leaves it half to three quarters of its best.
+**What is left.** Where servers share CPUs, [a flood has too many timeouts](flood-on-shared-cpus-times-out.md), and
+[part of a light load is refused](gates-close-on-servers-that-wait-for-cpus.md). Refusing takes a full gateway's time, so a flood that never rests leaves it half to three quarters of its best.
 Gates belong to a `Cache`, so a process that makes many counts as many callers. [Linearizable reads](linearizable-flood-collapses.md) have gates of their own.

@@ -18,6 +18,8 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) struct Cluster {
     pub(crate) map: ShardMap,
     pub(crate) configure: fn(&mut ServerConfig),
+    /// Makes a server's host.
+    pub(crate) bind: fn(std::net::SocketAddr) -> Binding,
     nodes: Vec<Option<(Host, Server)>>,
     caller: Host,
     folder: TempDir,
@@ -66,7 +68,7 @@ impl Cluster {
         let nodes = (0..servers).map(|_| None).collect();
         let memories = (0..servers).map(|_| new_memory()).collect();
         let folder = tempfile::tempdir().unwrap();
-        Self { map, configure, nodes, caller, folder, memories, is_founded: false }
+        Self { map, configure, bind, nodes, caller, folder, memories, is_founded: false }
     }
 
     pub(crate) fn folder(&self, server: usize) -> PathBuf {
@@ -78,7 +80,7 @@ impl Cluster {
         let mut config = ServerConfig::new(self.map.clone(), name, self.folder(server));
         config.memory_dir = self.memories[server].path().into();
         (self.configure)(&mut config);
-        let binding = bind(*address);
+        let binding = (self.bind)(*address);
         let started = Server::start(config, binding.client())?;
         let host = started.services().into_iter().fold(binding, Binding::service).start()?;
         self.nodes[server] = Some((host, started));

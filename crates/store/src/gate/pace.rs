@@ -66,6 +66,9 @@ const REFUSED_MEMORY: f32 = 256.0;
 const FLOODED_DEMANDS: [f32; 2] = [1.5, 2.5];
 /// An attempt is sent only with the mean left, and this many mean deviations.
 const DEVIATIONS_NEEDED: u32 = 5;
+/// The mean alone will do at a gate that refuses under this share, and has met no silence so long.
+const LIGHT_REFUSED_SHARE: f32 = 0.05;
+const CALM_TIME: Duration = Duration::from_secs(1);
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
 /// repeat would only join that queue.
 const PATIENCE_QUEUEING: Duration = Duration::from_millis(33);
@@ -206,6 +209,15 @@ impl Pace {
         usual.max(resting).max(self.took.min(timeout * 9 / 10))
     }
 
+    /// Whether to send a write that has less than that. In a flood its place is better used by one
+    /// with more time, but here refusing it would fail a load that can be served whole.
+    pub(super) fn dares(&self, time_left: Duration, now: Time) -> bool {
+        let is_light = self.refused < LIGHT_REFUSED_SHARE && self.flooded_until <= now;
+        // A gate that uses one place has too few answers to see a flood begin.
+        let is_calm = self.silent_at + CALM_TIME <= now && self.peak.round() > 1.0;
+        is_light && is_calm && self.took < time_left
+    }
+
     /// Whether a write that just misses one attempt may have no time for the next.
     pub(super) fn is_slow(&self, timeout: Duration) -> bool {
         self.took > timeout / SLOW_PARTS
@@ -297,8 +309,11 @@ impl Pace {
         let path = self.path(timeout) * if size_time.is_zero() { 1 } else { LARGE_TRIPS };
         let queued = took.saturating_sub(held).saturating_sub(path);
         self.queued = blend(self.queued, queued);
+        if sign.notice().is_some() && queued > QUEUE_MIN {
+            self.shards.note_queue(now);
+        }
         if matches!(sign, Sign::Saved(_)) {
-            self.shards.note_save(shard, queued > QUEUE_MIN, now);
+            self.shards.note_save(shard, now);
             let whole = now.saturating_sub(sent_at);
             self.deviation = blend(self.deviation, whole.abs_diff(self.took));
             (self.took, self.saved_at) = (blend(self.took, whole), now);

@@ -11,7 +11,7 @@ use crate::Time;
 /// For this long a prompt save shows that other shards' silences are their own.
 const PROMPT_MEMORY: Duration = Duration::from_secs(1);
 
-/// In a flood some saves meet no queue, so none counts as prompt for this long after one that did.
+/// In a flood some saves meet no queue, so none is prompt for this long after an answer that did.
 const QUEUE_MEMORY: Duration = Duration::from_millis(100);
 /// In a flood a shard that was silent soon saves again.
 const STUCK_AFTER: Duration = Duration::from_millis(50);
@@ -27,9 +27,9 @@ pub(super) struct Shards {
     silent_since: BTreeMap<usize, Time>,
     /// When a write was last saved without meeting a queue.
     prompt_at: Time,
-    /// The last save was such.
+    /// The last save was such, and no answer since has met a queue.
     is_prompt: bool,
-    /// When a save last met a queue.
+    /// When an answer last met a queue.
     queued_at: Time,
 }
 
@@ -78,11 +78,13 @@ impl Shards {
         self.silent_since.entry(shard).or_insert(now);
     }
 
-    pub(super) fn note_save(&mut self, shard: usize, has_queued: bool, now: Time) {
+    /// Refusals count too, since in a flood of large writes few are saved.
+    pub(super) fn note_queue(&mut self, now: Time) {
+        (self.queued_at, self.is_prompt) = (now, false);
+    }
+
+    pub(super) fn note_save(&mut self, shard: usize, now: Time) {
         self.silent_since.remove(&shard);
-        if has_queued {
-            self.queued_at = now;
-        }
         self.is_prompt = self.queued_at + QUEUE_MEMORY <= now;
         if self.is_prompt {
             self.prompt_at = now;

@@ -4,7 +4,7 @@ mod world;
 
 use std::time::Duration;
 
-use oncue_store::gate::{Gate, Verdict, Want};
+use oncue_store::gate::{Gate, Notice, Sample, Sign, Verdict, Want};
 use world::{SHARDS, Setup, Tally, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -136,6 +136,30 @@ fn few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus() {
     assert!(tally.saved >= tally.offered * 8 / 10, "it stayed closed: {tally:?}");
 }
 
+/// Such a write was sent back once, or waited for its session's last attempt at the shard.
+#[test]
+fn a_write_with_time_for_most_attempts_is_refused_only_where_some_time_out() {
+    let verdict_after = |has_silence: bool| {
+        let (mut gate, mut now, timeout) = (Gate::default(), SECOND, USUAL.timeout);
+        gate.enter(Want { shard: 1, deadline: now + timeout, timeout, crowd: 0 }, now, || ());
+        for number in 1..=100 {
+            let want = Want { shard: 0, deadline: now + timeout, timeout, crowd: 0 };
+            let verdict = gate.enter(want, now, || ()).or_else(|| Some(gate.poll(now)?.1));
+            assert!(matches!(verdict, Some(Verdict::Go { .. })), "{number}: {verdict:?}");
+            let held = Duration::from_millis(4 + number % 2 * 6);
+            let saved = Sign::Saved(Notice { held, ..Notice::default() });
+            let sign = if has_silence && number == 90 { Sign::Silence } else { saved };
+            let sample = Sample { sign, sent_at: now, size_time: Duration::ZERO, timeout };
+            now += held;
+            gate.leave(0, Some(sample), now);
+        }
+        let deadline = now + Duration::from_millis(15);
+        gate.enter(Want { shard: 0, deadline, timeout, crowd: 0 }, now, || ())
+    };
+    assert!(matches!(verdict_after(false), Some(Verdict::Go { .. })), "it is refused");
+    assert!(matches!(verdict_after(true), Some(Verdict::Refuse { .. })), "it is sent");
+}
+
 /// There is no time for a second attempt after the first.
 #[test]
 fn a_pipeline_to_a_slow_shard_is_saved_whole() {
@@ -195,6 +219,29 @@ fn nor_do_patient_writes_to_all_the_other_shards_of_a_server() {
     world.run(3_000, SECOND);
     world.stuck_shards = Vec::from_iter((0..SHARDS).step_by(3).skip(1));
     expect_whole(world.run(3_000, 5 * SECOND)[0]);
+}
+
+/// Few large writes are saved in a flood of them, so it is the refusals that show the queue.
+#[test]
+fn a_shard_is_not_taken_for_stuck_where_refusals_meet_a_queue() {
+    let passes_a_full_gate = |refusal_time| {
+        let (mut gate, mut now, timeout) = (Gate::default(), SECOND, USUAL.timeout);
+        let want = |shard, now| Want { shard, deadline: now + timeout, timeout, crowd: 0 };
+        let mut attempt = |shard, sign, time| {
+            assert!(matches!(gate.enter(want(shard, now), now, || ()), Some(Verdict::Go { .. })));
+            let sample = Sample { sign, sent_at: now, size_time: Duration::ZERO, timeout };
+            now += time;
+            gate.leave(shard, Some(sample), now);
+            now += timeout;
+        };
+        attempt(0, Sign::Silence, timeout);
+        (0..5).for_each(|_| attempt(1, Sign::Answered(Notice::default()), refusal_time));
+        attempt(2, Sign::Saved(Notice::default()), 2 * USUAL.trip);
+        while gate.enter(want(3, now), now, || ()).is_some() {}
+        gate.enter(want(0, now), now, || ()).is_some()
+    };
+    assert!(passes_a_full_gate(2 * USUAL.trip));
+    assert!(!passes_a_full_gate(Duration::from_millis(10)));
 }
 
 #[test]
