@@ -13,17 +13,14 @@ At four connections 66% were `Busy`, where 0.2% had been, and under 1% timed out
 **Cause.** On such servers an attempt takes 7 to 10 ms of its 22 at any load, and more than one in 1,000 gets no answer. So the gate grew cautious, aimed at 4.4 ms,
 which no window can reach, and closed to about three places. A caller cannot tell servers that are slow from servers that many other callers are flooding.
 
-**Fix.** It is still open in part. There have been three changes.
+**Fix.** It is still open in part. There have been two changes.
 
 - [The server says how many places may be kept](../../docs/control.md#gates). It fits its attempts' times to the number that are open, so it knows whether fewer would be quicker.
   A fixed 20 places for each server raised the rates as much, but up to 4% timed out when the machine was slowest. A gate with too many silences gives the places up in a flood.
 - A pipeline's first write to a shard left alone, and the others waited a whole attempt for it, after which they were refused for want of time. Where attempts are slow, they now wait up to a millisecond and go together.
-- A write that came to a gate late, having been sent back by the engine or having waited for its session's last attempt, was refused although there was room: it lacked the margin that keeps a flood's timeouts rare.
-  A gate that refuses little and has met no silence for a second now sends it. Without the test for one place, the start of a flood from a thousand callers went worse in one simulation of six.
 
-**What is left.** With release builds and four connections, `98c567c` saved 2,500 to 7,100 a second and refused under 1%. Before the third change this saved 700 to 4,700 and refused 1 to 35%, as the machine's speed drifted.
-The third change is out of use while attempts go silent, so it helps little in such runs: one with it saved 1,100 and refused 18%.
-These were the failures of 23,600 writes before it, in four of the better steps:
+**What is left.** With release builds and four connections, `98c567c` saved 2,500 to 7,100 a second and refused under 1%. This saved 700 to 4,700 and refused 1 to 35%, as the machine's speed drifted.
+These were the failures of 23,600 writes, in four of the better steps:
 
 | Refused | Why |
 |---|---|
@@ -35,14 +32,15 @@ These were the failures of 23,600 writes before it, in four of the better steps:
 Another 60 had no answer in time. The gateway's turns and the transport refused none.
 The fit takes a machine that has slowed for one that is loaded, since at a steady rate the number open rises with the time that each takes. Each of these was tried, in alternating steps:
 
+- A gate that refused little, and had met no silence for a second, sent a write that lacked the margin. In four alternating runs of the test on real hosts, that took the refusals from 1,627 of 334,000 writes to 938 of 316,000,
+  and the timeouts from 3 to 224, of which 203 were in one run. It did nothing for the first case, so we took it out again.
 - Without the fit, four connections saved 1.7 times as much, but 32 saved no more and had four times the timeouts. Giving the places up sooner undid both. With 48 places in place of 24, up to 14% timed out at 32 connections.
 - With no gate, no limit for the engine, no turns and no forecast, the best steps saved 3,600 to 4,800, and in slow spells 10 to 14% timed out. So the servers may be slower than they were, too.
   Leaving out the second flush, or sending every frame at once, changed nothing that stood out from the noise.
 
-**Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`, `few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus`,
-`a_write_with_time_for_most_attempts_is_refused_only_where_some_time_out`. On real hosts, `a_few_pipelines_to_servers_that_share_two_cpus_are_not_refused` still fails at times.
+**Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`, `few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus`.
+On real hosts, `a_few_pipelines_to_servers_that_share_two_cpus_are_not_refused` still fails at times.
 
-**Cost.** Where an attempt takes over an eighth of its timeout, a write takes up to a millisecond longer. A write that is sent without the margin can time out where it would have been `Busy`. In a flood [more time out than before](flood-on-shared-cpus-times-out.md).
+**Cost.** Where an attempt takes over an eighth of its timeout, a write takes up to a millisecond longer. In a flood [more time out than before](flood-on-shared-cpus-times-out.md).
 With the fixed 20 places, four connections saved 4,200 to 7,200 a second in four runs, with under 1% `Busy`. Between those runs `98c567c` saved 7,400, and the gates without the second part about 1,100.
 The final form was measured mostly while other programs used the same CPUs. It then saved 550 to 890, against 440 to 620 before.
-In four alternating runs of the test on real hosts, the third change took the refusals from 1,627 of 334,000 writes to 938 of 316,000. Timeouts rose from 3 to 224, of which 203 were in one run.

@@ -106,10 +106,6 @@ impl<Waiter> Gate<Waiter> {
             return Some(self.admit(want.shard, want.deadline, now));
         }
         if send_by <= now {
-            let time_left = want.deadline.saturating_sub(now);
-            if self.has_room(want.shard, now) && self.pace.dares(time_left, now) {
-                return Some(self.admit(want.shard, want.deadline, now));
-            }
             self.pace.heed(None);
             return Some(Verdict::Refuse { until: now + needed });
         }

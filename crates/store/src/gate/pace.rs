@@ -66,9 +66,6 @@ const REFUSED_MEMORY: f32 = 256.0;
 const FLOODED_DEMANDS: [f32; 2] = [1.5, 2.5];
 /// An attempt is sent only with the mean left, and this many mean deviations.
 const DEVIATIONS_NEEDED: u32 = 5;
-/// The mean alone will do at a gate that refuses under this share, and has met no silence so long.
-const LIGHT_REFUSED_SHARE: f32 = 0.05;
-const CALM_TIME: Duration = Duration::from_secs(1);
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
 /// repeat would only join that queue.
 const PATIENCE_QUEUEING: Duration = Duration::from_millis(33);
@@ -207,15 +204,6 @@ impl Pace {
         // A gate that rests has too few answers to go by, and more writes than turns.
         let resting = self.rest.min(timeout / 2);
         usual.max(resting).max(self.took.min(timeout * 9 / 10))
-    }
-
-    /// Whether to send a write that has less than that. In a flood its place is better used by one
-    /// with more time, but here refusing it would fail a load that can be served whole.
-    pub(super) fn dares(&self, time_left: Duration, now: Time) -> bool {
-        let is_light = self.refused < LIGHT_REFUSED_SHARE && self.flooded_until <= now;
-        // A gate that uses one place has too few answers to see a flood begin.
-        let is_calm = self.silent_at + CALM_TIME <= now && self.peak.round() > 1.0;
-        is_light && is_calm && self.took < time_left
     }
 
     /// Whether a write that just misses one attempt may have no time for the next.

@@ -136,30 +136,6 @@ fn few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus() {
     assert!(tally.saved >= tally.offered * 8 / 10, "it stayed closed: {tally:?}");
 }
 
-/// Such a write was sent back once, or waited for its session's last attempt at the shard.
-#[test]
-fn a_write_with_time_for_most_attempts_is_refused_only_where_some_time_out() {
-    let verdict_after = |has_silence: bool| {
-        let (mut gate, mut now, timeout) = (Gate::default(), SECOND, USUAL.timeout);
-        gate.enter(Want { shard: 1, deadline: now + timeout, timeout, crowd: 0 }, now, || ());
-        for number in 1..=100 {
-            let want = Want { shard: 0, deadline: now + timeout, timeout, crowd: 0 };
-            let verdict = gate.enter(want, now, || ()).or_else(|| Some(gate.poll(now)?.1));
-            assert!(matches!(verdict, Some(Verdict::Go { .. })), "{number}: {verdict:?}");
-            let held = Duration::from_millis(4 + number % 2 * 6);
-            let saved = Sign::Saved(Notice { held, ..Notice::default() });
-            let sign = if has_silence && number == 90 { Sign::Silence } else { saved };
-            let sample = Sample { sign, sent_at: now, size_time: Duration::ZERO, timeout };
-            now += held;
-            gate.leave(0, Some(sample), now);
-        }
-        let deadline = now + Duration::from_millis(15);
-        gate.enter(Want { shard: 0, deadline, timeout, crowd: 0 }, now, || ())
-    };
-    assert!(matches!(verdict_after(false), Some(Verdict::Go { .. })), "it is refused");
-    assert!(matches!(verdict_after(true), Some(Verdict::Refuse { .. })), "it is sent");
-}
-
 /// There is no time for a second attempt after the first.
 #[test]
 fn a_pipeline_to_a_slow_shard_is_saved_whole() {
