@@ -5,6 +5,7 @@ mod fuzz;
 mod interleavings;
 mod interop;
 mod packages;
+mod recap;
 mod tree;
 
 use std::process::Command;
@@ -91,13 +92,10 @@ fn test() -> Result<()> {
 
     for (number, (arguments, advice)) in (1..).zip(STEPS) {
         eprintln!("[{number}/{}] cargo {arguments}", STEPS.len());
-        let status = cargo()
-            .args(arguments.split(' '))
-            .env("RUSTDOCFLAGS", "--deny warnings")
-            .env(SKIP_LOG_VARIABLE, skip_log.path())
-            .status()
-            .context("cannot run cargo")?;
-        ensure!(status.success(), "`cargo {arguments}` failed: {advice}");
+        let mut step = cargo();
+        step.args(arguments.split(' '));
+        step.env("RUSTDOCFLAGS", "--deny warnings").env(SKIP_LOG_VARIABLE, skip_log.path());
+        ensure!(recap::run(&mut step)?, "`cargo {arguments}` failed: {advice}");
     }
 
     let skipped = std::fs::read_to_string(skip_log.path())?;

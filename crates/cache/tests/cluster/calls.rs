@@ -226,19 +226,33 @@ fn a_page_reads_and_writes_with_one_outcome_for_each_however_many_calls_it_takes
     let cluster = Cluster::configured(3, 2, |_| {});
     let (session, large) = (cluster.session(), vec![7; VALUE_BYTES_MAX]);
     write(&session, Write::set("large", large.clone()));
-    let mut page = cluster.client().page();
-    let writes = ["old", "new"].map(|value| session.write_in(&mut page, Write::set("k", value)));
-    block_on(page.all());
-    for handle in writes {
-        assert!(matches!(page.take(handle).outcome.into_result(), Ok(Reply::Stored { .. })));
+    let written = unrefused(|| {
+        let mut page = cluster.client().page();
+        let writes = ["old", "new"].map(|it| session.write_in(&mut page, Write::set("k", it)));
+        block_on(page.all());
+        writes.map(|handle| page.take(handle).outcome)
+    });
+    for outcome in written {
+        assert!(matches!(outcome, Outcome::Response(Ok(Reply::Stored { .. }))), "{outcome:?}");
     }
-    let reads = ["k", "large", "absent", ""].map(|key| session.get_in(&mut page, key.as_bytes()));
-    block_on(page.all());
-    let value = |handle| {
-        let found: Option<Found> = page.take(handle).outcome.into_result().ok()?;
-        Some(found.map(|found| found.item().value.to_vec()))
-    };
-    assert!(reads.map(value) == [Some(Some(b"new".into())), Some(Some(large)), Some(None), None]);
+    let read = unrefused(|| {
+        let mut page = cluster.client().page();
+        let reads = ["k", "large", "absent", ""].map(|it| session.get_in(&mut page, it.as_bytes()));
+        block_on(page.all());
+        reads.map(|handle| page.take(handle).outcome)
+    });
+    let values = read.map(|outcome: Outcome<Option<Found>>| {
+        let Outcome::Response(result) = outcome else { panic!("{outcome:?}") };
+        Some(result.ok()?.map(|found| found.item().value.to_vec()))
+    });
+    assert!(values == [Some(Some(b"new".into())), Some(Some(large)), Some(None), None]);
+}
+
+/// Repeats a page for as long as a call of it is `Busy`, as a read is that meets an election.
+fn unrefused<T, const N: usize>(mut page: impl FnMut() -> [Outcome<T>; N]) -> [Outcome<T>; N] {
+    let mut outcomes = None;
+    wait_until("no call is refused", || !outcomes.insert(page()).iter().any(Outcome::is_busy));
+    outcomes.unwrap()
 }
 
 #[test]
@@ -279,10 +293,12 @@ fn at_the_memory_limit_only_writes_that_free_memory_run() {
     let session = cluster.session();
     write(&session, Write::set("large", vec![1; 10_000]));
     cluster.await_problem(0, "memory limit");
-    assert_eq!(
-        block_on(session.write(Write::set("more", "v"))),
-        Outcome::Busy(oncue::Refusal::Declined)
-    );
+    // A write times out if one of its attempts was slow, even though the next is refused.
+    wait_until("a write is refused", || match block_on(session.write(Write::set("more", "v"))) {
+        Outcome::Busy(oncue::Refusal::Declined) => true,
+        Outcome::Timeout => false,
+        outcome => panic!("{outcome:?}"),
+    });
     assert_eq!((get(&session, "large").is_some(), get(&session, "more")), (true, None));
     assert_eq!(write(&session, Write::delete("large")), Reply::Deleted);
     write(&session, Write::set("more", "v"));

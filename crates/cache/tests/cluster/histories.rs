@@ -46,6 +46,21 @@ fn expect_errors(session: &Session) {
     expect_error(|| async { session.get_batch(vec!["k".into()]).next().await.unwrap().outcome });
 }
 
+fn term(cluster: &Cluster) -> u64 {
+    let replicas = (0..3).flat_map(|server| cluster.server(server).status());
+    replicas.filter(|it| it.cache == "test").map(|it| it.log_end.0).max().unwrap()
+}
+
+/// An answer from a later leader leaves the position before it to be checked, so each election
+/// `since` that term may have added one.
+#[track_caller]
+fn expect_one_place(session: &Session, cluster: &Cluster, since: u64) {
+    let position = session.position().to_string();
+    let elections = term(cluster) - since;
+    let places = position.matches(':').count() as u64;
+    assert!((1..=1 + elections).contains(&places), "{position} after {elections} elections");
+}
+
 #[test]
 fn a_client_that_saw_lost_writes_is_refused_however_long_the_log_grows() {
     let mut cluster = Cluster::new(3, 1);
@@ -89,6 +104,7 @@ fn a_write_is_held_against_every_token_that_its_session_has_observed() {
     let early = cluster.session();
     write(&early, Write::set("early", "v"));
     let (writer, other) = lose_a_write(&mut cluster);
+    let since = term(&cluster);
     let sound = [(); 3].map(|()| {
         write(&other, Write::set("other", "w"));
         other.position()
@@ -102,7 +118,7 @@ fn a_write_is_held_against_every_token_that_its_session_has_observed() {
 
         sound.iter().for_each(|token| well_led.observe(token).unwrap());
         write(&well_led, Write::set("k", value.clone()));
-        assert_eq!(well_led.position().to_string().matches(':').count(), 1);
+        expect_one_place(&well_led, &cluster, since);
         assert_eq!(get(&well_led, "k"), Some(value));
     }
 }
@@ -120,6 +136,7 @@ fn a_token_of_another_log_is_not_crowded_out_by_those_of_other_spans() {
         [&crowd].into_iter().chain(tokens).for_each(|token| session.observe(token).unwrap());
         session
     };
+    let since = term(&cluster);
     let sound = [(); 2].map(|()| {
         write(&other, Write::set("other", "w"));
         other.position()
@@ -130,17 +147,18 @@ fn a_token_of_another_log_is_not_crowded_out_by_those_of_other_spans() {
     assert_eq!(get(&reader, "other"), Some(b"w".into()));
     write(&writer, Write::set("other", "x"));
     for session in [reader, writer] {
-        assert_eq!(session.position().to_string().matches(':').count(), 1);
+        expect_one_place(&session, &cluster, since);
     }
 }
 
 #[test]
 fn tokens_of_earlier_leaders_are_checked_once_and_then_dropped() {
     let mut cluster = Cluster::new(3, 1);
-    let writer = cluster.session();
+    let (writer, mut since) = (cluster.session(), 0);
     let tokens = [1, 2, 3].map(|round| {
         cluster.stop_all();
         cluster.start_all();
+        since = term(&cluster);
         write(&writer, Write::set("k", [round]));
         writer.position()
     });
@@ -157,6 +175,6 @@ fn tokens_of_earlier_leaders_are_checked_once_and_then_dropped() {
         tokens.iter().for_each(|token| reader.observe(token).unwrap());
         assert_eq!(reader.position().to_string().matches(':').count(), 3);
         assert_eq!(read(&reader), [3]);
-        assert_eq!(reader.position().to_string().matches(':').count(), 1);
+        expect_one_place(&reader, &cluster, since);
     }
 }

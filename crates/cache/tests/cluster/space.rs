@@ -53,7 +53,8 @@ fn writes_are_busy_while_snapshots_are_behind_and_the_folder_keeps_its_allowance
         assert!(used_bytes(&folder, "") < 320 * MIB);
     }
     fs::remove_dir(obstacle).unwrap();
-    write(&session, Write::set("k0", "after"));
+    // The disk is busy with all that it was behind with, so this may take over half a second.
+    write(&cluster.session(), Write::set("k0", "after"));
     wait_until("the log and its copies are gone", || {
         used_bytes(&folder.join("log"), "") < 40 * MIB
     });
