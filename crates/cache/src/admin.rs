@@ -8,7 +8,7 @@ use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
 use oncue_store::{Disk, Epoch, Latest, NewEpoch, Roster, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{BEGIN_EPOCH, COMPARE, RESERVE, STATUS, call_error, undecodable};
+use crate::wire::{BEGIN_EPOCH, COMPARE, REACH, RESERVE, STATUS, call_error, undecodable};
 use crate::{ServerEntry, ShardMap};
 
 /// How one replica is doing.
@@ -191,6 +191,19 @@ pub async fn compare(
 ) -> Outcome<Vec<(u64, Latest)>> {
     let request = encode(&((cluster, &server.name), shards));
     let outcome = call(client, server.address, COMPARE, &request).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// Has a server of `cluster` call the servers with these names, and returns those that answered it
+/// within `time`. That must leave room for this call's own way.
+pub async fn reach(
+    client: &Client,
+    (cluster, server): (&str, &ServerEntry),
+    peers: &[&str],
+    time: Duration,
+) -> Outcome<Vec<String>> {
+    let request = encode(&((cluster, &server.name), (peers, time)));
+    let outcome = call(client, server.address, REACH, &request).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 

@@ -22,6 +22,7 @@ pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replic
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 /// A write too, since a roster or an epoch can put a replica out for good.
 pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");
+pub(crate) const REACH: RawMethod = Method::raw_read(STORE_SERVICE, "reach");
 pub(crate) const RESERVE: RawMethod = Method::raw_write(STORE_SERVICE, "reserve");
 pub(crate) const BEGIN_EPOCH: RawMethod = Method::raw_write(STORE_SERVICE, "begin-epoch");
 

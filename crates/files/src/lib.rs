@@ -35,7 +35,7 @@ pub use private::{claim_folder, create, open_lock, open_secret};
 pub use rivals::Turn;
 
 /// Replaces the file at `path`, or makes it, with what `write` writes. If that fails, the old file
-/// stays as it was.
+/// stays as it was. A symbolic link stays too, and the file that it leads to is replaced.
 ///
 /// A new file is its owner's alone. Any other keeps its readers and, if this process may give it
 /// away, its owner, so that a service can still read a file that root has replaced.
@@ -65,7 +65,7 @@ fn replace_within_mode(
 ) -> io::Result<()> {
     // Looked at first, so that no file can be laid there after the check and be given this one.
     let old = fs::metadata(path);
-    owners::check_way(path)?;
+    let path = &owners::home_of(path)?;
     let draft = path.with_added_extension("new");
     // An old draft may have another mode, or be a link. If it stays, the next line says so.
     let _ = fs::remove_file(&draft);

@@ -78,3 +78,24 @@ fn walk(path: &Path, may_lack_end: bool, links: &mut usize) -> io::Result<()> {
     }
     Ok(())
 }
+
+/// Checks the way to a file that is to be replaced, and returns where that file really is. Its
+/// readers follow a link, so a new file in the link's place would reach only some of them.
+pub(crate) fn home_of(path: &Path) -> io::Result<PathBuf> {
+    check_way(path)?;
+    let (mut home, target) = (path.to_path_buf(), fs::metadata(path).ok());
+    for _ in 0..LINKS_MAX {
+        let Some(link) = fs::symlink_metadata(&home).ok().filter(Metadata::is_symlink) else {
+            return Ok(home);
+        };
+        // Another user's link must not lead this one to change what that user could not.
+        if !is_trusted(link.uid()) && target.as_ref().is_none_or(|it| it.uid() != link.uid()) {
+            return Err(not_ours(&home, link.uid()));
+        }
+        if target.as_ref().is_some_and(|target| !target.is_file()) {
+            break;
+        }
+        home = home.with_file_name(fs::read_link(&home)?);
+    }
+    Err(refusal(format!("{} is a link to no plain file; name another path", path.display())))
+}

@@ -29,6 +29,7 @@ impl Turn {
     /// Waits for other writers, each for up to `patience` and all until `latest`, and then takes
     /// the turn from any that is left.
     pub fn begin(path: &Path, patience: Duration, latest: Instant) -> io::Result<Self> {
+        let path = &crate::owners::home_of(path)?;
         await_turn(path, patience, latest)?;
         let old = fs::metadata(path)?;
         crate::owners::check_way(path)?;

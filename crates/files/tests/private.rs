@@ -3,10 +3,12 @@
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
+use std::os::unix::net::UnixListener;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use oncue_files::{
-    check_way, check_whole_way, claim_folder, create, open_lock, open_secret, replace,
+    Turn, check_way, check_whole_way, claim_folder, create, open_lock, open_secret, replace,
     replace_private,
 };
 use oncue_testing::{Need, require};
@@ -143,4 +145,45 @@ fn a_step_that_is_missing_from_an_open_folder_does_not_pass() {
         assert_eq!(check_way(&step.join("file")).unwrap_err().kind(), io::ErrorKind::NotFound);
     }
     claim_folder(&at("aside/data")).unwrap();
+}
+
+#[test]
+fn a_change_through_a_link_reaches_all_who_read_the_file() {
+    let folder = tempdir().unwrap();
+    let at = |name| folder.path().join(name);
+    fs::create_dir(at("etc")).unwrap();
+    symlink("../middle", at("etc/link")).unwrap();
+    symlink(at("shared"), at("middle")).unwrap();
+    for text in ["made", "replaced"] {
+        replace_private(&at("etc/link"), |file| file.write_all(text.as_bytes())).unwrap();
+        assert_eq!(fs::read_to_string(at("shared")).unwrap(), text);
+    }
+    let begin = |name| Turn::begin(&at(name), Duration::ZERO, Instant::now()).unwrap();
+    let (loser, winner) = (begin("shared"), begin("etc/link"));
+    assert!(winner.finish(b"changed").unwrap() && !loser.finish(b"lost").unwrap());
+    assert_eq!(fs::read_to_string(at("shared")).unwrap(), "changed");
+    assert!(at("etc/link").is_symlink() && at("middle").is_symlink());
+
+    UnixListener::bind(at("socket")).unwrap();
+    for (target, link) in [("socket", "odd"), ("loop", "loop")] {
+        symlink(target, at(link)).unwrap();
+        assert_advises(replace(&at(link), |_| Ok(())), "name another path");
+    }
+}
+
+#[test]
+fn another_users_link_leads_a_change_only_to_that_users_file() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let folder = tempdir().unwrap();
+    let at = |name| folder.path().join(name);
+    symlink("file", at("link")).unwrap();
+    give_away(&at("link"));
+    assert_advises(replace(&at("link"), |_| Ok(())), "chown");
+    fs::write(at("file"), "ours").unwrap();
+    assert_advises(replace(&at("link"), |_| Ok(())), "chown");
+    give_away(&at("file"));
+    replace(&at("link"), |file| file.write_all(b"theirs")).unwrap();
+    assert_eq!(fs::read_to_string(at("file")).unwrap(), "theirs");
 }

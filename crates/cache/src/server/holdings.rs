@@ -1,6 +1,7 @@
 //! Which replicas a map gives to this server, and how it takes them up and lets them go.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
@@ -84,6 +85,17 @@ pub(super) fn holdings(map: &ShardMap, server: &str, shared: &Shared) -> Vec<Hol
     holdings.into_iter().map(|holding| Holding { limits, ..holding }).collect()
 }
 
+/// Whether the map has this server in a founded shard of a cache that it did not start with.
+fn lacks_a_cache(map: &ShardMap, server: &str, shared: &Shared) -> bool {
+    let Ok(index) = map.server_index(server) else { return false };
+    map.caches.iter().any(|cache| {
+        cache.shards.iter().enumerate().any(|(shard, servers)| {
+            let is_owed = servers.contains(&index) && cache.epoch(shard).number > 0;
+            is_owed && shared.find(map.shard_id(cache, shard)).is_none()
+        })
+    })
+}
+
 /// Reads a replica from the disk, which may have nothing of it.
 pub(super) fn load(disk: &Disk, slot: &Slot, holding: Holding) -> Result<Order, Error> {
     let Holding { rank, replicas, member, roster, limits, .. } = holding;
@@ -130,12 +142,13 @@ impl Keeper {
         drop(done);
         // Nothing is ever sent: this waits until every sender is dropped.
         let _ = all_done.recv();
-        self.disk.keep_map(map)?;
+        self.disk.keep_map(map, true)?;
         self.disk.carry_out(change)?;
         for holding in coming {
             self.order(load(&self.disk, &shared.slots[holding.slot], holding)?);
             self.held.push(holding);
         }
+        shared.needs_restart.store(lacks_a_cache(map, &config.name, &shared), Ordering::Release);
         self.order(Order::EndDoubt);
         Ok(())
     }

@@ -93,6 +93,7 @@ const HANDOVER_POLL: Duration = Duration::from_millis(100);
 pub struct Server {
     shared: Arc<Shared>,
     config: ServerConfig,
+    client: Client,
     had_kept_map: bool,
     keeper: Arc<Mutex<Keeper>>,
     threads: Vec<JoinHandle<()>>,
@@ -114,12 +115,8 @@ impl Server {
         }
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &shared.slots, &held)?;
-        // A copy names etcd only if it came from there, and the disk has provably not gone back
-        // since. So a start can tell whether it has the last map that this server used.
-        let kept = ShardMap::load(&Self::kept_map(&config.data_dir));
-        let had_kept_map = disk.is_proved && kept.is_ok_and(|map| map.etcd.is_some());
-        let etcd = config.map.etcd.clone().filter(|_| had_kept_map);
-        disk.keep_map(&ShardMap { etcd, ..config.map.clone() })?;
+        let had_kept_map = disk.has_last_map_from_etcd();
+        disk.keep_map(&config.map, had_kept_map)?;
         disk.carry_out(change)?;
         disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();
@@ -159,6 +156,7 @@ impl Server {
         let mut server = Self {
             shared: Arc::clone(&shared),
             config,
+            client: client.clone(),
             had_kept_map,
             keeper: Arc::new(keeper.into()),
             threads: Vec::new(),
@@ -215,8 +213,9 @@ impl Server {
         let caches = self.config.map.caches.iter().map(|cache| cache.name.as_str());
         let hook = &self.config.read_hook;
         let cache = |name| (name, services::cache_service(&self.shared, name, hook.clone()));
+        let (client, memory_limit_bytes) = (self.client.clone(), self.config.memory_limit_bytes);
         let store =
-            (STORE_SERVICE, services::store_service(&self.shared, self.config.memory_limit_bytes));
+            (STORE_SERVICE, services::store_service(&self.shared, client, memory_limit_bytes));
         let guarantee = |(name, service): (&str, Service)| {
             service.guaranteed_cores(self.config.guaranteed_cores.get(name).copied().unwrap_or(0.0))
         };
@@ -231,8 +230,15 @@ impl Server {
         let awaited = self.shared.held_slots().filter(|slot| is_cluster_new || is_founded(slot));
         let mut members = awaited.filter(|slot| status::is_member(slot));
         !self.may_lack_replicas()
+            && !self.needs_restart()
             && self.has_disk_room()
             && members.all(|slot| status::is_ready(&self.shared, slot))
+    }
+
+    /// Whether the map that it [follows](Self::follow) counts on it for a cache that the one it
+    /// started with lacked, as an old copy does. Start it again, with the later map.
+    pub fn needs_restart(&self) -> bool {
+        self.shared.needs_restart.load(Ordering::Acquire)
     }
 
     /// Whether its disk has room for writes other than deletes.

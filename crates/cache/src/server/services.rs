@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures_channel::oneshot;
-use oncue::{Buffer, Context, Failure, Service};
+use futures_util::future::join_all;
+use oncue::{Buffer, Client, Context, Failure, Service};
 use oncue_store::gate::Notice;
 use oncue_store::wire::{Addressed, Get, Known};
 use oncue_store::{Answer, Holds, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
@@ -16,8 +18,10 @@ use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::turned_away::Bound;
 use super::{ReadHook, status, witness};
+use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, Methods, REPLICATE, RESERVE, STATUS, STORE_SERVICE, add_notice, join,
+    BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, STATUS, STORE_SERVICE, add_notice,
+    join,
 };
 
 /// More than the end of the largest request.
@@ -61,9 +65,13 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         })
 }
 
-pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Service {
-    let [for_frames, for_status, for_witness, for_epochs, for_stops] =
-        [(); 5].map(|()| Arc::clone(shared));
+pub(super) fn store_service(
+    shared: &Arc<Shared>,
+    client: Client,
+    memory_limit_bytes: u64,
+) -> Service {
+    let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
+        [(); 6].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -88,7 +96,21 @@ pub(super) fn store_service(shared: &Arc<Shared>, memory_limit_bytes: u64) -> Se
                 }
             })
         })
+        .handle_async(REACH, move |_, request| {
+            reach(Arc::clone(&for_peers), client.clone(), request)
+        })
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
+}
+
+/// Two followers hear nothing of each other, so only a call shows that they could.
+async fn reach(shared: Arc<Shared>, client: Client, request: Buffer) -> Result<Buffer, Failure> {
+    let (names, time): (Vec<String>, Duration) = addressed_here(&shared, &request)?;
+    let (client, directory) = (client.with_timeout(time), shared.directory.load_full());
+    let peers = Vec::from_iter(directory.values().filter(|peer| names.contains(&peer.name)));
+    let calls = peers.iter().map(|peer| admin::compare(&client, &shared.cluster, peer, &[]));
+    let answers = peers.iter().zip(join_all(calls).await);
+    let heard = answers.filter_map(|(peer, answer)| answer.into_result().ok().map(|_| &peer.name));
+    Ok(encode(&Vec::from_iter(heard)).into())
 }
 
 /// When a call arrived, and its deadline.

@@ -89,6 +89,8 @@ pub(super) struct Shared {
     pub(super) reservation: Mutex<Reservation>,
     /// The map lives in etcd, and the engine has had only a copy of it since the start.
     pub(super) is_map_in_doubt: AtomicBool,
+    /// The map gives it replicas for which it has no slots.
+    pub(super) needs_restart: AtomicBool,
     /// The servers whose answers the roll call waits for.
     pub(super) silent_witnesses: Mutex<Vec<String>>,
     pub(super) disk_verdict: ArcSwap<Verdict>,
@@ -119,6 +121,7 @@ impl Shared {
             is_handing_over: AtomicBool::new(false),
             reservation: Mutex::default(),
             is_map_in_doubt: AtomicBool::new(map.etcd.is_some()),
+            needs_restart: AtomicBool::new(false),
             silent_witnesses: Mutex::default(),
             disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),

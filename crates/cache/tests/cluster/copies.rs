@@ -107,3 +107,16 @@ fn a_stopped_servers_folder_and_its_damaged_files_can_be_exported() {
     }
     assert!(found.contains_key(&b"late"[..]) && found[&b"k7"[..]] == [7; 900_000]);
 }
+
+#[test]
+fn a_lone_snapshot_is_exported_as_a_caches_only_if_a_map_says_so() {
+    let mut cluster = filled(|_| {});
+    cluster.stop(0);
+    let id = cluster.map.shard_id(&cluster.map.caches[0], 0);
+    let snapshot = cluster.folder(0).join(format!("snapshots/{id:016x}"));
+    assert!(Export::read(&snapshot, Some("other")).is_err());
+    assert!(export(&snapshot, "test").0.contains_key(&b"k0"[..]));
+    fs::remove_file(cluster.folder(0).join("last.toml")).unwrap();
+    assert_eq!(export(&snapshot, "other"), (BTreeMap::new(), false));
+    assert!(Export::read(&snapshot, None).unwrap().into_values().any(|(key, _)| key == b"k0"));
+}

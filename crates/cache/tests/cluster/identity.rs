@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use futures_lite::future::block_on;
-use oncue_cache::{Cache, CacheEntry, Epoch, RosterEntry, Write};
+use oncue_cache::{Cache, CacheEntry, Epoch, RosterEntry, Server, ShardMap, Write};
 use oncue_fleet::Terms;
 use oncue_testing::wait_until;
 
@@ -111,4 +111,23 @@ fn a_client_whose_map_names_no_founding_keeps_to_the_one_that_answered_it() {
         block_on(session.get(b"key")).into_result().is_ok()
     });
     assert_eq!(has_read, [false; 2]);
+}
+
+#[test]
+fn a_kept_map_names_etcd_even_while_its_server_doubts_it() {
+    let mut cluster = Cluster::stopped(1, 1, |_| {});
+    let text = cluster.map.to_toml().unwrap() + "[etcd]\nkey = 'k'\nendpoints = ['http://[::1]']\n";
+    cluster.map = ShardMap::parse(&text, "a test").unwrap();
+    let restart = |cluster: &mut Cluster, stop: fn(&mut Cluster, usize)| {
+        stop(cluster, 0);
+        cluster.start_stopped();
+        assert_eq!(ShardMap::load(&Server::kept_map(&cluster.folder(0))).unwrap(), cluster.map);
+        cluster.server(0).may_lack_replicas()
+    };
+    for stop in [Cluster::stop_process, Cluster::stop] {
+        assert!(restart(&mut cluster, stop) && restart(&mut cluster, Cluster::stop_process));
+        cluster.publish();
+        assert!(!restart(&mut cluster, Cluster::stop_process));
+        assert!(!restart(&mut cluster, Cluster::stop_process));
+    }
 }

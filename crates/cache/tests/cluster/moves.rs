@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use oncue_cache::{Cache, MoveEntry, ServerState, Session, ShardMap, Write, read_set_aside};
+use oncue_cache::{
+    Cache, Export, MoveEntry, ServerState, Session, ShardMap, Write, read_set_aside,
+};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
@@ -247,4 +249,23 @@ fn a_server_that_missed_its_removal_and_return_starts_afresh() {
     cluster.stop_all();
     cluster.start_all();
     read_and_write(&session);
+}
+
+#[test]
+fn a_copy_that_is_set_aside_is_not_exported_as_another_caches_wherever_it_lies() {
+    let (mut cluster, _) = cluster();
+    // A replica that is ready after a restart has flushed all that came before.
+    cluster.stop(0);
+    cluster.start_all();
+    make_move(&mut cluster, 0, 3);
+    let moved = cluster.folder(9);
+    fs::rename(&folders_set_aside(&cluster, 0)[0], &moved).unwrap();
+    for wrong in ["other", "nonsense"] {
+        let error = Export::read(&moved, Some(wrong)).err().expect("it is of that cache");
+        assert!(error.to_string().contains("has the caches test;"), "{error}");
+    }
+    for cache in [Some("test"), None] {
+        let export = Export::read(&moved, cache).unwrap();
+        assert!(export.gaps.is_empty() && export.into_values().any(|(key, _)| key == b"key"));
+    }
 }

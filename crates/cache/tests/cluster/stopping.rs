@@ -1,5 +1,6 @@
 //! Several who ask whether servers can stop.
 
+use std::net::UdpSocket;
 use std::time::Instant;
 
 use oncue_cache::admin::RESERVATION_TIME;
@@ -25,4 +26,24 @@ fn one_who_is_told_no_does_not_undo_the_yes_that_another_was_told() {
         assert!(!has_passed || !is_prompt, "both can stop");
         is_prompt
     });
+}
+
+/// Each of the two is given a wrong address for the other, so only their own link is cut.
+#[test]
+fn a_leader_cannot_stop_while_its_followers_do_not_reach_each_other() {
+    let mut cluster = Cluster::new(3, 1);
+    let hole = UdpSocket::bind("127.0.0.1:0").unwrap();
+    cluster.map.version += 1;
+    for (server, peer) in [(1, 2), (2, 1)] {
+        let mut map = cluster.map.clone();
+        map.servers[peer].address = hole.local_addr().unwrap();
+        cluster.server(server).follow(&map).unwrap();
+    }
+    wait_until("it names the link", || {
+        let reasons = cluster.reasons_not_to_stop(0);
+        assert!(!reasons.is_empty(), "it can stop");
+        reasons.iter().any(|it| it.starts_with("test/0 would stop: s1 and s2 do not reach"))
+    });
+    cluster.publish();
+    wait_until("it can stop", || cluster.reasons_not_to_stop(0).is_empty());
 }

@@ -84,9 +84,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Status(cluster) => {
             let (source, host, timeout) = cluster.reach()?;
             let (caller, map) = (Caller::new(host.client(), timeout), source.latest());
-            let (replicas, failures) = node::runtime(1)?.block_on(survey(&map, &caller));
+            let findings = node::runtime(1)?.block_on(survey(&map, &caller));
             drop(host);
-            status(&map, replicas, &failures)
+            status(&map, findings)
         }
         Command::Trust { shard: (cache, shard), server, force, cluster } => {
             let (source, host, timeout) = cluster.reach()?;
@@ -144,26 +144,54 @@ impl Caller {
     }
 }
 
-/// Every replica's status, and each server that did not give its own.
-async fn survey(map: &Arc<ShardMap>, caller: &Caller) -> (Vec<ReplicaStatus>, Vec<Failure>) {
+#[derive(Default)]
+struct Findings {
+    replicas: Vec<ReplicaStatus>,
+    /// A line for each replica whose server does not know its cache.
+    missing: Vec<String>,
+    /// Each server that did not give its status.
+    failures: Vec<Failure>,
+}
+
+async fn survey(map: &Arc<ShardMap>, caller: &Caller) -> Findings {
     let mut calls = JoinSet::new();
     for server in map.servers.clone() {
         let (caller, map) = (caller.clone(), Arc::clone(map));
         calls.spawn(async move {
             let outcome = caller.insist(|| admin::report(&caller.client, &map, &server)).await;
-            outcome.into_result().map_err(|error| (server, error))
+            (server, outcome.into_result())
         });
     }
-    let (mut replicas, mut failures) = (Vec::<ReplicaStatus>::new(), Vec::<Failure>::new());
-    for result in calls.join_all().await {
+    let Findings { mut replicas, mut missing, mut failures } = Findings::default();
+    for (server, result) in calls.join_all().await {
         match result {
-            Ok((statuses, ..)) => replicas.extend(statuses),
-            Err(failure) => failures.push(failure),
+            Ok((statuses, _, caches)) => {
+                replicas.extend(statuses);
+                missing.extend(missing_replicas(map, &server.name, &caches));
+            }
+            Err(error) => failures.push((server, error)),
         }
     }
+    missing.sort();
     replicas.sort_by_key(|replica| (replica.cache.clone(), replica.shard, replica.server.clone()));
     failures.sort_by_key(|(server, _)| server.name.clone());
-    (replicas, failures)
+    Findings { replicas, missing, failures }
+}
+
+fn missing_replicas(map: &ShardMap, server: &str, known_caches: &[String]) -> Vec<String> {
+    let mut lines = Vec::new();
+    for cache in map.caches.iter().filter(|cache| !known_caches.contains(&cache.name)) {
+        for (shard, holders) in cache.shards.iter().enumerate() {
+            if holders.iter().any(|&holder| map.servers[holder].name == server) {
+                lines.push(format!(
+                    "{}/{shard} on {server}: missing; its server started with a map that lacks \
+                     the cache, so restart it with this one",
+                    cache.name
+                ));
+            }
+        }
+    }
+    lines
 }
 
 /// Whether the map and the replica have different epochs of one number. The replica is well by
@@ -173,13 +201,14 @@ fn has_rival_epoch(map: &ShardMap, replica: &ReplicaStatus) -> bool {
     in_map.is_ok_and(|epoch| epoch.number == replica.epoch.number && epoch != replica.epoch)
 }
 
-fn status(map: &ShardMap, mut replicas: Vec<ReplicaStatus>, failures: &[Failure]) -> Result<()> {
+fn status(map: &ShardMap, Findings { mut replicas, missing, failures }: Findings) -> Result<()> {
     for replica in replicas.iter_mut().filter(|replica| has_rival_epoch(map, replica)) {
         replica.problem.get_or_insert_with(|| RIVAL_EPOCH.into());
     }
     let (mut lines, mut silent) =
         (Vec::from_iter(replicas.iter().map(ToString::to_string)), vec![]);
-    for (server, error) in failures {
+    lines.extend_from_slice(&missing);
+    for (server, error) in &failures {
         match error {
             Unanswered::Timeout | Unanswered::Busy(Refusal::Unreachable) => silent.push(server),
             _ => lines.push(format!("{} at {}: {error}", server.name, server.address)),
@@ -187,8 +216,8 @@ fn status(map: &ShardMap, mut replicas: Vec<ReplicaStatus>, failures: &[Failure]
     }
     lines.extend(silences::examine(&silent).iter().map(silences::describe));
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
-    let troubled =
-        replicas.iter().filter(|replica| !replica.ready || replica.problem.is_some()).count();
+    let troubled = missing.len()
+        + replicas.iter().filter(|replica| !replica.ready || replica.problem.is_some()).count();
     ensure!(
         troubled + failures.len() == 0,
         "replicas with a problem: {troubled}; silent servers: {}",

@@ -124,6 +124,38 @@ fn an_add_that_waits_for_a_new_cache_names_each_step_that_is_left() {
 }
 
 #[test]
+fn a_server_that_started_from_a_map_without_a_cache_takes_it_up_by_itself() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let mut map = oncue_cache::ShardMap::load(Path::new(&cluster.map)).unwrap();
+    let copy = folder.path().join("copy.toml");
+    map.save(&copy).unwrap();
+    map.caches.push(CacheEntry { name: "more".into(), epochs: vec![], ..map.caches[0].clone() });
+    map.version += 1;
+    map.save(Path::new(&cluster.map)).unwrap();
+    cluster.nodes.servers.iter().for_each(|server| kill(server.pid));
+    let mut restarted = Vec::from_iter(cluster.nodes.servers.iter().map(|it| respawn(&it.command)));
+    await_words(&cluster, "the cache more is not founded");
+    printed(run(&cluster, "found"));
+    let status = || oncue(&["shard", "status", "--map", &cluster.map]);
+    wait_until("all are well", || status().status.success());
+
+    let server = &cluster.nodes.servers[2];
+    drop(restarted.pop());
+    std::fs::remove_dir_all(&server.data_dir).unwrap();
+    let misled = server.command.iter().map(|it| it.replace(&cluster.map, copy.to_str().unwrap()));
+    let mut misled = respawn(&Vec::from_iter(misled));
+    wait_until("the replica is missed", || {
+        let output = status();
+        assert!(!output.status.success(), "nothing is missed");
+        String::from_utf8_lossy(&output.stdout).contains("more/0 on s2: missing")
+    });
+    oncue_cache::ShardMap::load(Path::new(&cluster.map)).unwrap().save(&copy).unwrap();
+    wait_until("it has the replica", || status().status.success());
+    assert!(misled.exit_status().is_none());
+}
+
+#[test]
 fn a_drain_stops_short_of_a_memory_limit_and_goes_on_once_that_is_raised() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "1"]);

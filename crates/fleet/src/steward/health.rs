@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use oncue::Client;
-use oncue_cache::{CacheEntry, ReplicaStatus, ServerEntry, ShardMap, admin};
+use oncue_cache::{CacheEntry, ReplicaStatus, Roster, ServerEntry, ShardMap, admin};
 
+use super::cuts::{self, Pair};
 use super::survey::Survey;
 
 const GET_THE_LATEST: &str = "get the latest map, which is `last.toml` in a server's data folder";
 
 /// Why the server `name` cannot be stopped now: a line for each shard that would stop with it.
-/// There are none if the other replicas that are ready form a majority in each of its shards.
+/// There are none if the other replicas that are ready form a majority in each of its shards, and
+/// reach each other.
 ///
 /// It asks those servers, since two followers hear nothing of each other. Each has `time` for each
 /// of two attempts. `name` itself need not be running.
@@ -51,6 +53,9 @@ pub async fn reasons_not_to_stop(
         reasons.push("no server answers; check the map and the secret".into());
     } else if reasons.is_empty() && is_reserved != survey.hears(name) {
         reasons.push(format!("{name} answers only at times; ask again"));
+    } else if reasons.is_empty() && is_reserved {
+        reasons =
+            cuts::shards_that_fall_apart(&client, map, pairs_left(map, &survey, name), time).await;
     }
     if let Some(receipt) = receipt.filter(|_| !reasons.is_empty()) {
         // If this is lost, the reservation ends by itself.
@@ -71,6 +76,17 @@ pub(super) fn shards_that_need(map: &ShardMap, survey: &Survey, name: &str) -> V
     };
     let founded = shards_of(map, name).filter(|&shard| !is_new(map, survey, shard));
     founded.filter_map(explain).chain(unlisted_shards(map, survey, name)).collect()
+}
+
+/// The two servers that each shard of three would be left with.
+fn pairs_left<'a>(map: &'a ShardMap, survey: &Survey, name: &str) -> Vec<Pair<'a>> {
+    let pair = |shard @ (cache, number): (&CacheEntry, usize)| {
+        let members = members(map, survey, shard).into_iter().flatten();
+        let (own, others): (Vec<_>, Vec<_>) = members.partition(|server| server.name == name);
+        let servers = others.try_into().ok().filter(|_| !own.is_empty())?;
+        Some(Pair { shard: format!("{}/{number}", cache.name), servers })
+    };
+    shards_of(map, name).filter(|&shard| !is_new(map, survey, shard)).filter_map(pair).collect()
 }
 
 /// A line for each cache whose adding was left half done, with the next step. No steward can take
@@ -136,6 +152,21 @@ fn shards_of<'a>(map: &'a ShardMap, name: &str) -> impl Iterator<Item = (&'a Cac
     all.filter(move |(cache, shard)| holders(cache, *shard).any(|server| Some(server) == index))
 }
 
+/// The servers of a shard's latest roster. `None` is one that this map does not show.
+fn members<'a>(
+    map: &'a ShardMap,
+    survey: &Survey,
+    (cache, shard): (&CacheEntry, usize),
+) -> Vec<Option<&'a ServerEntry>> {
+    let servers = || holders(cache, shard).map(|server| &map.servers[server]);
+    let replicas = servers().filter_map(|server| survey.replica(&server.name, &cache.name, shard));
+    // A shard makes a move before the map records it.
+    let later = |one: Roster, other: Roster| if other.version > one.version { other } else { one };
+    let roster = replicas.map(|replica| replica.roster).fold(map.roster(cache, shard), later);
+    let members = roster.members[..cache.shards[shard].len()].iter();
+    members.map(|member| servers().find(|it| it.id() == member.server)).collect()
+}
+
 /// `None` if the shard can do without the server `name`. Otherwise, what ails its other replicas.
 fn missing_beside(
     map: &ShardMap,
@@ -144,13 +175,8 @@ fn missing_beside(
     (cache, shard): (&CacheEntry, usize),
     heeds_reservations: bool,
 ) -> Option<Vec<String>> {
-    let servers = || holders(cache, shard).map(|server| &map.servers[server]);
     let replica = |server: &ServerEntry| survey.replica(&server.name, &cache.name, shard);
-    // A shard makes a move before the map records it.
-    let rosters = servers().filter_map(replica).map(|replica| replica.roster);
-    let roster = rosters.chain([map.roster(cache, shard)]).max_by_key(|roster| roster.version)?;
-    let members = &roster.members[..cache.shards[shard].len()];
-    let members = members.iter().map(|member| servers().find(|it| it.id() == member.server));
+    let members = members(map, survey, (cache, shard)).into_iter();
     let is_it = |server: &Option<&ServerEntry>| server.is_some_and(|server| server.name == name);
     members.clone().find(is_it)?;
     let trouble = |server: Option<&ServerEntry>| {

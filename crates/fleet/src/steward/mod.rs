@@ -4,6 +4,7 @@
 //! atomic change to the map, and any of them can take the next. Their work grows with the number of
 //! servers, and not with the calls that those serve.
 
+mod cuts;
 mod health;
 mod memory;
 mod placing;

@@ -1,6 +1,6 @@
 //! Reading the keys out of any copy that the store keeps. Nothing in it is changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,8 +9,8 @@ use oncue_store::{Epoch, Limits, Recovery, Seen, Settings, Snapshot, Table, Valu
 
 use super::log::SERVER_GROUP;
 use super::salvage::{Salvage, ShardLog, log_files};
-use super::{identity, snapshot_path, snapshots, stamp};
-use crate::Error;
+use super::{MAP_FILE, identity, snapshot_path, snapshots, stamp};
+use crate::{Error, ShardMap};
 
 /// The keys in a stopped server's data folder, or in one of the things inside its `set-aside/` or
 /// `damaged/`.
@@ -50,17 +50,25 @@ impl Export {
                 path.display()
             )));
         }
-        let caches = std::mem::take(&mut export.caches);
-        let mut names = Vec::from_iter(caches.values().map(String::as_str));
-        names.sort_unstable();
-        names.dedup();
-        if cache.map_or(names.len() > 1, |cache| !names.is_empty() && !names.contains(&cache)) {
-            let (path, names) = (path.display(), names.join(", "));
+        let mut caches = std::mem::take(&mut export.caches);
+        caches.extend(caches_in_map_near(path));
+        let cache_of = |(shard_id, ..): &Shard| caches.get(shard_id).map(String::as_str);
+        let names = BTreeSet::from_iter(shards.iter().filter_map(cache_of));
+        let nameless = shards.iter().filter(|shard| cache_of(shard).is_none()).count();
+        if cache.map_or(names.len() > 1, |cache| nameless == 0 && !names.contains(cache)) {
+            let (path, names) = (path.display(), Vec::from_iter(names).join(", "));
             return Err(Error::Invalid(format!("{path} has the caches {names}; name one of them")));
         }
-        for (shard_id, snapshot, log) in shards {
-            if cache.zip(caches.get(&shard_id)).is_none_or(|(wanted, its)| wanted == its) {
-                export.replay(shard_id, snapshot, log);
+        if nameless > 0 && (cache.is_some() || shards.len() > 1) {
+            let fate = if cache.is_some() { "left out" } else { "mixed with the others" };
+            export.gaps.push(format!(
+                "nothing says which cache {nameless} of its shards are of, so their keys are \
+                 {fate}; put the cluster's map beside the copy, as {MAP_FILE}"
+            ));
+        }
+        for shard in shards {
+            if cache.is_none() || cache == cache_of(&shard) {
+                export.replay(shard.0, shard.1, shard.2);
             }
         }
         Ok(export)
@@ -157,6 +165,20 @@ impl Export {
 }
 
 type Shard = (u64, Option<Snapshot>, ShardLog);
+
+/// The cache of each shard, by the map in a folder around `path`. A shard's id is a hash of its
+/// cluster and cache, so a wrong map only names none.
+fn caches_in_map_near(path: &Path) -> Vec<(u64, String)> {
+    let mut caches = Vec::new();
+    // A snapshot in a copy that is set aside lies deepest.
+    for map in path.ancestors().take(5).filter_map(|it| ShardMap::load(&it.join(MAP_FILE)).ok()) {
+        for cache in &map.caches {
+            let ids = (0..cache.shards.len()).map(|shard| map.shard_id(cache, shard));
+            caches.extend(ids.map(|id| (id, cache.name.clone())));
+        }
+    }
+    caches
+}
 
 /// A snapshot, and any copy of a replica, is named after its shard.
 pub(super) fn shard_of(path: &Path) -> Option<u64> {

@@ -43,7 +43,11 @@ impl Disk {
         if snapshot.exists() {
             fs::hard_link(snapshot, draft.join("snapshots").join(&name))?;
         }
-        self.log.copy_to(&Log::open(&draft.join("log"))?, shard_id)?;
+        let copy = Log::open(&draft.join("log"))?;
+        self.log.copy_to(&copy, shard_id)?;
+        // It says which cache the copy is of, wherever that is taken.
+        self.log.identity().map_or(Ok(()), |identity| copy.set_identity(identity))?;
+        drop(copy);
         let aside = parent.join(dated(name));
         fs::rename(&draft, &aside)?;
         tracing::warn!("a replica gives up its data, and a copy is kept in {}", aside.display());

@@ -6,6 +6,7 @@
 //! snapshots/   one file for each shard
 //! spare        holds blocks back, for when the disk has no others
 //! last.toml    the last map used: for a start without etcd, or an operator who has lost the map
+//! confirmed    empty, and there if etcd has confirmed that map
 //! damaged/     the logs and snapshots that were found corrupt; see `export`
 //! set-aside/   a folder like this one for each replica that gave up its data; see `export`
 //! ```
@@ -63,6 +64,7 @@ use crate::{Error, ShardMap};
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 
 pub(super) const MAP_FILE: &str = "last.toml";
+const CONFIRMED_FILE: &str = "confirmed";
 
 /// What a map changes in the folder.
 pub(super) struct Change {
@@ -75,7 +77,7 @@ pub(super) struct Change {
 pub(super) struct Disk {
     pub(super) log: Log,
     /// It is just as the last process left it.
-    pub(super) is_proved: bool,
+    is_proved: bool,
     folder: PathBuf,
     reserve_bytes: u64,
     stamp: parking_lot::Mutex<Stamp>,
@@ -171,11 +173,27 @@ impl Disk {
         Ok(Change { identity, departures })
     }
 
+    /// Whether the kept map came from etcd, and the disk has provably not gone back since. It is
+    /// then the last that this server used.
+    pub(super) fn has_last_map_from_etcd(&self) -> bool {
+        let has_copy = ShardMap::load(&self.folder.join(MAP_FILE)).is_ok();
+        self.is_proved && has_copy && self.folder.join(CONFIRMED_FILE).exists()
+    }
+
     /// Comes before [`Disk::carry_out`], or the next start might have only an older map.
-    pub(super) fn keep_map(&self, map: &ShardMap) -> Result<(), Error> {
-        let copy = self.folder.join(MAP_FILE);
+    pub(super) fn keep_map(&self, map: &ShardMap, is_confirmed: bool) -> Result<(), Error> {
+        let (copy, mark) = (self.folder.join(MAP_FILE), self.folder.join(CONFIRMED_FILE));
+        let is_from_etcd = is_confirmed && map.etcd.is_some();
+        // The mark needs no flush, since it counts for nothing after a reboot.
+        if !is_from_etcd && mark.exists() {
+            fs::remove_file(&mark).map_err(Error::at(&mark))?;
+        }
         if !ShardMap::load(&copy).is_ok_and(|kept| kept == *map) {
             map.save(&copy)?;
+        }
+        if is_from_etcd && !mark.exists() {
+            // Without it, the next start only waits for etcd before it says that it is ready.
+            let _ = oncue_files::replace(&mark, |_| Ok(()));
         }
         Ok(())
     }

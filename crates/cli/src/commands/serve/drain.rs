@@ -14,10 +14,13 @@ const HANDOVER_TIME_MAX: Duration = Duration::from_secs(2);
 /// For requests that have started.
 const FINISH_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// Waits for SIGTERM or SIGINT, and then moves first the lead and then the calls to other servers.
-/// Until this is called, those signals end the process at once.
-pub(super) fn on_signal(Running { host, server, is_draining, .. }: &Running) -> Result<()> {
-    Signals::new([SIGTERM, SIGINT]).context("cannot catch signals")?.forever().next();
+/// Until this is called, SIGTERM and SIGINT end the process at once.
+pub(super) fn catch_signals() -> Result<Signals> {
+    Signals::new([SIGTERM, SIGINT]).context("cannot catch signals")
+}
+
+/// Moves first the lead and then the calls to other servers.
+pub(super) fn drain(Running { host, server, is_draining, .. }: &Running) {
     let started = Instant::now();
     is_draining.store(true, Relaxed);
     tracing::info!("draining");
@@ -28,5 +31,4 @@ pub(super) fn on_signal(Running { host, server, is_draining, .. }: &Running) -> 
         tracing::warn!("some handlers did not finish, so their callers will time out");
     }
     tracing::info!(took_ms = started.elapsed().as_millis() as u64, "drained");
-    Ok(())
 }

@@ -8,7 +8,9 @@ mod metrics;
 mod snapshot;
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -101,13 +103,29 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let started = start(arguments, running.clone())?;
     let started = running.get_or_init(|| started);
     runtime.spawn(events::log_changes(running.clone()));
-    let follower = running.clone();
-    started.source.follow(move |map| follower.wait().server.follow(map))?;
+    let mut signals = drain::catch_signals()?;
+    let (follower, waiting) = (running.clone(), signals.handle());
+    started.source.follow(move |map| {
+        let server = &follower.wait().server;
+        server.follow(map)?;
+        if server.needs_restart() {
+            tracing::warn!("it started without a cache that it must hold, so it starts again");
+            waiting.close();
+        }
+        Ok(())
+    })?;
     steward::start(started.source.clone(), started.host.client(), started.name.clone())?;
-    drain::on_signal(started)?;
+    let was_told = signals.forever().next().is_some();
+    drain::drain(started);
     // Freeing every key, one by one, would take seconds.
     std::mem::forget(running);
-    Ok(())
+    if was_told || signals.pending().next().is_some() { Ok(()) } else { start_again() }
+}
+
+/// In this process, so that it needs no supervisor.
+fn start_again() -> Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    Err(command.args(std::env::args_os().skip(1)).exec()).context("cannot start again; start it")
 }
 
 fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
