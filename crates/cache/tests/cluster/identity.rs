@@ -115,7 +115,7 @@ fn a_client_whose_map_names_no_founding_keeps_to_the_one_that_answered_it() {
 
 #[test]
 fn a_kept_map_names_etcd_even_while_its_server_doubts_it() {
-    let mut cluster = Cluster::stopped(1, 1, |_| {});
+    let mut cluster = Cluster::new(1, 1);
     let text = cluster.map.to_toml().unwrap() + "[etcd]\nkey = 'k'\nendpoints = ['http://[::1]']\n";
     cluster.map = ShardMap::parse(&text, "a test").unwrap();
     let restart = |cluster: &mut Cluster, stop: fn(&mut Cluster, usize)| {

@@ -85,6 +85,11 @@ impl Promises {
         self.epoch
     }
 
+    /// The index of the replica's last entry, which a snapshot may have replaced.
+    pub fn last_index(&self) -> u64 {
+        self.last_index
+    }
+
     /// Whether the replica has seen a term. If not, it has never voted or acknowledged an entry.
     pub fn has_term(&self) -> bool {
         self.term > 0

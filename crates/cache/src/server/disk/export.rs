@@ -125,6 +125,10 @@ impl Export {
         let own = log_files(&folder.join("log")).unwrap_or_default();
         let paths = Vec::from_iter(own.into_iter().filter(is_earlier).chain(kept));
         let logs = self.take_log(Salvage::read(&paths)?, false);
+        if self.gaps.is_empty() {
+            // It has no stamp by which a lost end would show.
+            self.gaps.push(format!("{} was kept because it is damaged", copy.display()));
+        }
         let with_snapshot = |(id, log): (u64, ShardLog)| {
             let snapshot = snapshots::read(&snapshot_path(&folder, id), id, rand::random());
             (id, snapshot.ok().flatten().filter(|it| it.leads_to(&log.entries, log.promises)), log)
@@ -135,6 +139,9 @@ impl Export {
     fn take_log(&mut self, mut salvage: Salvage, is_torn: bool) -> BTreeMap<u64, ShardLog> {
         let damaged = salvage.damaged.iter().filter(|_| !is_torn);
         self.gaps.extend(damaged.map(|path| format!("{} is damaged", path.display())));
+        if salvage.has_a_gap {
+            self.gaps.push("a file of the log is missing, or has lost its end".into());
+        }
         self.caches = salvage.identity.map(|saved| identity::caches(&saved)).unwrap_or_default();
         let is_used = |log: &ShardLog| log.promises.is_some() || !log.entries.is_empty();
         salvage.shards.retain(|&id, log| id != SERVER_GROUP && is_used(log));

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::floor::{self, FLOOR};
 use super::ledger::Ledger;
 use super::proof::{FlushCount, Proof};
 use super::purge::Pins;
@@ -22,7 +23,7 @@ use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::{exit, exit_on_panic};
 
 pub(super) const PROMISES: &[u8] = b"promises";
-const FLUSHES: &[u8] = b"flushes";
+pub(super) const FLUSHES: &[u8] = b"flushes";
 const TALLY: &[u8] = b"tally";
 pub(super) const IDENTITY: &[u8] = b"identity";
 /// The group that holds what is not about one shard. A shard's id is a hash, and is never this.
@@ -55,6 +56,8 @@ pub struct Log {
     pub(super) ledger: Mutex<Ledger>,
     /// Held for each write, which keeps the counts in order.
     written: Mutex<Written>,
+    /// By shard, where the dead entries end that the start found. The next write removes them.
+    dead_before: Mutex<BTreeMap<u64, u64>>,
     /// The library has dropped a file that held a shard's latest promises.
     pub(super) has_a_hole: bool,
 }
@@ -114,6 +117,8 @@ impl Log {
         let written = Written { log_id, count, hashes, digest, proof: None, has_been_used };
         let pins = Mutex::new(Pins::at_start(&engine));
         let ledger = Mutex::new(Ledger::new(folder, &engine));
+        let dead_before = engine.raft_groups().into_iter().filter_map(|id| dead_end(&engine, id));
+        let dead_before = Mutex::new(dead_before.collect());
         let (engine, purging) = (ArcSwap::from_pointee(engine), Mutex::default());
         Ok(Self {
             engine,
@@ -121,6 +126,7 @@ impl Log {
             pins,
             ledger,
             written: Mutex::new(written),
+            dead_before,
             has_a_hole: digest != saved_digest,
         })
     }
@@ -202,7 +208,9 @@ impl Log {
     pub(super) fn erase(&self, shard_id: u64) -> io::Result<()> {
         let (mut batch, _purging) = (LogBatch::default(), self.purging.lock());
         batch.add_command(shard_id, Command::Clean);
-        self.flush(batch, [(shard_id, None)].into())
+        self.flush(batch, [(shard_id, None)].into())?;
+        self.dead_before.lock().remove(&shard_id);
+        Ok(())
     }
 
     /// What was last saved for a shard, besides its entries.
@@ -212,12 +220,13 @@ impl Log {
 
     /// Hands over a shard's entries in order, up to the first that cannot be read.
     pub fn replay(&self, shard_id: u64, mut take: impl FnMut(Entry)) -> io::Result<()> {
+        let first_live = self.dead_before.lock().get(&shard_id).copied().unwrap_or(0);
         let Some((first, last)) =
             self.engine.load().first_index(shard_id).zip(self.engine.load().last_index(shard_id))
         else {
             return Ok(());
         };
-        for index in first..=last {
+        for index in first.max(first_live)..=last {
             let entry =
                 reading(|| match self.engine.load().get_entry::<Entries>(shard_id, index) {
                     // No checksum covers the byte that says whether a batch is compressed.
@@ -250,8 +259,11 @@ impl Log {
     /// Writes the saves as one atomic batch, and flushes it. If it fails, it may be tried again.
     pub fn write<'a>(&self, saves: impl Iterator<Item = (u64, &'a Save)>) -> io::Result<()> {
         let (mut batch, mut promises) = (LogBatch::default(), BTreeMap::new());
-        let saves: Vec<_> = saves.collect();
+        let (saves, mut floors) = (Vec::from_iter(saves), BTreeMap::new());
         let _purging = saves.iter().any(|(_, save)| save.clear).then(|| self.purging.lock());
+        for (&shard_id, &index) in &*self.dead_before.lock() {
+            batch.add_command(shard_id, Command::Compact { index });
+        }
         for &(shard_id, save) in &saves {
             if save.clear {
                 batch.add_command(shard_id, Command::Clean);
@@ -260,9 +272,16 @@ impl Log {
             if let Some(index) = save.compact_before {
                 batch.add_command(shard_id, Command::Compact { index });
             }
+            let saved_floor = || floor::read(self.engine.load().get(shard_id, FLOOR).as_deref());
+            let floor = floors.entry(shard_id).or_insert_with(saved_floor);
+            if let Some(moved) = floor::moved_by(save, *floor) {
+                *floor = moved;
+                batch.put(shard_id, FLOOR.into(), encode(floor)).map_err(convert)?;
+            }
             promises.insert(shard_id, Some(save.promises));
         }
         self.flush(batch, promises)?;
+        self.dead_before.lock().clear();
         let (file, mut pins) = (*self.files().end(), self.pins.lock());
         saves.into_iter().for_each(|(shard_id, save)| pins.note(shard_id, save, file));
         Ok(())
@@ -313,6 +332,14 @@ impl Log {
         *self.ledger.lock() = new.ledger.into_inner();
         Ok(())
     }
+}
+
+/// A shard that has dead entries, and the index after the last of them.
+fn dead_end(engine: &Engine<ZeroingFileSystem>, shard_id: u64) -> Option<(u64, u64)> {
+    let floor = floor::read(engine.get(shard_id, FLOOR).as_deref());
+    let promises = engine.get(shard_id, PROMISES).and_then(|bytes| decode(&bytes).ok());
+    let first_live = floor::first_live(floor, promises, engine.last_index(shard_id)?);
+    (engine.first_index(shard_id)? < first_live).then_some((shard_id, first_live))
 }
 
 /// The library panics on some kinds of corruption.

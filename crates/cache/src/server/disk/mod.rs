@@ -18,6 +18,7 @@ mod batches;
 mod budget;
 mod device;
 mod export;
+mod floor;
 mod given_up;
 mod headers;
 mod identity;

@@ -9,9 +9,11 @@ use std::{fs, io};
 
 use oncue_store::{Entry, Promises, decode};
 use protobuf::Message;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batches::{self, Batch};
-use super::log::{IDENTITY, PROMISES};
+use super::floor::{self, FLOOR};
+use super::log::{FLUSHES, IDENTITY, PROMISES};
 use super::scrub::files;
 use super::tally::Tally;
 
@@ -21,11 +23,16 @@ const PAIR: u64 = 3;
 const CLEAN: u64 = 1;
 const PUT: u64 = 1;
 
-/// What a log has of one shard. Entries that a snapshot has replaced are left in.
+/// What a log has of one shard. Entries that a snapshot has replaced are left in, unless they are
+/// copies, which may have been overwritten first.
 #[derive(Default)]
 pub(super) struct ShardLog {
     pub(super) entries: BTreeMap<u64, Entry>,
     pub(super) promises: Option<Promises>,
+    promises_hash: u64,
+    floor: u64,
+    /// The entries up to here are copies that a purge made.
+    last_copy: u64,
 }
 
 #[derive(Default)]
@@ -38,6 +45,10 @@ pub(super) struct Salvage {
     pub(super) damaged: Vec<PathBuf>,
     /// The damage is all after the last sound batch.
     pub(super) may_be_torn: bool,
+    /// Whole batches are missing, which no checksum shows.
+    pub(super) has_a_gap: bool,
+    /// What the last flush made of the hashes of all the shards' promises.
+    digest: u64,
 }
 
 /// The files of the log in `folder`, the oldest first.
@@ -48,47 +59,62 @@ pub(super) fn log_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
 impl Salvage {
     pub(super) fn read(paths: &[PathBuf]) -> io::Result<Self> {
         let mut salvage = Self::default();
-        paths.iter().try_for_each(|path| salvage.read_file(path)).map(|()| salvage)
+        paths.iter().try_for_each(|path| salvage.read_file(path))?;
+        let digest = salvage.shards.values().fold(0, |digest, log| digest ^ log.promises_hash);
+        salvage.has_a_gap |= digest != salvage.digest;
+        for log in salvage.shards.values_mut() {
+            let first_live = floor::first_live(log.floor, log.promises, log.last_copy);
+            log.entries = log.entries.split_off(&first_live.min(log.last_copy + 1));
+        }
+        Ok(salvage)
     }
 
     fn read_file(&mut self, path: &Path) -> io::Result<()> {
         let (bytes, number) = (fs::read(path)?, batches::file_number(path));
-        let mut at = batches::walk(&bytes, number, |batch| self.take(&batch));
+        let has_tallies = path.extension() == Some("raftlog".as_ref());
+        let mut at = batches::walk(&bytes, number, |batch| self.take(&batch, !has_tallies));
         if bytes[at..].iter().all(|&byte| byte == 0) {
             return Ok(());
         }
         self.may_be_torn = self.damaged.is_empty();
         self.damaged.push(path.into());
         // A value may look like a batch, but it cannot have this log's tally.
-        let has_tallies = path.extension() == Some("raftlog".as_ref());
         let log_id = self.last_tally.filter(|_| has_tallies).map(|tally| tally.log_id);
         let is_ours = |batch: &Batch| {
             log_id.is_none_or(|id| Tally::find_all(batch.index).any(|tally| tally.log_id == id))
         };
         while at < bytes.len() {
             let batch = Batch::at(&bytes[at..], number as u32).filter(is_ours);
-            at += batch.inspect(|batch| self.take(batch)).map_or(1, |batch| batch.len());
+            at += batch
+                .inspect(|batch| self.take(batch, !has_tallies))
+                .map_or(1, |batch| batch.len());
         }
         Ok(())
     }
 
-    fn take(&mut self, batch: &Batch) {
-        self.last_tally = Tally::find_all(batch.index).last().or(self.last_tally);
+    fn take(&mut self, batch: &Batch, is_copy: bool) {
+        if let Some(tally) = Tally::find_all(batch.index).last().filter(|_| !is_copy) {
+            let before = self.last_tally.replace(tally);
+            self.has_a_gap |= before.is_some_and(|before| tally.flushes > before.flushes + 1);
+        }
         self.first_tally = self.first_tally.or(self.last_tally);
         self.may_be_torn = false;
         // It has passed its checksums, so it is as the library wrote it.
-        let _ = self.take_items(batch);
+        let _ = self.take_items(batch, is_copy);
     }
 
-    fn take_items(&mut self, batch: &Batch) -> Option<()> {
+    fn take_items(&mut self, batch: &Batch, is_copy: bool) -> Option<()> {
         let (index, mut start) = (&mut { batch.index }, 0);
         for _ in 0..number(index)? {
-            let shard = self.shards.entry(number(index)?).or_default();
+            let id = number(index)?;
+            let shard = self.shards.entry(id).or_default();
             match (number(index)?, number(index)?) {
                 (ENTRIES, 0) => {}
                 (ENTRIES, count) => {
                     let first = number(index)?;
                     shard.entries.split_off(&first);
+                    let earlier_copy = shard.last_copy.min(first.saturating_sub(1));
+                    shard.last_copy = if is_copy { first + count - 1 } else { earlier_copy };
                     for position in first..first + count {
                         let end = number(index)? as usize;
                         let entry = Entry::parse_from_bytes(batch.entries.get(start..end)?).ok()?;
@@ -99,7 +125,12 @@ impl Salvage {
                 (COMMAND, CLEAN) => *shard = ShardLog::default(),
                 (COMMAND, _) => _ = number(index)?,
                 (PAIR, PUT) => match (part(index)?, part(index)?) {
-                    (PROMISES, bytes) => shard.promises = decode(bytes).ok(),
+                    (PROMISES, bytes) => {
+                        shard.promises = decode(bytes).ok();
+                        shard.promises_hash = xxh3_64_with_seed(bytes, id);
+                    }
+                    (FLOOR, bytes) => shard.floor = floor::read(Some(bytes)),
+                    (FLUSHES, bytes) => self.digest = decode::<(u64, u64, u64)>(bytes).ok()?.2,
                     (IDENTITY, bytes) => self.identity = Some(bytes.into()),
                     _ => {}
                 },

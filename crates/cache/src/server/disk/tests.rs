@@ -1,6 +1,6 @@
 //! What a start makes of a folder, after each way for its log to end.
 
-use oncue_store::{Entry, Epoch, Save, Table};
+use oncue_store::{Entry, Epoch, Promises, Save, Table, decode, encode};
 use tempfile::TempDir;
 
 use super::tally::Tally;
@@ -198,4 +198,99 @@ fn a_bad_copy_that_sound_ones_follow_is_kept() {
     fs::write(path, bytes).unwrap();
     drop(folder.open());
     assert!(folder.path("damaged").exists());
+}
+
+/// Saves entries of one term, after which the log ends at `last_index`.
+fn save(term: u64, indices: impl IntoIterator<Item = u64>, last_index: u8) -> Save {
+    let mut bytes = encode(&Promises::default());
+    bytes[4] = last_index;
+    let promises: Promises = decode(&bytes).unwrap();
+    assert_eq!(promises.last_index(), u64::from(last_index));
+    let entries = indices.into_iter().map(|index| Entry { term, index, ..Entry::default() });
+    let first = Save::beside_first(&Snapshot::first(Table::new(0), Epoch::FIRST));
+    Save { entries: entries.collect(), promises, ..first }
+}
+
+fn flush(disk: &Disk, saves: &[Save]) {
+    disk.log.write(saves.iter().map(|save| (SHARD, save))).unwrap();
+}
+
+/// Has another shard fill the open file, and purges that.
+fn purge_all(disk: &Disk) {
+    let mut filler = save(1, [1], 1);
+    filler.entries[0].data = vec![1; 16 << 20].into();
+    disk.log.write([(SHARD + 1, &filler)].into_iter()).unwrap();
+    disk.log.erase(SHARD + 1).unwrap();
+    assert!(disk.purge_to(disk.log.files().end() - 1));
+}
+
+/// The terms and indices that a start finds. An export must find the same.
+fn found_in(folder: &Folder) -> Vec<(u64, u64)> {
+    let (paths, mut found) = (salvage::log_files(&folder.path("log")).unwrap(), Vec::new());
+    let salvage = salvage::Salvage::read(&paths).unwrap();
+    folder.open().log.replay(SHARD, |entry| found.push((entry.term, entry.index))).unwrap();
+    let salvaged = salvage.shards[&SHARD].entries.values().map(|entry| (entry.term, entry.index));
+    assert!(!salvage.has_a_gap && salvaged.eq(found.iter().copied()), "{found:?}");
+    found
+}
+
+/// Its entries 1 to 9 were copied, and then replaced by a log that ended at 5 and was compacted.
+fn overruled_and_compacted() -> (Folder, Disk) {
+    let folder = Folder::new();
+    let disk = folder.open();
+    flush(&disk, &[save(1, 1..=9, 9)]);
+    purge_all(&disk);
+    flush(&disk, &[save(2, 4..=5, 5), Save { compact_before: Some(6), ..save(2, [], 5) }]);
+    purge_all(&disk);
+    (folder, disk)
+}
+
+#[test]
+fn copies_of_entries_that_were_overruled_do_not_come_back_at_a_start() {
+    for restarts_between in [false, true] {
+        let (folder, mut disk) = overruled_and_compacted();
+        if restarts_between {
+            drop(disk);
+            assert_eq!(found_in(&folder), []);
+            disk = folder.open();
+        }
+        flush(&disk, &[save(2, 6..=7, 7)]);
+        drop(disk);
+        assert_eq!(found_in(&folder), [(2, 6), (2, 7)]);
+    }
+}
+
+#[test]
+fn entries_that_are_sent_again_for_a_lost_snapshot_count_though_they_were_once_compacted() {
+    let (folder, disk) = overruled_and_compacted();
+    flush(&disk, &[save(3, [1], 1), save(3, [2], 2)]);
+    drop(disk);
+    assert_eq!(found_in(&folder), [(3, 1), (3, 2)]);
+}
+
+#[test]
+fn an_export_says_that_a_file_of_the_log_is_missing_empty_or_zeroed() {
+    let harms: [fn(&Path); 3] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+        |path| fs::write(path, [0; 4096]).unwrap(),
+    ];
+    for (file, harm) in (1..=2).flat_map(|file| harms.map(|harm| (file, harm))) {
+        let folder = Folder::new();
+        let disk = folder.open();
+        // Each shard is quiet after its own file, so what is left of it looks whole.
+        for shard_id in 1..=3 {
+            let mut large = save(1, [1], 1);
+            large.entries[0].data = vec![1; if shard_id < 3 { 16 << 20 } else { 1 }].into();
+            disk.log.write([(shard_id, &large)].into_iter()).unwrap();
+        }
+        drop(disk);
+        let misses_a_file = || {
+            let gaps = Export::read(&folder.path(""), None).unwrap().gaps;
+            gaps.iter().any(|gap| gap.starts_with("a file of the log is missing"))
+        };
+        assert!(!misses_a_file());
+        harm(&folder.path(&format!("log/{file:016}.raftlog")));
+        assert!(misses_a_file(), "file {file}");
+    }
 }
