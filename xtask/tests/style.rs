@@ -23,6 +23,8 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/c/src/client.rs",
     "crates/c/src/lib.rs",
     "crates/c/src/service.rs",
+    // A test of what a fork shares with its parent.
+    "crates/cache/src/client/writers/tests.rs",
     // A test node's stand-ins for two of libc's functions, which make its clock jump.
     "crates/faults/src/node/clock.rs",
     // The commands that load a BPF program.

@@ -41,6 +41,7 @@ mod client;
 mod error;
 mod map;
 mod server;
+mod unique;
 mod wire;
 
 pub use admin::{Capacity, ReplicaStatus};

@@ -13,6 +13,8 @@ use oncue::{Client, Outcome};
 use oncue_cache::{
     CacheEntry, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
 };
+use rand::rngs::OsRng;
+use rand::{Rng, TryRngCore};
 
 use crate::steward::Survey;
 use crate::{Error, MapSource, invalid};
@@ -183,7 +185,7 @@ impl Choice {
         let latest =
             heard.iter().map(|it| it.epoch.max(it.latest_epoch)).fold(in_map.0, Epoch::max);
         // A nonce of 0 would make `Epoch::FIRST`, which no map names.
-        let nonce = rand::random_range(1..=u32::MAX);
+        let nonce = OsRng.unwrap_err().random_range(1..=u32::MAX);
         let (epoch, is_lossy) = (latest.next(nonce)?, latest != Epoch::default());
         let others = heard.iter().filter(|it| it.server != replica.server && it.log_end.1 > 0);
         let others = others.copied().cloned().collect();

@@ -145,8 +145,13 @@ impl Slot {
                 return false;
             }
         }
-        if !self.noreply {
-            self.form.put_end(output, self.answers.first(), shared);
+        let start = output.len();
+        self.form.put_end(output, self.answers.first(), shared);
+        if self.noreply {
+            let errors = [&b"ERROR"[..], b"CLIENT_ERROR", b"SERVER_ERROR"];
+            let has_failed = errors.iter().any(|error| output[start..].starts_with(error));
+            shared.stats.add(Counter::UnreportedFailures, has_failed.into());
+            output.truncate(start);
         }
         let count = |is_wanted: fn(&&Answer) -> bool| self.answers.iter().filter(is_wanted).count();
         shared.stats.add(Counter::Hits, count(|answer| matches!(answer, Answer::Found(_))));

@@ -35,9 +35,17 @@ impl Hosts {
         self.draw(&shards, shard_of(key, shards.len()))
     }
 
-    /// The replicas of the shard with this number, for a caller that asks every shard.
-    pub fn shard(&self, number: usize) -> Result<Shard, Error> {
-        self.draw(&self.0.pools.load(), number)
+    /// The replicas of the shard with this number, for a caller that asks every shard. Read `count`
+    /// from [`Hosts::shard_count`] once for them all. It fails if that has changed since, because
+    /// the same number then stands for other keys.
+    pub fn shard(&self, number: usize, count: usize) -> Result<Shard, Error> {
+        let (shards, service) = (self.0.pools.load(), &self.0.service);
+        match shards.len() {
+            now if now == count || now == 0 => self.draw(&shards, number),
+            now => Err(Error::Invalid(format!(
+                "{service} has {now} shards now, and not {count}; ask each of them anew"
+            ))),
+        }
     }
 
     /// Replicas of a stateless service. Calls spread over all of them, however many there are.

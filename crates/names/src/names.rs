@@ -85,7 +85,7 @@ impl Names {
         }
         // The host must answer before any caller can hear of it.
         let _serving = serve();
-        let lease = registry.announce(service, address, shards, Arc::clone(&_serving))?;
+        let lease = registry.announce(service, address, shards, Arc::downgrade(&_serving))?;
         Ok(Announcement { _lease: Some(lease), _serving })
     }
 }

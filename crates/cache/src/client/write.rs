@@ -20,6 +20,7 @@ use super::gates::{ServerGate, Waiter};
 use super::pause;
 use super::routes::Routes;
 use super::writers::Writers;
+use crate::unique::unique;
 use crate::wire::{join, split_notice};
 use crate::{Reply, Write};
 
@@ -264,7 +265,7 @@ impl ShardWriter {
             let header = self.routes.header(self.shard, seen, 0, sending.places);
             return self.send_write(sending, join(&[header.as_bytes(), &request]));
         }
-        let staged = rand::random::<u64>() | 1;
+        let staged = unique::<u64>() | 1;
         let header = self.routes.header(self.shard, seen, staged, sending.places);
         let (start, end) = request.split_at(PART_BYTES_MAX);
         let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::moves::{MoveEntry, RosterEntry};
 pub use self::server::{ServerEntry, ServerState};
 use crate::Error;
+use crate::unique::unique;
 use crate::wire::STORE_SERVICE;
 pub use oncue_etcd::EtcdEntry;
 
@@ -84,7 +85,7 @@ impl ShardMap {
             moves: BTreeMap::new(),
         };
         let caches = caches.iter().map(cache).collect();
-        let cluster = format!("{:032x}", rand::random::<u128>());
+        let cluster = format!("{:032x}", unique::<u128>());
         Self { cluster, version: 1, repair_after_seconds: None, etcd: None, servers, caches }
     }
 

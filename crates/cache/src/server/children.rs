@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 static RUNNING: Mutex<()> = Mutex::new(());
 
 /// Runs the test of this name in a process of its own, with an environment variable set.
-pub(super) fn run_test(name: &str, (variable, value): (&str, &str)) -> ExitStatus {
+pub(crate) fn run_test(name: &str, (variable, value): (&str, &str)) -> ExitStatus {
     let _running = RUNNING.lock();
     let mut child = Command::new(std::env::current_exe().unwrap());
     child.arg(name).env(variable, value).output().unwrap().status

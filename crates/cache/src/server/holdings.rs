@@ -13,6 +13,7 @@ use super::disk::Disk;
 use super::fatal::exit;
 use super::shared::Shared;
 use super::slot::{self, Slot};
+use crate::unique::unique;
 use crate::{Error, ShardMap};
 
 const REVIVAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -101,7 +102,7 @@ pub(super) fn load(disk: &Disk, slot: &Slot, holding: Holding) -> Result<Order, 
     let Holding { rank, replicas, member, roster, limits, .. } = holding;
     let initial = Table::new(rand::random());
     let settings = Settings { rank, replicas, member, roster, initial, limits };
-    let replica = Replica::new(disk.recover(slot.id, settings)?, rand::random(), crate::now());
+    let replica = Replica::new(disk.recover(slot.id, settings)?, unique(), crate::now());
     Ok(Order::Join(holding, Box::new(replica)))
 }
 

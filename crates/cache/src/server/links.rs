@@ -12,6 +12,7 @@ use oncue_store::link::{CALL_TIMEOUT, CALLS_MAX, Frame, Link, SnapshotPace};
 
 use super::shared::Shared;
 use super::turned_away::Bound;
+use crate::unique::unique;
 use crate::wire::REPLICATE;
 
 /// How a link's calls have ended, since it was last told.
@@ -77,7 +78,7 @@ impl Links {
             server,
             address,
             route: self.client.shard(&[address]).ok()?,
-            link: Link::new(self.own_server, rand::random()),
+            link: Link::new(self.own_server, unique()),
             receipts: Arc::new(Receipts {
                 ended: ArrayQueue::new(CALLS_MAX),
                 awaited: false.into(),

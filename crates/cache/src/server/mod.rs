@@ -31,7 +31,7 @@
 
 mod answers;
 #[cfg(test)]
-mod children;
+pub(crate) mod children;
 mod config;
 pub(crate) mod disk;
 mod driver;

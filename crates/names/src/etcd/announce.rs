@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::Weak;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ impl Registry {
         service: &str,
         address: SocketAddr,
         shards: Shards,
-        serving: Arc<Serving>,
+        serving: Weak<Serving>,
     ) -> Result<Lease, Error> {
         let prefix = self.prefix(service);
         let mut keeper = Keeper {
@@ -69,7 +69,8 @@ struct Keeper {
     prefix: String,
     key: String,
     shards: Shards,
-    serving: Arc<Serving>,
+    /// It ends with the announcement, which this may outlast for as long as etcd is silent.
+    serving: Weak<Serving>,
     /// It is noted before it is used, since a write that times out may still be applied.
     lease: Cell<Option<i64>>,
     /// Until then, another's key at this address is that of a host which had it earlier.
@@ -95,9 +96,9 @@ impl Keeper {
             self.has_written.set(true);
             Ok(())
         });
-        if result.is_ok() {
+        if let Some(serving) = self.serving.upgrade().filter(|_| result.is_ok()) {
             // A caller that cannot reach etcd may still use a division that the others have left.
-            self.serving.require_changes(self.division.get().changes_needed(self.shards.count));
+            serving.require_changes(self.division.get().changes_needed(self.shards.count));
         }
         match (&result, std::mem::replace(&mut self.is_troubled, result.is_err())) {
             (Err(error), false) => {

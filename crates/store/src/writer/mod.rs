@@ -92,6 +92,8 @@ struct Flight<Tag> {
     request: WriteRequest,
     /// Each write's deadline and tag.
     tags: Vec<(Time, Tag)>,
+    /// So many of its first writes have ended, and have no tags any more.
+    timed_out: usize,
     bytes: usize,
     deadline: Time,
     attempts: u32,
@@ -271,13 +273,30 @@ impl<Tag> Writer<Tag> {
     /// Gives up the first writes, as far as they must end by `time`. No attempt is under way.
     fn end_until(&mut self, time: Time) {
         if self.flight.as_ref().is_some_and(|flight| flight.deadline <= time) {
-            self.give_up();
+            self.run_out(time);
         }
         while self.flight.is_none()
             && let Some((_, _, tag)) = self.waiting.pop_front_if(|(_, it, _)| *it <= time)
         {
             self.ended.push((tag, Ending::Busy));
         }
+    }
+
+    /// Gives up the writes of a request that must end by `time`, or too soon after the first for
+    /// another attempt. The others keep their own deadlines.
+    fn run_out(&mut self, time: Time) {
+        let flight = self.flight.as_mut().expect("only a flight can run out");
+        let time = time.max(flight.deadline + ATTEMPT_TIME);
+        let due = flight.tags.iter().take_while(|(deadline, _)| *deadline <= time).count();
+        if flight.unknown == 0 {
+            self.put_back_after(due);
+        } else if let Some(&(deadline, _)) = flight.tags.get(due) {
+            // It may have run, so it must stay the same request.
+            (flight.deadline, flight.timed_out) = (deadline, flight.timed_out + due);
+            let timed_out = flight.tags.drain(..due).map(|(_, tag)| (tag, Ending::Timeout));
+            return self.ended.extend(timed_out);
+        }
+        self.give_up();
     }
 
     fn send(&mut self, patience: Duration, places: u16, now: Time) -> Attempt<'_> {
@@ -320,12 +339,13 @@ impl<Tag> Writer<Tag> {
         self.phase =
             if flight.attempts < ATTEMPTS_WITHOUT_PAUSE { Phase::Ready } else { Phase::MustPause };
         match answer {
-            Answer::Done(replies, progress) if replies.len() == flight.tags.len() => {
+            Answer::Done(replies, progress) if replies.len() == flight.request.writes.len() => {
                 let seen = self.known.seen().max(progress.seen());
                 (self.known.position, self.known.fingerprint) = (seen.position, seen.fingerprint);
                 self.known.time_ms = self.known.time_ms.max(progress.time_ms);
                 self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
-                self.end(replies.into_iter().map(Ending::Saved));
+                let awaited = replies.into_iter().skip(flight.timed_out);
+                self.end(awaited.map(Ending::Saved));
             }
             Answer::Done(..) | Answer::Unknown => {
                 flight.unknown += u32::from(flight.probe.is_none());
@@ -358,7 +378,7 @@ impl<Tag> Writer<Tag> {
             Answer::Refused(Refusal::Overloaded | Refusal::TooHeavy(_)) => {
                 self.phase = Phase::MustPause
             }
-            Answer::Refused(Refusal::Late) if flight.is_last_attempt => self.give_up(),
+            Answer::Refused(Refusal::Late) if flight.is_last_attempt => self.run_out(Time::ZERO),
             Answer::Refused(Refusal::Late) => flight.extensions += 1,
             Answer::Refused(Refusal::Shed) if flight.unknown > 0 => {
                 // If an earlier attempt ran, a follower can tell.
@@ -367,8 +387,9 @@ impl<Tag> Writer<Tag> {
             Answer::Refused(Refusal::Shed) => {
                 // Prompt retries would only take the place of writes that can still be prompt.
                 flight.held_until = flight.sent_at + ATTEMPT_TIME;
-                if flight.deadline < flight.held_until + ATTEMPT_TIME {
-                    self.give_up();
+                let needed_until = flight.held_until + ATTEMPT_TIME;
+                if flight.deadline < needed_until {
+                    self.run_out(needed_until);
                 }
             }
             Answer::Refused(Refusal::NoRoom) => self.give_up(),
@@ -420,6 +441,7 @@ impl<Tag> Writer<Tag> {
         let mut flight = Flight {
             request,
             tags: Vec::new(),
+            timed_out: 0,
             bytes: 0,
             deadline,
             attempts: 0,

@@ -77,3 +77,25 @@ fn a_write_that_comes_during_a_probe_goes_with_the_first() {
     }
     assert!(writer.take_ended().into_iter().map(|(key, _)| key).eq(0..2));
 }
+
+#[test]
+fn a_write_outlasts_an_earlier_one_of_its_request() {
+    for (answer, first_ending, replies) in [
+        (Answer::Refused(Refusal::NotLeader(None)), Ending::Busy, vec![Reply::Deleted]),
+        (Answer::Unknown, Ending::Timeout, vec![Reply::NotFound, Reply::Deleted]),
+    ] {
+        let mut writer = Writer::new(1, 3);
+        writer.learn(Hints { heard_at: Some(Time::ZERO), ..Hints::default() });
+        writer.push(Write::delete([0]), Time::from_millis(22), 0);
+        writer.push(Write::delete([1]), Time::from_millis(2000), 1);
+        let Step::Send(attempt) = writer.poll(Time::ZERO) else { panic!("it should send") };
+        let sequence = attempt.request.sequence;
+        writer.handle_answer(answer);
+        let Step::Send(again) = writer.poll(Time::from_millis(22)) else { panic!("it gave up") };
+        // What may have run goes again as it was, and what was refused never does.
+        assert_eq!(again.request.sequence == sequence, first_ending == Ending::Timeout);
+        assert_eq!(again.request.writes.len(), replies.len());
+        writer.handle_answer(Answer::Done(replies, Progress::default()));
+        assert_eq!(writer.take_ended(), [(0, first_ending), (1, Ending::Saved(Reply::Deleted))]);
+    }
+}

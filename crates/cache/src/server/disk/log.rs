@@ -21,6 +21,7 @@ use super::purge::Pins;
 use super::tally::Tally;
 use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::{exit, exit_on_panic};
+use crate::unique::unique;
 
 pub(super) const PROMISES: &[u8] = b"promises";
 pub(super) const FLUSHES: &[u8] = b"flushes";
@@ -112,7 +113,7 @@ impl Log {
         })?;
         let has_been_used = promises.iter().any(Promises::has_term);
         let tally = engine.get(SERVER_GROUP, TALLY).and_then(|it| Tally::find_all(&it).next());
-        let log_id = tally.map_or_else(rand::random, |tally| tally.log_id);
+        let log_id = tally.map_or_else(unique, |tally| tally.log_id);
         let count = FlushCount { series, flushes };
         let written = Written { log_id, count, hashes, digest, proof: None, has_been_used };
         let pins = Mutex::new(Pins::at_start(&engine));
@@ -181,7 +182,7 @@ impl Log {
     /// Begins a new series of flushes, and applies `mark` to the promises of all the shards at
     /// once, so that no crash leaves one of them unaware.
     pub(super) fn begin_series(&self, mark: fn(Promises) -> Promises) -> io::Result<()> {
-        self.written.lock().count.series = rand::random();
+        self.written.lock().count.series = unique();
         let marked = |id| Some((id, Some(mark(self.promises(id)?))));
         let promises = self.engine.load().raft_groups().into_iter().filter_map(marked).collect();
         self.flush(LogBatch::default(), promises)

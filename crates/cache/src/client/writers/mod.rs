@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use super::write::ShardWriter;
+use crate::unique::unique;
 
 pub(super) struct Writers {
     pub(super) client: u128,
@@ -22,7 +23,7 @@ pub(super) struct Writers {
 
 impl Writers {
     pub(super) fn new() -> Arc<Self> {
-        Arc::new(Self { client: rand::random(), sequence: 0.into(), live: Mutex::default() })
+        Arc::new(Self { client: unique(), sequence: 0.into(), live: Mutex::default() })
     }
 
     /// The shard's writer, or else the one that `make` makes from the latest sequence number.
@@ -53,3 +54,6 @@ impl Writers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
