@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, symlink};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -64,6 +65,15 @@ impl Volume {
     /// Gives back what [`Volume::fill`] took.
     pub fn free(&self) {
         fs::remove_file(self.link.join("filler")).unwrap();
+    }
+
+    /// Makes every write to one that is on a device hang, while `work` runs.
+    pub fn frozen_during(&self, work: impl FnOnce()) {
+        run(Command::new("fsfreeze").arg("--freeze").arg(&self.link));
+        // A process that hangs there cannot even be killed.
+        let result = catch_unwind(AssertUnwindSafe(work));
+        run(Command::new("fsfreeze").arg("--unfreeze").arg(&self.link));
+        result.unwrap_or_else(|panic| resume_unwind(panic));
     }
 
     /// Flips a bit in the first block of a file, on the device alone. The page cache keeps its good

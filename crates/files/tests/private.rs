@@ -173,7 +173,7 @@ fn a_change_through_a_link_reaches_all_who_read_the_file() {
 
 #[test]
 fn another_users_link_leads_a_change_only_to_that_users_file() {
-    if !require(Need::Shaping) {
+    if !require(Need::OtherUsers) {
         return;
     }
     let folder = tempdir().unwrap();

@@ -133,7 +133,7 @@ fn get(
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let get = Get::parse(request).map_err(malformed)?;
-    read(shared, first_slot, &get, |slot, view| {
+    read(shared, first_slot, (&get, &[get.key]), |slot, view| {
         if let Some(hook) = hook {
             hook(context, get.key);
         }
@@ -149,7 +149,7 @@ fn get_batch(
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let (get, room, keys) = batch::parse_request(request).map_err(malformed)?;
-    read(shared, first_slot, &get, |slot, view| {
+    read(shared, first_slot, (&get, &keys), |slot, view| {
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
@@ -164,7 +164,7 @@ fn get_batch(
 fn read(
     shared: &Shared,
     first_slot: usize,
-    get @ Get { request, .. }: &Get,
+    (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
     let slot = shared.slots.get(first_slot + request.shard.get() as usize);
@@ -172,7 +172,7 @@ fn read(
 
     // In this order: a view is published before the time that allows it to be read.
     let (readable, view) = (slot.is_readable(), slot.view.load());
-    let view = view.as_ref().filter(|_| readable);
+    let view = view.as_ref().filter(|view| readable && !view.is_overdue(keys, crate::now));
     let holds = view.map_or(Holds::NotYet, |view| get.is_held_by(view));
     let Some(view) = view.filter(|_| holds == Holds::Yes) else {
         if holds != Holds::NotYet {

@@ -243,10 +243,6 @@ fn errors_that_noreply_hides_are_counted() {
         let sound = "add word 0 0 1 noreply\r\ny\r\n";
         let requests = format!("{large}{long_key}incr word 1 noreply\r\n{sound}get k\r\n");
         client.expect(&requests, "END\r\n");
-        let mut line = client.first_line("stats\r\n");
-        while !line.contains("failed_noreply") {
-            line = client.first_line("");
-        }
-        assert_eq!(line, "STAT failed_noreply 3\r\n");
+        assert_eq!(client.stat("failed_noreply"), 3);
     });
 }

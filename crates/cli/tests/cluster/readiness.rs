@@ -49,6 +49,30 @@ fn a_server_whose_log_is_blocked_is_not_ready_and_loses_nothing() {
     client.fill(30);
 }
 
+#[test]
+fn a_value_is_not_read_past_its_time_while_no_disk_takes_the_tick() {
+    if !require(Need::LoopDevice) {
+        return;
+    }
+    let folder = Scratch::new().unwrap();
+    let volumes = ["s1", "s2"].map(|name| Volume::on_device(folder.path().join(name)));
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let mut client = cluster.connect(0);
+    for set in ["set lasting 0 0 1\r\nx\r\n", "set brief 0 3 1\r\nx\r\n"] {
+        wait_until("it is saved", || client.first_line(set) == "STORED\r\n");
+    }
+    let mut look = |key: &str| client.first_line(&format!("mg {key}\r\n"));
+    volumes[0].frozen_during(|| {
+        volumes[1].frozen_during(|| {
+            wait_until("only the lasting one is read", || {
+                ["lasting", "brief", "lasting", "brief"].map(|key| look(key) == "HD\r\n")
+                    == [true, false, true, false]
+            });
+        });
+    });
+    wait_until("it is gone", || look("brief") == "EN\r\n");
+}
+
 /// One shard, so that the servers that are asked about and broken are both followers.
 #[test]
 fn a_follower_cannot_stop_while_the_other_is_away() {

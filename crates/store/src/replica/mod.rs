@@ -267,10 +267,9 @@ impl Replica {
 
     /// The keys as of the last applied entry, once the replica has caught up.
     pub fn view(&self) -> Option<View> {
-        let (epoch, roster_version) = self.lineage();
         self.life
             .caught_up
-            .then(|| self.state.view(self.progress().position, epoch, roster_version))
+            .then(|| self.state.view(self.progress().position, self.lineage(), self.now))
     }
 
     /// The epoch of its log, and the version of its roster. A new view is due when they change.

@@ -8,6 +8,8 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 pub(crate) use offers::Wants;
 use raft::eraftpb::Entry;
 use results::{Record, Results};
@@ -20,11 +22,15 @@ use crate::history::{History, Holds, Seen, hash_after};
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
 use crate::table::{FIRST_CAS, NEVER_MS};
 use crate::{
-    Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, WriteRequest, decode,
+    Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, Time, WriteRequest,
+    decode,
 };
 
 /// More than one request can add, so that sweeping keeps up.
 const SWEPT_PER_ENTRY_MAX: usize = 256;
+
+/// For so long after its time a value is still read. That covers a tick's way, or an election.
+const LATENESS_MAX: Duration = Duration::from_millis(100);
 
 /// An entry of the log. A new leader's first entry is empty instead.
 #[derive(Debug, Serialize, Deserialize)]
@@ -111,6 +117,9 @@ pub struct View {
     position: u64,
     history: History,
     time_ms: u64,
+    flush_ms: u64,
+    /// When it was made, by its replica's clock. `None` if nothing in it ever goes.
+    made_at: Option<Time>,
     pub(crate) epoch: Epoch,
     pub(crate) roster_version: u32,
 }
@@ -126,6 +135,18 @@ impl View {
         let item = self.table.get(key, self.time_ms)?;
         let (ttl_s, marks) = (item.header().ttl_s(self.time_ms), item.header().marks);
         Some(EntryRef { item: item.as_ref(), ttl_s, marks })
+    }
+
+    /// Whether one of `keys` would have gone by now if the log had moved on. It cannot say that the
+    /// key is gone either, since only the log decides that.
+    #[inline]
+    pub fn is_overdue(&self, keys: &[&[u8]], now: impl FnOnce() -> Time) -> bool {
+        let age = self.made_at.and_then(|at| now().checked_sub(at + LATENESS_MAX));
+        let Some(due_by_ms) = age.map(|age| self.time_ms + age.as_millis() as u64) else {
+            return false;
+        };
+        let mut items = keys.iter().filter_map(|key| self.table.get(key, self.time_ms));
+        items.any(|item| item.header().expires_ms.min(self.flush_ms) <= due_by_ms)
     }
 
     /// Whether it is `earlier` with some writes. Then dropping that one frees only what those
@@ -176,10 +197,16 @@ impl State {
         Self { summary, results: Results::default(), table }
     }
 
-    pub(crate) fn view(&self, position: u64, epoch: Epoch, roster_version: u32) -> View {
+    pub(crate) fn view(
+        &self,
+        position: u64,
+        (epoch, roster_version): (Epoch, u32),
+        now: Time,
+    ) -> View {
         let (table, time_ms) = (self.table.clone(), self.summary.time_ms);
         let history = self.summary.history.clone();
-        View { table, position, history, time_ms, epoch, roster_version }
+        let (flush_ms, made_at) = (self.summary.flush_ms, self.next_due_ms().map(|_| now));
+        View { table, position, history, time_ms, flush_ms, made_at, epoch, roster_version }
     }
 
     /// The log time at which something next expires or is flushed.

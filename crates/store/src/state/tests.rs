@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use super::*;
 use crate::{Change, Claim, Edit, Marks, VALUE_BYTES_MAX, Value, Write, encode};
 
@@ -25,7 +23,7 @@ fn run(state: &mut State, key: &str, change: Change) -> Reply {
 
 fn get(state: &State, key: &str) -> Option<String> {
     state
-        .view(0, crate::Epoch::FIRST, 0)
+        .view(0, (Epoch::FIRST, 0), Time::ZERO)
         .get(key.as_bytes())
         .map(|item| String::from_utf8(item.value.to_vec()).unwrap())
 }
@@ -107,7 +105,7 @@ fn edits_keep_their_conditions_and_their_marks() {
 }
 
 fn describe(state: &State, key: &str) -> String {
-    let view = state.view(0, crate::Epoch::FIRST, 0);
+    let view = state.view(0, (Epoch::FIRST, 0), Time::ZERO);
     let Some(entry) = view.entry(key.as_bytes()) else { return "absent".into() };
     let Marks { is_stale, is_claimed } = entry.marks;
     let marks = [is_stale.then(|| "stale".into()), is_claimed.then(|| "claimed".into())];
@@ -155,6 +153,24 @@ fn expiry_and_delayed_flushes_follow_log_time() {
     assert_eq!(state.next_due_ms(), Some(200));
     apply(state, 200, Action::Tick);
     assert_eq!((get(state, "other"), state.next_due_ms(), state.table.keys()), (None, None, 0));
+}
+
+#[test]
+fn a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue() {
+    let state = &mut State::new(two_keys());
+    let overdue = |state: &State, age_ms: u64| {
+        let view = state.view(0, (Epoch::FIRST, 0), Time::from_millis(7000));
+        let now = || Time::from_millis(7000 + age_ms);
+        ["k", "old", "absent"].map(|key| view.is_overdue(&[b"none", key.as_bytes()], now))
+    };
+    run(state, "k", Change::Set(value("1", Some(900))));
+    apply(state, 400, Action::Tick);
+    assert_eq!([overdue(state, 599), overdue(state, 600)], [[false; 3], [true, false, false]]);
+    run(state, "-", Change::FlushAll(Duration::from_millis(2000)));
+    assert_eq!(
+        [overdue(state, 2099), overdue(state, 2100)],
+        [[true, false, false], [true, true, false]]
+    );
 }
 
 #[test]
