@@ -8,6 +8,9 @@
 use oncue_store::{Promises, Save, decode};
 
 pub(super) const FLOOR: &[u8] = b"floor";
+/// The floor of a log that was just emptied. The library can forget that too, if a purge meets a
+/// full disk.
+pub(super) const ABOVE_ALL: u64 = u64::MAX;
 
 pub(super) fn read(bytes: Option<&[u8]>) -> u64 {
     bytes.and_then(|bytes| decode(bytes).ok()).unwrap_or(0)
@@ -16,8 +19,8 @@ pub(super) fn read(bytes: Option<&[u8]>) -> u64 {
 /// The floor after a save, if that changes it. A replica that has lost its snapshot may be sent
 /// entries that it had compacted.
 pub(super) fn moved_by(save: &Save, floor: u64) -> Option<u64> {
-    let refilled = save.entries.first().map(|entry| entry.index).filter(|&first| first < floor);
-    save.compact_before.or(refilled)
+    let first = save.entries.first().map_or(ABOVE_ALL, |entry| entry.index);
+    save.compact_before.or((save.clear || first < floor).then_some(first))
 }
 
 /// The index before which all that is found of a shard is dead.
@@ -26,5 +29,5 @@ pub(super) fn moved_by(save: &Save, floor: u64) -> Option<u64> {
 /// can reach past the floor.
 pub(super) fn first_live(floor: u64, promises: Option<Promises>, last_found: u64) -> u64 {
     let is_empty = promises.is_some_and(|promises| promises.last_index() < floor);
-    if is_empty { last_found + 1 } else { floor }
+    if is_empty { last_found + 1 } else { floor.min(last_found + 1) }
 }

@@ -209,6 +209,7 @@ impl Log {
     pub(super) fn erase(&self, shard_id: u64) -> io::Result<()> {
         let (mut batch, _purging) = (LogBatch::default(), self.purging.lock());
         batch.add_command(shard_id, Command::Clean);
+        batch.put(shard_id, FLOOR.into(), encode(&floor::ABOVE_ALL)).map_err(convert)?;
         self.flush(batch, [(shard_id, None)].into())?;
         self.dead_before.lock().remove(&shard_id);
         Ok(())

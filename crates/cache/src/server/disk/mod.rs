@@ -210,7 +210,9 @@ impl Disk {
             self.with_snapshots.lock().remove(&shard_id);
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;
             if path.exists() {
-                fs::remove_file(&path).map_err(Error::at(&path))?;
+                // Or a power cut could bring it back, once the identity no longer names it.
+                let flush = |()| File::open(self.folder.join("snapshots"))?.sync_all();
+                fs::remove_file(&path).and_then(flush).map_err(Error::at(&path))?;
             }
         }
         self.log.set_identity(change.identity.to_bytes()).map_err(Error::at(&self.folder))

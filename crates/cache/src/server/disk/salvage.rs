@@ -64,7 +64,7 @@ impl Salvage {
         salvage.has_a_gap |= digest != salvage.digest;
         for log in salvage.shards.values_mut() {
             let first_live = floor::first_live(log.floor, log.promises, log.last_copy);
-            log.entries = log.entries.split_off(&first_live.min(log.last_copy + 1));
+            log.entries = log.entries.split_off(&first_live);
         }
         Ok(salvage)
     }

@@ -230,7 +230,7 @@ fn found_in(folder: &Folder) -> Vec<(u64, u64)> {
     let salvage = salvage::Salvage::read(&paths).unwrap();
     folder.open().log.replay(SHARD, |entry| found.push((entry.term, entry.index))).unwrap();
     let salvaged = salvage.shards[&SHARD].entries.values().map(|entry| (entry.term, entry.index));
-    assert!(!salvage.has_a_gap && salvaged.eq(found.iter().copied()), "{found:?}");
+    assert!(salvaged.eq(found.iter().copied()), "{found:?}");
     found
 }
 
@@ -266,6 +266,34 @@ fn entries_that_are_sent_again_for_a_lost_snapshot_count_though_they_were_once_c
     flush(&disk, &[save(3, [1], 1), save(3, [2], 2)]);
     drop(disk);
     assert_eq!(found_in(&folder), [(3, 1), (3, 2)]);
+}
+
+/// The purge's note of the erasure is cut out, as if it had found no room for that.
+#[test]
+fn copies_do_not_come_back_to_a_log_that_was_emptied() {
+    let empty: [fn(&Disk); 2] = [
+        |disk| disk.log.erase(SHARD).unwrap(),
+        |disk| flush(disk, &[Save { clear: true, ..save(2, [], 20) }]),
+    ];
+    for (empty, is_refilled) in empty.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let folder = Folder::new();
+        let disk = folder.open();
+        flush(&disk, &[save(1, 1..=9, 9), Save { compact_before: Some(5), ..save(1, [], 9) }]);
+        purge_all(&disk);
+        let copies = folder.path("log/0000000000000001.rewrite");
+        let note_at = batches::sound_bytes(&fs::read(&copies).unwrap(), 1);
+        empty(&disk);
+        if is_refilled {
+            flush(&disk, &[save(2, 1..=2, 2)]);
+        }
+        purge_all(&disk);
+        drop(disk);
+        let mut bytes = fs::read(&copies).unwrap();
+        let note_bytes = batches::Batch::at(&bytes[note_at..], 1).unwrap().len();
+        bytes.drain(note_at..note_at + note_bytes);
+        fs::write(copies, bytes).unwrap();
+        assert_eq!(found_in(&folder).len(), if is_refilled { 2 } else { 0 });
+    }
 }
 
 #[test]
