@@ -25,4 +25,13 @@ This is open.
 So no one rule is to blame: two thirds of the holes stay even without the limit of 1 ms. The best set that keeps our promises gains about one round in a hundred, and spends margins that protect an incast and an overload
 on real cores, where it has not been measured. It is not shipped.
 
+A later attempt went at the worst kind, by ordering the link's work and the cores' as one would two machines in a row. It began from 115 rounds, since a large request's probes [no longer carry its prefix](a-hopeless-call-is-refused-late.md).
+
+| change | rounds with a hole |
+|---|---|
+| Of the services' deferred requests, the one with the most bytes for its cost is granted first; or the one with the fewest | 116, 115 |
+| Grants to long handlers are paced while a service that needs the link has requests in line | 111 |
+
+Changes that should not matter move the count by as much, so neither is shipped.
+
 **Test.** `every_burst_that_could_be_served_is_whole`.

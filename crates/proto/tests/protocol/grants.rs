@@ -127,7 +127,6 @@ fn a_hopeless_request_is_refused_before_its_bytes_cross_the_link() {
 }
 
 #[test]
-#[ignore = "known bug: a-hopeless-call-is-refused-late"]
 fn a_hopeless_request_costs_the_link_no_more_than_its_prefix() {
     for start_us in [1500, 25_000] {
         assert_refused_before_its_bytes(start_us, 1000);
