@@ -25,4 +25,4 @@ On another machine, in turn with the code from before either fix, the medians of
 | 2.25 | 21% | 21% | 0.07% | 0.06% |
 
 **Cost.** A host that starts into a flood, and on which the neighbour is then overloaded too, even for a moment, takes the flood for a surge for as long as it lasts.
-That neighbour loses the calls of pages that have a hole, like [one that grows](growing-neighbour-of-a-flood-loses-calls.md). In simulation, stalls of the host of 5 to 300 ms did not bring that about. It was not measured on real cores.
+That neighbour loses the calls of pages that have a hole, as [one that grew did](growing-neighbour-of-a-flood-loses-calls.md). In simulation, stalls of the host of 5 to 300 ms did not bring that about. It was not measured on real cores.

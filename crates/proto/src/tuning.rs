@@ -79,6 +79,10 @@ pub(crate) const MEAN_ROUNDS: f32 = 8.0;
 /// cores has grown by this factor.
 pub(crate) const GROWTH_MAX: f32 = 1.15;
 
+/// That does not hold beside a flood: a service whose calls have grown this many times as much as
+/// the neighbour's own. In a surge of whole pages the two grow alike.
+pub(crate) const FLOOD_GROWTH: f32 = 2.0;
+
 // Choosing a replica.
 
 /// A read leaves for another replica only to save this much beyond the round trip, since moving

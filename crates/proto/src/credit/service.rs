@@ -12,7 +12,7 @@ use crate::tuning::LEASE_MARGIN;
 #[derive(Default)]
 pub(crate) struct ServiceState {
     pub(crate) overload: Overload,
-    pub(super) growth: Growth,
+    pub(crate) growth: Growth,
     /// Its name on the wire, once it has been overloaded.
     pub(super) id: AtomicU32,
     /// When the service's cores would have started all that was granted, had it come at once.

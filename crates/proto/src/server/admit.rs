@@ -90,6 +90,7 @@ impl Server {
         if overload.sample(now, &self.settings, wait).is_some_and(|it| 2 * it > announce.timeout) {
             self.link.note_danger(now, target, announce.method.service);
         }
+        self.link.service(target).growth.note_arrival(announce.priority);
         self.link.watch_growth(now, target, announce.method.service, || self.workers.used(target));
         if at + announce.timeout <= now {
             self.counters.expired += 1;
