@@ -1,14 +1,30 @@
-# Calls wait in a lasting overload
+# Calls waited in a lasting overload
 
-This is open.
+**How it showed.** The review of `98c567c` had a test [put back as it first was](../strict-tests.md). One core is offered twice what it can do, and the second 100 ms are judged.
+With every call at the top rank, 706 of 892 refusals took over 100 µs and 282 of 1,108 answers over 1 ms, up to 17.5 ms. It was the same after a second. No call timed out.
 
-**How it showed.** A test was [put back as it first was](../strict-tests.md). One core is offered twice what it can do, and the second 100 ms are judged.
-With every call at the top rank, 706 of 892 refusals took over 100 µs and 282 of 1,108 answers over 1 ms, up to 17.5 ms. It is the same after a second.
-With ranks drawn at random every refusal was prompt, but 128 of 915 answers took over 1 ms, and the core could have given 1,000. No call timed out.
+**Cause.** Refusing at once was left to the callers' cutoffs, which never shed the top rank, so those calls were deferred as in a burst. Prompt ones then passed them until their time was up.
 
-**Cause.** Refusing at once is left to the callers' cutoffs, which never shed the top rank, so those calls are deferred as in a burst. For other ranks
-the cutoff swings about the capacity: too low and calls queue, too high and the core idles.
+**Fix.** A service whose overload costs it more than one call of the top rank for every eight that it serves is [past shedding](../../docs/control.md#cutoffs), and says `Busy` where it would defer.
+It takes calls that are already being lost to begin that, so a load that is served whole never meets it. It holds only while the cores have a queue, and it does not prolong the overload, so callers that try again at once cannot keep it up.
+The refusals of brief requests still wait for spare time, which is what ended [the collapse](../collapse.md#only-answers-may-cost-answers).
 
-**Fix.** None has been tried. The server once refused by itself in a lasting overload, and [that could collapse](../collapse.md).
+We first began it at the first lost call, whenever the top rank came faster than it was served. That tripled the refusals of bursts at 80% of the core.
 
-**Test.** `after_100_ms_of_overload_every_answer_and_every_refusal_is_prompt`.
+**Test.** `after_100_ms_of_overload_every_answer_and_every_refusal_is_prompt`. `a_burst_of_the_top_rank_that_has_time_waits_for_its_turn_in_an_overload` fails if it needs no losses to begin, and
+`callers_of_the_top_rank_that_wait_for_their_answers_are_all_served_again_after_a_flood` if it prolongs the overload.
+
+**Cost.** A short line leaves the core idle between bursts. These are 2 s of calls at random times, all of the top rank, on a simulated core that can answer 20,000:
+
+| offered | answered, before | now | refusals within 100 µs, before | now |
+|---|---|---|---|---|
+| 80% | all | all | | |
+| 100% | 20,056 | 20,056 | none of 219 | the same |
+| 110% | 20,045 | 19,872 | none | 34% |
+| 200% | 20,158 | 19,967 | 18% | 96% |
+| 500% | 20,157 | 20,004 | 76% | 99% |
+| 80%, in bursts of 20 | 16,887 | 16,887 | 80% of 193 | the same |
+| 110%, in bursts | 19,870 | 18,100 | 85% | 98% |
+| 200%, in bursts | 20,157 | 18,610 | 92% | 97% |
+
+Other ranks are as they were. Their refusals are prompt, but the cutoff swings about the capacity: in the test's second 100 ms, 128 of 915 answers take over 1 ms, and the core could give 1,000.

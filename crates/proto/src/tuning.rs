@@ -72,6 +72,10 @@ pub(crate) const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
 /// Until then it outlasts the last missed deadline by this many times the overload's length so far.
 pub(crate) const OVERLOAD_BACKOFF: u32 = 8;
 
+/// An overloaded service that has lately refused this many calls of the top rank for each call that
+/// it has served refuses them at once. With fewer, a line may still outlast what keeps it waiting.
+pub(crate) const TOP_RANK_LOSS_MAX: f32 = 0.125;
+
 /// The cutoff that a page's later round is expected to meet is the mean of about this many.
 pub(crate) const MEAN_ROUNDS: f32 = 8.0;
 

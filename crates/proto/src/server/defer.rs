@@ -1,9 +1,9 @@
 //! What becomes of a request that cannot go on promptly.
 //!
 //! Its bytes are dropped, and only its announcement is kept. It then waits at its sender until a
-//! core is free, unless another replica would do better, its deadline cannot be met, or it is
-//! under its service's cutoff. A response that waits long for the outgoing link gets the same
-//! verdicts.
+//! core is free, unless another replica would do better, its deadline cannot be met, it is under
+//! its service's cutoff, or no cutoff can make room for it. A response that waits long for the
+//! outgoing link gets the same verdicts.
 
 use std::time::Duration;
 
@@ -71,9 +71,8 @@ impl Server {
         // One that is already in line was let in, and the rest of its page may have been served.
         let is_new =
             matches!(self.requests[key].stage, Stage::Arriving(Arriving { place: None, .. }));
-        let reason = if is_new
-            && Some(announce.priority) < self.link.service(target).overload.cutoff.get(now)
-        {
+        let overload = &self.link.service(target).overload;
+        let reason = if is_new && Some(announce.priority) < overload.cutoff.get(now) {
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
             Reason::Deflected
@@ -81,13 +80,26 @@ impl Server {
         {
             self.link.note_danger(now, target, announce.method.service);
             Reason::Busy
+        } else if is_new && self.would_be_passed(now, target) {
+            // This does not prolong the overload, or callers that try again at once would keep it.
+            Reason::Busy
         } else {
             return false;
         };
+        if reason == Reason::Busy {
+            overload.note_refusal(announce.priority);
+        }
         self.discard(key, reason);
         self.tell(now, key);
         self.set_timer(key, self.latest_start(key).min(now + TEND_EVERY));
         true
+    }
+
+    /// Whether prompt requests would pass a deferred one until its time was up. That takes a queue
+    /// for the cores: after a stall they may have nothing else to do.
+    fn would_be_passed(&self, now: Time, target: Target) -> bool {
+        self.link.service(target).overload.is_past_shedding(now)
+            && self.workers.start_in(target, Commitment::Granted) > self.settings.queue_target()
     }
 
     /// The soonest that a request which is being deferred could start. A forecast rests on a mean

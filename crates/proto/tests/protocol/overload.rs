@@ -66,7 +66,6 @@ fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
 
 /// Twice what the core can do for 200 ms, all of it at the top rank, which no cutoff sheds.
 #[test]
-#[ignore = "known bug: calls-wait-in-a-lasting-overload"]
 fn after_100_ms_of_overload_every_answer_and_every_refusal_is_prompt() {
     let mut world = world();
     let offer = |_| {
