@@ -21,7 +21,12 @@ The last three kinds look to their caller just as a call does that ran and lost 
 We tried that. If an overload begins at a load of 0.6 and not 0.9, 7,300 calls time out and not 16,800, and at 0.4 it is 4,100. Both make the marked test pass, but only because the rest then fall in its warm-up, which it does not count.
 Both also fail `a_silent_server_is_sent_next_to_nothing_and_is_found_again` and `a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served`, so neither is shipped.
 
-**Test.** `what_an_overload_cannot_serve_is_refused_and_does_not_time_out` still fails. `no_more_than_a_few_calls_time_out_as_an_overload_begins` holds what has been gained,
-with `a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died` and `a_write_that_was_deferred_when_its_server_restarted_runs_once_in_the_new_one`.
+A read need not be proved not to have run. So one that is overdue for the second time with no word of it, and that a cutoff has passed meanwhile, now ends as `Busy` as a new one would, and is not asked for again.
+Over four seeds that leaves 2,095 timeouts a run where there were 3,290, and 5% more calls are answered. To call every read that times out `Busy` would only hide the rest, and still leaves 89 writes.
+Those may have run, so no change at the caller can bring the count to none.
 
-**Cost.** Over three seeds that run answered 4 to 9% fewer calls, for a reason that we have not traced. A second of `swamped` at 1 and 1.5 times its rate answered within 1% of what it had. Not measured on real cores.
+**Test.** `what_an_overload_cannot_serve_is_refused_and_does_not_time_out` still fails. `no_more_than_a_few_calls_time_out_as_an_overload_begins` holds what has been gained,
+with `a_read_that_was_lost_before_its_caller_heard_of_a_cutoff_above_it_is_refused`, `a_slow_read_that_is_running_when_a_cutoff_passes_it_is_answered`,
+`a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died` and `a_write_that_was_deferred_when_its_server_restarted_runs_once_in_the_new_one`.
+
+**Cost.** A read that was only waiting unheard in a line may be given up, if a cutoff passes it. With the bars, over three seeds, that run answered 4 to 9% fewer calls, for a reason that we have not traced. A second of `swamped` at 1 and 1.5 times its rate answered within 1% of what it had. Not measured on real cores.

@@ -119,7 +119,7 @@ fn far_beyond_capacity_every_call_starts_on_time_and_no_answer_is_wrong() {
 #[test]
 fn no_more_than_a_few_calls_time_out_as_an_overload_begins() {
     let report = run(&workload("peak", 5.0, 0.2), &on(1));
-    assert!(report.calls.timeouts < report.calls.offered / 100, "{report}");
+    assert!(report.calls.timeouts < report.calls.offered / 250, "{report}");
 }
 
 #[test]

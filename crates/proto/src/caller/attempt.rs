@@ -34,6 +34,8 @@ pub(super) struct Attempt {
 
     pub(super) owes_announce: bool,
     pub(super) was_announced: bool,
+    /// Whether its server has said anything of it.
+    pub(super) was_heard: bool,
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
     pub(super) is_in_line: bool,
@@ -139,6 +141,7 @@ impl<T> Caller<T> {
             lease_ends_at: Time::NEVER,
             owes_announce: true,
             was_announced: false,
+            was_heard: false,
             is_sending: false,
             is_in_line: false,
             is_throttled: false,

@@ -178,6 +178,9 @@ impl<T> Caller<T> {
                 self.end_lease(now, attempt);
             }
             if self.attempts[attempt].probe_at <= now {
+                if self.is_lost_to_an_overload(now, key, attempt) {
+                    return self.end(key, Ending::Busy(Refusal::Overloaded));
+                }
                 self.on_overdue(now, key, attempt);
             }
         }
@@ -300,7 +303,7 @@ impl<T> Caller<T> {
     }
 
     /// Whether an attempt's silence is explained by something other than a loss or a stall.
-    fn has_reason_to_wait(&self, now: Time, attempt: usize) -> bool {
+    pub(super) fn has_reason_to_wait(&self, now: Time, attempt: usize) -> bool {
         let this = &self.attempts[attempt];
         let session = &self.sessions[this.session];
         // Its answer may be waiting unread.

@@ -4,7 +4,7 @@
 //! Servers therefore publish the lowest priority that they take, and all callers drop the same
 //! pages.
 
-use super::{Call, Refusal};
+use super::{Call, Caller, Refusal};
 use crate::Time;
 use crate::credit::{Cutoff, Cutoffs};
 use crate::tuning::MEAN_ROUNDS;
@@ -34,6 +34,20 @@ impl Call {
             _ => (calls, Refusal::CallerOverloaded),
         };
         Some((Cutoffs { calls, partial_pages: u8::MAX }, why))
+    }
+}
+
+impl<T> Caller<T> {
+    /// Whether a read is overdue again with no word of it, and would not be sent now. An overload
+    /// loses many as it begins, and to ask for them again would only feed it. A write may have run,
+    /// so only its server can refuse it.
+    pub(super) fn is_lost_to_an_overload(&self, now: Time, key: usize, overdue: usize) -> bool {
+        let open = &self.calls[key];
+        !open.call.is_write
+            && self.attempts[overdue].rounds > 0
+            && open.attempts.iter().all(|&it| !self.attempts[it].was_heard)
+            && open.call.is_cut_off(now) == Some(Refusal::Overloaded)
+            && !self.has_reason_to_wait(now, overdue)
     }
 }
 

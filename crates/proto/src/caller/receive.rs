@@ -97,6 +97,7 @@ impl<T> Caller<T> {
 
     fn on_frame(&mut self, now: Time, key: usize, frame: Frame, bytes: &[u8]) {
         let attempt = &mut self.attempts[key];
+        attempt.was_heard |= attempt.was_announced;
         match frame {
             _ if !attempt.was_announced => {}
             Frame::Grant { limit, .. } => {

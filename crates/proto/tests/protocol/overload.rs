@@ -82,6 +82,85 @@ fn after_100_ms_of_overload_every_answer_and_every_refusal_is_prompt() {
     assert!(refused.iter().all(|&call| world.latency(call) < micros(100)));
 }
 
+/// Offers twice what the core can do, all of it at the top rank.
+fn flood_at_the_top_rank(world: &mut World, millis: u64) {
+    for _ in 0..2 * millis * 1000 / COST_US {
+        world.call(0, WRITE, (50, 8));
+        world.run_for(micros(COST_US / 2));
+    }
+}
+
+/// Each refusal brings its caller back at once, so the top rank goes on coming too fast.
+#[test]
+fn callers_of_the_top_rank_that_wait_for_their_answers_are_all_served_again_after_a_flood() {
+    let mut world = world();
+    flood_at_the_top_rank(&mut world, 200);
+    let mut open = Vec::new();
+    for _ in 0..20_000 {
+        open.retain(|&call: &usize| world.records[call].ending.is_none());
+        while open.len() < 20 {
+            open.push(world.call(1, READ, (50, 8)));
+        }
+        world.run_for(micros(100));
+    }
+    world.assert_drains();
+    let calls = world.records.len();
+    assert!((calls - 1000..calls).all(|call| world.is_answered(call)));
+}
+
+#[test]
+fn a_burst_of_the_top_rank_that_has_time_waits_for_its_turn_in_an_overload() {
+    let mut world = world();
+    offer(&mut world, 300, 500);
+    let deadline = world.now + micros(2_000_000);
+    let mut calls = Vec::new();
+    for _ in 0..100 {
+        let patient = |call| Call { deadline, ..call };
+        calls.extend([(); 20].map(|()| world.call_with(0, WRITE, (50, 8), patient)));
+        offer(&mut world, 300, 1);
+    }
+    world.run_for(micros(2_000_000));
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
+fn a_read_that_was_lost_before_its_caller_heard_of_a_cutoff_above_it_is_refused() {
+    let mut world = world();
+    let client = world.add_client_with(Settings::default());
+    world.warm_up();
+    offer(&mut world, 300, 500);
+    let calls = [(READ, 0), (READ, u8::MAX - 1), (WRITE, 0)].map(|(method, priority)| {
+        world.call_with(client, method, (50, 8), |call| Call { priority, ..call })
+    });
+    world.clients[client].is_cut_off = true;
+    world.run_for(micros(100));
+    // The answer to another call brings the cutoff, and nothing else gets through.
+    world.clients[client].is_cut_off = false;
+    world.call(client, OTHER_READ, (8, 8));
+    world.run_for(micros(600));
+    world.clients[client].is_cut_off = true;
+    world.assert_drains();
+    assert_eq!(calls.map(|call| refusal(&world, call)), [Some(Refusal::Overloaded), None, None]);
+    assert!(world.latency(calls[0]) < micros(5000));
+}
+
+#[test]
+fn a_slow_read_that_is_running_when_a_cutoff_passes_it_is_answered() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.handler_time = micros(400_000);
+    let deadline = world.now + micros(1_000_000);
+    let call = world.call_with(0, READ, (8, 8), |call| Call { deadline, priority: 0, ..call });
+    world.run_for(micros(100));
+    world.host.workers.set_start_us(READ, 25_000);
+    for _ in 0..3000 {
+        world.call(0, READ, (8, 8));
+        world.run_for(micros(100));
+    }
+    assert!(Call { priority: 0, ..world.plain_call(0, READ) }.is_cut_off(world.now).is_some());
+    world.assert_drains();
+    assert!(world.is_answered(call));
+}
+
 #[test]
 fn all_callers_shed_the_lowest_pages_and_none_of_a_healthy_service() {
     let mut world = world();
