@@ -177,6 +177,20 @@ the slowest outcomes were 70 to 117 ms at 1 µs, 43 to 59 at 2, and 37 to 55 at 
 **`verify` beside `peak`.** On separate machines of two cores, 32 of its clients got half of the pages' calls refused. We had reported the servers as half idle. Sampled during the run, they were 14 to 34% idle with about 10% stolen,
 at 8,000 packets a second each, so we now take that for a true overload.
 
+## After three more fixes
+
+Those for [the top rank](bugs/calls-wait-in-a-lasting-overload.md), [a neighbour that grows](bugs/growing-neighbour-of-a-flood-loses-calls.md) and [lost reads](bugs/overload-ends-in-timeouts.md) were held against the code before them, in simulation.
+The figures are thousands of calls in time a second, before and after, at multiples of about the capacity. A *step* comes after a calm.
+
+| | 0.8 | 1 | 2, a step | 2, from a cold start | 4 to 5, a step | 4 to 5, cold |
+|---|---|---|---|---|---|---|
+| `overload`, one server of 8 cores | 72.1, 72.1 | 81.9, 81.5 | 119, 118 | 123, 123 | 143, 145 | 155, 154 |
+| `overload`, four of 4 cores | 80.0, 79.9 | 95.5, 95.5 | 101, 103 | | 107, 107 | |
+| `steady`, four of 2 cores | 490, 490 | 733, 732 | 587, 631 | 540, 516 | 333, 332 | 370, 369 |
+
+Most are single runs, and those at capacity on `overload` are of five seeds. Every run that had lost no call still loses none.
+A cold start of `steady` at 1.4 times its capacity has two states, before and after: it sheds whole pages only if a neighbour happens to be overloaded too. Over seven seeds 1,270 pages a second were whole before and 1,152 after, most of the gap being one seed that changed its state.
+
 ## What is still wrong
 
 - **That app keeps 78 to 90% of its best,** where the aim is 80%, and 40 to 70% in the second after its load doubles.

@@ -8,11 +8,11 @@ the marked test of an open bug, unless it asked for something that no document p
 | 1 | the fault tests' 50 ms and 200 ms | printed, and not asserted | **Asserted** on real processes by four tests named `*_keep_to_the_promised_times`, for quiet CPUs. They have the shipped timeouts and `core_wait_max`, and go through a gateway too. CI asserts both on a simulated clock, in `a_receiver_that_dies_in_mid_message_costs_a_timeout` and `writes_resume_within_200_ms_*`. The other tests keep their long limits, since they run on a loaded machine. |
 | 2 | a shard with full cores | 50 µs a write, and 200 was ignored | **Restored** earlier, as `so_does_one_whose_cores_are_very_slow`. |
 | 3 | what a burst has beyond its deadline | refused in 17,600 µs, not 100 | **Fails**, and is marked: [a hopeless call is refused late](bugs/a-hopeless-call-is-refused-late.md). |
-| 4 | a lasting overload | judged after a second, at 80% and 99% | **Fails**, and is marked: [calls wait in a lasting overload](bugs/calls-wait-in-a-lasting-overload.md). |
+| 4 | a lasting overload | judged after a second, at 80% and 99% | **Restored**, by a fix: [calls waited in a lasting overload](bugs/calls-wait-in-a-lasting-overload.md). |
 | 5 | `all_callers_shed_*` | 95% of the high calls, and timeouts passed for refusals | **Restored**: every high call is answered, and every low one refused. |
 | 6 | the hot key | down to 0.998 | **Restored**: 0.999 in every run, with its stalls. The longer runs stay. |
 | 7 | hard bursts | an eighth of the rounds may have holes, not a tenth | **Fails** at a tenth, with 47 of 408. `every_burst_that_could_be_served_is_whole` allows none, and is the test of [that bug](bugs/servable-bursts-have-holes.md). |
-| 8 | a hopeless request | 1,500 bytes, and a wait of 25 ms | **Fails** at 1,000 bytes, for 1.5 ms and for 25. It is marked with 3. |
+| 8 | a hopeless request | 1,500 bytes, and a wait of 25 ms | **Restored**, [by a fix](bugs/a-hopeless-call-is-refused-late.md): 1,000 bytes, for 1.5 ms and for 25. |
 | 9 | a rolled-back pair | the third's last packets died first | **Restored**: the pause is gone. |
 | 10 | a choice after the map was set back | needs a second choice | **The old test was wrong.** |
 | 11 | calls to a lost server | one timeout in all | **Restored**: 12 timeouts in each outage. The old test's load was wrong, so new hosts make those that it cannot. |
