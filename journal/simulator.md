@@ -133,8 +133,3 @@ Our first version simulated only 0.1 s to match the real run. Opening the sessio
 | `herd` | 99.901% | **99.73%** | 0 |
 | `incast` | 99.990% | 99.982% | 0, and no timeout |
 | `incast`, `--prefix fixed` | 99.989% | 99.983% | 478, all at servers' ports |
-
-## A seed that asks too much
-
-At `6c80d5a`, one of the 20,000 seeds from 8,200,000 fails: in 8,211,747 a host has not caught up 1.5 s after the faults' end. Three slowdowns of thirty times overlap there, so handlers of 100 µs take 2.7 s,
-and that host moves no datagram from 0.7 s on. Given 3.7 s, the seed passes. The swarm should count a fault as over only once its last handler has ended, and does not yet.

@@ -163,7 +163,7 @@ impl Scheduler {
     pub fn settle(&self, claim: Claim, took: Duration) {
         let took_ns = took.as_nanos() as u64;
         let used_before_ns = self.ledger.add_used(claim.lane, claim.target.service, took_ns);
-        self.costs[claim.target.method].learn(took_ns, used_before_ns);
+        self.costs[claim.target.method].learn(took_ns, used_before_ns, claim.lane);
         self.release(claim);
     }
 

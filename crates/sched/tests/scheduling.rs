@@ -119,6 +119,19 @@ fn one_stall_does_not_poison_a_cost() {
 }
 
 #[test]
+fn a_cheap_method_that_turns_slow_is_soon_known_to_be_long() {
+    for (cheap_us, slow_us) in [(2, 5003), (20, 3000), (100, 3000), (100, 90_001)] {
+        let (scheduler, [big, _]) = untrained(Lending::Lent);
+        for run_us in [vec![cheap_us; 1001], vec![slow_us; 17]].concat() {
+            let claim = scheduler.claim(0, big, Commitment::Committed);
+            scheduler.settle(claim, Duration::from_micros(run_us));
+        }
+        let cost = scheduler.cost(big);
+        assert!(cost.as_micros() > 500, "{cost:?}, from {cheap_us} µs to {slow_us}");
+    }
+}
+
+#[test]
 fn a_new_methods_cost_is_learned_in_three_runs_and_a_stall_in_its_first_is_forgotten() {
     let cost_after = |runs_us: &[u64]| {
         let (scheduler, [big, _]) = untrained(Lending::Lent);

@@ -9,6 +9,12 @@ fn a_seed_that_once_failed() {
     oncue_sim::swarm::run_seed(8203, |_| {}).unwrap();
 }
 
+/// A method that had turned slow still passed for short, and held both cores of a host for 2.7 s.
+#[test]
+fn a_seed_with_three_slowdowns_at_once() {
+    run_seed(8_211_747, |_| {}).unwrap();
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let run = |seed| {

@@ -1,0 +1,16 @@
+# A cheap method that turned slow took every core
+
+**How it showed.** In seed 8,211,747 of the swarm, a host had not caught up 1.5 s after the faults. Three slowdowns of thirty times overlap there, so handlers of 100 µs take 3 ms, then 90 ms, and then 2.7 s.
+
+**Found by** a run of 20,000 seeds at `6c80d5a`. It was first put down to the test, which counts a slowdown as over before its last handler has ended. The author, while checking that, saw that the host had such a handler on
+both of its cores, though its cache is guaranteed one. The method had by then run for 3 ms or more 29 times in a row, and still passed for short.
+
+**Cause.** A cost is learned from one run in each 200 µs of work, going by the old mean. So a method of 2 µs is learned from once in a hundred runs, however long those have become, and it takes some 15 of them to
+reach the half millisecond at which [long turns](../cores-and-lanes.md#long-handlers) are counted. Runs near a multiple of 200 µs can also miss the sample many times in a row.
+
+**Fix.** A run that is far longer than the mean is always learned from if its lane's last run was too. One alone is still taken for a stall. The swarm was not changed.
+
+**Test.** `a_cheap_method_that_turns_slow_is_soon_known_to_be_long`, `a_seed_with_three_slowdowns_at_once`.
+
+**Cost.** One more load for each run, from the cache line of the mean; not measured. A cheap method that is stalled twice in a row on one lane has its cost raised by 15 µs, or by a fifth, for a while.
+Until a method is known to be long, which takes up to 17 runs on one lane, it can still hold every core.
