@@ -157,6 +157,12 @@ impl Host {
             && self.server.as_ref().is_none_or(|server| server.is_ready(now))
     }
 
+    /// When the last of the handlers that are running ends.
+    pub(crate) fn handlers_end_ns(&self) -> Option<u64> {
+        let cores = self.process.cores.iter().zip(&self.process.posts);
+        cores.filter(|(core, _)| core.is_serving).filter_map(|(_, post)| post.busy_until_ns).max()
+    }
+
     /// The hosts that have held its credit for `time`, on lanes that are not behind with their
     /// work.
     pub(crate) fn creditors(&self, now_ns: u64, time: Duration) -> impl Iterator<Item = usize> {

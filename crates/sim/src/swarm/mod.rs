@@ -27,7 +27,10 @@ const MILLISECOND_NS: u64 = 1_000_000;
 /// Faults and harmful events all end by this time.
 const TROUBLE_NS: u64 = 1_200 * MILLISECOND_NS;
 
-/// The time after that in which the cluster must recover. The load goes on.
+/// A report counts calls for each tenth of a second.
+const TENTH_NS: u64 = 100 * MILLISECOND_NS;
+
+/// The time after the last fault is over in which the cluster must recover. The load goes on.
 const RECOVERY_NS: u64 = 1_500 * MILLISECOND_NS;
 
 /// The last part of the load, all of which must be answered.
@@ -79,7 +82,7 @@ impl std::iter::Sum for Coverage {
 pub fn run_seed(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
     let runs: &[bool] = if seed.is_multiple_of(BURSTS_EVERY) { &[false, true] } else { &[false] };
     let run = |&has_bursts| {
-        catch_unwind(|| run(seed, has_bursts, narrate))
+        catch_unwind(|| run(seed, (has_bursts, TROUBLE_NS), narrate))
             .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
     };
     runs.iter().map(run).chain(once_with(|| run_lasting(seed, narrate))).sum()
@@ -91,10 +94,16 @@ pub fn run_lasting(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Covera
         .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
 }
 
-fn run(seed: u64, has_bursts: bool, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
+/// The faults are taken to be over at `over_ns`. If they are not, it begins again with a longer load.
+fn run(
+    seed: u64,
+    (has_bursts, over_ns): (bool, u64),
+    narrate: fn(std::fmt::Arguments),
+) -> Result<Coverage> {
     let mut random = SmallRng::seed_from_u64(seed);
     let scenario = Scenario::draw(seed, &mut random);
-    let Scenario { workload, options } = if has_bursts { scenario.with_bursts() } else { scenario };
+    let scenario = if has_bursts { scenario.with_bursts() } else { scenario };
+    let Scenario { workload, options } = scenario.lengthened(over_ns - TROUBLE_NS);
     narrate(format_args!("{workload:?}\n{options:?}"));
     let mut simulation = Simulation::start(&workload, &options)?;
     let mut nemesis = Nemesis::new(random, narrate);
@@ -104,8 +113,12 @@ fn run(seed: u64, has_bursts: bool, narrate: fn(std::fmt::Arguments)) -> Result<
         demand_credit_from_the_dead(&simulation, &nemesis)?;
     }
     let coverage = nemesis.heal_all(&mut simulation);
+    if let Some(end_ns) = slowed_handlers_end_ns(&simulation).filter(|&end_ns| end_ns > over_ns) {
+        narrate(format_args!("{end_ns:>10} ns: the last slowed handler ends"));
+        return run(seed, (has_bursts, end_ns), narrate);
+    }
 
-    simulation.run_until(TROUBLE_NS + RECOVERY_NS);
+    simulation.run_until(over_ns + RECOVERY_NS);
     let fleet = &simulation.fleet;
     let behind = fleet.hosts().position(|host| !host.is_ready(fleet.now_ns));
     behind.map_or(Ok(()), |host| Err(anyhow!("host {host} has not caught up")))?;
@@ -121,6 +134,14 @@ fn run(seed: u64, has_bursts: bool, narrate: fn(std::fmt::Arguments)) -> Result<
         deferred,
         ..coverage
     })
+}
+
+/// Nothing can take a core back from a handler, so a slowdown lasts until its last one ends. This is
+/// rounded down to a tenth, which gives the cluster less time and never more.
+fn slowed_handlers_end_ns(simulation: &Simulation) -> Option<u64> {
+    let fleet = &simulation.fleet;
+    let end_ns = fleet.hosts().filter_map(|host| host.handlers_end_ns()).max()?;
+    Some((end_ns - fleet.world.epoch_ns) / TENTH_NS * TENTH_NS)
 }
 
 fn demand_credit_from_the_dead(simulation: &Simulation, nemesis: &Nemesis) -> Result<()> {
@@ -157,7 +178,7 @@ fn check(report: &Report) -> Result<()> {
     let outcome_us = calls.outcome_max_us;
     ensure!(outcome_us * 1000 <= OUTCOME_LIMIT_NS, "a call took {outcome_us} µs to end");
     ensure!(wait_us <= 1000, "a handler started {wait_us} µs after its request arrived");
-    let calm = calls.timeline.iter().rev().take((CALM_NS / (100 * MILLISECOND_NS)) as usize);
+    let calm = calls.timeline.iter().rev().take((CALM_NS / TENTH_NS) as usize);
     let missed: u64 = calm.map(|tenth| tenth.offered - tenth.within_slo).sum();
     ensure!(missed == 0, "{missed} calls were not answered, long after the last fault");
     Ok(())

@@ -80,6 +80,14 @@ impl Scenario {
         Self { workload, options }
     }
 
+    /// The load goes on for this much longer, and the events keep their times.
+    pub(super) fn lengthened(mut self, more_ns: u64) -> Self {
+        self.workload.seconds = (TROUBLE_NS + more_ns + RECOVERY_NS + CALM_NS) as f64 / 1e9;
+        let scale = SECONDS / self.workload.seconds;
+        self.workload.events.iter_mut().for_each(|event| event.at *= scale);
+        self
+    }
+
     /// Adds bursts of a few milliseconds of work for as long as the faults last.
     pub(super) fn with_bursts(mut self) -> Self {
         self.workload.services[1].work_us = Distribution::constant(100.0);
