@@ -70,6 +70,10 @@ compare with is one in which each request is answered before the next arrives. T
 a read that shares the answer of a `gat`, a read beside a flush, and a step that passes one which waits. With the meta commands in the dictionaries, searches of 118,241 inputs
 here and 535,513 in `gateway_parser` found nothing.
 
+## After the fixes
+
+At `28299fc`, each with one CPU of a busy machine for 20 minutes, `packet` ran 11,148,936 inputs and `protocol` 562,105. Neither found anything.
+
 ## Not covered
 
 Raft's messages are fuzzed only as far as their decoding. No fuzzer found the flaws in

@@ -24,7 +24,7 @@ the marked test of an open bug, unless it asked for something that no document p
 | 17 | the model | limits on elections, and two weaker rules only in ignored tests | **Restored in part.** CI searches the founding with a twin with no limit on elections, and shows that `RosterIsNotSaved` is unsafe, for four more minutes of CPU time. The other two limited searches came later than the unlimited model, so they loosened nothing. Without limits, the one with clients is among the ignored tests, and the fork has never ended. `LateCallIsObeyed` stays there too: its search had not ended after four minutes of CPU time. |
 | 18 | a deaf leader | 550 ms, not 200 | **The old limit was wrong.** CI now asserts the 550 ms on a simulated clock, in `writes_resume_within_550_ms_of_a_leader_going_deaf`. |
 | | a steward mends etcd | the black box did it after 15 s | **Restored**: unless a server has restarted since the loss, a steward must, in 12 s. CI asserts its ten seconds on a simulated clock, in `a_steward_with_nothing_to_do_looks_*`. |
-| 19 | hoarders at a gateway | 8 gets, and memory back in the end | **Restored in part**: 20, and at once, [by a fix](bugs/a-closed-connection-still-holds-memory.md). The hoarders also came in turn. Together they **fail** at times, and that form is [marked](bugs/values-on-their-way-pass-a-gateways-pool.md). |
+| 19 | hoarders at a gateway | 8 gets, and memory back in the end | **Restored**: 20, and at once, [by a fix](bugs/a-closed-connection-still-holds-memory.md). The hoarders also came in turn. Together they failed at times, until [another fix](bugs/values-on-their-way-pass-a-gateways-pool.md). |
 | 20 | granted bytes | 384 and 768 KiB | **Restored**: 128 and 512 KiB. |
 | | a page of 300 responses | 330 µs, not 70 | **The old limit was wrong.** |
 | 21 | an attached service's wait; the simulation's operator | 10 ms on small machines; looks for a second | **The old tests were wrong.** |

@@ -45,7 +45,9 @@ mod unique;
 mod wire;
 
 pub use admin::{Capacity, ReplicaStatus};
-pub use client::{Batch, Cache, Entry, Found, Item, Portion, Position, ReadSink, Reader, Session};
+pub use client::{
+    Batch, Cache, Entry, Found, Item, Portion, Position, Quota, ReadSink, Reader, Session,
+};
 pub use error::Error;
 pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 pub use oncue_store::{

@@ -46,6 +46,7 @@ struct Round {
 impl<Session: Store> Calls<Session> {
     pub(crate) fn new(session: Session, account: &Arc<Account>) -> Self {
         let (unsent, rounds_sent, reads, writes) = Default::default();
+        let session = session.within(account.clone());
         Self { session, account: Arc::clone(account), unsent, rounds_sent, reads, writes }
     }
 

@@ -10,7 +10,7 @@ use oncue::{Outcome, Time};
 use oncue_cache::{Change, Entry, Reply};
 
 use crate::look::Look;
-use crate::memory::Charge;
+use crate::memory::{Charge, NO_ROOM};
 
 pub(crate) struct Step {
     pub(crate) place: Place,
@@ -104,6 +104,7 @@ pub(crate) enum Failure {
 
 pub(crate) fn result_of<T>(outcome: Outcome<T>) -> Result<T, Failure> {
     match outcome {
+        Outcome::Response(Err(error)) if error.message == NO_ROOM => Err(Failure::OutOfMemory),
         Outcome::Response(result) => result.map_err(|error| Failure::Error(error.message)),
         Outcome::Busy(_) => Err(Failure::Busy),
         Outcome::Timeout => Err(Failure::Timeout),

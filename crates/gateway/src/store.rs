@@ -1,11 +1,12 @@
 //! What a connection needs of the store. A fuzzer puts one of its own in a [`Session`]'s place.
 
 use std::pin::Pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_lite::{Stream, stream};
 use oncue::{Outcome, Time};
-use oncue_cache::{Portion, Reply, Session, Write};
+use oncue_cache::{Portion, Quota, Reply, Session, Write};
 
 /// A call that has started.
 pub type Call<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -23,6 +24,12 @@ pub trait Store: Clone + Send + Sync + 'static {
 
     /// As [`Session::get_batch`].
     fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions;
+
+    /// As [`Session::with_quota`]. A store that is in memory has no values on their way.
+    #[must_use]
+    fn within(self, _: Arc<dyn Quota>) -> Self {
+        self
+    }
 }
 
 impl Store for Session {
@@ -37,5 +44,9 @@ impl Store for Session {
     fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions {
         let batch = Box::new(self.with_deadline(deadline).get_batch(keys));
         Box::pin(stream::unfold(batch, |mut batch| async { Some((batch.next().await?, batch)) }))
+    }
+
+    fn within(self, quota: Arc<dyn Quota>) -> Self {
+        self.with_quota(quota)
     }
 }

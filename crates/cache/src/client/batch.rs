@@ -12,6 +12,7 @@ use oncue_store::wire::GetRequest;
 use oncue_store::{Heard, Marks, NextCall, PAUSE, Reading, Target, check_key};
 
 use super::pause;
+use super::quota::{Held, Quota};
 use super::room::{self, Loan};
 use super::routes::Routes;
 use crate::VALUE_BYTES_MAX;
@@ -50,6 +51,7 @@ pub struct Batch {
     deadline: Time,
     /// The bytes of values that a first call may bring.
     free_share: u32,
+    quota: Option<Arc<dyn Quota>>,
     /// By the number of the page's call.
     calls: Vec<Option<(Handle<Buffer>, Ask)>>,
 }
@@ -70,6 +72,8 @@ struct Ask {
     loan: Option<Loan>,
     /// That wait is its call on the page.
     waits_for_room: bool,
+    /// The memory for its values, if the batch has a quota.
+    held: Option<Held>,
 }
 
 impl Ask {
@@ -87,23 +91,31 @@ impl Ask {
             bytes,
             loan,
             waits_for_room,
+            held: None,
         }
     }
 }
 
 impl Batch {
-    pub(super) fn start(routes: Arc<Routes>, client: &Client, keys: Vec<Bytes>) -> Self {
+    pub(super) fn start(
+        routes: Arc<Routes>,
+        client: &Client,
+        keys: Vec<Bytes>,
+        quota: Option<Arc<dyn Quota>>,
+    ) -> Self {
         let shards = keys.iter().map(|key| routes.cache.shard_of(key));
         let mut by_shard: Vec<_> = shards.zip(0..).collect();
         by_shard.sort_unstable();
         let shards = by_shard.chunk_by(|one, next| one.0 == next.0);
         let calls = shards.flat_map(|keys| keys.chunks(batch::KEYS_MAX));
-        let (free_share, mut page) =
-            (room::free_share(&routes, calls.clone().count()), client.page());
+        let count = calls.clone().count();
+        let (free_share, mut page) = (room::free_share(&routes, count), client.page());
+        let mut spare = quota.as_ref().map(|it| Held::spare(it, count * free_share as usize));
         let deadline = page.deadline();
-        let mut batch = Self { routes, keys, page, deadline, free_share, calls: Vec::new() };
-        for keys in calls {
-            batch.add(Ask::new(keys[0].0, keys.iter().map(|&(_, index)| index).collect(), None));
+        let mut batch = Self { routes, keys, page, deadline, free_share, quota, calls: Vec::new() };
+        for (number, keys) in calls.enumerate() {
+            let ask = Ask::new(keys[0].0, keys.iter().map(|&(_, index)| index).collect(), None);
+            batch.add(Ask { held: spare.as_mut().map(|it| it.split(count - number)), ..ask });
         }
         batch.page.send();
         batch
@@ -119,7 +131,9 @@ impl Batch {
             let (handle, mut ask) = self.calls[number].take().expect("a call is named once");
             let outcome = self.page.take(handle).outcome;
             // A further call for the same keys takes a place in the line again.
-            ask.loan.take_if(|_| !ask.waits_for_room);
+            if ask.loan.take_if(|_| !ask.waits_for_room).is_some() {
+                ask.held = None;
+            }
             if ask.pauses > 0 {
                 self.add(Ask { pauses: 0, ..ask });
             } else if ask.waits_for_room {
@@ -144,7 +158,7 @@ impl Batch {
             (ask.loan, ask.waits_for_room) = (Some(loan), true);
             self.page.call_with(Box::new(step), Ok)
         } else {
-            self.add_call(&ask).unwrap_or_else(|error| {
+            self.add_call(&mut ask).unwrap_or_else(|error| {
                 let step = |resolver: Resolver| resolver.resolve(Outcome::Response(Err(error)));
                 self.page.call_with(Box::new(step), Ok)
             })
@@ -152,7 +166,11 @@ impl Batch {
         self.calls.push(Some((handle, ask)));
     }
 
-    fn add_call(&mut self, ask: &Ask) -> Result<Handle<Buffer>, oncue::CallError> {
+    fn add_call(&mut self, ask: &mut Ask) -> Result<Handle<Buffer>, oncue::CallError> {
+        // Only now, so that values which wait for the link keep no memory from others.
+        if let (Some(quota), Some(bytes)) = (&self.quota, ask.bytes) {
+            ask.held = Some(Held::for_size(quota, bytes)?);
+        }
         let keys = ask.indexes.iter().map(|&index| &self.keys[index][..]);
         keys.clone().try_for_each(check_key).map_err(|why| call_error(ErrorKind::Service, why))?;
         let (header, others) = self.routes.read_header(ask.shard, self.deadline, &ask.reading);
@@ -164,6 +182,7 @@ impl Batch {
             // A value may have grown since.
             Some(_) => (methods.get_large, u32::MAX),
         };
+        let room = ask.held.as_ref().map_or(room, Held::bytes);
         let mut request = Buffer::with_capacity(size_of::<(GetRequest, u32)>() + key_bytes);
         batch::put_request((&header, &others), room, keys, |it| request.extend_from_slice(it));
         let route = self.routes.to_read(ask.shard, ask.target)?;
@@ -229,7 +248,8 @@ impl Batch {
         if oncue::now() + PAUSE * (refusals + 2) > self.deadline {
             return fail(ask, Outcome::Busy(why));
         }
-        self.add(Ask { refusals, pauses: refusals, ..Ask::new(ask.shard, ask.indexes, ask.bytes) });
+        let again = Ask::new(ask.shard, ask.indexes, ask.bytes);
+        self.add(Ask { refusals, pauses: refusals, held: ask.held, ..again });
         None
     }
 }

@@ -8,6 +8,7 @@ mod page;
 mod pause;
 mod place;
 mod position;
+mod quota;
 mod read;
 mod room;
 mod routes;
@@ -23,6 +24,7 @@ pub use batch::{Batch, Entry, Portion};
 use oncue::{TIMEOUT_MAX, Time};
 pub use page::Found;
 pub use position::Position;
+pub use quota::Quota;
 pub use read::{Item, ReadSink, Reader};
 pub use session::Session;
 

@@ -14,7 +14,7 @@ use super::page::{PageReader, add_write};
 use super::routes::Routes;
 use super::write::ShardWriter;
 use super::writers::Writers;
-use super::{Batch, Found, Item, Position, ReadSink, Reader};
+use super::{Batch, Found, Item, Position, Quota, ReadSink, Reader};
 use crate::wire::call_error;
 use crate::{Change, Error, ItemRef, Reply, Write};
 
@@ -28,12 +28,13 @@ pub struct Session {
     page_reader: Arc<PageReader>,
     writers: Arc<Writers>,
     deadline: Time,
+    quota: Option<Arc<dyn Quota>>,
 }
 
 impl Session {
     pub(super) fn new(routes: Arc<Routes>) -> Self {
         let page_reader = Arc::new(PageReader { routes: Arc::clone(&routes) });
-        Self { routes, page_reader, writers: Writers::new(), deadline: Time::NEVER }
+        Self { routes, page_reader, writers: Writers::new(), deadline: Time::NEVER, quota: None }
     }
 
     /// The same session, but calls through the result end by `deadline`. It takes the place of the
@@ -45,6 +46,13 @@ impl Session {
     #[must_use]
     pub fn with_deadline(&self, deadline: Time) -> Self {
         Self { deadline: deadline.min(self.deadline), ..self.clone() }
+    }
+
+    /// The same session, but the result's [batches](Self::get_batch) ask for no value that `quota`
+    /// has no room for.
+    #[must_use]
+    pub fn with_quota(&self, quota: Arc<dyn Quota>) -> Self {
+        Self { quota: Some(quota), ..self.clone() }
     }
 
     /// A session whose writes do not wait for this one's, but that shares its position: each reads
@@ -105,7 +113,7 @@ impl Session {
     /// do not fit in 64 KiB for each call, or in 3 ms of the link for all, take further calls.
     /// Those of all siblings go a few at a time.
     pub fn get_batch(&self, keys: Vec<Bytes>) -> Batch {
-        Batch::start(Arc::clone(&self.routes), &self.read_client(), keys)
+        Batch::start(Arc::clone(&self.routes), &self.read_client(), keys, self.quota.clone())
     }
 
     fn read_client(&self) -> oncue::Client {

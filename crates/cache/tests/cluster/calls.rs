@@ -1,13 +1,14 @@
 //! What a session can do on a healthy cluster.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use futures_lite::future::block_on;
-use oncue::{Config, Cores, Host, Outcome};
+use oncue::{CallError, Config, Cores, ErrorKind, Host, Outcome};
 use oncue_cache::{
-    Cache, Change, Found, Item, ItemRef, Portion, ReadSink, Reply, VALUE_BYTES_MAX, Value, Write,
+    Cache, Change, Found, Item, ItemRef, Portion, Quota, ReadSink, Reply, VALUE_BYTES_MAX, Value,
+    Write,
 };
 use oncue_testing::wait_until;
 
@@ -98,6 +99,48 @@ fn a_large_value_costs_the_small_ones_of_its_shard_no_calls() {
     }));
     calls.sort();
     assert_eq!(calls, [vec![0], [1].into_iter().chain(5..100).collect(), vec![2, 3], vec![4]]);
+}
+
+/// What is left of it. It has nothing to spare for values of unknown size.
+struct Tight(Mutex<usize>);
+
+impl Quota for Tight {
+    fn take(&self, bytes: usize) -> Result<(), CallError> {
+        let (mut left, message) = (self.0.lock().unwrap(), "no room".into());
+        *left = left.checked_sub(bytes).ok_or(CallError { kind: ErrorKind::Service, message })?;
+        Ok(())
+    }
+
+    fn take_spare(&self, _: usize) -> usize {
+        0
+    }
+
+    fn give_back(&self, bytes: usize) {
+        *self.0.lock().unwrap() += bytes;
+    }
+}
+
+#[test]
+fn a_batch_fetches_no_value_that_its_quota_has_no_room_for() {
+    let cluster = Cluster::new(3, 1);
+    let session = cluster.session();
+    for (key, bytes) in [("small", 10), ("medium", 30_000), ("large", 500_000)] {
+        write(&session, Write::set(key, vec![7; bytes]));
+    }
+    for (key, room, expected) in [
+        ("small", 0, None),
+        ("small", 100, Some(10)),
+        ("medium", 29_000, None),
+        ("large", 499_000, None),
+        ("large", 550_000, Some(500_000)),
+    ] {
+        let quota = Arc::new(Tight(room.into()));
+        let mut batch = session.with_quota(quota.clone()).get_batch(vec![key.into()]);
+        let Outcome::Response(entries) = block_on(batch.next()).unwrap().outcome else { panic!() };
+        let bytes = entries.map(|it| it[0].as_ref().unwrap().value.len()).map_err(|it| it.message);
+        assert_eq!(bytes, expected.ok_or("no room".into()), "{key} in {room} bytes");
+        assert_eq!(*quota.0.lock().unwrap(), room);
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ const MIB: usize = 1 << 20;
 struct Gateway {
     process: Process,
     address: SocketAddr,
-    _cluster: (Cluster, Scratch),
+    cluster: (Cluster, Scratch),
 }
 
 fn free_address() -> SocketAddr {
@@ -35,7 +35,7 @@ impl Gateway {
         let cluster = Cluster::start(folder.path(), cluster_flags);
         let launch = Launch::new(ONCUE).args(["gateway", "--timeout-ms", "5000", "--map"]);
         let launch = launch.args([&cluster.map, "--listen", &address.to_string()]).args(flags);
-        Self { process: launch.spawn().unwrap(), address, _cluster: (cluster, folder) }
+        Self { process: launch.spawn().unwrap(), address, cluster: (cluster, folder) }
     }
 
     /// Sends what the gateway and the kernel will take of `bytes`, and reads nothing.
@@ -153,9 +153,40 @@ fn hoarders_take_bounded_memory_and_are_cut_off() {
 }
 
 #[test]
-#[ignore = "known bug, at times: values-on-their-way-pass-a-gateways-pool"]
 fn hoarders_that_come_at_once_take_no_more() {
     assert_hoarders_are_bounded(false);
+}
+
+#[test]
+fn a_value_is_charged_for_before_it_comes() {
+    let gateway = Gateway::start(&[]);
+    let mut client = Memcached::connect(gateway.address);
+    client.expect(&set("k", 60_000), "STORED\r\n");
+    let servers = &gateway.cluster.0.nodes.servers;
+    servers.iter().for_each(|server| signal(server.pid, Signal::SIGSTOP));
+    let mut readers = Vec::new();
+    wait_until("reads that no server has answered are charged for their values", || {
+        readers.push(gateway.leave_with(b"get k\r\n"));
+        client.stat("buffer_bytes") > 0
+    });
+    servers.iter().for_each(|server| signal(server.pid, Signal::SIGCONT));
+    drop(readers);
+    wait_until("they are gone", || client.stat("curr_connections") == 1);
+    assert_eq!(client.stat("buffer_bytes"), 0);
+}
+
+#[test]
+fn one_connection_gets_no_more_than_half_of_the_pool() {
+    let gateway = Gateway::start(&["--buffers-mib", "16"]);
+    let mut client = Memcached::connect(gateway.address);
+    let keys = Vec::from_iter((0..12).map(|number| format!("k{number}")));
+    keys.iter().for_each(|key| client.expect(&set(key, MIB), "STORED\r\n"));
+    let refusal = client.first_line(&format!("get {}\r\n", keys.join(" ")));
+    assert!(refusal.starts_with("SERVER_ERROR out of memory"), "{refusal}");
+    assert_eq!(
+        client.first_line(&format!("get {}\r\n", keys[..5].join(" "))),
+        "VALUE k0 0 1048576\r\n"
+    );
 }
 
 /// Without the pool, each kind would take 300 MiB or more.
@@ -177,7 +208,6 @@ fn assert_hoarders_are_bounded(come_in_turn: bool) {
         let [refused, cut_off] = count(&mut client);
         let join = |_| {
             let stream = gateway.leave_with(hoard.as_bytes());
-            // Values on their way are bounded by the link and the timeout, which here is very long.
             if come_in_turn && hoard.ends_with('\n') {
                 let _ = stream.peek(&mut [0]);
             }
