@@ -8,7 +8,7 @@
 No client is cut off early for it any more, so one that pauses still learns every outcome. A call that is refused at once no longer takes the room that is kept for responses. A field is charged at what it takes, and not at what HTTP/2 counts. The same two floods now take 71 and 69 MiB.
 A body is charged for when its call takes it, so reading also pauses after every 32 KiB of frames. That brought a flood of one-byte frames from about 220 MiB to 135.
 
-What HTTP/2 keeps for a connection is still outside the limit. Its tables never shrink, so one that has once had 1,000 calls open keeps about 0.4 MiB until it closes.
+What HTTP/2 keeps for a connection was still outside the limit, until [a later fix](grpc-tables-pass-the-limit.md).
 
 **Test.** `refusals_that_many_connections_leave_unread_stay_near_the_limit_on_memory`, `so_do_the_resets_of_streams_that_are_malformed`, `a_client_that_pauses_at_a_full_gateway_learns_every_outcome`.
 

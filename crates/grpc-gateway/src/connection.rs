@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use oncue::TIMEOUT_MAX;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -97,22 +98,33 @@ async fn serve(
             .keep_alive_timeout(patience)
             .serve_connection(TokioIo::new(stream), forward)
     );
-    let (moment, mut drained_at) = (patience / MOMENTS, None);
+    let (moment, drain) = (patience / MOMENTS, gateway.limits.drain);
+    let (mut drained_at, mut is_stopping) = (None::<Instant>, false);
     let mut idleness = Idleness::new(gateway);
     let reason = loop {
         let look_at = Instant::now() + moment;
-        let must_leave = tokio::select! {
+        let leave_within = tokio::select! {
             ending = &mut connection => return Ok(ending?),
-            _ = leaving.changed(), if drained_at.is_none() => true,
+            _ = leaving.changed(), if !is_stopping => {
+                is_stopping = true;
+                Some(drain)
+            }
             () = sleep_until(drained_at.map_or(look_at, |at| look_at.min(at))) => {
-                idleness.should_make_way(gateway, client.calls_if_idle())
+                let makes_way = idleness.should_make_way(gateway, client.calls_if_idle());
+                // One that has done nothing wrong may finish even its longest calls.
+                let for_tables = client.account.should_give_up_tables().then(|| drain + TIMEOUT_MAX);
+                makes_way.then_some(drain).or(for_tables)
             }
         };
-        if must_leave && drained_at.is_none() {
-            drained_at = Some(Instant::now() + gateway.limits.drain);
-            connection.as_mut().graceful_shutdown();
+        if let Some(at) = leave_within.map(|time| Instant::now() + time) {
+            if drained_at.is_none() {
+                connection.as_mut().graceful_shutdown();
+            }
+            drained_at = Some(drained_at.map_or(at, |before| before.min(at)));
         }
-        if client.unsent.has_overdue() {
+        if client.account.is_overgrown() {
+            break "there is no memory for its tables";
+        } else if client.unsent.has_overdue() {
             break "it does not take its responses";
         } else if drained_at.is_some_and(|at| at <= Instant::now()) {
             break "it was asked to leave, and has not";

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{ACCEPT, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode};
+use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body::{Body, Frame};
 use hyper::body::Incoming;
 use oncue::Unanswered;
@@ -22,6 +22,7 @@ use tonic::{Code, Status};
 use tower_service::Service;
 
 use crate::Gateway;
+use crate::backlog::Backlog;
 use crate::connection::STREAMS_MAX;
 use crate::memory::{Account, Charge};
 use crate::unread::{RequestBody, Waits};
@@ -40,7 +41,8 @@ const CALLS_MAX: usize = 2 * STREAMS_MAX as usize;
 pub(crate) struct Client {
     channel: Channel,
     address: HeaderValue,
-    account: Arc<Account>,
+    pub(crate) account: Arc<Account>,
+    pub(crate) backlog: Arc<Backlog>,
     waits: Arc<Waits>,
     patience: Duration,
     calls: Semaphore,
@@ -55,6 +57,7 @@ impl Client {
             channel: gateway.channel.clone(),
             address: peer.ip().to_string().parse().expect("an address is plain text"),
             account: Arc::new(Account::new(&gateway.memory)),
+            backlog: Arc::default(),
             waits: Arc::clone(&gateway.waits),
             patience: gateway.limits.patience,
             calls: Semaphore::new(CALLS_MAX),
@@ -90,7 +93,9 @@ impl Client {
     ) -> impl Future<Output = Response<WholeBody>> + use<> {
         self.calls_made.fetch_add(1, Relaxed);
         let (client, mut is_closing) = (Arc::clone(self), self.is_closing.subscribe());
-        let request = request.map(|body| RequestBody::new(body, &self.waits));
+        let mut request = request.map(|it| RequestBody::new(self.backlog.watch(it), &self.waits));
+        // As it came, it would keep all that was read with it.
+        *request.uri_mut() = Uri::try_from(request.uri().path()).unwrap_or_default();
         let admitted = match self.admit(&request) {
             Ok(charge) => Ok((request, charge)),
             // The room beyond the limit is kept for the outcomes of calls that may have run.

@@ -13,6 +13,7 @@ use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::forward::Client;
+use crate::tables::Tables;
 
 /// A frame begins with three bytes of length and one of kind. Its flags and its stream follow.
 const FRONT_BYTES: usize = 4;
@@ -20,7 +21,7 @@ const FLAGS_AND_STREAM_BYTES: usize = 5;
 const HEADERS: u8 = 1;
 /// About what HTTP/2 takes to keep a frame, however short it is.
 const FRAME_BYTES: usize = 256;
-/// A body is charged for when its call takes it, so the calls get a turn after this much.
+/// A body is charged for when its call takes it, so reading waits for the calls after this much.
 const BYTES_A_TURN: usize = 32 << 10;
 /// HTTP/2 remembers each stream that it has reset for seconds. A client is broken if it has opened
 /// this many more that were no calls than ones that were.
@@ -31,6 +32,7 @@ pub(crate) struct Intake<Stream> {
     stream: Stream,
     client: Arc<Client>,
     frames: Frames,
+    tables: Tables,
     /// What has been read from the stream, and not yet let in.
     held_back: Bytes,
     /// How many calls the client had made when its last stream was let in.
@@ -38,6 +40,8 @@ pub(crate) struct Intake<Stream> {
     /// The streams that were let in, and were no calls.
     strays: u64,
     has_paused: bool,
+    /// The calls have yet to take what the last turn brought.
+    is_after_turn: bool,
     is_write_blocked: bool,
 }
 
@@ -82,10 +86,12 @@ impl<Stream> Intake<Stream> {
             stream,
             client,
             frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
+            tables: Tables::new(preface.len()),
             held_back: Bytes::copy_from_slice(preface),
             calls_before: None,
             strays: 0,
             has_paused: false,
+            is_after_turn: false,
             is_write_blocked: false,
         }
     }
@@ -108,6 +114,12 @@ impl<Stream> Intake<Stream> {
         if self.strays > self.client.calls_made() + STRAYS_MAX {
             return Poll::Pending;
         }
+        let account = &self.client.account;
+        account.note_tables(self.tables.bytes(account.charges()));
+        // It is about to be cut off.
+        if account.is_overgrown() {
+            return Poll::Pending;
+        }
         ready!(self.client.unsent.poll_within_limit(context));
         self.strays += u64::from(calls == self.calls_before);
         (self.calls_before, self.has_paused) = (calls, false);
@@ -123,6 +135,12 @@ impl<Stream> Intake<Stream> {
     }
 }
 
+impl<Stream> Drop for Intake<Stream> {
+    fn drop(&mut self) {
+        self.client.account.free_tables();
+    }
+}
+
 impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
     fn poll_read(
         self: Pin<&mut Self>,
@@ -131,17 +149,22 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         if this.frames.turn_bytes >= BYTES_A_TURN {
-            this.frames.turn_bytes = 0;
+            (this.frames.turn_bytes, this.is_after_turn) = (0, true);
+            // HTTP/2 first hands over any call that it has.
             context.waker().wake_by_ref();
             return Poll::Pending;
+        }
+        if this.is_after_turn {
+            ready!(this.client.backlog.poll_empty(context));
+            this.is_after_turn = false;
         }
         if this.frames.is_at_headers {
             ready!(this.poll_turn(context));
             this.frames.is_at_headers = false;
         }
+        let start = buffer.filled().len();
         if this.held_back.is_empty() {
             this.held_back = Bytes::new();
-            let start = buffer.filled().len();
             ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
             let end = start + this.frames.pass(&buffer.filled()[start..]);
             this.held_back = Bytes::copy_from_slice(&buffer.filled()[end..]);
@@ -152,6 +175,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
             buffer.put_slice(&fitting[..passed]);
             this.held_back.advance(passed);
         }
+        this.tables.note_received(&buffer.filled()[start..]);
         Poll::Ready(Ok(()))
     }
 }
@@ -163,6 +187,9 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Intake<Stream> {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(context, bytes);
+        if let Poll::Ready(Ok(count)) = written {
+            self.tables.note_sent(&bytes[..count]);
+        }
         self.note_write(context, written)
     }
 
@@ -172,6 +199,13 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Intake<Stream> {
         pieces: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, pieces);
+        if let Poll::Ready(Ok(mut left)) = written {
+            for piece in pieces {
+                let count = left.min(piece.len());
+                self.tables.note_sent(&piece[..count]);
+                left -= count;
+            }
+        }
         self.note_write(context, written)
     }
 

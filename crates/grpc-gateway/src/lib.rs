@@ -3,10 +3,12 @@
 //!
 //! `oncue grpc-gateway` runs it, and `docs/grpc.md` says how.
 
+mod backlog;
 mod connection;
 mod forward;
 mod intake;
 mod memory;
+mod tables;
 mod tls;
 mod unread;
 mod unsent;

@@ -1,19 +1,25 @@
 //! Counts what calls hold, so that clients take bounded memory and no one of them takes it all.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// What all connections hold.
 pub(crate) struct Memory {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
+    /// The part of that which is for [tables](crate::tables).
+    table_bytes: AtomicUsize,
 }
 
 /// What one connection holds.
 pub(crate) struct Account {
     memory: Arc<Memory>,
     held_bytes: AtomicUsize,
+    /// The part of that which only its closing gives back.
+    table_bytes: AtomicUsize,
+    is_overgrown: AtomicBool,
+    charges: AtomicUsize,
 }
 
 /// What one call holds. It is given back when this is dropped.
@@ -24,18 +30,60 @@ pub(crate) struct Charge {
 
 impl Memory {
     pub(crate) fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: AtomicUsize::new(0) }
+        Self { limit_bytes, used_bytes: AtomicUsize::new(0), table_bytes: AtomicUsize::new(0) }
     }
 }
 
 impl Account {
     pub(crate) fn new(memory: &Arc<Memory>) -> Self {
-        Self { memory: Arc::clone(memory), held_bytes: AtomicUsize::new(0) }
+        let (held_bytes, table_bytes, is_overgrown, charges) = Default::default();
+        Self { memory: Arc::clone(memory), held_bytes, table_bytes, is_overgrown, charges }
+    }
+
+    /// About how many streams are open: each has a charge for its request, or for its response.
+    pub(crate) fn charges(&self) -> usize {
+        self.charges.load(Relaxed)
+    }
+
+    /// Charges for the most that its tables have taken. They exist already, so this cannot fail.
+    pub(crate) fn note_tables(&self, bytes: usize) {
+        let more = bytes.saturating_sub(self.table_bytes.fetch_max(bytes, Relaxed));
+        if more > 0 {
+            self.add(more, self.memory.limit_bytes);
+            let all_bytes = self.memory.table_bytes.fetch_add(more, Relaxed) + more;
+            self.is_overgrown.fetch_or(all_bytes > self.memory.limit_bytes, Relaxed);
+        }
+    }
+
+    /// The tables go with the connection, though calls that it has given up may run on.
+    pub(crate) fn free_tables(&self) {
+        let bytes = self.table_bytes.swap(0, Relaxed);
+        for count in [&self.held_bytes, &self.memory.used_bytes, &self.memory.table_bytes] {
+            count.fetch_sub(bytes, Relaxed);
+        }
+    }
+
+    /// Whether its tables have grown when tables alone filled the memory.
+    pub(crate) fn is_overgrown(&self) -> bool {
+        self.is_overgrown.load(Relaxed)
+    }
+
+    /// Whether it is charged for tables, and all those have begun to crowd the calls out.
+    pub(crate) fn should_give_up_tables(&self) -> bool {
+        self.table_bytes.load(Relaxed) > 0
+            && self.memory.table_bytes.load(Relaxed) > self.memory.limit_bytes / 4
+    }
+
+    fn add(&self, bytes: usize, limit_bytes: usize) -> bool {
+        let held_bytes = self.held_bytes.fetch_add(bytes, Relaxed) + bytes;
+        let used_bytes = self.memory.used_bytes.fetch_add(bytes, Relaxed) + bytes;
+        held_bytes + used_bytes <= limit_bytes
     }
 }
 
 impl Charge {
     pub(crate) fn new(account: &Arc<Account>) -> Self {
+        account.charges.fetch_add(1, Relaxed);
         Self { account: Arc::clone(account), bytes: AtomicUsize::new(0) }
     }
 
@@ -52,15 +100,14 @@ impl Charge {
 
     fn add(&self, bytes: usize, limit_bytes: usize) -> bool {
         self.bytes.fetch_add(bytes, Relaxed);
-        let held_bytes = self.account.held_bytes.fetch_add(bytes, Relaxed) + bytes;
-        let used_bytes = self.account.memory.used_bytes.fetch_add(bytes, Relaxed) + bytes;
-        held_bytes + used_bytes <= limit_bytes
+        self.account.add(bytes, limit_bytes)
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
         let bytes = *self.bytes.get_mut();
+        self.account.charges.fetch_sub(1, Relaxed);
         self.account.held_bytes.fetch_sub(bytes, Relaxed);
         self.account.memory.used_bytes.fetch_sub(bytes, Relaxed);
     }

@@ -4,7 +4,6 @@
 //! thousand it closes the connection, and the outcomes of the calls that are open there are lost.
 
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -15,6 +14,8 @@ use hyper::body::Incoming;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+
+use crate::backlog::Watched;
 
 /// On all connections together. Each takes a few kilobytes, and an honest one is soon over.
 const WAITS_MAX: usize = 4096;
@@ -34,13 +35,13 @@ impl Waits {
 /// A request's body. If it is dropped before its first frame, a task waits for that.
 pub(crate) struct RequestBody {
     /// Until it is dropped.
-    body: Option<Incoming>,
+    body: Option<Watched<Incoming>>,
     /// Until its first frame.
     waits: Option<Arc<Waits>>,
 }
 
 impl RequestBody {
-    pub(crate) fn new(body: Incoming, waits: &Arc<Waits>) -> Self {
+    pub(crate) fn new(body: Watched<Incoming>, waits: &Arc<Waits>) -> Self {
         Self { body: Some(body), waits: Some(Arc::clone(waits)) }
     }
 
@@ -49,21 +50,25 @@ impl RequestBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         let body = self.body.as_mut().expect("it has not been dropped");
-        let frame = ready!(Pin::new(body).poll_frame(context));
-        self.waits = None;
-        Poll::Ready(frame)
+        let frame = ready!(body.poll_frame(context));
+        if self.waits.take().is_none() {
+            return Poll::Ready(frame);
+        }
+        // The first is kept as it is until the next comes, and would keep all that was read with it.
+        let copy = |frame: Frame<Bytes>| frame.map_data(|data| Bytes::copy_from_slice(&data));
+        Poll::Ready(frame.map(|frame| frame.map(copy)))
     }
 }
 
 impl Drop for RequestBody {
     fn drop(&mut self) {
         if let Some(waits) = self.waits.take()
-            && let Some(mut body) = self.body.take().filter(|body| !body.is_end_stream())
+            && let Some(mut body) = self.body.take().filter(|it| !it.body.is_end_stream())
             && let Ok(place) = Arc::clone(&waits.places).try_acquire_owned()
             && let Ok(runtime) = Handle::try_current()
         {
             runtime.spawn(async move {
-                let first_frame = poll_fn(|context| Pin::new(&mut body).poll_frame(context));
+                let first_frame = poll_fn(|context| body.poll_frame(context));
                 let _ = timeout(waits.longest, first_frame).await;
                 drop(place);
             });

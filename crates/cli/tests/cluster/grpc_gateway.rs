@@ -29,6 +29,13 @@ impl Gateway {
         Self { process, address, _rest: (host, folder) }
     }
 
+    fn peak_mib(&self) -> usize {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", self.process.pid())).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+    }
+
     /// How long a call that sets no deadline takes to end.
     fn time_a_call(&self) -> Duration {
         let (data, headers, settings) = (0, 1, 4);
@@ -90,10 +97,7 @@ fn peak_with_deaf_clients(fields: &[u8]) -> usize {
         sockets.retain_mut(|socket| socket.write_all(&calls).is_ok());
         std::thread::sleep(Duration::from_millis(100));
     }
-    let status =
-        std::fs::read_to_string(format!("/proc/{}/status", gateway.process.pid())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+    gateway.peak_mib()
 }
 
 /// Each asks for a service that there is not.
@@ -108,4 +112,30 @@ fn refusals_that_many_connections_leave_unread_stay_near_the_limit_on_memory() {
 fn so_do_the_resets_of_streams_that_are_malformed() {
     let peak_mib = peak_with_deaf_clients(b"\x86\xbf\xbe");
     assert!(peak_mib < 150, "it took {peak_mib} MiB");
+}
+
+/// Each call's path and first byte arrive among frames of no meaning, in buffers of their own.
+#[test]
+fn a_grpc_call_keeps_nothing_of_what_was_read_with_it() {
+    let gateway = Gateway::start(&["--timeout-ms", "60000"]);
+    let frame = |kind: u8, flags: u8, id: u32, payload: &[u8]| {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &id.to_be_bytes(), payload]
+            .concat()
+    };
+    let (fields, filler) =
+        (b"\x83\x86\x04\x04/a/b\x0f\x10\x10application/grpc", frame(0x55, 0, 0, &[0; 16_000]));
+    let join = |_| {
+        let mut stream = TcpStream::connect(&gateway.address).unwrap();
+        stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").unwrap();
+        for id in (0..1000).map(|number| 2 * number + 1) {
+            let call = [&frame(1, 4, id, fields)[..], &filler, &frame(0, 0, id, &[0]), &filler];
+            stream.write_all(&call.concat()).unwrap();
+        }
+        stream
+    };
+    let before_mib = gateway.peak_mib();
+    let _clients = Vec::from_iter((0..4).map(join));
+    let grown_mib = gateway.peak_mib() - before_mib;
+    println!("they took {grown_mib} MiB");
+    assert!(grown_mib < 48, "calls that are charged 17 MiB took {grown_mib}");
 }

@@ -1,0 +1,153 @@
+//! What HTTP/2 keeps for a connection beside its calls, judged from the frames that pass.
+//!
+//! Its table of streams never shrinks, and HPACK's table keeps whole buffers alive. What is beyond
+//! an ordinary client's needs is charged for until the connection closes.
+
+mod hpack;
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use self::hpack::Hpack;
+use crate::connection::STREAMS_MAX;
+
+/// About what a stream takes in the tables, and how many are free: those of a large page.
+const STREAM_BYTES: usize = 640;
+const STREAMS_FREE: usize = 320;
+/// The same for the buffers that HPACK's table keeps. A client needs one for each of its methods.
+const BUFFER_BYTES: usize = 12 << 10;
+const BUFFERS_FREE: usize = 24;
+
+/// HTTP/2 remembers this many of the streams that it has reset, for this long.
+const RESETS_MAX: usize = 2 * STREAMS_MAX as usize;
+const RESET_TIME: Duration = Duration::from_secs(5);
+
+const HEAD_BYTES: usize = 9;
+const RESET: u8 = 3;
+
+pub(crate) struct Tables {
+    received: Cutter,
+    sent: Cutter,
+    hpack: Hpack,
+    /// Since `resets_from`, and in as long before that.
+    resets: [usize; 2],
+    resets_from: Instant,
+}
+
+impl Tables {
+    pub(crate) fn new(preface_bytes: usize) -> Self {
+        let received = Cutter { bytes_left: preface_bytes, ..Cutter::default() };
+        let (sent, hpack, resets) = Default::default();
+        Self { received, sent, hpack, resets, resets_from: Instant::now() }
+    }
+
+    pub(crate) fn note_received(&mut self, bytes: &[u8]) {
+        self.received.cut(bytes, |head, piece| self.hpack.note(head, piece));
+    }
+
+    pub(crate) fn note_sent(&mut self, bytes: &[u8]) {
+        self.sent.cut(bytes, |head, piece| {
+            if head.kind == RESET && piece.is_empty() {
+                let periods = self.resets_from.elapsed().as_secs() / RESET_TIME.as_secs();
+                if periods > 0 {
+                    self.resets = [0, if periods == 1 { self.resets[0] } else { 0 }];
+                    self.resets_from = Instant::now();
+                }
+                self.resets[0] += 1;
+            }
+        });
+    }
+
+    /// What is to be charged for, if this many calls are open.
+    pub(crate) fn bytes(&self, calls: usize) -> usize {
+        let streams = calls.min(STREAMS_MAX as usize) + RESETS_MAX.min(self.resets.iter().sum());
+        streams.saturating_sub(STREAMS_FREE) * STREAM_BYTES
+            + self.hpack.buffers().saturating_sub(BUFFERS_FREE) * BUFFER_BYTES
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Head {
+    length: usize,
+    kind: u8,
+    flags: u8,
+    stream: u32,
+}
+
+/// Cuts one direction of a connection into frames.
+#[derive(Default)]
+struct Cutter {
+    next: [u8; HEAD_BYTES],
+    next_bytes: usize,
+    head: Head,
+    bytes_left: usize,
+}
+
+impl Cutter {
+    /// Gives `hear` an empty piece as each frame begins, and then the pieces of its payload.
+    fn cut(&mut self, mut bytes: &[u8], mut hear: impl FnMut(Head, &[u8])) {
+        while let [byte, rest @ ..] = bytes {
+            if self.bytes_left > 0 {
+                let piece;
+                (piece, bytes) = bytes.split_at(self.bytes_left.min(bytes.len()));
+                self.bytes_left -= piece.len();
+                hear(self.head, piece);
+                continue;
+            }
+            (self.next[self.next_bytes], bytes) = (*byte, rest);
+            self.next_bytes = (self.next_bytes + 1) % HEAD_BYTES;
+            if self.next_bytes == 0 {
+                let [high, middle, low, kind, flags, stream @ ..] = self.next;
+                let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+                self.head = Head { length, kind, flags, stream: u32::from_be_bytes(stream) };
+                self.bytes_left = length;
+                hear(self.head, &[]);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, 1], payload].concat()
+    }
+
+    #[test]
+    fn each_entry_that_keeps_a_buffer_is_counted_however_the_bytes_are_cut() {
+        let long_field = [&b"\x40\x01a\x7f\x81\x01"[..], &[0x44; 256]].concat();
+        let frames = [
+            // A path by its fixed index, by that entry's, by its name, and by that in Huffman's code.
+            frame(1, 4, b"\x83\x44\x01/\x7e\x01/\x40\x05:path\x01/\x40\x84\xb9\x58\xd3\x3f\x00"),
+            // A path that is not to be kept, other fields, and a message.
+            frame(1, 4, &[b"\x04\x01/\x3f\xe1\x1f\xbe", &long_field[..], b"\x7e\x01/"].concat()),
+            frame(0, 0, b"\x44\x01/"),
+            // With padding and a priority, and continued.
+            frame(1, 0x28, b"\x03\0\0\0\0\x44\x7f\x01\x02/\x44\x01/"),
+            frame(9, 4, b"a"),
+            // HTTP/2 does not decode a stream that depends on itself.
+            frame(1, 0x24, &[&b"\x80\0\0\x01\0"[..], &b"\x5f\x00".repeat(200)].concat()),
+        ];
+        let bytes = [&b"preface"[..], &frames.concat()].concat();
+        for piece_bytes in 1..=bytes.len() {
+            let mut tables = Tables::new(7);
+            bytes.chunks(piece_bytes).for_each(|piece| tables.note_received(piece));
+            assert_eq!(tables.hpack.buffers(), 5);
+            tables.note_received(&frame(1, 4, &b"\x5f\x00".repeat(128)));
+            assert_eq!(tables.hpack.buffers(), 0);
+        }
+    }
+
+    #[test]
+    fn a_stream_that_was_reset_counts_while_it_is_remembered() {
+        let (mut tables, reset) = (Tables::new(0), frame(RESET, 0, &[0; 4]));
+        tables.note_sent(&reset.repeat(STREAMS_FREE));
+        assert_eq!([0, 2].map(|calls| tables.bytes(calls)), [0, 2 * STREAM_BYTES]);
+        tables.resets_from -= 2 * RESET_TIME;
+        tables.note_sent(&reset);
+        assert_eq!(tables.bytes(2), 0);
+    }
+}
