@@ -15,6 +15,9 @@ pub struct EtcdEntry {
     pub endpoints: Vec<String>,
     /// The key whose value is the map.
     pub key: String,
+    // TLS and the logins below are off by default. They keep strangers from the map; their cost was
+    // not measured. They are off because they need files that only an operator has. Turn them on
+    // for any etcd beyond loopback. See journal/etcd-client.md.
     /// The authorities that may sign etcd's certificate. TLS needs it.
     pub ca_file: Option<PathBuf>,
     /// The certificate that this machine shows to etcd.
@@ -25,6 +28,9 @@ pub struct EtcdEntry {
     pub user: Option<String>,
     /// That user's password, which only its owner may read.
     pub password_file: Option<PathBuf>,
+    // Off by default. It spares setting up TLS and a login, and no other gain was measured. It is
+    // off because whoever can write the map can make servers delete data. Turn it on only where the
+    // network keeps strangers from etcd. See journal/etcd-client.md.
     /// Allows an endpoint beyond loopback that lacks TLS or a login. Whoever can reach it can then
     /// make servers delete data.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

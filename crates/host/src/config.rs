@@ -14,6 +14,10 @@ const PORT_BUFFER_BYTES_MIN: usize = 64 << 10;
 /// The cores that a host runs on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Cores {
+    // Off by default. Polling spares a call the waking of a core, which costs up to 1 ms; it was
+    // not measured against floating threads under one load. It is off because it takes whole CPUs
+    // under load. Turn it on where oncue has CPUs of its own. See journal/cores-and-lanes.md,
+    // "Sleeping".
     /// A thread pinned to each of these CPUs. They poll while there is load, and sleep otherwise.
     Pinned(Vec<usize>),
     /// This many threads, placed by the kernel. They never poll, so they suit a shared machine.
@@ -66,6 +70,9 @@ pub enum Datapath {
     /// Plain UDP sockets, which need no privilege and obey the firewall.
     #[default]
     Sockets,
+    // Off by default. It saves about a quarter of the transport's CPU time, and no latency. It is
+    // off because it needs privileges and goes round the firewall. Turn it on where CPU is short
+    // and the network is guarded in another way. See journal/datapath.md.
     /// Round most of the kernel's stack, its firewall included. This needs Linux 6.6, an IPv4
     /// address on Ethernet, and `CAP_BPF`, `CAP_NET_ADMIN`, `CAP_NET_RAW` and `CAP_PERFMON`.
     /// A host that cannot have it fails to start.
@@ -81,6 +88,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// What encrypts every datagram. By default only hosts in this process have it.
     pub secret: Secret,
+    // None by default. With one, a host opens calls that were sealed for another address; there is
+    // no gain to measure. It is off because a host cannot find those out, and must not open what
+    // was meant for another. Set it behind a NAT. See journal/encryption.md.
     /// Other addresses that callers know this host by, as through a NAT. A call is sealed for the
     /// address that it was made to, and a host opens only what was sealed for itself.
     pub aliases: Vec<SocketAddr>,

@@ -109,6 +109,10 @@ impl Binding {
         self
     }
 
+    // Off by default. A service in a process of its own can crash, hang or be replaced without its
+    // neighbours. It is off because a call then costs its core 12 to 19 µs more, and the host has
+    // to be told who may attach. Turn it on for services that are deployed apart, or trusted less.
+    // See journal/isolation.md.
     /// Lets services that are processes of their own attach. See [`Attachment`](crate::Attachment).
     pub fn attachments(mut self, config: AttachConfig) -> Self {
         self.attachments = Some(config);

@@ -116,6 +116,10 @@ impl Service {
         Self { spec, handlers: Vec::new(), stray: None }
     }
 
+    // None by default. A guarantee keeps cores from a neighbour's long handlers: in simulation a
+    // cache went from 99.81% answered to 100%, and that neighbour from 96.2% to 90.4%. It is off
+    // because only the operator knows what each service is due. Set it for a quick service beside a
+    // slow one. See journal/cores-and-lanes.md, "Long handlers".
     /// The cores that it gets however busy its neighbours are. It may use more while they are
     /// idle. If a host's guarantees add up to more than its cores, they shrink in proportion.
     pub fn guaranteed_cores(mut self, cores: f64) -> Self {

@@ -9,6 +9,9 @@ pub enum Lending {
     /// Idle cores go to whoever has work, and are taken back between requests.
     #[default]
     Lent,
+    // Off by default. In an incast it kept 99.99% of a neighbour's calls in time, against 99.92 to
+    // 99.95%. It is off because on `hot-cpu` it kept about 92%, against 99.95% or more. Turn it on
+    // only to compare. See journal/ranking.md.
     /// Each service runs only on its own cores. There to compare with.
     Fixed,
 }

@@ -44,6 +44,8 @@ pub enum Balance {
     /// As the protocol does.
     #[default]
     Credit,
+    // Off by default, and gains nothing: its worst service had 99.816% in time, against 99.917%.
+    // Turn it on only to show herding. See journal/herding.md.
     /// Every caller sees the same reports, 50 µs old, and starts at the shortest queue. Every other
     /// defence and limit stays. There to compare with.
     LeastLoaded,
@@ -54,11 +56,15 @@ oncue_proto::spelled!(Balance { Credit => "credit", LeastLoaded => "least-loaded
 /// Where the replicas of the compute services are. Those of the caches are always in a ring.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ComputeReplicas {
+    // Off by default, and gains nothing: services that share servers are late together. Turn it on
+    // for the harder test. See journal/herding.md.
     /// On the same three neighbours as every other service's, which is the harder case.
     Ring,
     /// Where `oncue::scatter` puts them, as on the real rigs. Faults are still drawn for the ring.
     #[default]
     Scattered,
+    // Off by default, since real services have fixed replicas. No gain was measured. Turn it on to
+    // show a stampede, which needs more than three to choose from. See journal/herding.md.
     /// Every server can run every compute call. Each call is given three, drawn at random; with
     /// [`Balance::LeastLoaded`], the first is the least loaded of the whole fleet.
     Any,

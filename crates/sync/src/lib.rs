@@ -4,6 +4,9 @@
 //! interleavings` builds with `--cfg shuttle`, which makes each use of one a point at which a
 //! test's scheduler may switch threads. So the code that is explored is the code that ships.
 
+// Off by default, since such a build runs only under a test's scheduler. It finds races that real
+// threads rarely meet, which has no figure. Turn it on only through that command. No journal entry
+// covers it.
 #[cfg(shuttle)]
 pub mod explore;
 

@@ -66,6 +66,8 @@ pub struct Options {
     pub prefix: Prefix,
     /// Whether idle cores are lent.
     pub lending: Lending,
+    // Off by default, since services are linked in. It gains nothing, and costs 12 to 19 µs a call.
+    // Turn it on to measure that. See journal/isolation.md.
     /// Whether each compute service runs as a process of its own.
     pub attached: bool,
     /// How datagrams reach the cores.

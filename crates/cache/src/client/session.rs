@@ -48,6 +48,10 @@ impl Session {
         Self { deadline: deadline.min(self.deadline), ..self.clone() }
     }
 
+    // Off by default. It bounds the memory of values on their way. It is off because only the
+    // caller knows its limit, and a tight one costs a second round trip. Turn it on when reading
+    // for clients that are not trusted. journal/bugs/values-on-their-way-pass-a-gateways-pool.md
+    // has the figures.
     /// The same session, but the result's [batches](Self::get_batch) ask for no value that `quota`
     /// has no room for.
     #[must_use]

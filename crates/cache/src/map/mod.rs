@@ -31,9 +31,17 @@ pub struct ShardMap {
     pub cluster: String,
     /// Raise it with every change. A server refuses a map older than one that it has used.
     pub version: u64,
+    // Off in a new map. It brings a shard back to three replicas with no operator; that gain has no
+    // figure. It is off because a repair changes the map, which reaches all servers only in etcd or
+    // in a file that they share. Turn it on once they do, as `use-etcd` and `oncue up` do. See
+    // journal/stewards.md.
     /// A server that is silent for this long has its shards copied again. `None` is for never.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repair_after_seconds: Option<u32>,
+    // Off by default. With it every node follows one map, so shards can move and be repaired across
+    // machines; that gain has no figure. It is off because it needs an etcd, which must be guarded.
+    // Turn it on for a cluster that changes, unless its servers share one file. See
+    // journal/stewards.md and journal/etcd-client.md.
     /// If set, the map lives there, and a file is only the last copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub etcd: Option<EtcdEntry>,

@@ -39,10 +39,17 @@ pub struct ServerConfig {
     /// is waited for without limit, and one that is draining two and a half times as long as this.
     /// Zero is safe only where shards never move.
     pub steward_wait: Duration,
+    // Off by default. Huge pages may make reads of a table that grows a little quicker, which was
+    // not measured. It is off because they made turns and flushes of 30 to 58 ms: at 60,000 writes
+    // a second, 96% were within 10 ms with them, and 99.95% or more without. Turn it on if the rest
+    // of the process needs them, and a first touch is quick on its machine. See
+    // journal/write-rate.md.
     /// Whether the process may go on taking transparent huge pages once its keys are loaded. A
     /// thread that first touches one waits while 2 MiB are cleared, on a virtual machine for tens
     /// of milliseconds, and every write waits with it. `false` turns them off for the process.
     pub allows_huge_pages: bool,
+    // Off by default. It lets a benchmark give reads the work that its workload asks for, and gains
+    // a server nothing. Set it only to measure or to test. No journal entry covers it.
     /// Extra work for each read.
     pub read_hook: Option<ReadHook>,
 }

@@ -24,12 +24,19 @@ pub(crate) struct Arguments {
     /// another name to look up, or its hosts' addresses. Clients can reach no other service.
     #[arg(long = "service", value_name = "SERVICE[=NAME|=IP:PORT,..]", required = true)]
     services: Vec<String>,
+    // Off by default, as is `--dns`. Either follows hosts as they come and go; that gain has no
+    // figure. They are off because they need a source of names. Turn one on unless each service's
+    // addresses are fixed. See journal/names.md.
     /// Where names are looked up: a file of them, or one that leads to etcd, as a shard map does.
     #[arg(long, value_name = "FILE")]
     names: Option<PathBuf>,
     /// Looks them up in DNS instead, as in `{service}.shop.svc:7400`.
     #[arg(long, value_name = "NAME:PORT", conflicts_with = "names")]
     dns: Option<String>,
+    // Off by default, as is `--read`. A call that is known to be a read is hedged, and survives its
+    // host's death; that gain was not measured here. It is off because only a service can say what
+    // is safe to run twice. Turn it on if any method has no side effects. No journal entry covers
+    // the flag; journal/tonic.md says why servers need descriptors.
     /// The services' descriptors, which say what is a read. Without them every call is a write.
     #[arg(long, value_name = "FILE")]
     descriptors: Option<PathBuf>,
@@ -64,6 +71,10 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Args)]
 struct TlsFlags {
+    // TLS is off by default. It keeps clients' calls secret, and with the authority below keeps
+    // strangers out; its cost was not measured. It is off because it needs certificates, and the
+    // gateway listens on loopback. Turn both on before listening anywhere else. No journal entry
+    // covers it.
     /// Speaks TLS, with this chain of certificates, as PEM.
     #[arg(long, value_name = "FILE", requires = "tls_private_key_file")]
     tls_certificate_file: Option<PathBuf>,

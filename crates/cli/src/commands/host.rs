@@ -14,6 +14,9 @@ pub(crate) struct Arguments {
     /// The UDP address to take calls on.
     #[arg(long, value_name = "IP:PORT", default_value = flags::DEFAULT_HOST)]
     listen: SocketAddr,
+    // Off by default. It gives figures and a check of readiness; its cost was not measured. It is
+    // off because it opens a port that asks for no secret. Turn it on wherever the host is watched.
+    // No journal entry covers it.
     /// Where it serves /metrics, /ready and /healthz [default: nowhere].
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,

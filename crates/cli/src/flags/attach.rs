@@ -8,6 +8,10 @@ use oncue::{AttachConfig, Attachable, Binding};
 /// Which services may attach to a host.
 #[derive(clap::Args)]
 pub(crate) struct AttachFlags {
+    // Off by default. A service in a process of its own can crash, hang or be replaced without its
+    // neighbours. It is off because a call then costs its core 12 to 19 µs more, and the host has
+    // to be told who may attach. Turn it on for services that are deployed apart, or trusted less.
+    // See journal/isolation.md.
     /// A service that may attach: NAME[:user=USER]..[:cores=N]. With no user, only the host's may.
     #[arg(long, value_name = "SERVICE", requires = "attach_socket")]
     attach: Vec<Attachable>,

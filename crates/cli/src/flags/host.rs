@@ -16,12 +16,22 @@ pub(crate) struct HostFlags {
     /// How many threads carry calls. They sleep when idle, which suits a shared machine.
     #[arg(long, value_name = "N", default_value_t = 2)]
     threads: usize,
+    // Off by default. Polling spares a call the waking of a core, which costs up to 1 ms; it was
+    // not measured against floating threads under one load. It is off because it takes whole CPUs
+    // under load. Turn it on where oncue has CPUs of its own. See journal/cores-and-lanes.md,
+    // "Sleeping".
     /// Pins a polling thread to each of these cores instead, for the lowest latency.
     #[arg(long, value_name = "0,1,..", value_delimiter = ',', conflicts_with = "threads")]
     pin: Vec<usize>,
+    // Off by default, with the gain and the reason of `pin`. Turn it on where a cpuset gives oncue
+    // CPUs of its own, as deploy/server.toml does. The one CPU in eight is a guess: see
+    // journal/separate-machines.md.
     /// Polls on the CPUs that its cgroup gives it, but leaves one in eight for the disk and TCP.
     #[arg(long, conflicts_with_all = ["threads", "pin"])]
     dedicated: bool,
+    // `direct` is off by default. It saves about a quarter of the transport's CPU time, and no
+    // latency. It is off because it needs privileges and goes round the firewall. Turn it on where
+    // CPU is short and the network is guarded in another way. See journal/datapath.md.
     /// How datagrams reach the threads: sockets, or direct, which goes round the firewall. See
     /// docs/datapath.md.
     #[arg(long, default_value_t)]

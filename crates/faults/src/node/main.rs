@@ -29,6 +29,9 @@ enum Role {
     Landlord {
         listen: SocketAddr,
         socket: PathBuf,
+        // Off by default, since a loaded machine cannot keep the shipped limits. It has no gain to
+        // measure. Turn it on for quiet CPUs, as the benchmark of isolation does.
+        // journal/isolation.md has its runs.
         /// The shipped limits, and not those that a loaded machine needs.
         #[arg(long)]
         strict: bool,
@@ -44,6 +47,9 @@ enum Role {
         data: PathBuf,
         memory_limit_bytes: u64,
         memory_dir: PathBuf,
+        // Off by default, since the wait keeps former servers from starting a shard that has moved.
+        // It spares a start that wait. Turn it on only in tests whose shards never move. No journal
+        // entry covers the flag.
         #[arg(long)]
         skip_steward_wait: bool,
     },

@@ -15,6 +15,9 @@ use std::sync::{LazyLock, Once};
 use crate::os;
 use crate::runtime::fresh_seed;
 
+// Unset by default, since the devices are in `/dev`. It lets a restore be noticed where they are
+// elsewhere, and has no gain to measure. Set it in a container that mounts them in another folder.
+// journal/restored-images.md covers the devices, and not this variable.
 /// Names a folder to use in place of `/dev`, for containers and tests.
 const DEVICES_VARIABLE: &str = "ONCUE_DEVICES";
 /// `EX_TEMPFAIL`, which says that starting again will work.

@@ -141,6 +141,10 @@ impl Client {
         Self { priority: Some(priority), ..self.clone() }
     }
 
+    // Off by default. Its calls outlast an overload; that gain was not measured apart. It is off
+    // because what cannot be shed waits instead, and a flood of it is not stopped at its callers.
+    // Turn it on only as said below. No journal entry weighs it;
+    // journal/bugs/calls-wait-in-a-lasting-overload.md has its cost.
     /// Gives calls the one rank that no overload sheds. It is for the little traffic that others
     /// depend on, such as replication and health checks. They are still refused if they cannot be
     /// served in time.
@@ -149,6 +153,9 @@ impl Client {
         Self { priority: Some(u8::MAX), ..self.clone() }
     }
 
+    // Off by default. It lets a tracer follow a request from service to service; neither that nor
+    // its cost was measured. It is off because only the caller has a trace, which adds bytes to
+    // each call. Turn it on for the requests that are traced. No journal entry covers it.
     /// Sends `trace` with each call. Handlers pass it on to the calls that they make.
     #[must_use]
     pub fn with_trace(&self, trace: Trace) -> Self {

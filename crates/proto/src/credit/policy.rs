@@ -2,6 +2,11 @@
 
 use crate::Time;
 
+// The others are off by default. `None` spares a round trip, and had a median of 59 to 77 µs on
+// `peak` against 80 to 109. Under `Size`, 98.8% of an incast's own calls were in time, against
+// 96.9%. `SizeEarly` was ahead on `peak`, in runs too noisy to settle it. They are off because only
+// `Cpu` protected a flood's neighbours, and held the SLO on `hot-cpu`. Turn them on only to
+// compare. See journal/ranking.md.
 /// How a receiver ranks and times its grants. All but the default are there to compare with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Grants {

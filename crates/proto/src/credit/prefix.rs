@@ -11,6 +11,9 @@ pub enum Prefix {
     /// Small enough for 500 senders at once, and smaller as the destination's queue grows.
     #[default]
     Adaptive,
+    // Off by default. It spares a grant for requests of up to a packet, and once did better for an
+    // incast's neighbours, on older code and a noisy host. It is off because 500 senders then send
+    // 750 KB, which overflows the port. Turn it on only to compare. See journal/prefix.md.
     /// Always one full packet. There to compare with.
     Fixed,
 }

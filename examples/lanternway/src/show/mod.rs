@@ -24,6 +24,9 @@ pub(crate) struct Arguments {
     /// The time for a whole page.
     #[arg(long, value_name = "MS", default_value_t = 50)]
     deadline_ms: u64,
+    // Off by default. It shows hosts that announce themselves, and no gain was measured. It is off
+    // because it needs the `etcd` program. Turn it on to see names work as in a fleet. See
+    // journal/names.md.
     /// Starts `etcd`, in which the leaves announce themselves, instead of listing them in a file.
     #[arg(long)]
     etcd: bool,

@@ -63,10 +63,16 @@ pub(crate) struct Arguments {
     /// [default: 50, or 4 with --servers 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=10_000))]
     rtt_us: Option<u64>,
+    // Off by default. It brings a simulation closer to one machine. It is off because it needs a
+    // real run there. Turn it on to predict that machine's capacity. journal/simulator.md says how
+    // close it came.
     /// Gives the simulator a real machine's costs, from the --json report of a slice of the same
     /// workload that ran there far below capacity.
     #[arg(long, value_name = "FILE")]
     costs_from: Option<PathBuf>,
+    // Off by default. It gives the highest rate that holds the SLO, and changes nothing in what is
+    // measured. It is off because it takes many runs. Turn it on to compare capacities. See
+    // journal/capacity-search.md.
     /// Searches over the page rate to within 3%, with two or three runs at each, and reports the
     /// last run at the highest that held.
     #[arg(long)]
@@ -74,6 +80,8 @@ pub(crate) struct Arguments {
     /// What to measure. grpc-batched runs on a cluster, and the other peers on a slice.
     #[arg(long, default_value = "oncue", conflicts_with = "cluster")]
     pub(super) system: System,
+    // All but the defaults of this, `prefix`, `cores`, `balance` and `compute_replicas` are
+    // controls. Each type says what its others gain, and why they are off.
     /// How receivers rank their grants: cpu, size, size-early or none.
     #[arg(long, default_value_t)]
     grants: Grants,
@@ -83,12 +91,20 @@ pub(crate) struct Arguments {
     /// Whether a service's idle cores are lent, or fixed.
     #[arg(long, default_value_t)]
     cores: Lending,
+    // Off by default. It measures what isolation costs, which was 12 to 19 µs a call, and gains
+    // nothing. It is off because services are linked in by default. Turn it on if yours attach. See
+    // journal/isolation.md.
     /// Runs each compute service as a process of its own.
     #[arg(long, conflicts_with_all = ["cluster", "system"])]
     pub(super) attached: bool,
+    // `direct` is off by default, as it is on hosts. It saves about a quarter of the transport's
+    // CPU time, and needs privileges. Turn it on if your hosts use it. See journal/datapath.md.
     /// How datagrams reach the cores: sockets, or direct, which needs privileges.
     #[arg(long, default_value_t)]
     datapath: Datapath,
+    // Off by default. Through `faults`, 98.5 to 99.2% were in time without hedging, and 98.4 to
+    // 99.1% with it. It is off because nothing else gets a read past a stuck lane or a dead server.
+    // Turn it on only to compare. See journal/ranking.md.
     /// Never start a slow read again beside its first attempt.
     #[arg(long)]
     no_hedging: bool,

@@ -63,6 +63,10 @@ pub(crate) enum Command {
     },
     /// Sets how long a server may be silent, or stay unready, before its shards are copied again.
     Repair {
+        // Off in a new map. It brings a shard back to three replicas with no operator; that gain
+        // has no figure. It is off because a repair changes the map, which reaches all servers only
+        // in etcd or in a file that they share. Turn it on once they do, as `use-etcd` and `oncue
+        // up` do. See journal/stewards.md.
         /// Leave it out to turn repairs off.
         #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
         after_seconds: Option<u32>,

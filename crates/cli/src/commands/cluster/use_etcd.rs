@@ -17,6 +17,9 @@ pub(crate) struct Arguments {
     /// The key that holds the map.
     #[arg(long, default_value = DEFAULT_KEY)]
     key: String,
+    // TLS and the logins below are off by default. They keep strangers from the map; their cost was
+    // not measured. They are off because they need files that only an operator has. Turn them on
+    // for any etcd beyond loopback. See journal/etcd-client.md.
     /// The authorities that may sign etcd's certificate, in PEM. The map keeps only files' paths.
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
@@ -32,6 +35,9 @@ pub(crate) struct Arguments {
     /// That user's password, which only its owner may read.
     #[arg(long, value_name = "FILE", requires = "user")]
     password_file: Option<PathBuf>,
+    // Off by default. It spares setting up TLS and a login, and no other gain was measured. It is
+    // off because whoever can write the map can make servers delete data. Turn it on only where the
+    // network keeps strangers from etcd. See journal/etcd-client.md.
     /// Allows an etcd beyond loopback without TLS or a login. Whoever reaches it can delete data.
     #[arg(long)]
     insecure: bool,

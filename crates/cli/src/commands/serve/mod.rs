@@ -35,6 +35,9 @@ pub(crate) struct Arguments {
     /// Which of the map's servers this is. It takes calls on the map's address for it.
     #[arg(long)]
     name: String,
+    // None by default. With one, a host opens calls that were sealed for another address; there is
+    // no gain to measure. It is off because a host cannot find those out, and must not open what
+    // was meant for another. Set it behind a NAT. See journal/encryption.md.
     /// Other addresses that callers know it by, as through a NAT.
     #[arg(long, value_name = "IP:PORT,..", value_delimiter = ',')]
     alias: Vec<SocketAddr>,
@@ -54,6 +57,9 @@ pub(crate) struct Arguments {
     /// Rests this long between two readings of its data, which find and mend rot [default: 3600].
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     scrub_interval_seconds: Option<u32>,
+    // Off by default. It lets `oncue bench --cluster` measure these very servers, and gains them
+    // nothing. It is off because any caller could then make a core spin. Turn it on only to
+    // measure. No journal entry weighs it; journal/stewards.md has a run that used it.
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
     #[arg(long)]
     benchmarks: bool,

@@ -36,9 +36,15 @@ pub(crate) struct Arguments {
     /// data back.
     #[arg(long)]
     dir: PathBuf,
+    // Off by default. It runs the map as a fleet does, and gains one machine nothing that was
+    // measured. It is off because it needs the `etcd` program, and nodes on one machine can share a
+    // file. Turn it on to rehearse a fleet. See journal/stewards.md.
     /// Keeps the shard map in an etcd that it starts too. Needs the `etcd` program.
     #[arg(long)]
     etcd: bool,
+    // Off by default. It gives links a rate and a buffer, and lets them be cut. It is off because
+    // it needs root, and a send then takes 7.0 µs, against 4.4 on loopback. Turn it on to measure,
+    // or to test faults of the network. See journal/rig-network.md.
     /// Gives each node a network namespace and a 10 Gbit/s port. Needs root.
     #[arg(long)]
     shaped: bool,
@@ -46,6 +52,9 @@ pub(crate) struct Arguments {
     /// [default: 40 in all, and 1 for a core].
     #[arg(long, value_name = "MS", value_parser = flags::milliseconds())]
     timeout_ms: Option<u64>,
+    // Off by default. It lets `oncue bench --cluster` measure these very servers, and gains them
+    // nothing. It is off because any caller could then make a core spin. Turn it on only to
+    // measure. No journal entry weighs it; journal/stewards.md has a run that used it.
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
     #[arg(long)]
     benchmarks: bool,
