@@ -1,7 +1,7 @@
 //! What the connections may hold in memory, each and together.
 //!
 //! Each connection has a small allowance, which nobody can take from it. Beyond that it borrows
-//! from one pool, but no more than it leaves free there. So one client that hoards denies the others
+//! from one pool, but no more than it leaves free there. So one hoarder denies the others
 //! nothing. Many can deny them their large requests, but not their small ones, and only until they
 //! are cut off.
 

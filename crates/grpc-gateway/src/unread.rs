@@ -54,7 +54,7 @@ impl RequestBody {
         if self.waits.take().is_none() {
             return Poll::Ready(frame);
         }
-        // The first is kept as it is until the next comes, and would keep all that was read with it.
+        // The first is kept until the next comes, and would keep all that was read with it.
         let copy = |frame: Frame<Bytes>| frame.map_data(|data| Bytes::copy_from_slice(&data));
         Poll::Ready(frame.map(|frame| frame.map(copy)))
     }

@@ -120,7 +120,7 @@ mod tests {
     fn each_entry_that_keeps_a_buffer_is_counted_however_the_bytes_are_cut() {
         let long_field = [&b"\x40\x01a\x7f\x81\x01"[..], &[0x44; 256]].concat();
         let frames = [
-            // A path by its fixed index, by that entry's, by its name, and by that in Huffman's code.
+            // A path by its fixed index, by that entry's, by name, and by name in Huffman's code.
             frame(1, 4, b"\x83\x44\x01/\x7e\x01/\x40\x05:path\x01/\x40\x84\xb9\x58\xd3\x3f\x00"),
             // A path that is not to be kept, other fields, and a message.
             frame(1, 4, &[b"\x04\x01/\x3f\xe1\x1f\xbe", &long_field[..], b"\x7e\x01/"].concat()),

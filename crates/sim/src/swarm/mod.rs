@@ -94,7 +94,7 @@ pub fn run_lasting(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Covera
         .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
 }
 
-/// The faults are taken to be over at `over_ns`. If they are not, it begins again with a longer load.
+/// The faults are taken to be over at `over_ns`. If not, it begins again with a longer load.
 fn run(
     seed: u64,
     (has_bursts, over_ns): (bool, u64),
@@ -136,8 +136,8 @@ fn run(
     })
 }
 
-/// Nothing can take a core back from a handler, so a slowdown lasts until its last one ends. This is
-/// rounded down to a tenth, which gives the cluster less time and never more.
+/// Nothing can take a core back from a handler, so a slowdown lasts until its last one ends. This
+/// is rounded down to a tenth, which gives the cluster less time and never more.
 fn slowed_handlers_end_ns(simulation: &Simulation) -> Option<u64> {
     let fleet = &simulation.fleet;
     let end_ns = fleet.hosts().filter_map(|host| host.handlers_end_ns()).max()?;
