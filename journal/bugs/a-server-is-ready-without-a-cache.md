@@ -6,7 +6,7 @@
 
 **Cause.** A server has room only for the caches that it starts with, and both checks looked only at the replicas that it had.
 
-**Fix.** A server whose map has it in a founded shard of such a cache is not ready. `oncue serve` then drains, and starts again in the same process, from the later map. `shard status` lists each replica whose server does not know its cache, and fails.
+**Fix.** A server whose map has it in a founded shard of such a cache is not ready. `oncue serve` then drains, and starts again in the same process, from the later map. It does so even if its program has been reinstalled, which a second tester found missing. `shard status` lists each replica whose server does not know its cache, and fails.
 
 **Test.** `a_server_that_started_from_a_map_without_a_cache_takes_it_up_by_itself`.
 

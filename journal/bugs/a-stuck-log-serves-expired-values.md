@@ -6,9 +6,12 @@
 
 **Cause.** A value goes when an entry moves log time past it, and no entry could commit. Reads go on in that state, since heartbeats need no disk.
 
-**Fix.** A view knows when it was made. If a key would have gone 100 ms ago had the log moved on, its read goes to another replica, and ends as `Busy`. It is no miss, since only the log decides that, and the value is back for the rest of its time when the disk is.
-Other keys are read as before.
+**Fix.** A view knows by when its log time was reached. If a key would have gone 100 ms ago had the log moved on, its read goes to another replica, and fails. It is no miss, since only the log decides that.
+Other keys are read as before: a batch leaves an overdue key out, and it is asked for alone.
 
-**Test.** `a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue`, `a_value_is_not_read_past_its_time_while_no_disk_takes_the_tick`.
+A second tester broke the first fix in two ways. An overdue key failed its whole batch. And with flushes of 1.5 s, each commit forgave all lateness, while log time lost two seconds in three.
+So one leader's log time now keeps up with its clock whenever something is waiting to expire, and a replica carries the lateness from one entry to the next, less a sixteenth for drift.
 
-**Cost.** In a shard that has values which expire, each read looks at the clock once more, and looks its key up twice if the view is over 100 ms old. A batch that has an overdue key is refused with it.
+**Test.** `a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue`, `a_value_is_not_read_past_its_time_while_no_disk_takes_the_tick`, `disks_that_take_seconds_do_not_have_a_value_read_past_its_time`.
+
+**Cost.** In a shard that has values which expire, each read looks at the clock once more, and looks its key up twice if the view is over 100 ms old. Once a shard can save again under the same leader, its values expire by the time that has really passed.

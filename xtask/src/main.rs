@@ -50,6 +50,7 @@ const STEPS: &[(&str, &str)] = &[
     ("fmt --all --check", "run `cargo fmt --all`"),
     ("clippy --workspace --all-targets -- --deny warnings", "mend the warnings above"),
     ("doc --workspace --no-deps --document-private-items", "mend the warnings above"),
+    ("test --workspace --no-run", "mend the errors above"),
     ("test --workspace --no-fail-fast", "the failed tests are named above"),
     ("xtask interleavings", "the failed tests are named above"),
     ("fmt --manifest-path interop/Cargo.toml --check", "run that without `--check`"),
@@ -92,6 +93,8 @@ fn test() -> Result<()> {
 
     for (number, (arguments, advice)) in (1..).zip(STEPS) {
         eprintln!("[{number}/{}] cargo {arguments}", STEPS.len());
+        // The gigabytes that a build has written would hold up the flushes of the first tests.
+        nix::unistd::sync();
         let mut step = cargo();
         step.args(arguments.split(' '));
         step.env("RUSTDOCFLAGS", "--deny warnings").env(SKIP_LOG_VARIABLE, skip_log.path());

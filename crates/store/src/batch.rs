@@ -9,7 +9,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::wire::{Get, GetRequest, Place};
-use crate::{ItemRef, Malformed, Marks, View};
+use crate::{ItemRef, Malformed, Marks, Time, View};
 
 /// The most keys in one call. A server then takes about as long as a handler should at most.
 pub const KEYS_MAX: usize = 128;
@@ -81,14 +81,19 @@ pub fn parse_request(request: &[u8]) -> Result<(Get<'_>, u32, Vec<&[u8]>), Malfo
 
 /// An answer for each of `keys`, and the version to send them under. Only a lone value can need two
 /// messages, so the version is the first key's.
-pub fn answer(view: &View, keys: &[&[u8]], room: u32) -> (Vec<u8>, u64) {
+pub fn answer(view: &View, keys: &[&[u8]], room: u32, now: impl Fn() -> Time) -> (Vec<u8>, u64) {
     let mut room =
         (room as usize).min(if keys.len() > 1 { RESPONSE_BYTES_MAX } else { usize::MAX });
     let (mut parts, mut bytes) = (Vec::with_capacity(keys.len()), 0);
-    for entry in keys.iter().map(|key| view.entry(key)) {
+    for (key, entry) in keys.iter().map(|key| (key, view.entry(key))) {
         let value = entry.map_or(&[][..], |entry| entry.item.value);
         let value_bytes = (value.len() as u32).into();
         let (description, value) = match entry {
+            // At this size it is asked for alone, and so is refused alone.
+            Some(_) if keys.len() > 1 && view.is_overdue(key, &now) => {
+                let value_bytes = (RESPONSE_BYTES_MAX as u32 + 1).into();
+                (Description { value_bytes, ..Description::new_zeroed() }, &[][..])
+            }
             Some(entry) if value.len() <= room => (describe(entry), value),
             _ => (Description { value_bytes, ..Description::new_zeroed() }, &[][..]),
         };

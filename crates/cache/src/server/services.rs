@@ -153,7 +153,7 @@ fn get_batch(
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
-        let (answers, cas) = batch::answer(view, &keys, room);
+        let (answers, cas) = batch::answer(view, &keys, room, crate::now);
         let item = ItemRef { value: &answers, flags: 0, cas };
         get.respond((view.seen(), Some(item)), || ranks(slot), join)
     })
@@ -172,7 +172,8 @@ fn read(
 
     // In this order: a view is published before the time that allows it to be read.
     let (readable, view) = (slot.is_readable(), slot.view.load());
-    let view = view.as_ref().filter(|view| readable && !view.is_overdue(keys, crate::now));
+    let is_overdue = |view: &View| matches!(keys, [key] if view.is_overdue(key, crate::now));
+    let view = view.as_ref().filter(|view| readable && !is_overdue(view));
     let holds = view.map_or(Holds::NotYet, |view| get.is_held_by(view));
     let Some(view) = view.filter(|_| holds == Holds::Yes) else {
         if holds != Holds::NotYet {

@@ -50,8 +50,10 @@ pub(crate) fn run(command: Command) -> Result<()> {
 
 fn rotate(file: &Path) -> Result<()> {
     let was_interrupted = Secret::load(file)?.fingerprints().len() > 1;
+    // Beside the file itself, since others may reach that through other links.
     let lock =
-        oncue_files::open_lock(&file.with_added_extension("lock")).context("cannot make a lock")?;
+        file.canonicalize().and_then(|it| oncue_files::open_lock(&it.with_added_extension("lock")));
+    let lock = lock.context("cannot make a lock")?;
     ensure!(lock.try_lock().is_ok(), "another rotation is under way; wait for it");
     let settle = || std::thread::sleep(READINGS_A_STEP * Secret::FOLLOW_EVERY);
     if was_interrupted {

@@ -144,12 +144,17 @@ fn a_server_that_started_from_a_map_without_a_cache_takes_it_up_by_itself() {
     drop(restarted.pop());
     std::fs::remove_dir_all(&server.data_dir).unwrap();
     let misled = server.command.iter().map(|it| it.replace(&cluster.map, copy.to_str().unwrap()));
-    let mut misled = respawn(&Vec::from_iter(misled));
+    // It runs from a name of its own, which is gone by the time that it starts again.
+    let beside = tempfile::tempdir_in(Path::new(ONCUE).parent().unwrap()).unwrap();
+    let program = beside.path().join("oncue").display().to_string();
+    std::fs::hard_link(ONCUE, &program).unwrap();
+    let mut misled = respawn(&Vec::from_iter([program].into_iter().chain(misled.skip(1))));
     wait_until("the replica is missed", || {
         let output = status();
         assert!(!output.status.success(), "nothing is missed");
         String::from_utf8_lossy(&output.stdout).contains("more/0 on s2: missing")
     });
+    drop(beside);
     oncue_cache::ShardMap::load(Path::new(&cluster.map)).unwrap().save(&copy).unwrap();
     wait_until("it has the replica", || status().status.success());
     assert!(misled.exit_status().is_none());

@@ -68,6 +68,10 @@ fn a_value_is_not_read_past_its_time_while_no_disk_takes_the_tick() {
                 ["lasting", "brief", "lasting", "brief"].map(|key| look(key) == "HD\r\n")
                     == [true, false, true, false]
             });
+            let mut neighbour = cluster.connect(0);
+            wait_until("it is also read in one pipeline with the other", || {
+                neighbour.until_no_op("mg lasting\r\nmg brief\r\n")[0] == "HD"
+            });
         });
     });
     wait_until("it is gone", || look("brief") == "EN\r\n");

@@ -142,3 +142,15 @@ fn a_first_contact_between_servers_carries_no_replication() {
         assert!(!clear.windows(8).any(|window| window == replicate));
     }
 }
+
+#[test]
+fn a_rotation_through_a_link_waits_for_one_of_the_file_itself() {
+    let folder = Scratch::new().unwrap();
+    let [secret, link] = ["secret", "link"].map(|it| folder.path().join(it).display().to_string());
+    printed(oncue(&["secret", "new", &secret]));
+    std::os::unix::fs::symlink(&secret, &link).unwrap();
+    let lock = fs::File::create(format!("{secret}.lock")).unwrap();
+    lock.lock().unwrap();
+    let refusal = oncue(&["secret", "rotate", &link]);
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("under way"), "{refusal:?}");
+}

@@ -299,6 +299,7 @@ impl Replica {
             (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
             self.promises.inherited = None;
             self.set_clock();
+            self.serving.forget_lateness();
             self.notice_admission();
         }
         self.drain_library();

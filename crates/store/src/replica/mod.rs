@@ -269,7 +269,7 @@ impl Replica {
     pub fn view(&self) -> Option<View> {
         self.life
             .caught_up
-            .then(|| self.state.view(self.progress().position, self.lineage(), self.now))
+            .then(|| self.state.view(self.progress().position, self.lineage(), self.timed_at()))
     }
 
     /// The epoch of its log, and the version of its roster. A new view is due when they change.

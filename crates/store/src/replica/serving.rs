@@ -1,6 +1,7 @@
 //! Writes, read barriers, log time, and applying what is committed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use raft::ReadState;
 use raft::eraftpb::Entry;
@@ -18,7 +19,7 @@ use crate::{
 };
 
 /// Log time stands still when it is this far past the last entry, so a client's idea of it stays
-/// good while idle.
+/// good while idle. It does not while something is waiting to expire.
 const IDLE_ADVANCE_MAX_MS: u64 = 1_000;
 /// While something is waiting to expire, entries come at least this often, so that log time keeps
 /// up with real time.
@@ -34,6 +35,9 @@ pub(super) type RequestId = (u128, u64);
 pub(super) struct Serving {
     /// A log time, and our clock's reading at that time.
     anchor: (u64, Time),
+    /// While something is waiting to expire: the applied term and log time, and by when, on our
+    /// clock, the leader's must have shown that time.
+    timed: Option<(u64, u64, Time)>,
     readable_until: Time,
     /// The tickets of the attempts at each request that this leader has taken, and the request's
     /// size.
@@ -48,6 +52,7 @@ impl Serving {
     pub(super) fn new(time_ms: u64, now: Time) -> Self {
         Self {
             anchor: (time_ms, now),
+            timed: None,
             readable_until: Time::ZERO,
             writes: BTreeMap::new(),
             write_tickets: 0,
@@ -59,6 +64,11 @@ impl Serving {
 
     pub(super) fn allow_reads_until(&mut self, until: Time) {
         self.readable_until = self.readable_until.max(until);
+    }
+
+    /// For a state that came in a snapshot.
+    pub(super) fn forget_lateness(&mut self) {
+        self.timed = None;
     }
 
     pub(super) fn stop_reads(&mut self) {
@@ -238,8 +248,12 @@ impl Replica {
         let applied_ms = self.state.summary.time_ms;
         // A new leader's clock may be ahead of the one that timed the entries it has yet to apply.
         let is_settled = self.state.summary.term == self.term();
-        let advance_ms = if is_settled { IDLE_ADVANCE_MAX_MS } else { 0 };
-        let time_ms = running_ms.clamp(applied_ms, applied_ms + advance_ms);
+        let latest_ms = match (is_settled, self.state.next_due_ms()) {
+            (false, _) => applied_ms,
+            (true, None) => applied_ms + IDLE_ADVANCE_MAX_MS,
+            (true, Some(_)) => u64::MAX,
+        };
+        let time_ms = running_ms.clamp(applied_ms, latest_ms);
         if time_ms != running_ms {
             self.serving.anchor = (time_ms, self.now);
         }
@@ -249,6 +263,22 @@ impl Replica {
     /// Has log time go on from what is applied, which another replica's clock has timed.
     pub(super) fn set_clock(&mut self) {
         self.serving.anchor = (self.state.summary.time_ms, self.now);
+    }
+
+    /// An entry that was slow to commit is late already when it is applied. One leader's log time
+    /// keeps up with its clock, so the entries before show by how much.
+    fn note_log_time(&mut self) {
+        let (term, time_ms) = (self.state.summary.term, self.state.summary.time_ms);
+        let before = self.serving.timed.filter(|&(its_term, ..)| its_term == term);
+        // The sixteenth allows for clocks that drift.
+        let at = before.map(|(_, ms, at)| at + Duration::from_millis(time_ms - ms) * 17 / 16);
+        let at = at.map_or(self.now, |at| at.min(self.now));
+        self.serving.timed = self.state.next_due_ms().map(|_| (term, time_ms, at));
+    }
+
+    /// By when, on our clock, log time was where the state has it.
+    pub(super) fn timed_at(&self) -> Time {
+        self.serving.timed.map_or(self.now, |(.., at)| at)
     }
 
     /// As leader, moves log time on when something depends on it and no write has.
@@ -273,6 +303,7 @@ impl Replica {
             self.node.mut_store().applied = applied_end(&self.state);
             self.count_applied(entry);
             self.notice_admission();
+            self.note_log_time();
             if is_timed_elsewhere {
                 self.set_clock();
             }

@@ -118,8 +118,8 @@ pub struct View {
     history: History,
     time_ms: u64,
     flush_ms: u64,
-    /// When it was made, by its replica's clock. `None` if nothing in it ever goes.
-    made_at: Option<Time>,
+    /// When log time was `time_ms`, by its replica's clock. `None` if nothing in it ever goes.
+    timed_at: Option<Time>,
     pub(crate) epoch: Epoch,
     pub(crate) roster_version: u32,
 }
@@ -137,16 +137,16 @@ impl View {
         Some(EntryRef { item: item.as_ref(), ttl_s, marks })
     }
 
-    /// Whether one of `keys` would have gone by now if the log had moved on. It cannot say that the
+    /// Whether `key` would have gone by now if the log had moved on. It cannot say that the
     /// key is gone either, since only the log decides that.
     #[inline]
-    pub fn is_overdue(&self, keys: &[&[u8]], now: impl FnOnce() -> Time) -> bool {
-        let age = self.made_at.and_then(|at| now().checked_sub(at + LATENESS_MAX));
+    pub fn is_overdue(&self, key: &[u8], now: impl FnOnce() -> Time) -> bool {
+        let age = self.timed_at.and_then(|at| now().checked_sub(at + LATENESS_MAX));
         let Some(due_by_ms) = age.map(|age| self.time_ms + age.as_millis() as u64) else {
             return false;
         };
-        let mut items = keys.iter().filter_map(|key| self.table.get(key, self.time_ms));
-        items.any(|item| item.header().expires_ms.min(self.flush_ms) <= due_by_ms)
+        let item = self.table.get(key, self.time_ms);
+        item.is_some_and(|item| item.header().expires_ms.min(self.flush_ms) <= due_by_ms)
     }
 
     /// Whether it is `earlier` with some writes. Then dropping that one frees only what those
@@ -201,12 +201,12 @@ impl State {
         &self,
         position: u64,
         (epoch, roster_version): (Epoch, u32),
-        now: Time,
+        at: Time,
     ) -> View {
         let (table, time_ms) = (self.table.clone(), self.summary.time_ms);
         let history = self.summary.history.clone();
-        let (flush_ms, made_at) = (self.summary.flush_ms, self.next_due_ms().map(|_| now));
-        View { table, position, history, time_ms, flush_ms, made_at, epoch, roster_version }
+        let (flush_ms, timed_at) = (self.summary.flush_ms, self.next_due_ms().map(|_| at));
+        View { table, position, history, time_ms, flush_ms, timed_at, epoch, roster_version }
     }
 
     /// The log time at which something next expires or is flushed.

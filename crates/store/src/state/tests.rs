@@ -161,7 +161,7 @@ fn a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue() {
     let overdue = |state: &State, age_ms: u64| {
         let view = state.view(0, (Epoch::FIRST, 0), Time::from_millis(7000));
         let now = || Time::from_millis(7000 + age_ms);
-        ["k", "old", "absent"].map(|key| view.is_overdue(&[b"none", key.as_bytes()], now))
+        ["k", "old", "absent"].map(|key| view.is_overdue(key.as_bytes(), now))
     };
     run(state, "k", Change::Set(value("1", Some(900))));
     apply(state, 400, Action::Tick);

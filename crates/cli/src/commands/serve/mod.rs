@@ -130,8 +130,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 
 /// In this process, so that it needs no supervisor.
 fn start_again() -> Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
-    Err(command.args(std::env::args_os().skip(1)).exec()).context("cannot start again; start it")
+    // The path keeps the process's name, but an installer may have replaced that file.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    let mut words = std::env::args_os();
+    command.arg0(words.next().unwrap_or_default()).args(words);
+    Err(command.exec()).context("cannot start again; start it")
 }
 
 fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
