@@ -1,7 +1,7 @@
 //! Takes the registry's place in a build without the `etcd` feature. None can be made.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::Weak;
 
 use oncue::Serving;
 use oncue_etcd::EtcdEntry;
@@ -28,7 +28,7 @@ impl Registry {
         _: &str,
         _: SocketAddr,
         _: Shards,
-        _: Arc<Serving>,
+        _: Weak<Serving>,
     ) -> Result<Lease, Error> {
         match *self {}
     }
