@@ -7,6 +7,7 @@
 use std::error::Error;
 use std::sync::Arc;
 
+use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use oncue::{ErrorKind, Unanswered};
 use tonic::{Code, Status};
@@ -48,9 +49,16 @@ pub(crate) fn mark_if_unavailable(fields: &mut HeaderMap) {
     }
 }
 
-/// A status that has a source was made by a channel, ours or tonic's, and not by the handler.
+/// How tonic's clients start the message of a status that they make of a proxy's plain HTTP.
+const OF_PLAIN_HTTP: &str = "grpc-status header missing";
+
+/// A status that has a source was made by a channel, ours or tonic's, and not by the handler. One
+/// that tonic's client read off a response has that response's headers, which no handler would set.
 pub(crate) fn mark_if_made_elsewhere(status: &Status, fields: &mut HeaderMap) {
-    if status.source().is_some() {
+    if status.source().is_some()
+        || status.metadata().contains_key(CONTENT_TYPE.as_str())
+        || status.message().starts_with(OF_PLAIN_HTTP)
+    {
         mark_if_unavailable(fields);
     }
 }

@@ -1,8 +1,10 @@
 //! Handlers that make calls.
 
+use std::future::{Ready, ready};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::task::Poll;
 use std::time::Duration;
 
 use oncue::Context;
@@ -92,6 +94,44 @@ async fn a_write_that_has_run_never_passes_unavailable_on_and_a_read_does() {
             let mut leaf = leaf.clone();
             async move { tokio::spawn(async move { leaf.put(note("")).await }).await.unwrap() }
         });
+        let mut notes = connect(&caller, &middle);
+        let status = notes.put(note("")).await.unwrap_err();
+        assert!(
+            status.code() == Code::Internal && status.message().contains("has run"),
+            "{status}"
+        );
+        assert_eq!(notes.get(note("")).await.unwrap_err().code(), Code::Unavailable);
+    }
+}
+
+/// Gives every call the same response with no body, as a server or a proxy does over HTTP/2.
+#[derive(Clone)]
+struct Remote(http::Response<()>);
+
+impl tower_service::Service<http::Request<tonic::body::Body>> for Remote {
+    type Response = http::Response<tonic::body::Body>;
+    type Error = Status;
+    type Future = Ready<Result<Self::Response, Status>>;
+
+    fn poll_ready(&mut self, _: &mut std::task::Context<'_>) -> Poll<Result<(), Status>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, _: http::Request<tonic::body::Body>) -> Self::Future {
+        ready(Ok(self.0.clone().map(|()| tonic::body::Body::empty())))
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_has_run_never_passes_unavailable_on_from_another_transport() {
+    let of_proxy = http::Response::builder().status(503).body(()).unwrap();
+    for response in [Status::unavailable("down").into_http(), of_proxy] {
+        let leaf = NotesClient::new(Remote(response));
+        let middle = serve(move |_| {
+            let mut leaf = leaf.clone();
+            async move { leaf.get(note("")).await }
+        });
+        let caller = caller();
         let mut notes = connect(&caller, &middle);
         let status = notes.put(note("")).await.unwrap_err();
         assert!(
