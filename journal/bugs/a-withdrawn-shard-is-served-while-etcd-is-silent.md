@@ -8,6 +8,7 @@
 
 **Fix.** That thread's hold is a weak one.
 
-**Test.** `a_host_gives_up_a_shard_at_once_though_etcd_is_silent`.
+**Test.** `a_host_gives_up_a_shard_at_once_though_etcd_is_silent`. The same hold could make the old announcement the last to end, if its replacement was withdrawn meanwhile, and then the host kept
+the old shards for good: `a_host_that_withdraws_while_etcd_is_silent_does_not_go_back_to_its_old_shards`.
 
 **Cost.** None.

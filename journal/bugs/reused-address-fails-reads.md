@@ -8,4 +8,4 @@
 
 **Test.** `a_killed_replica_whose_address_another_service_takes_fails_no_read`.
 
-**Cost.** A call of a method that no replica has tries up to six of them before it says so, and can end as `Busy` or a timeout if one of them is dead. Not measured.
+**Cost.** A call of a method that no replica has tries [all of them](declines-use-up-a-calls-attempts.md) before it says so, and can end as `Busy` or a timeout if one of them is dead. Not measured.

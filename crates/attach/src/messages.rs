@@ -83,6 +83,8 @@ pub(crate) struct Welcome {
     pub(crate) cpus: Vec<Option<usize>>,
     pub(crate) last_turn: u32,
     pub(crate) hang_limit: Duration,
+    /// The host's address and its aliases.
+    pub(crate) addresses: Vec<SocketAddr>,
 }
 
 /// A request for the service to answer.

@@ -7,9 +7,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use oncue_proto::{
-    Call, Caller, Downlink, Ending, MESSAGE_BYTES_MAX, Origin, Refusal, Settings, Time,
-};
+use oncue_proto::{Call, Caller, Downlink, Ending, Origin, Refusal, Settings, Time};
 use oncue_sync::atomic::AtomicBool;
 use smallvec::smallvec;
 
@@ -108,11 +106,11 @@ impl Dialer {
         (sink, token): (Arc<dyn Sink>, u64),
         cancel_id: Option<u64>,
     ) -> usize {
-        let (lane, bytes) = (self.lane_of(&call), call.payload.len());
+        let (lane, too_large) = (self.lane_of(&call), call.bytes_if_too_large());
         let is_flooded = self.is_flooded(lane, &call);
         let mut piece = Piece::new(sink, cancel_id, 1);
         piece.push(call, token);
-        if bytes > MESSAGE_BYTES_MAX {
+        if let Some(bytes) = too_large {
             piece.refuse(|| Ending::too_large(bytes));
         } else if is_flooded {
             self.note_shed(1);
@@ -149,8 +147,8 @@ impl Dialer {
         let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
         for (call, token) in calls {
             let lane = self.lane_of(&call);
-            if call.payload.len() > MESSAGE_BYTES_MAX {
-                let outcome = Ending::too_large(call.payload.len()).into();
+            if let Some(bytes) = call.bytes_if_too_large() {
+                let outcome = Ending::too_large(bytes).into();
                 finish_at_once(Arc::clone(sink), vec![(token, outcome)]);
             } else {
                 let piece = pieces[lane].get_or_insert_with(|| {

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use oncue_attach::Door;
 use oncue_host::Runtime;
 
@@ -128,12 +129,14 @@ impl Binding {
     /// Starts the cores.
     pub fn start(self) -> Result<Host, Error> {
         let Self { mut host, services, pollers, attachments } = self;
+        let addresses = Arc::new(ArcSwap::from_pointee(host.tenure.0.clone()));
         let hosted =
-            services.into_iter().map(|service| service.into_hosted(&host.client, &host.tenure.0));
+            services.into_iter().map(|service| service.into_hosted(&host.client, &addresses));
         let mut hosted: Vec<_> = hosted.collect::<Result<_, _>>()?;
         if let Some(config) = &attachments {
             let (cores, dialer) = (&host.runtime.config().cores, Arc::clone(host.runtime.dialer()));
-            let door = Door::open(config, cores, dialer, host.client.resolver())?;
+            let door =
+                Door::open(config, host.tenure.0.clone(), cores, dialer, host.client.resolver())?;
             hosted.extend(host.door.insert(door).services());
         }
         host.runtime.start(hosted, pollers)?;

@@ -16,7 +16,7 @@ use crate::{Buffer, Time};
 /// A host may well be called between its start and its announcement.
 const WARN_AFTER: Duration = Duration::from_secs(10);
 
-/// A port belongs to its process, so an address is enough to tell that process's hosts apart.
+/// An address is enough to tell apart the hosts that a process runs, or is attached to.
 static ENTRIES: LazyLock<ArcSwap<Vec<Entry>>> = LazyLock::new(ArcSwap::default);
 
 /// One shard of a named service, for [`Shard::asking_for`](crate::Shard::asking_for). A host
@@ -73,11 +73,10 @@ impl Part {
         Some(part)
     }
 
-    /// An attached service knows no address of its `host`, and has whatever its process has
-    /// announced.
+    /// Whether this process has announced it for any of the addresses of `host`.
     pub(crate) fn is_served_by(self, host: &[SocketAddr]) -> bool {
         let entries = ENTRIES.load();
-        let is_own = |it: &&Entry| it.name == self.name && (host.is_empty() || it.is_at(host));
+        let is_own = |it: &&Entry| it.name == self.name && it.is_at(host);
         let mut own = entries.iter().filter(is_own).peekable();
         if own.peek().is_none() && self.needs_announcing {
             warn_if_lasting();
@@ -98,7 +97,8 @@ fn warn_if_lasting() {
         WARNING.call_once(|| {
             tracing::warn!(
                 "declining calls for a shard that this process has not announced; call \
-                 `Names::announce`, even with a file, or take this host off that service's list"
+                 `Names::announce` with its host's address, even with a file, or take that host \
+                 off the service's list"
             );
         });
     }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use oncue_host::{Handler, Hosted, Request as RawRequest, Started};
 use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
@@ -19,6 +20,10 @@ pub enum Failure {
     Busy,
     /// The service's own error, for the caller to read.
     Error(String),
+    /// The handler has changed nothing, and the call is not meant for this host. It is treated as
+    /// an [unknown method](crate::ErrorKind::UnknownMethod) is: the caller reads this only once
+    /// every replica has said so.
+    NotHere(String),
 }
 
 /// A nested call's failure is an error, even when it was `Busy`: the handler that made it may
@@ -176,8 +181,12 @@ impl Service {
         self
     }
 
-    /// `host` is the addresses at which it is called, if it knows them.
-    pub(crate) fn into_hosted(self, client: &Client, host: &[SocketAddr]) -> Result<Hosted, Error> {
+    /// `host` is the addresses at which it is called. An attached service learns them later.
+    pub(crate) fn into_hosted(
+        self,
+        client: &Client,
+        host: &Arc<ArcSwap<Vec<SocketAddr>>>,
+    ) -> Result<Hosted, Error> {
         if let Some(method) = self.stray {
             let name = self.spec.name;
             return Err(Error::Invalid(format!(
@@ -185,14 +194,14 @@ impl Service {
             )));
         }
         let bind = |handler: Unbound| -> Handler {
-            let (client, host) = (client.clone(), host.to_vec());
+            let (client, host) = (client.clone(), Arc::clone(host));
             Box::new(
                 move |RawRequest { mut payload, is_traced, arrived_at, deadline, priority }| {
                     let trailer = is_traced.then(|| trailer::split(&mut payload));
                     let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
                         return undecodable("the request's trailer is malformed".into());
                     };
-                    if part.is_some_and(|part| !part.is_served_by(&host)) {
+                    if part.is_some_and(|part| !part.is_served_by(&host.load())) {
                         return Started::Done(Answer::Declined);
                     }
                     let trace = trace.map(Arc::new);
@@ -215,6 +224,9 @@ fn answer<T>(result: Result<T, Failure>, codec: Codec<T>) -> Answer {
     match result {
         Ok(response) => Answer::Response(Status::Ok, (codec.encode)(response)),
         Err(Failure::Busy) => Answer::Declined,
+        Err(Failure::NotHere(text)) => {
+            Answer::Response(Status::UnknownMethod, text.into_bytes().into())
+        }
         Err(Failure::Error(text)) => Answer::Response(Status::Failed, text.into_bytes().into()),
     }
 }

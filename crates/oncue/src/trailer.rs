@@ -6,8 +6,8 @@ use crate::{Buffer, Part, Trace};
 const HAS_TRACE: u8 = 1;
 const HAS_PART: u8 = 2;
 
-/// The most that follows a trace context.
-pub(crate) const AFTER_TRACE_BYTES_MAX: usize = 22;
+/// The most that follows a trace context. It does not count against the limit on a request.
+pub(crate) const AFTER_TRACE_BYTES_MAX: usize = oncue_proto::TRAILER_ROOM_BYTES;
 
 /// Says whether anything was added.
 pub(crate) fn append(request: &mut Buffer, trace: Option<&Trace>, part: Option<Part>) -> bool {

@@ -10,6 +10,14 @@ use crate::tuning::{INCAST_SENDERS, LATE_AFTER_LIMITS, QUEUE_TARGET_SHARE};
 /// The largest request or response: gRPC's usual limit of 4 MiB, and 64 KiB for its metadata.
 pub const MESSAGE_BYTES_MAX: usize = (4 << 20) + (64 << 10);
 
+/// How far a request's trailer may take it over [`MESSAGE_BYTES_MAX`].
+pub const TRAILER_ROOM_BYTES: usize = 22;
+
+/// How much of a request of these `bytes` counts against [`MESSAGE_BYTES_MAX`].
+pub(crate) fn counted_bytes(bytes: usize, has_trailer: bool) -> usize {
+    bytes.saturating_sub(if has_trailer { TRAILER_ROOM_BYTES } else { 0 })
+}
+
 /// The longest that a call may be given, and so the longest that a server remembers one.
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 

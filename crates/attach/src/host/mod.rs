@@ -48,6 +48,7 @@ pub type Resolve = Box<dyn Fn(&[SocketAddr]) -> Result<Arc<Replicas>, Error> + S
 
 /// What all of a host's attached services have in common.
 struct House {
+    addresses: Vec<SocketAddr>,
     cpus: Vec<Option<usize>>,
     hang_limit: Duration,
     dialer: Arc<Dialer>,
@@ -64,8 +65,10 @@ pub struct Door {
 
 impl Door {
     /// Listens for the services of `config`, which will run on `cores` and call through `dialer`.
+    /// The host is called at `addresses`.
     pub fn open(
         config: &AttachConfig,
+        addresses: Vec<SocketAddr>,
         cores: &Cores,
         dialer: Arc<Dialer>,
         resolve: Resolve,
@@ -75,8 +78,14 @@ impl Door {
         }
         let cpus = (0..cores.count()).map(|core| cores.cpu(core)).collect();
         let warden = Warden::new(cores.count());
-        let house =
-            Arc::new(House { cpus, hang_limit: config.hang_limit, dialer, resolve, warden });
+        let house = Arc::new(House {
+            addresses,
+            cpus,
+            hang_limit: config.hang_limit,
+            dialer,
+            resolve,
+            warden,
+        });
         let lodgings = config.services.iter().map(|service| Lodging::new(service, &house));
         let lodgings = lodgings.collect::<Result<_, _>>()?;
         let listener = listen(&config.socket).map_err(|error| {

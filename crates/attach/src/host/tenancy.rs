@@ -85,7 +85,8 @@ impl Tenancy {
             desks.push(CachePadded::new(Desk { turn, is_lent, recalls, visits }));
             files.push(workers_end.into());
         }
-        let welcome = Welcome { cpus: house.cpus.clone(), last_turn, hang_limit: house.hang_limit };
+        let (cpus, addresses) = (house.cpus.clone(), house.addresses.clone());
+        let welcome = Welcome { cpus, last_turn, hang_limit: house.hang_limit, addresses };
         let tenancy = Self {
             name: lodging.name,
             about,

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_host::{Outcome, Sink, finish_at_once};
-use oncue_proto::{Buffer, Call, Ending, MESSAGE_BYTES_MAX, Refusal, Time};
+use oncue_proto::{Buffer, Call, Ending, Refusal, Time};
 use rustc_hash::FxHashMap;
 
 use super::session::Session;
@@ -37,8 +37,8 @@ impl Session {
         token: u64,
         turned_away: &AtomicU64,
     ) {
-        if call.payload.len() > MESSAGE_BYTES_MAX {
-            let outcome = Ending::too_large(call.payload.len()).into();
+        if let Some(bytes) = call.bytes_if_too_large() {
+            let outcome = Ending::too_large(bytes).into();
             return finish_at_once(sink, vec![(token, outcome)]);
         }
         let replicas: Addresses = call.replicas.addresses().collect();

@@ -9,13 +9,14 @@ mod session;
 mod worker;
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use oncue_host::{Error, Hosted, Outcome, Sink};
 use oncue_proto::{Call, Refusal, Time};
 
@@ -30,6 +31,7 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub struct Uplink {
     socket: PathBuf,
     session: ArcSwapOption<Session>,
+    host_addresses: Arc<ArcSwap<Vec<SocketAddr>>>,
     calls_started: AtomicU64,
     calls_turned_away: AtomicU64,
     is_stopping: AtomicBool,
@@ -52,7 +54,13 @@ impl Uplink {
     /// For the host that listens at `socket`. Nothing happens until [`serve`](Self::serve).
     pub fn new(socket: PathBuf) -> Self {
         let (session, calls_started, calls_turned_away, is_stopping) = Default::default();
-        Self { socket, session, calls_started, calls_turned_away, is_stopping }
+        let host_addresses = Arc::default();
+        Self { socket, session, host_addresses, calls_started, calls_turned_away, is_stopping }
+    }
+
+    /// The address and the aliases of the host that it last attached to, kept up to date.
+    pub fn host_addresses(&self) -> Arc<ArcSwap<Vec<SocketAddr>>> {
+        Arc::clone(&self.host_addresses)
     }
 
     /// Runs `service` until it is replaced or stopped, and has answered all that it was given.
@@ -78,6 +86,7 @@ impl Uplink {
 
     /// Stays with a session to its end. Returns whether the host has released the service.
     fn see_out(&self, session: &Arc<Session>, started_at: Time) -> Result<bool, Error> {
+        self.host_addresses.store(session.welcome.addresses.clone().into());
         // A handler may make a call as soon as the host hears this, but no call may go before it.
         let calls = session.calls.lock();
         self.session.store(Some(Arc::clone(session)));

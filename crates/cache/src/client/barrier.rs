@@ -14,6 +14,7 @@ use super::gates::{ServerGate, Waiter};
 use super::pause;
 use super::read::{ReadSink, Reader};
 use super::routes::Routes;
+use super::strangers::Strangers;
 use super::write::as_if_by_replica;
 use crate::wire::split_notice;
 
@@ -33,6 +34,7 @@ pub(super) struct Barrier {
     rank: usize,
     attempts: u32,
     silences: u32,
+    strangers: Strangers,
 }
 
 impl Barrier {
@@ -41,8 +43,9 @@ impl Barrier {
         let (_, deadline) = routes.cache.deadlines(deadline);
         let (rank, timeout) =
             (routes.place(shard).leader_hint.load(Relaxed), deadline - oncue::now());
-        let (key, attempts, silences) = (key.into(), 0, 0);
-        Self { routes, shard, key, sink, deadline, timeout, rank, attempts, silences }.ask();
+        let (key, attempts, silences, strangers) = (key.into(), 0, 0, Strangers::default());
+        Self { routes, shard, key, sink, deadline, timeout, rank, attempts, silences, strangers }
+            .ask();
     }
 
     fn ask(self) {
@@ -102,6 +105,9 @@ impl Barrier {
                 let answer = place.read_answer(&bytes);
                 let sign = Sign::of(&answer, split_notice(&bytes).1);
                 (answer, Some(sign))
+            }
+            Outcome::Response(Err(it)) if self.strangers.passes_over(&it, rank, place.replicas) => {
+                (Answer::Refused(Refusal::NotLeader(None)), None)
             }
             Outcome::Response(Err(error)) => {
                 gate.leave(shard, None);

@@ -14,6 +14,7 @@ mod room;
 mod routes;
 mod seen;
 mod session;
+mod strangers;
 mod write;
 mod writers;
 

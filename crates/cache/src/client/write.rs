@@ -19,6 +19,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use super::gates::{ServerGate, Waiter};
 use super::pause;
 use super::routes::Routes;
+use super::strangers::Strangers;
 use super::writers::Writers;
 use crate::unique::unique;
 use crate::wire::{join, split_notice};
@@ -36,6 +37,7 @@ pub(super) struct ShardWriter {
     last_refusal: AtomicCell<oncue::Refusal>,
     /// The time that its latest write was given.
     timeout_us: AtomicU32,
+    strangers: Strangers,
 }
 
 enum Input {
@@ -89,6 +91,7 @@ impl ShardWriter {
                 writer: Mutex::new(writer),
                 last_refusal: AtomicCell::new(oncue::Refusal::Deadline),
                 timeout_us: AtomicU32::new(0),
+                strangers: Strangers::default(),
             })
         })
     }
@@ -307,8 +310,16 @@ impl ShardWriter {
         });
     }
 
-    fn finish(self: &Arc<Self>, Sending { gate, sent_at, size_time, .. }: Sending, input: Input) {
-        let timeout = self.timeout();
+    fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
+        let Sending { gate, rank, sent_at, size_time, .. } = sending;
+        let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
+        match &input {
+            Input::Error(error) if self.strangers.passes_over(error, rank, replicas) => {
+                input = Input::Undelivered(oncue::Refusal::Declined);
+            }
+            Input::Answer(_, Some(_)) => self.strangers.forget(),
+            _ => {}
+        }
         gate.leave(
             self.shard,
             sign_of(&input).map(|sign| Sample { sign, sent_at, size_time, timeout }),

@@ -276,7 +276,7 @@ fn other_history() -> Failure {
 }
 
 fn not_here() -> Failure {
-    Failure::Error(
+    Failure::NotHere(
         "the server holds no such shard; give it and the caller the same cluster's map".into(),
     )
 }

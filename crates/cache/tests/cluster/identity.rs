@@ -8,7 +8,7 @@ use oncue_cache::{Cache, CacheEntry, Epoch, RosterEntry, Server, ShardMap, Write
 use oncue_fleet::Terms;
 use oncue_testing::wait_until;
 
-use crate::harness::{Cluster, get, write};
+use crate::harness::{Cluster, get, insist, write};
 
 /// `mislead` changes a client's map, and is given the shard's true epoch. That client must get
 /// nothing, and the others must not notice.
@@ -130,4 +130,29 @@ fn a_kept_map_names_etcd_even_while_its_server_doubts_it() {
         assert!(!restart(&mut cluster, Cluster::stop_process));
         assert!(!restart(&mut cluster, Cluster::stop_process));
     }
+}
+
+/// The stranger is first a server of another cluster with the same names, and then no server.
+#[test]
+fn a_stranger_at_a_replicas_address_fails_no_call() {
+    let mut cluster = Cluster::new(3, 6);
+    let session = cluster.session();
+    let keys = Vec::from_iter((0..30).map(|key| format!("key {key}")));
+    keys.iter().for_each(|key| _ = write(&session, Write::set(key.as_str(), "value")));
+    cluster.stop(0);
+    let entry = cluster.map.servers[0].clone();
+    let mut others = Cluster::stopped(1, 1, |_| {});
+    others.map = ShardMap::spread(vec![entry.clone()], &["test"], 1);
+    others.start_stopped();
+    let use_all = |sessions: [oncue_cache::Session; 2]| {
+        for (key, session) in keys.iter().zip(sessions.iter().cycle()) {
+            assert!(insist(|| session.get_linearizable(key.as_bytes())).is_some());
+            assert_eq!(get(session, key).unwrap(), b"value");
+            write(session, Write::set(key.as_str(), "value"));
+        }
+    };
+    use_all([session.clone(), cluster.session()]);
+    others.stop(0);
+    let _stranger = (cluster.bind)(entry.address).start().unwrap();
+    use_all([session.clone(), cluster.session()]);
 }

@@ -172,7 +172,8 @@ impl Client {
     }
 
     /// Whether a refused call is tried again. It is, on that same credit, up to six attempts in
-    /// all. Those at servers that have gone silent do not count.
+    /// all. Those at servers that have gone silent do not count, and replicas that decline it keep
+    /// no other from being asked.
     #[must_use]
     pub fn with_retries(&self, may_retry: bool) -> Self {
         Self { may_retry, ..self.clone() }

@@ -15,7 +15,7 @@ use super::{Call, Caller, Ending, Refusal, Route};
 use crate::credit::{Clearance, Overload};
 use crate::tuning::{LOAD_TARGET, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Reason, Report};
-use crate::{MESSAGE_BYTES_MAX, REPLICAS_MAX, Settings, Time};
+use crate::{REPLICAS_MAX, Settings, Time};
 
 const CALLS_MAX: usize = 1 << 16;
 const ATTEMPTS_MAX: u32 = 6;
@@ -27,6 +27,8 @@ pub(super) struct OpenCall<T> {
     /// The eldest first, and each at another replica. A silent one may only be late, so it stays.
     pub(super) attempts: ArrayVec<usize, REPLICAS_MAX>,
     pub(super) attempts_made: u32,
+    /// How many of those were declined.
+    declines: u32,
     /// One bit for each replica.
     pub(super) tried: u8,
     /// Those of them that refused it, and did not just send it on.
@@ -74,9 +76,16 @@ impl<T> OpenCall<T> {
     /// Another service may have taken its address, so it does while any other may know better.
     pub(super) fn passes_over(&mut self, replica: usize) -> bool {
         self.strangers |= 1 << replica;
-        let may_retry = self.call.may_retry && self.attempts_made < ATTEMPTS_MAX;
         let has_other = (self.strangers.count_ones() as usize) < self.call.replicas.routes.len();
-        self.attempts.len() > 1 || self.refused & !self.strangers != 0 || may_retry && has_other
+        self.attempts.len() > 1
+            || self.refused & !self.strangers != 0
+            || self.call.may_retry && has_other
+    }
+
+    /// The attempts that count when it goes to a replica that has not refused it. The limit spares
+    /// servers that are loaded, so those that decline must not use up the way to one that is well.
+    fn attempts_counted(&self) -> u32 {
+        self.attempts_made - self.declines
     }
 
     /// When it ends, unless it is answered. One that has not been sent is refused a little early.
@@ -88,7 +97,7 @@ impl<T> OpenCall<T> {
 impl<T> Caller<T> {
     /// Starts a call. `token` comes back exactly once, from [`poll_ending`](Self::poll_ending).
     pub fn start(&mut self, now: Time, call: Call, token: T) {
-        assert!(call.payload.len() <= MESSAGE_BYTES_MAX);
+        assert!(call.bytes_if_too_large().is_none());
         if call.deadline - call.margin() <= now {
             call.note_own_wait(now, Duration::ZERO, &self.settings);
             self.counters.shed += 1;
@@ -108,6 +117,7 @@ impl<T> Caller<T> {
             token,
             attempts: ArrayVec::new(),
             attempts_made: 0,
+            declines: 0,
             tried: 0,
             refused: 0,
             strangers: 0,
@@ -342,13 +352,13 @@ impl<T> Caller<T> {
     /// Opens an attempt at a replica that has not been tried, or else at one that only sent the
     /// call on, and may be the best after all. Says whether there was one.
     fn try_elsewhere(&mut self, now: Time, key: usize) -> bool {
-        let OpenCall { call, attempts, attempts_made, tried, refused, .. } = &self.calls[key];
+        let open @ OpenCall { call, attempts, tried, refused, .. } = &self.calls[key];
         let spent = attempts.iter().fold(*refused, |all, &it| all | 1 << self.attempts[it].replica);
         let leaves_one = |&left_out: &u8| call.replicas.has_untried(now, call.rank(), left_out);
         let left_out = [*tried, spent].into_iter().find(leaves_one);
         // The limit spares live servers. Dead ones must not use up the way back to one of those.
         let is_silent = |&&it: &&usize| call.replicas.routes[self.attempts[it].replica].is_silent();
-        let counted = *attempts_made - attempts.iter().filter(is_silent).count() as u32;
+        let counted = open.attempts_counted() - attempts.iter().filter(is_silent).count() as u32;
         let Some(left_out) = left_out.filter(|_| counted < ATTEMPTS_MAX) else {
             return false;
         };
@@ -371,6 +381,7 @@ impl<T> Caller<T> {
         if open.call.is_write && why == Reason::Forgotten && may_have_run {
             return self.end(key, Ending::Timeout);
         }
+        open.declines += u32::from(why == Reason::Declined);
         let refusal = match why {
             Reason::Busy => Refusal::Deadline,
             Reason::Overloaded => Refusal::Overloaded,
@@ -387,8 +398,8 @@ impl<T> Caller<T> {
                 self.probe(now, eldest);
             }
         }
-        let OpenCall { call, attempts, attempts_made, .. } = &self.calls[key];
-        let may_retry = call.may_retry && *attempts_made < ATTEMPTS_MAX;
+        let open @ OpenCall { call, attempts, .. } = &self.calls[key];
+        let may_retry = call.may_retry && open.attempts_counted() < ATTEMPTS_MAX;
         let may_move = match why {
             // A hedge that is deflected goes on, since the attempt beside it is still stuck.
             Reason::Deflected => true,
@@ -403,19 +414,29 @@ impl<T> Caller<T> {
         if may_retry && may_move && self.try_elsewhere(now, key) {
             return self.counters.retries += 1;
         }
-        let OpenCall { call, attempts, attempts_made, .. } = &self.calls[key];
+        let OpenCall { call, attempts, attempts_made, refused, .. } = &self.calls[key];
         if !attempts.is_empty() {
             return;
         }
         // The reasons that count as declining may soon pass. For the others waiting would not help.
         let retry_at = now + (timeout * *attempts_made).mul_f32(self.random.random_range(0.0..1.0));
-        if !may_retry || refusal != Refusal::Declined || retry_at >= call.deadline {
-            call.replicas.origin.expect_no_response(now, self.calls[key].booking);
-            return self.end(key, Ending::Busy(refusal));
+        let may_wait = may_retry && refusal == Refusal::Declined;
+        if may_wait && *attempts_made < ATTEMPTS_MAX && retry_at < call.deadline {
+            self.counters.retries += 1;
+            self.calls[key].retry_at = retry_at;
+            return self.set_timer(key);
         }
-        self.counters.retries += 1;
-        self.calls[key].retry_at = retry_at;
-        self.set_timer(key);
+        // A silent replica may only have stalled. It comes last since the call then stays with it,
+        // and a write that it never answered would be in doubt.
+        if may_wait
+            && !call.is_write
+            && let Some(replica) = call.replicas.last_resort(now, call, *refused)
+        {
+            self.counters.retries += 1;
+            return self.open_attempt(now, key, replica);
+        }
+        call.replicas.origin.expect_no_response(now, self.calls[key].booking);
+        self.end(key, Ending::Busy(refusal));
     }
 
     /// The server is not the incarnation that `session` was with, so nothing sent on it will be
@@ -429,7 +450,7 @@ impl<T> Caller<T> {
             // A shard that names one server twice can have two attempts of a call on one session.
             let Some(open) = self.calls.get(attempt.call) else { continue };
             let may_have_run = open.call.is_write && attempt.may_have_run();
-            if !may_have_run && open.attempts_made < ATTEMPTS_MAX {
+            if !may_have_run && open.attempts_counted() < ATTEMPTS_MAX {
                 self.open_attempt(now, attempt.call, attempt.replica);
             } else if open.attempts.is_empty() {
                 self.end(attempt.call, Ending::Timeout);

@@ -67,9 +67,9 @@ pub struct Call {
     pub method: MethodId,
     /// Whether it must run at most once.
     pub is_write: bool,
-    /// The request, of at most [`MESSAGE_BYTES_MAX`](crate::MESSAGE_BYTES_MAX).
+    /// The request, which must not be [too large](Self::bytes_if_too_large).
     pub payload: Buffer,
-    /// Whether the request ends with a trace context, which the transport does not read.
+    /// Whether the request ends with a trailer, which the transport does not read.
     pub is_traced: bool,
     /// When it was handed over, as [`plan_page`] does. It may have waited for its lane since.
     pub started_at: Time,
@@ -84,6 +84,12 @@ pub struct Call {
 }
 
 impl Call {
+    /// The size of its request without the room for a trailer, if that is over the limit.
+    pub fn bytes_if_too_large(&self) -> Option<usize> {
+        let bytes = crate::settings::counted_bytes(self.payload.len(), self.is_traced);
+        (bytes > crate::MESSAGE_BYTES_MAX).then_some(bytes)
+    }
+
     /// The lane that should make it, modulo however many the host has.
     pub fn lane(&self) -> usize {
         self.replicas.lane(self.first_replica) + usize::from(self.stripe)

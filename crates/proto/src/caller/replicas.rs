@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 
 use super::route::Class;
-use super::{Origin, Route};
+use super::{Call, Origin, Route};
 use crate::Time;
 use crate::credit::Cutoffs;
 
@@ -84,6 +84,19 @@ impl Replicas {
             tried & 1 << replica == 0 && route.class(now, rank) == Class::Willing
         };
         self.routes.iter().enumerate().any(is_untried)
+    }
+
+    /// Of those that have not `refused` a call, the one that fell silent last. One that has been
+    /// silent for longer than the call's whole time is taken for dead.
+    pub(super) fn last_resort(&self, now: Time, call: &Call, refused: u8) -> Option<usize> {
+        let is_left = |(replica, route): &(usize, &Arc<Route>)| {
+            refused & 1 << replica == 0
+                && route.is_silent()
+                && route.silent_for(now) < call.deadline - call.started_at
+                && !route.is_cut_off(now, call.rank())
+        };
+        let left = self.routes.iter().enumerate().filter(is_left);
+        left.min_by_key(|(_, route)| route.silent_for(now)).map(|(replica, _)| replica)
     }
 
     /// Draws one from the best class: those that answer and have not been tried, or else those that

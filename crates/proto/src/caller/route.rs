@@ -99,7 +99,7 @@ impl Route {
         }
     }
 
-    fn silent_for(&self, now: Time) -> Duration {
+    pub(super) fn silent_for(&self, now: Time) -> Duration {
         now - Time::from_nanos(self.silent_since_ns.load(Relaxed))
     }
 

@@ -10,6 +10,7 @@ use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::credit::Class;
 use crate::message::{Bar, Inbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
+use crate::settings::counted_bytes;
 use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
@@ -52,7 +53,7 @@ impl Server {
         let prefix = if announce.prefix <= self.prefix_bytes_max() { announce.prefix } else { 0 };
         let size = announce.size as usize;
         let needs_grant = prefix < announce.size;
-        if size > MESSAGE_BYTES_MAX {
+        if counted_bytes(size, is_traced) > MESSAGE_BYTES_MAX {
             self.counters.oversized += 1;
             return self.turn_down(key, Reason::Busy);
         }
