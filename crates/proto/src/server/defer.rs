@@ -215,7 +215,7 @@ impl Server {
             let behind_all = now + self.workers.soonest_start_in(request.target());
             (Duration::MAX, behind_all.min(request.announced_at + request.wait).max(now))
         };
-        if !self.refuses(now, key, (waited, soonest_start)) {
+        if !self.refuses(now, key, (waited, soonest_start)) && !self.hurry(now, key) {
             // The gaps between reviews double, so that a long line costs little to keep.
             let gap = waited.max(self.settings.queue_target()).min(TEND_EVERY);
             self.review_in(now, key, gap.min(until_believed));

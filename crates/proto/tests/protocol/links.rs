@@ -4,7 +4,7 @@ use oncue_proto::{Call, Settings};
 use rand::Rng;
 
 use crate::workers::{OTHER_READ, READ, WRITE};
-use crate::world::{Record, World, micros};
+use crate::world::{Record, TIMEOUT, World, micros};
 
 /// Its callers have sessions, and know that `READ` answers with `response_bytes`.
 fn warm_world(clients: usize, response_bytes: usize) -> World {
@@ -134,6 +134,27 @@ fn a_small_granted_request_passes_large_ones() {
     world.run_for(micros(400));
     assert!(world.is_answered(calls[3]) && !world.is_answered(calls[2]));
     world.assert_drains();
+}
+
+/// It stands for a leader's heartbeats, which followers must have within 50 ms.
+#[test]
+fn a_small_call_of_the_top_rank_that_was_deferred_does_not_wait_out_a_flood_of_large_ones() {
+    let mut world = World::new(1, Settings { link_gbit: 1.0, ..Settings::default() }, 9);
+    world.warm_up();
+    let patient = |call: Call| Call { deadline: call.started_at + 5 * TIMEOUT, ..call };
+    let mut heartbeats = Vec::new();
+    for step in 0..100 {
+        world.call_with(1 + step % 8, WRITE, (300_000, 8), patient);
+        if step % 10 == 9 {
+            heartbeats.push(world.call_with(0, WRITE, (2_000, 8), patient));
+            world.stall_server(micros(1_500));
+        }
+        world.run_for(micros(2_000));
+    }
+    world.assert_drains();
+    let longest = heartbeats.iter().map(|&call| world.latency(call)).max().unwrap();
+    assert!(heartbeats.iter().all(|&call| world.is_answered(call)), "{longest:?}");
+    assert!(longest < micros(8_000), "{longest:?}");
 }
 
 #[test]
