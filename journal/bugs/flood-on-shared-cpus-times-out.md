@@ -7,8 +7,8 @@
   with 0.8% failing. The second flush may be much of that: with the gates held open it saved 1,100, with 11% failing.
 - With 300 callers and three servers in one process on eight CPUs, up to 2.2% timed out.
 - With values of 500 KB and servers of one CPU, 1 to 2% timed out at two to four times the connections that fill them, and 0.3% or less beyond that.
-- With values of 500 KB, four servers on two CPUs and 64 connections, 7 to 9% timed out and 25 to 55 were saved a second. Some steps of 1.5 s had elections, which were not traced.
-  `98c567c` saved one a second there, and half timed out.
+- With values of 500 KB, four servers on two CPUs and 64 connections, 7 to 9% timed out and 25 to 55 were saved a second. Some steps of 1.5 s had elections.
+  `98c567c` saved one a second there, and half timed out. [Most of that is mended](large-floods-pass-the-gates.md), but more than 4 in 1,000 still time out at times.
 - With such values, 100 callers and three servers in one process, 5 to 65 were saved in 2 s, where eight writers saved over 1,000. Another caller's small writes were mostly refused meanwhile. That was not traced either.
 
 **Cause.** Where threads wait for CPUs, an attempt takes 6 ms with no flood at all, and one in a hundred takes three times the median. Most of that is spent in
@@ -20,6 +20,22 @@ They raised the timeouts along with the rates: with four servers on two CPUs tha
 In simulation, a flood of servers that wait 2.8 ms for a CPU keeps to 4 timeouts in 1,000 only by saving about a third of what a light load does.
 With four servers on two CPUs, four fifths of a write's time is spent after its leader has taken it, and a disk's two flushes together are about a tenth.
 Letting calls wait 30 ms for a core changed nothing that stood out from the noise, nor did sending every frame at once.
-Not tried: longer turns for each shard, one call for many sessions' writes, and a leader that forecasts by its slow rounds and not its quickest.
 
-**Test.** `few_writes_time_out_in_a_flood_whose_callers_and_servers_share_their_cpus`.
+These were then tried in alternating steps of 1.5 or 2 s, with 32 connections to four servers on two CPUs. None is kept.
+
+| Tried | Saved a second | Timeouts |
+|---|---|---|
+| Nothing | 6,900 to 9,400 | 0.13 to 0.40% |
+| Turns of 32 attempts for each shard, and not 8 | 6,700; 8,400 | 0.82%; 0.21% |
+| A server refuses a write that has less time left than the mean of all its shards' saves and two mean deviations | 7,300 to 10,200 | 0.01 to 0.37% |
+| The same with four | 5,100; 6,900 | 0.38%; 0.14% |
+| A margin of seven deviations at the gate, and not five | 7,400; 8,100 | 0.08%; 0.39% |
+| The engine's refusal shrinks the window | 6,100; 8,100 | 0.35%; 0.37% |
+| The servers' threads run as `SCHED_BATCH` | 10,400; 11,000 | 0.19%; 0.07% |
+
+The forecast halved the timeouts of large values, but added nothing that stood out once those were spaced, and one slow shard would raise it for all.
+`SCHED_BATCH` also cut the engine's refusals to a fifth. But beside programs that never sleep it saved 40% less of a light load, and had timeouts where there had been none.
+Slices of 0.1 to 0.5 ms for the cores did not help. What mattered most was the time that the hypervisor took: in steps that lost a fifth of it, 3 to 10% timed out. The table leaves such steps out.
+Not tried: one call for many sessions' writes.
+
+**Test.** `few_writes_time_out_in_a_flood_whose_callers_and_servers_share_their_cpus`, `a_flood_of_large_values_on_two_cpus_has_few_timeouts_and_no_election`.

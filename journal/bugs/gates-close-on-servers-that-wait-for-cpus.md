@@ -37,6 +37,7 @@ The fit takes a machine that has slowed for one that is loaded, since at a stead
 - Without the fit, four connections saved 1.7 times as much, but 32 saved no more and had four times the timeouts. Giving the places up sooner undid both. With 48 places in place of 24, up to 14% timed out at 32 connections.
 - With no gate, no limit for the engine, no turns and no forecast, the best steps saved 3,600 to 4,800, and in slow spells 10 to 14% timed out. So the servers may be slower than they were, too.
   Leaving out the second flush, or sending every frame at once, changed nothing that stood out from the noise.
+- [Longer turns, a server's own forecast and the scheduler's settings](flood-on-shared-cpus-times-out.md) did not end it. With four connections, 0.3 to 2.4% were refused in steps that lost under 7% of their time to the hypervisor, and 16 to 49% in those that lost over 20%.
 
 **Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`, `few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus`.
 On real hosts, `a_few_pipelines_to_servers_that_share_two_cpus_are_not_refused` still fails at times.

@@ -9,6 +9,7 @@ With faults and no flood, two runs in seven had a few replies of up to 54 ms.
 A request may use 40 ms, so a wait of over 10 near its end makes it late. The replies without a flood were not traced.
 
 **Fix.** None was found. Fewer threads (two or one for the connections, and one for calls) and a scheduler's slice of 0.3 ms each left late replies in most runs.
+`SCHED_BATCH`, for all of a gateway's threads or for either kind, changed nothing that stood out. In those 15 steps, each that had more than three late replies had also lost 2% or more of its time to the hypervisor.
 Give each gateway CPUs of its own, or a shorter `--timeout-ms`.
 
 **Test.** `gateways_that_share_two_cpus_reply_in_time_in_a_flood`.

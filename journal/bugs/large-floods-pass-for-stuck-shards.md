@@ -11,4 +11,4 @@ happened to meet no queue made every silent shard stuck for a second.
 **Test.** `a_shard_is_not_taken_for_stuck_where_refusals_meet_a_queue`.
 
 **Cost.** None was measured. In eight alternating steps of 1.5 s each, the attempts in such places fell from 3,363 to 1,061, the writes saved rose from 25 a second to 38, and timeouts fell from 10.8% to 8.3%.
-The shards' terms rose by 15 in the steps without it and by 31 in those with it. [The timeouts and elections are still open](flood-on-shared-cpus-times-out.md).
+The shards' terms rose by 15 in the steps without it and by 31 in those with it. [The timeouts](large-floods-pass-the-gates.md) and [the elections](heartbeats-wait-behind-large-writes.md) had other causes.

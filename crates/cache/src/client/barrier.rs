@@ -58,7 +58,8 @@ impl Barrier {
         let gate = gates.to(routes.place(shard).whereabouts.load().addresses[rank]);
         let deadline = oncue_store::Time::from_nanos(self.deadline.as_nanos());
         // It is counted first, since another thread may have its verdict at any time.
-        let want = Want { shard, deadline, timeout, crowd: gates.crowd.fetch_add(1, Relaxed) };
+        let crowd = gates.crowd.fetch_add(1, Relaxed);
+        let want = Want { shard, deadline, timeout, crowd, size_time: Duration::ZERO };
         let mut this = Some(self);
         let waiter = || Waiter::Barrier(Box::new(this.take().expect("it is asked for once")));
         match gate.enter(waiter, want, routes.is_away(shard, rank)).zip(this) {
@@ -170,7 +171,8 @@ mod tests {
 
         // As many as a server that is away is given, so that there is no room in any case.
         let (gate, places) = (cache.barrier_gates.to(server.address()), 0..1024);
-        let want = Want { shard: 0, deadline: oncue_store::Time::MAX, timeout, crowd: 0 };
+        let (deadline, size_time) = (oncue_store::Time::MAX, Duration::ZERO);
+        let want = Want { shard: 0, deadline, timeout, crowd: 0, size_time };
         places.clone().for_each(|_| _ = gate.enter(|| unreachable!(), want, true));
         let patient = session(timeout);
         let waiting = Vec::from_iter((0..200).map(|_| patient.get_linearizable(b"k")));

@@ -174,10 +174,10 @@ impl ShardWriter {
             }
             Input::Resume => writer.resume(),
         }
-        let step = writer.poll_through(now, |rank, deadline| {
+        let step = writer.poll_through(now, |rank, deadline, size_time| {
             let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
-            let want =
-                Want { shard, deadline, timeout: self.timeout(), crowd: crowd.load(Relaxed) };
+            let timeout = self.timeout();
+            let want = Want { shard, deadline, timeout, crowd: crowd.load(Relaxed), size_time };
             let waiter = || Waiter::Writer(Arc::clone(self));
             let verdict = gate.enter(waiter, want, self.routes.is_away(shard, rank));
             match verdict {

@@ -7,6 +7,7 @@
 
 mod pace;
 mod slope;
+mod spacing;
 mod stuck;
 mod usher;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use self::pace::Pace;
 pub use self::pace::{Sample, Sign};
+use self::spacing::is_large;
 pub use self::usher::{Notice, Usher, Visit};
 use crate::{PAUSE, Time};
 
@@ -39,6 +41,8 @@ pub struct Want {
     pub timeout: Duration,
     /// How many writers wait at all of its process's gates.
     pub crowd: usize,
+    /// The time that its attempt will be given for its size, at least.
+    pub size_time: Duration,
 }
 
 /// What a [`Gate`] tells a writer.
@@ -58,9 +62,16 @@ pub enum Verdict {
     },
 }
 
-/// One shard's writers, by the time after which each is refused.
-struct Line<Waiter> {
+/// Large attempts may have to wait while small ones go, so a shard has a line for each.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Kind {
     shard: usize,
+    is_large: bool,
+}
+
+/// Writers, by the time after which each is refused.
+struct Line<Waiter> {
+    kind: Kind,
     waiters: BTreeMap<(Time, u64), (Time, Waiter)>,
 }
 
@@ -93,23 +104,24 @@ impl<Waiter> Gate<Waiter> {
         now: Time,
         waiter: impl FnOnce() -> Waiter,
     ) -> Option<Verdict> {
+        let kind = Kind { shard: want.shard, is_large: is_large(want.size_time) };
         let needed = self.pace.time_needed(want.timeout);
         let send_by = want.deadline.saturating_sub(needed);
-        let may_go = self.lines.iter().all(|line| !self.has_room(line.shard, now))
-            && self.has_room(want.shard, now);
-        let is_exempt = self.pace.exempts(want.shard, now);
+        let may_go = self.lines.iter().all(|line| !self.has_room(line.kind, now))
+            && self.has_room(kind, now);
+        let is_exempt = self.pace.exempts(want.shard, now) && self.is_due(kind, now);
         // A writer has one attempt open at a time, so the rest of a pipeline would wait a whole
         // attempt for the first write. Where that is long, a moment in line lets them go together.
         let gathers = self.pace.is_slow(want.timeout) && now + 2 * PAUSE < send_by;
         // An idle gate always tries, or it would never learn that attempts are quick again.
         if (may_go && !gathers || is_exempt) && (now < send_by || self.pace.is_idle(now)) {
-            return Some(self.admit(want.shard, want.deadline, now));
+            return Some(self.admit(kind, want.deadline, now));
         }
         if send_by <= now {
             self.pace.heed(None);
             return Some(Verdict::Refuse { until: now + needed });
         }
-        let place = self.lines.iter().position(|line| line.shard == want.shard);
+        let place = self.lines.iter().position(|line| line.kind == kind);
         let is_long = place.is_some_and(|it| self.lines[it].waiters.len() >= LINE_WRITERS_MIN);
         if is_long && TIMEOUT_A_WAITING_WRITER * want.crowd as u32 > want.timeout {
             self.overloaded_until = now + OVERLOAD_MEMORY;
@@ -117,7 +129,7 @@ impl<Waiter> Gate<Waiter> {
             return Some(Verdict::Refuse { until: want.deadline });
         }
         let place = place.unwrap_or_else(|| {
-            self.lines.push_back(Line { shard: want.shard, waiters: BTreeMap::new() });
+            self.lines.push_back(Line { kind, waiters: BTreeMap::new() });
             self.lines.len() - 1
         });
         self.last_number += 1;
@@ -164,22 +176,26 @@ impl<Waiter> Gate<Waiter> {
                 return Some((waiter, Verdict::Refuse { until }));
             }
         }
-        if !self.lines.iter().any(|line| self.has_room(line.shard, now)) {
+        if !self.lines.iter().any(|line| self.has_room(line.kind, now)) {
             return None;
         }
-        while self.turn_taken >= TURN_ATTEMPTS || !self.has_room(self.lines[0].shard, now) {
+        while self.turn_taken >= TURN_ATTEMPTS || !self.has_room(self.lines[0].kind, now) {
             self.lines.rotate_left(1);
             self.turn_taken = 0;
         }
         self.turn_taken += 1;
-        let shard = self.lines[0].shard;
+        let kind = self.lines[0].kind;
         // If some must be refused, it is those that are the most likely to time out.
         let (deadline, waiter) = self.take(0, now < self.overloaded_until);
-        Some((waiter, self.admit(shard, deadline, now)))
+        Some((waiter, self.admit(kind, deadline, now)))
     }
 
-    fn has_room(&self, shard: usize, now: Time) -> bool {
-        self.pace.has_room(shard, self.is_away, now)
+    fn has_room(&self, kind: Kind, now: Time) -> bool {
+        self.is_due(kind, now) && self.pace.has_room(kind.shard, self.is_away, now)
+    }
+
+    fn is_due(&self, kind: Kind, now: Time) -> bool {
+        !kind.is_large || self.is_away || self.pace.spacing.is_due(now)
     }
 
     fn take(&mut self, place: usize, wants_last: bool) -> (Time, Waiter) {
@@ -192,8 +208,11 @@ impl<Waiter> Gate<Waiter> {
         taken.expect("no line is empty").1
     }
 
-    fn admit(&mut self, shard: usize, deadline: Time, now: Time) -> Verdict {
-        let places = self.pace.open(shard, now);
+    fn admit(&mut self, kind: Kind, deadline: Time, now: Time) -> Verdict {
+        if kind.is_large {
+            self.pace.spacing.note_sent(now);
+        }
+        let places = self.pace.open(kind.shard, now);
         let time_left = if self.is_away { Duration::ZERO } else { deadline.saturating_sub(now) };
         Verdict::Go {
             patience: self.pace.patience().max(self.pace.patience_with(time_left)),

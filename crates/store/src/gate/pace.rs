@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use super::spacing::{Spacing, is_large};
 use super::stuck::Shards;
 use super::usher::{Notice, REST_MAX};
 use crate::{Answer, Refusal, Time};
@@ -35,7 +36,7 @@ const SILENCE_MIN: Duration = Duration::from_millis(25);
 /// link of 1 Gbit/s takes.
 const SIZE_TIME_PARTS: u32 = 3;
 /// The most that the window moves in a round trip, as a share of itself, while there is a queue.
-const GAIN: f32 = 0.25;
+pub(super) const GAIN: f32 = 0.25;
 /// Attempts are queueing if they wait about this long on average: half as long when cautious, and
 /// half as long again when bold.
 const QUEUE_MIN: Duration = Duration::from_millis(1);
@@ -85,6 +86,8 @@ pub enum Sign {
     Saved(Notice),
     /// Its replica refused it for want of time or room in a round.
     Crowded(Notice),
+    /// Its server was too busy to take it just now.
+    SentBack(Notice),
     /// Any other answer that its replica gave.
     Answered(Notice),
     /// The transport refused it for load.
@@ -99,13 +102,15 @@ impl Sign {
         match answer {
             Answer::Done(..) => Self::Saved(notice),
             Answer::Refused(Refusal::Late | Refusal::Shed) => Self::Crowded(notice),
+            Answer::Refused(Refusal::Overloaded) => Self::SentBack(notice),
             _ => Self::Answered(notice),
         }
     }
 
     fn notice(self) -> Option<Notice> {
         match self {
-            Self::Saved(notice) | Self::Crowded(notice) | Self::Answered(notice) => Some(notice),
+            Self::Saved(notice) | Self::Crowded(notice) => Some(notice),
+            Self::SentBack(notice) | Self::Answered(notice) => Some(notice),
             Self::Unstarted | Self::Silence => None,
         }
     }
@@ -127,6 +132,7 @@ pub struct Sample {
 #[derive(Default)]
 pub(super) struct Pace {
     shards: Shards,
+    pub(super) spacing: Spacing,
     /// The most that have lately been open.
     peak: f32,
     window: f32,
@@ -313,7 +319,7 @@ impl Pace {
     fn rest(&mut self, Sample { sign, timeout, .. }: Sample, now: Time) {
         self.rest = match sign {
             // A write that was only sent on or told the time has not had its turn.
-            Sign::Answered(_) => return,
+            Sign::SentBack(_) | Sign::Answered(_) => return,
             Sign::Saved(notice) | Sign::Crowded(notice) => notice.rest,
             _ if self.window > 1.0 => return,
             _ => (2 * self.rest).clamp(self.usual_target(timeout), REST_MAX),
@@ -344,6 +350,10 @@ impl Pace {
         let load = took
             .saturating_sub(self.path(sample.timeout))
             .div_duration_f32(self.target(sample.timeout));
+        if is_large(sample.size_time) {
+            let is_shut = self.window.round() <= 1.0 && self.is_queueing();
+            self.spacing.learn(sample, load, is_shut, now);
+        }
         let kept = self.places_kept(now);
         let step = match sample.sign {
             _ if now < self.rests_until => -WINDOW_MAX,
@@ -351,7 +361,7 @@ impl Pace {
             Sign::Unstarted => -2.0 * GAIN,
             _ if !self.is_queueing() => 1.0,
             Sign::Saved(_) => GAIN * (1.0 - load).max(-2.0),
-            Sign::Answered(_) => GAIN * (1.0 - load).clamp(-2.0, 0.0),
+            Sign::SentBack(_) | Sign::Answered(_) => GAIN * (1.0 - load).clamp(-2.0, 0.0),
             Sign::Crowded(_) => -GAIN,
             Sign::Silence => -2.0 * GAIN,
         };

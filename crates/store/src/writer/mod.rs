@@ -215,15 +215,16 @@ impl<Tag> Writer<Tag> {
 
     /// Says what to do next. Call it after each of the other calls, then [`Writer::take_ended`].
     pub fn poll(&mut self, now: Time) -> Step<'_> {
-        self.poll_through(now, |_, _| Some(Verdict::Go { patience: Duration::ZERO, places: 1 }))
+        self.poll_through(now, |_, _, _| Some(Verdict::Go { patience: Duration::ZERO, places: 1 }))
     }
 
-    /// The same, but each attempt must pass a gate, which is told its replica and its deadline. If
-    /// the gate has no verdict yet, nothing is sent until [`Writer::handle_verdict`].
+    /// The same, but each attempt must pass a gate, which is told its replica, its deadline and the
+    /// least time that it needs for its size. If the gate has no verdict yet, nothing is sent until
+    /// [`Writer::handle_verdict`].
     pub fn poll_through(
         &mut self,
         now: Time,
-        mut gate: impl FnMut(usize, Time) -> Option<Verdict>,
+        mut gate: impl FnMut(usize, Time, Duration) -> Option<Verdict>,
     ) -> Step<'_> {
         let mut verdict = match self.phase {
             Phase::Sent | Phase::Paused | Phase::AtGate => return Step::Wait,
@@ -239,8 +240,8 @@ impl<Tag> Writer<Tag> {
             self.phase = Phase::Paused;
             return Step::Pause;
         }
-        while let Some(deadline) = self.first_deadline() {
-            match verdict.take().or_else(|| gate(self.leader, deadline)) {
+        while let Some((deadline, bytes)) = self.first() {
+            match verdict.take().or_else(|| gate(self.leader, deadline, size_time(bytes))) {
                 Some(Verdict::Go { patience, places }) => {
                     return Step::Send(self.send(patience, places, now));
                 }
@@ -265,9 +266,10 @@ impl<Tag> Writer<Tag> {
         }
     }
 
-    fn first_deadline(&self) -> Option<Time> {
-        let first_waiting = || self.waiting.front().map(|(_, deadline, _)| *deadline);
-        self.flight.as_ref().map(|flight| flight.deadline).or_else(first_waiting)
+    /// The deadline and the size of the flight, or else of the first write that waits.
+    fn first(&self) -> Option<(Time, usize)> {
+        let waiting = || self.waiting.front().map(|(write, it, _)| (*it, write.value_bytes()));
+        self.flight.as_ref().map(|flight| (flight.deadline, flight.bytes)).or_else(waiting)
     }
 
     /// Gives up the first writes, as far as they must end by `time`. No attempt is under way.
@@ -309,9 +311,7 @@ impl<Tag> Writer<Tag> {
         flight.sent_at = now;
         let (request, time, size_time) = match &flight.probe {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
-            None => {
-                (&flight.request, ATTEMPT_TIME, ATTEMPT_TIME_PER_KIB * (flight.bytes >> 10) as u32)
-            }
+            None => (&flight.request, ATTEMPT_TIME, size_time(flight.bytes)),
         };
         let time = (time + size_time) * (1 + flight.extensions) + patience;
         let deadline = flight.deadline.min(now + time);
@@ -455,6 +455,10 @@ impl<Tag> Writer<Tag> {
         flight.take_from(&mut self.waiting);
         Some(flight)
     }
+}
+
+fn size_time(bytes: usize) -> Duration {
+    ATTEMPT_TIME_PER_KIB * (bytes >> 10) as u32
 }
 
 #[cfg(test)]

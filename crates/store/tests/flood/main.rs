@@ -88,7 +88,13 @@ fn so_is_a_flood_that_fills_only_its_caller() {
 fn a_caller_keeps_no_more_writers_waiting_than_it_can_refuse_in_time() {
     let (mut gate, mut crowd, timeout) = (Gate::default(), 0, USUAL.timeout);
     for number in 0..100_000 {
-        let want = Want { shard: number % SHARDS, deadline: SECOND + timeout, timeout, crowd };
+        let want = Want {
+            shard: number % SHARDS,
+            deadline: SECOND + timeout,
+            timeout,
+            crowd,
+            size_time: Duration::ZERO,
+        };
         crowd += usize::from(gate.enter(want, SECOND, || ()).is_none());
     }
     assert!(crowd > 0 && Duration::from_micros(10) * crowd as u32 <= timeout, "{crowd} wait");
@@ -202,7 +208,13 @@ fn nor_do_patient_writes_to_all_the_other_shards_of_a_server() {
 fn a_shard_is_not_taken_for_stuck_where_refusals_meet_a_queue() {
     let passes_a_full_gate = |refusal_time| {
         let (mut gate, mut now, timeout) = (Gate::default(), SECOND, USUAL.timeout);
-        let want = |shard, now| Want { shard, deadline: now + timeout, timeout, crowd: 0 };
+        let want = |shard, now| Want {
+            shard,
+            deadline: now + timeout,
+            timeout,
+            crowd: 0,
+            size_time: Duration::ZERO,
+        };
         let mut attempt = |shard, sign, time| {
             assert!(matches!(gate.enter(want(shard, now), now, || ()), Some(Verdict::Go { .. })));
             let sample = Sample { sign, sent_at: now, size_time: Duration::ZERO, timeout };
@@ -261,4 +273,40 @@ fn a_large_write_on_a_long_path_needs_only_one_attempt() {
     let tally = sum(world.run(100, SECOND));
     expect_whole(tally);
     assert!(tally.attempts <= tally.offered + 5, "{tally:?}");
+}
+
+/// Each of three servers can take in 125 of these writes a second.
+fn world_of_large_writes(callers: usize) -> World {
+    let timeout = Duration::from_millis(40);
+    let mut world = World::new(Setup { callers, timeout, value_bytes: 500_000, ..USUAL });
+    world.intake = Duration::from_micros(1_600);
+    world
+}
+
+/// One attempt from each caller is already too many. These bounds are short of the promise: see
+/// `journal/bugs/flood-on-shared-cpus-times-out.md`.
+#[test]
+fn callers_space_out_a_flood_of_large_writes_until_it_is_over() {
+    for callers in [4, 8, 16] {
+        let mut world = world_of_large_writes(callers);
+        world.run(2_000, SECOND);
+        let tally = sum(world.run(2_000, 3 * SECOND));
+        println!("{callers} callers: {tally:?}");
+        assert!(tally.timeouts <= tally.offered * 3 / 100, "{callers}: {tally:?}");
+        assert!(tally.saved >= 3 * 375 / 2, "{callers}: {tally:?}");
+        world.run(30, 3 * SECOND);
+        let tally = sum(world.run(30, 3 * SECOND));
+        println!("afterwards: {tally:?}");
+        assert!(tally.saved >= tally.offered * 98 / 100, "it stayed closed: {tally:?}");
+    }
+}
+
+#[test]
+fn small_writes_pass_the_large_ones_that_their_gate_spaces_out() {
+    let mut world = world_of_large_writes(8);
+    world.light_shards = vec![0, 1, 2];
+    world.run(2_000, SECOND);
+    let tally = sum(world.run(2_000, 3 * SECOND).into_iter().take(3));
+    println!("{tally:?}");
+    assert!(tally.saved >= tally.offered * 8 / 10, "{tally:?}");
 }

@@ -85,11 +85,16 @@ pub(crate) struct World {
     pub(crate) stuck_shards: Vec<usize>,
     /// The timeout of every second session, in place of the set-up's.
     pub(crate) other_timeout: Option<Duration>,
+    /// What each 100 KB of a request takes on its way into a server, where no usher sees it.
+    pub(crate) intake: Duration,
+    /// Writes to these have one byte, whatever the set-up says.
+    pub(crate) light_shards: Vec<usize>,
     /// The longest that any write has taken.
     pub(crate) slowest: Duration,
     death: Option<(usize, Time)>,
     callers: Vec<Caller>,
     servers_busy_until: [Time; SERVERS],
+    intakes_busy_until: [Time; SERVERS],
     ushers: [Usher; SERVERS],
     /// A write's tag is its number, which is also its key, and when it was made.
     writers: BTreeMap<WriterId, Writer<(u64, Time)>>,
@@ -111,10 +116,13 @@ impl World {
             setup,
             stuck_shards: Vec::new(),
             other_timeout: None,
+            intake: Duration::ZERO,
+            light_shards: Vec::new(),
             slowest: Duration::ZERO,
             death: None,
             callers: (0..setup.callers).map(|_| Caller { leaders, ..Caller::default() }).collect(),
             servers_busy_until: Default::default(),
+            intakes_busy_until: Default::default(),
             ushers: Default::default(),
             writers: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -169,7 +177,8 @@ impl World {
         let writer = self.writers.entry(id).or_insert_with(|| Writer::new(0, SERVERS));
         writer.learn(Hints { leader, time_ms: 0, heard_at });
         self.last_number += 1;
-        let write = Write::set(self.last_number.to_le_bytes(), vec![0; self.setup.value_bytes]);
+        let bytes = if self.light_shards.contains(&shard) { 1 } else { self.setup.value_bytes };
+        let write = Write::set(self.last_number.to_le_bytes(), vec![0; bytes]);
         writer.push(write, deadline, (self.last_number, self.now));
         self.drive(id, None);
     }
@@ -277,6 +286,25 @@ impl World {
         self.setup.trip * if is_large { 6 } else { 2 }
     }
 
+    /// When a request is whole. Large ones take turns, and small ones pass them.
+    fn take_in(
+        &mut self,
+        server: usize,
+        request: &WriteRequest,
+        (at, deadline): (Time, Time),
+    ) -> Time {
+        let bytes: usize = request.writes.iter().map(Write::value_bytes).sum();
+        let cost = self.intake * (bytes / 100_000) as u32;
+        if cost.is_zero() {
+            return at;
+        }
+        let start_at = at.max(self.intakes_busy_until[server]);
+        let whole_at = start_at + self.vary(cost);
+        // A call that is given up stops coming.
+        self.intakes_busy_until[server] = whole_at.min(deadline).max(start_at);
+        whole_at
+    }
+
     fn end(&mut self, number: u64, answer: Option<(Answer, Notice)>) {
         let Some(Call { writer: id, server, sent_at, size_time, .. }) = self.calls.remove(&number)
         else {
@@ -323,8 +351,8 @@ impl World {
         let Caller { gates, crowd, .. } = &mut self.callers[caller];
         let step = match self.setup.has_gates {
             false => writer.poll(now),
-            true => writer.poll_through(now, |server, deadline| {
-                let want = Want { shard, deadline, timeout, crowd: *crowd };
+            true => writer.poll_through(now, |server, deadline, size_time| {
+                let want = Want { shard, deadline, timeout, crowd: *crowd, size_time };
                 let verdict = gates[server].0.enter(want, now, || id);
                 *crowd += usize::from(verdict.is_none());
                 verdict
@@ -339,6 +367,7 @@ impl World {
                     .insert(number, Call { writer: id, server, sent_at: now, size_time, places });
                 let at =
                     self.use_callers_core(id) + self.crossing(attempt.request) - self.setup.trip;
+                let at = self.take_in(server, attempt.request, (at, attempt.deadline));
                 self.schedule(at, Event::Arrive(number, attempt.request.clone(), attempt.deadline));
                 self.schedule(attempt.deadline, Event::End(number, None));
                 self.tallies[shard].attempts += 1;
