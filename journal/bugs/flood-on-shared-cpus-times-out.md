@@ -8,7 +8,7 @@
 - With 300 callers and three servers in one process on eight CPUs, up to 2.2% timed out.
 - With values of 500 KB and servers of one CPU, 1 to 2% timed out at two to four times the connections that fill them, and 0.3% or less beyond that.
 - With values of 500 KB, four servers on two CPUs and 64 connections, 7 to 9% timed out and 25 to 55 were saved a second. Some steps of 1.5 s had elections.
-  `98c567c` saved one a second there, and half timed out. [Most of that is mended](large-floods-pass-the-gates.md), but more than 4 in 1,000 still time out at times.
+  `98c567c` saved one a second there, and half timed out. [That case now has 0.1 to 0.6%](large-floods-pass-the-gates.md), and had no election in five steps. With fewer connections, or four CPUs, up to 8% still time out.
 - With such values, 100 callers and three servers in one process, 5 to 65 were saved in 2 s, where eight writers saved over 1,000. Another caller's small writes were mostly refused meanwhile. That was not traced either.
 
 **Cause.** Where threads wait for CPUs, an attempt takes 6 ms with no flood at all, and one in a hundred takes three times the median. Most of that is spent in
