@@ -353,14 +353,19 @@ fn run_among_faults(seed: u64) -> [u64; 2] {
             views.each_ref().map(|it| it.entry(key.as_bytes()).map(|it| (it.item, it.ttl_s)));
         assert!(entries.iter().all(|it| *it == entries[0]), "{key} differs, seed {seed}");
     }
-    // A late copy of a first chunk begins a snapshot, which is dropped only once it has stalled.
-    let is_freed = |world: &mut World| (0..3).all(|rank| world.replica(rank).incoming_bytes() == 0);
-    let is_ever_freed = (0..30).any(|_| {
-        world.run_ms(1_000);
-        is_freed(&mut world)
-    });
-    assert!(is_ever_freed, "seed {seed}");
     assert!((0..3).all(|rank| world.replica(rank).snapshot_recipients().next().is_none()));
+    // Nobody sends any more, so only a late copy of a first chunk can have begun a snapshot again.
+    // That one is dropped once it has stalled. Whatever else was received must be gone by now.
+    let (reopened, others): (Vec<_>, Vec<_>) =
+        (0..3).partition(|&rank| world.status(rank).unwrap().chunks_received == 1);
+    let are_freed = |world: &mut World, ranks: &[usize]| {
+        ranks.iter().all(|&rank| world.replica(rank).incoming_bytes() == 0)
+    };
+    assert!(are_freed(&mut world, &others), "seed {seed}");
+    if !are_freed(&mut world, &reopened) {
+        world.run_ms(30_000);
+        assert!(are_freed(&mut world, &reopened), "seed {seed}");
+    }
     [world.servers.iter().map(|server| server.snapshots_installed).sum(), broken_off]
 }
 
