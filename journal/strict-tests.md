@@ -49,7 +49,8 @@ the marked test of an open bug, unless it asked for something that no document p
 ## Thirty shards
 
 The default number of shards found no bug. The tests that count replicas now count ten times as many. In the store's fault tests every shard has a list and a register,
-and the first three have eight lists each, as they had when they were the only ones.
+and the first three have eight of each, and the numbers, as they had when they were the only ones. Each of those three gets 32% of the drawn keys, where it got a third.
+Drawn evenly it got 16% of the lists' load, so calls met less often. One more client writes to the other shards in turn, so that no wait is left to chance.
 
 **Progress is counted differently.** A test used to wait for 30 saved writes at each of three shards, one shard after the other. With thirty shards that is a hundred times as many writes, and a test of 6 s
 had not ended after 60. It now waits for 30 writes at each of the first three, 3 at each of the others, and 10 reads at all. Only calls that began after the wait did are counted, where a write from before the fault used to be.

@@ -5,6 +5,7 @@
 //! of all sizes. A *number* takes every other operation, and goes to the linearizability checker.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use oncue::Outcome;
@@ -12,30 +13,55 @@ use oncue_cache::{Item, Reply, shard_of};
 use oncue_faults::pattern;
 use oncue_history::linearizability::{self, Operation};
 use oncue_history::{Ending, Event, Findings, Promise, Record, check, check_runs};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 
 use crate::cluster::{SERVERS, SHARDS};
 
-/// The first shard of each server has eight lists. In a load that was spread evenly, calls would
-/// seldom meet in a shard, and a pipeline would never have two lists in one.
+/// The first shard of each server has eight lists, eight registers, the numbers, and nearly all of
+/// the load. In one that was spread evenly, calls would seldom meet in a shard, and a pipeline would
+/// never have two lists in one.
 pub(crate) const BUSY_SHARDS: usize = SERVERS;
-/// Every shard has a list and a register, so that none goes unwatched.
-pub(crate) const LISTS: std::ops::Range<u64> = 0..(SHARDS + 7 * BUSY_SHARDS) as u64;
-pub(crate) const REGISTERS: std::ops::Range<u64> = LISTS.end..LISTS.end + SHARDS as u64;
+/// Every other shard has a list and a register, so that none goes unwatched.
+const KEYS_OF_A_KIND: u64 = (SHARDS + 7 * BUSY_SHARDS) as u64;
+/// Each kind begins with one key of each shard, in order.
+pub(crate) const LISTS: Range<u64> = 0..KEYS_OF_A_KIND;
+pub(crate) const REGISTERS: Range<u64> = LISTS.end..LISTS.end + KEYS_OF_A_KIND;
+/// The share of the drawn keys that are of other shards than the busy ones.
+const QUIET_ODDS: f64 = 0.04;
+
+/// One key of this kind in each shard.
+pub(crate) fn one_a_shard(kind: Range<u64>) -> Range<u64> {
+    kind.start..kind.start + SHARDS as u64
+}
+
+/// So many different keys of this kind, nearly always of the busy shards.
+pub(crate) fn draw_many(kind: Range<u64>, count: usize, random: &mut SmallRng) -> Vec<u64> {
+    let is_busy = !random.random_bool(QUIET_ODDS);
+    kind.filter(|&key| (shard(key) < BUSY_SHARDS) == is_busy).choose_multiple(random, count)
+}
+
+pub(crate) fn draw(kind: Range<u64>, random: &mut SmallRng) -> u64 {
+    draw_many(kind, 1, random)[0]
+}
+
+/// The first name of this `stem` that is in that shard.
+pub(crate) fn name_in(shard: usize, stem: &str) -> String {
+    let mut names = (0..).map(|number| format!("{stem}-{number}"));
+    names.find(|name| shard_of(name.as_bytes(), SHARDS) == shard).unwrap()
+}
 
 pub(crate) fn name(key: u64) -> String {
     static NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
-        let name_of = |key| {
-            let mut names = (0..).map(|number| format!("key{key}-{number}"));
-            names.find(|name| shard_of(name.as_bytes(), SHARDS) == shard(key)).unwrap()
-        };
-        LISTS.chain(REGISTERS).map(name_of).collect()
+        LISTS.chain(REGISTERS).map(|key| name_in(shard(key), &format!("key{key}"))).collect()
     });
     NAMES[key as usize].clone()
 }
 
 pub(crate) fn shard(key: u64) -> usize {
-    let is_extra = (SHARDS as u64..LISTS.end).contains(&key);
-    key as usize % if is_extra { BUSY_SHARDS } else { SHARDS }
+    let place = (key % KEYS_OF_A_KIND) as usize;
+    if place < SHARDS { place } else { place % BUSY_SHARDS }
 }
 
 /// A register's value, which like a list's ends with the ID of its last write.

@@ -8,14 +8,14 @@ use futures_lite::future::block_on;
 use oncue_cache::{Change, Value, Write};
 use oncue_faults::{Crew, now_ns};
 use oncue_history::{Ending, Event};
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
 use crate::clients::{Client, Commons, Step};
 use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but};
 use crate::doors::Door;
 use crate::fleet::{self, Home};
-use crate::journal::{BUSY_SHARDS, Journal, LISTS, REGISTERS, Tally, name};
+use crate::journal::{BUSY_SHARDS, Journal, LISTS, REGISTERS, Tally, draw, name};
 use crate::turn::Turn;
 
 /// Far beyond the end of any test, unless a wall clock that jumps is believed.
@@ -48,6 +48,7 @@ impl Trial {
             }
         }
         trial.add_client(trial.cluster.session(None, false), false, Client::follow_token);
+        trial.add_client(trial.cluster.session(None, true), true, Client::watch_quiet_shards);
         for server in 0..SERVERS {
             trial.add_client(
                 trial.cluster.session(Some(server), false),
@@ -92,7 +93,7 @@ impl Trial {
         self.repeat(move |random| {
             let newcomer =
                 Client::new(Door::Session(cache.session(caller.clone())), true, &commons);
-            newcomer.probe_restarted(random.random_range(LISTS), started_ns[server].load(SeqCst));
+            newcomer.probe_restarted(draw(LISTS, random), started_ns[server].load(SeqCst));
         });
     }
 

@@ -14,12 +14,13 @@ use oncue_history::{Event, Promise};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
 
 pub(crate) use self::pipeline::Step;
 use self::pipeline::out_of_turn;
 use crate::doors::{Call, Door, Ended, Said};
-use crate::journal::{Journal, LISTS, Occasion, REGISTERS, name};
+use crate::journal::{
+    BUSY_SHARDS, Journal, LISTS, Occasion, REGISTERS, draw, draw_many, name, one_a_shard,
+};
 
 /// What all of a test's clients share.
 #[derive(Default)]
@@ -48,6 +49,7 @@ pub(crate) struct Client {
     commons: Arc<Commons>,
     /// A number key, and a value and version that it had.
     last_number: Option<(u64, u64, u64)>,
+    quiet_lists_written: usize,
 }
 
 impl Client {
@@ -58,21 +60,22 @@ impl Client {
             has_default_timeouts,
             commons: commons.clone(),
             last_number: None,
+            quiet_lists_written: 0,
         }
     }
 
     /// A pipeline of appends and reads, mostly on one list, so that any reordering shows.
     pub(crate) fn work_on_lists(&mut self, random: &mut SmallRng) {
-        let (list, is_session) = (random.random_range(LISTS), self.door.session().is_some());
+        let (list, is_session) = (draw(LISTS, random), self.door.session().is_some());
         let steps = (0..random.random_range(1..8)).map(|_| match random.random_range(0..12) {
             0..6 => Step::Append(list),
-            6 => Step::Append(random.random_range(LISTS)),
+            6 => Step::Append(draw(LISTS, random)),
             7 => Step::Overwrite {
-                key: random.random_range(REGISTERS),
+                key: draw(REGISTERS, random),
                 bytes: random.random_range(4..3000),
             },
-            8 if is_session => Step::LinearizableRead(random.random_range(LISTS)),
-            9 => Step::Read(LISTS.choose_multiple(random, 4)),
+            8 if is_session => Step::LinearizableRead(draw(LISTS, random)),
+            9 => Step::Read(draw_many(LISTS, 4, random)),
             _ => Step::Read(vec![list]),
         });
         if self.run(&steps.collect::<Vec<_>>()) {
@@ -88,6 +91,16 @@ impl Client {
         }
     }
 
+    /// Appends to the lists of the shards that are not busy, a few at a time, and reads them all.
+    /// So none of them has to wait for chance to show that it works.
+    pub(crate) fn watch_quiet_shards(&mut self, _: &mut SmallRng) {
+        const APPENDS: usize = 9;
+        let lists = one_a_shard(LISTS).skip(BUSY_SHARDS);
+        let due = lists.clone().cycle().skip(self.quiet_lists_written).take(APPENDS);
+        self.quiet_lists_written = (self.quiet_lists_written + APPENDS) % lists.clone().count();
+        self.run(&Vec::from_iter(due.map(Step::Append).chain([Step::Read(lists.collect())])));
+    }
+
     /// Large values, which make the servers take snapshots and drop their logs.
     pub(crate) fn write_ballast(&mut self, random: &mut SmallRng) {
         let bytes = if random.random_bool(0.05) {
@@ -95,7 +108,8 @@ impl Client {
         } else {
             random.random_range(4..400_000)
         };
-        let key = random.random_range(REGISTERS);
+        // Every shard must come to that.
+        let key = random.random_range(one_a_shard(REGISTERS));
         self.run(&[Step::Overwrite { key, bytes }, Step::Read(vec![key])]);
     }
 
@@ -104,7 +118,7 @@ impl Client {
         let Some((token, from, start_ns)) = self.commons.token.lock().clone() else { return };
         self.door.session().unwrap().observe(&token.parse().unwrap()).unwrap();
         self.note_token(from, start_ns);
-        self.run(&[Step::Read(LISTS.choose_multiple(random, 4))]);
+        self.run(&[Step::Read(draw_many(LISTS, 4, random))]);
     }
 
     fn note_token(&self, from: u32, start_ns: u64) {
@@ -121,7 +135,7 @@ impl Client {
 
     /// Appends among writes that copy a large value, so that the leader has the request split.
     pub(crate) fn work_on_heavy_keys(&mut self, random: &mut SmallRng) {
-        let (list, key) = (random.random_range(LISTS), random.random_range(REGISTERS));
+        let (list, key) = (draw(LISTS, random), draw(REGISTERS, random));
         self.run(&[Step::Overwrite { key, bytes: 500_000 }]);
         let pairs = (0..40).flat_map(|_| [Step::Touch(key), Step::Append(list)]);
         self.run(&pairs.collect::<Vec<_>>());
@@ -129,7 +143,7 @@ impl Client {
 
     /// More writes at once than a session will hold, and then a wide read.
     pub(crate) fn flood(&mut self, random: &mut SmallRng) {
-        let (list, key) = (random.random_range(LISTS), random.random_range(REGISTERS));
+        let (list, key) = (draw(LISTS, random), draw(REGISTERS, random));
         let write = |turn| {
             if turn % 50 == 0 { Step::Append(list) } else { Step::Overwrite { key, bytes: 100 } }
         };

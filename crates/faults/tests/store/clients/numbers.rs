@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 
 use super::Client;
 use crate::doors::{Call, Ended, Said};
+use crate::journal::{BUSY_SHARDS, name_in};
 
 /// Clients move to a new number key after this many operations, which bounds the checker's search.
 const OPERATIONS_A_NUMBER: u64 = 64;
@@ -34,7 +35,8 @@ impl Client {
             (5..9, _) => (Request::Increment(1), Some(Change::Increment(1))),
             _ => (Request::Get, None),
         };
-        let (name, is_session) = (format!("number{key}"), self.door.session().is_some());
+        let name = name_in(key as usize % BUSY_SHARDS, &format!("number{key}"));
+        let is_session = self.door.session().is_some();
         let call = match change {
             Some(change) => Call::Write(Write::new(name, change)),
             None if is_session => Call::LinearizableRead(name),

@@ -6,7 +6,7 @@ use oncue_testing::{Need, require};
 
 use crate::clients::{Client, Step};
 use crate::cluster::{Cluster, SERVERS, Setup};
-use crate::journal::REGISTERS;
+use crate::journal::{REGISTERS, one_a_shard};
 use crate::trial::Trial;
 
 const OUTCOME_NS_MAX: u64 = 50_000_000;
@@ -18,7 +18,9 @@ fn lose_each_leader(is_shaped: bool, lose: Act, bring_back: Act) {
     let mut trial = Trial::start(Setup { runs_alone: true, is_shaped, ..Setup::default() });
     // Otherwise a shard could save nothing for a while just because it was not asked to.
     trial.add_client(trial.cluster.session(None, false), false, |client: &mut Client, _| {
-        client.run(&Vec::from_iter(REGISTERS.map(|key| Step::Overwrite { key, bytes: 8 })));
+        client.run(&Vec::from_iter(
+            one_a_shard(REGISTERS).map(|key| Step::Overwrite { key, bytes: 8 }),
+        ));
     });
     let began_ns = oncue_faults::now_ns();
     trial.await_progress();
