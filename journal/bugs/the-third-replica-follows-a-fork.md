@@ -10,8 +10,7 @@ A snapshot waits for that verdict, and what cannot be judged is set aside first,
 
 The model no longer assumes that the third knew of both admissions. It found a flaw in the first form of the fix: where each log had an admission that the other lacked, each blamed the other and went on.
 
-[What is left](restored-images-pass-once-their-fork-is-forgotten.md) needs untold images of memory, and a third that stopped in the very span in which the fork began, further on than the pair keeps hashes. The third then sets its log aside and follows.
-Stopping there would also stop sound shards, which look the same.
+What was left needs untold images of memory, and a third that stopped in the very span in which the fork began, further on than the pair keeps hashes. [Offers](a-third-follows-images-that-forgot-their-fork.md) now tell that one from a sound third.
 
 **Test.** `crates/store/tests/simulation/forks.rs`, `of_two_logs_that_meet_the_shorter_can_be_trusted_and_the_other_exported`, `either_of_two_logs_that_differ_can_be_trusted_but_not_an_empty_one`,
 `a_replica_whose_log_differs_is_left_for_an_operator`, and the model's `a_third_that_knows_of_no_admission_does_not_follow_a_fork`. The random searches fail if a sound shard is ever accused.

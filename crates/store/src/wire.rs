@@ -207,6 +207,13 @@ impl<'a> Get<'a> {
         }
     }
 
+    /// The span that `view` is in, if the caller has seen an entry of that which `view` lacks.
+    pub fn doubted_span(&self, view: &View) -> Option<u32> {
+        let mut all = self.others.iter().chain([&self.request.seen]).map(|it| it.get());
+        let span = view.seen().span();
+        all.any(|seen| seen.span() == span && view.holds(seen) == Holds::Never).then_some(span)
+    }
+
     /// Whether `view` may answer it.
     #[inline]
     pub fn may_read(&self, view: &View) -> bool {

@@ -21,6 +21,7 @@ use super::links::Links;
 use super::outlets::{Outlets, Queues};
 use super::shared::{Input, Shared};
 use super::turned_away::Bound;
+use super::wall_clock::WallClock;
 use super::workers::{Finished, Retired};
 
 const STAGED_MAX: usize = 256;
@@ -42,6 +43,7 @@ pub(super) struct Engine {
     wait_max: Duration,
     /// Of the writes that it took.
     waits: Times,
+    wall_clock: WallClock,
 }
 
 impl Driven for Engine {
@@ -84,6 +86,7 @@ impl Engine {
             staged,
             wait_max,
             waits: Times::default(),
+            wall_clock: WallClock::default(),
         };
         engine.take_orders(crate::now());
         engine
@@ -128,6 +131,9 @@ impl Engine {
     /// and refused, and no heartbeat waits behind it.
     fn take_inputs(&mut self, now: Time) {
         self.take_orders(now);
+        if self.wall_clock.has_stepped(now) {
+            self.replicas.with_replicas(Replica::handle_clock_step);
+        }
         while let Ok(finished) = self.outlets.queues.finished.try_recv() {
             match finished {
                 Finished::Save { slot, number } => self.replicas.handle_saved(slot, number, now),
@@ -188,6 +194,9 @@ impl Engine {
             }
             Input::Latest { slot, latest } => {
                 self.replicas.with_replica(slot, |replica| replica.hear_of(latest));
+            }
+            Input::Doubt { slot, span } => {
+                self.replicas.with_replica(slot, |replica| replica.doubt_span(span));
             }
             Input::EndRollCall { is_by_copy } => {
                 (self.is_map_in_doubt, self.awaits_witnesses) = (is_by_copy, false);

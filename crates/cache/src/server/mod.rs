@@ -51,6 +51,7 @@ mod shared;
 mod slot;
 mod status;
 mod turned_away;
+mod wall_clock;
 mod witness;
 mod workers;
 

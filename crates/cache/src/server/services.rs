@@ -167,7 +167,8 @@ fn read(
     (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
-    let slot = shared.slots.get(first_slot + request.shard.get() as usize);
+    let index = first_slot + request.shard.get() as usize;
+    let slot = shared.slots.get(index);
     let slot = slot.filter(|slot| slot.id == request.shard_id.get()).ok_or_else(not_here)?;
 
     // In this order: a view is published before the time that allows it to be read.
@@ -177,6 +178,9 @@ fn read(
     let holds = view.map_or(Holds::NotYet, |view| get.is_held_by(view));
     let Some(view) = view.filter(|_| holds == Holds::Yes) else {
         if holds != Holds::NotYet {
+            if let Some(span) = view.and_then(|view| get.doubted_span(view)) {
+                pass_on_doubt(shared, index, span);
+            }
             return Err(other_history());
         }
         if slot.was_never_here() {
@@ -193,6 +197,15 @@ fn read(
     } else {
         respond(slot, view)
     })
+}
+
+/// Or the reader would be answered once the replica has forgotten that entry.
+#[cold]
+fn pass_on_doubt(shared: &Shared, slot: usize, span: u32) {
+    let last = &shared.slots[slot].doubted_span;
+    if last.load(Ordering::Relaxed) != span && shared.submit(Input::Doubt { slot, span }).is_ok() {
+        last.store(span, Ordering::Relaxed);
+    }
 }
 
 fn ranks(slot: &Slot) -> [u8; 2] {

@@ -54,6 +54,11 @@ pub(super) enum Input {
         slot: usize,
         latest: Latest,
     },
+    /// A reader has seen an entry of this span that the replica lacks.
+    Doubt {
+        slot: usize,
+        span: u32,
+    },
     EndRollCall {
         /// etcd has not confirmed the map that named them.
         is_by_copy: bool,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use crossbeam_utils::CachePadded;
@@ -33,6 +33,8 @@ pub(super) struct Slot {
     pub(super) view: ArcSwapOption<View>,
     pub(super) readable_until_ns: AtomicU64,
     pub(super) leader: AtomicU8,
+    /// The last span that a reader has doubted, of which the engine is told once.
+    pub(super) doubted_span: AtomicU32,
     /// What its line of writes can take before the engine next says. See [`Slot::admits`].
     pub(super) room_in_line_bytes: CachePadded<AtomicUsize>,
     /// A snapshot of it is being written, or waits for its turn.
@@ -58,6 +60,7 @@ impl Slot {
             view: ArcSwapOption::empty(),
             readable_until_ns: AtomicU64::new(0),
             leader: AtomicU8::new(NO_RANK),
+            doubted_span: AtomicU32::new(0),
             room_in_line_bytes: AtomicUsize::new(usize::MAX).into(),
             is_saving_snapshot: AtomicBool::new(false),
             chunks_written: AtomicU64::new(0),

@@ -11,7 +11,8 @@
 //! | the hash at the entry itself | 16 | the entry | [`PLACES_KEPT`] entries, or while pinned |
 //!
 //! No memory could hold something of every entry for good. So those are *pinned* at which a fork
-//! is likely to be asked about: the last that an absent replica can have had.
+//! is likely to be asked about: the last that an absent replica can have had. Where a fork is
+//! suspected and too much would have to be pinned, the span is *doubted*, and its name is not enough.
 
 mod trail;
 
@@ -71,6 +72,7 @@ pub enum Holds {
 struct Span {
     first_index: u64,
     name: u32,
+    is_doubted: bool,
 }
 
 /// The latest spans of a log, oldest first. A copy shares them.
@@ -113,6 +115,12 @@ impl History {
         self.entries.pin(first_index);
     }
 
+    /// Doubts the spans that began after `index` and have ended.
+    pub(crate) fn doubt_after(&mut self, index: u64) {
+        let ended = Arc::make_mut(&mut self.spans.0).iter_mut().rev().skip(1);
+        ended.take_while(|span| span.first_index > index).for_each(|span| span.is_doubted = true);
+    }
+
     /// Of the last entry, or zero.
     #[inline]
     pub(crate) fn fingerprint(&self) -> u64 {
@@ -128,6 +136,9 @@ impl History {
             holds if name == 0 => holds,
             _ if differs(self.strides.get(index / STRIDE), stride) => Holds::Never,
             _ if differs(self.entries.get(index), entry) => Holds::Never,
+            Holds::Yes if self.spans.doubts(index, name) && !self.remembers_entry(index) => {
+                Holds::Forgotten
+            }
             holds => holds,
         }
     }
@@ -150,7 +161,11 @@ impl History {
         let epoch = Epoch::of_position(end);
         seen.span() != 0
             && Epoch::of_position(seen.position) == epoch
-            && self.entries.get(seen.position - epoch.position(0)).is_some()
+            && self.remembers_entry(seen.position - epoch.position(0))
+    }
+
+    pub(crate) fn remembers_entry(&self, index: u64) -> bool {
+        self.entries.get(index).is_some()
     }
 }
 
@@ -161,7 +176,8 @@ impl Spans {
             name = name.wrapping_add(1);
         }
         let kept = &self.0[(self.0.len() + 1).saturating_sub(SPANS_MAX)..];
-        self.0 = kept.iter().copied().chain([Span { first_index, name }]).collect();
+        self.0 =
+            kept.iter().copied().chain([Span { first_index, name, is_doubted: false }]).collect();
     }
 
     /// The name of the last, or zero.
@@ -180,11 +196,21 @@ impl Spans {
             let has_ended = self.0.iter().any(|span| span.name == name);
             return if has_ended { Holds::Never } else { Holds::NotYet };
         }
-        match self.0[..self.0.partition_point(|span| span.first_index <= index)].last() {
+        match self.at(index) {
             Some(span) if span.name == name => Holds::Yes,
             None if self.0.len() == SPANS_MAX => Holds::Forgotten,
             _ => Holds::Never,
         }
+    }
+
+    /// Whether the span of this `name`, which it has at `index`, is doubted.
+    #[inline]
+    fn doubts(&self, index: u64, name: u32) -> bool {
+        name != self.last() && self.at(index).is_some_and(|span| span.is_doubted)
+    }
+
+    fn at(&self, index: u64) -> Option<&Span> {
+        self.0[..self.0.partition_point(|span| span.first_index <= index)].last()
     }
 }
 

@@ -36,7 +36,7 @@ impl Replica {
         }
         // What the sender knows of the shard comes first, whoever it is and whoever it addresses.
         self.hear_of_epoch(sender.epoch);
-        let verdict = self.judge(from, &sender);
+        let (rank, verdict) = (from, self.heed_offers(from, &sender, self.judge(from, &sender)));
         self.merge_marks(from, &sender, verdict);
         self.stop_if_succeeded(&sender);
         let is_replaced = self.is_replaced(from, &sender);
@@ -55,6 +55,7 @@ impl Replica {
         if from != LEARNER {
             self.take_confirmation(&sender);
         }
+        self.doubt_span(sender.span_in_doubt);
         match body {
             Body::Hello => {}
             Body::Raft(message) => self.handle_raft(from, message, &sender, arrived_at),
@@ -69,6 +70,7 @@ impl Replica {
                 self.handle_chunk_taken(from, transfer, next, wants)
             }
         }
+        self.offer_log_to(rank, &sender, verdict);
     }
 
     /// Returns whether the sender is taken for the rank's living incarnation. Of two, that is the
@@ -210,7 +212,8 @@ impl Replica {
             return None;
         }
         let is_log = [MessageType::MsgAppend, MessageType::MsgSnapshot].contains(&message.msg_type);
-        if is_log && self.peers[to].standing.as_ref().is_some_and(|it| !self.may_send_log_to(it)) {
+        let is_full = self.peers[to].standing.as_ref().is_some_and(|it| !self.may_send_log_to(it));
+        if is_log && (is_full || !self.is_offered(to, &message)) {
             return None;
         }
         if message.msg_type == MessageType::MsgSnapshot {
@@ -305,6 +308,7 @@ impl Replica {
             commit: self.node.raft.raft_log.committed,
             applied: self.state.summary.index,
             tip: self.tip(),
+            span_in_doubt: self.span_in_doubt(),
             replaced_at: self.state.summary.admitted.replaced_at,
             marks: self.promises.marks,
             formers: self.formers(),

@@ -7,6 +7,7 @@
 //! - Every standing has the *tip* of what its sender has applied. Whichever of two replicas is
 //!   further on judges the other's, and says so in what it sends.
 //! - Every append has the hash of the log that it continues.
+//! - A replica that no hash can judge must have only what it was offered; see `offers`.
 //! - A snapshot replaces only what is shown to be part of it. Anything else is set aside first.
 //!
 //! Two replicas that differ both stop, since neither can know which is right, unless the marks

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::admission::Incarnation;
 use super::forks::Verdict;
-use super::log::Log;
+use super::log::{HASHES_KEPT_MAX, Log};
 use super::message::Standing;
 use super::recovery_election::Attendance;
 use super::{Admitted, Disk, Replica, Settings};
@@ -23,6 +23,8 @@ pub(super) struct Mark {
     /// The entry that admitted its latest disk. Two replaced disks that run by themselves for a
     /// moment can outgrow `flushed`, but not this.
     replaced_at: u64,
+    /// Where a leader's log ended as it was about to send that to it from far behind; see `offers`.
+    pub(super) offered: u64,
 }
 
 pub(super) type Marks = [Mark; REPLICAS_MAX];
@@ -31,6 +33,20 @@ impl Mark {
     fn raise(&mut self, other: Self) {
         self.flushed = self.flushed.max(other.flushed);
         self.replaced_at = self.replaced_at.max(other.replaced_at);
+        self.offered = self.offered.max(other.offered);
+    }
+
+    pub(super) fn furthest(self) -> u64 {
+        self.flushed.max(self.offered)
+    }
+
+    /// The last entry that it may be sent.
+    pub(super) fn reach(self) -> u64 {
+        self.furthest() + HASHES_KEPT_MAX
+    }
+
+    fn forget_progress(&mut self) {
+        (self.flushed, self.offered) = (0, 0);
     }
 }
 
@@ -57,7 +73,11 @@ impl Replica {
             let matched = if self.leads() { self.progress_of(rank).matched } else { 0 };
             let flushed = matched.min(self.node.raft.raft_log.committed);
             let replaced_at = self.state.summary.admitted.replaced_at[rank];
-            self.promises.marks[rank].raise(Mark { flushed, replaced_at });
+            self.promises.marks[rank].raise(Mark { flushed, replaced_at, offered: 0 });
+        }
+        // A leader applies what its own disk has yet to flush. Its appends tell the others.
+        if self.leads() {
+            self.raise_offer(self.settings.rank);
         }
     }
 
@@ -73,16 +93,17 @@ impl Replica {
             || self.log_end().index < self.flushed_by(own_rank).max(theirs[own_rank].flushed);
         match verdict {
             // Or its own word would come to vouch for its log.
-            Verdict::CannotTell(_) => theirs[rank].flushed = 0,
+            Verdict::CannotTell(_) => theirs[rank].forget_progress(),
             // A lost disk may be part of two logs, and would pass that word on to the other.
-            Verdict::Pending if is_lost => theirs[rank].flushed = 0,
-            Verdict::Differs => theirs.iter_mut().for_each(|mark| mark.flushed = 0),
+            Verdict::Pending if is_lost => theirs[rank].forget_progress(),
+            Verdict::Differs => theirs.iter_mut().for_each(Mark::forget_progress),
             Verdict::Pending | Verdict::Agrees(_) => {}
         }
         // A disk that has gone back may have the third's mark from another log, which would then
         // vouch for this one. A mark beyond this log's end vouches for nothing.
         if sender.log_end.index < self.flushed_by(rank) {
             for third in (0..REPLICAS_MAX).filter(|&it| it != rank && it != own_rank) {
+                theirs[third].offered = 0;
                 if theirs[third].flushed <= self.log_end().index {
                     theirs[third].flushed = theirs[third].flushed.min(sender.applied);
                 }
@@ -101,7 +122,7 @@ impl Replica {
 
     pub(super) fn stop_if_old(&mut self) {
         let rank = self.settings.rank;
-        let Mark { flushed, replaced_at } = self.promises.marks[rank];
+        let Mark { flushed, replaced_at, .. } = self.promises.marks[rank];
         let is_short = self.log_end().index < flushed;
         let is_replaced = self.state.summary.admitted.replaced_at[rank] < replaced_at;
         // Only an image of memory goes back while it runs, and it may have saved writes since.
@@ -119,7 +140,7 @@ impl Replica {
     /// newcomer may be short of the leaver's mark, but not of one that follows its own admission.
     pub(super) fn is_old_newcomer(&self) -> bool {
         let (rank, admitted) = (self.settings.rank, &self.state.summary.admitted);
-        let Mark { flushed, replaced_at } = self.promises.marks[rank];
+        let Mark { flushed, replaced_at, .. } = self.promises.marks[rank];
         let is_own = |it: Incarnation| it.disk_id == self.life.incarnation.disk_id;
         let may_be_own =
             admitted.replaced_at[rank] < replaced_at || admitted.last[rank].is_some_and(is_own);

@@ -93,6 +93,8 @@ pub(super) struct Standing {
     pub(super) commit: u64,
     pub(super) applied: u64,
     pub(super) tip: Tip,
+    /// The tip's span, if a client has seen an entry of that which this log lacks, or zero.
+    pub(super) span_in_doubt: u32,
     /// By rank, the last of its applied entries that admitted another disk.
     pub(super) replaced_at: [u64; REPLICAS_MAX],
     pub(super) marks: Marks,

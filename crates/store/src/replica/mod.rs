@@ -11,6 +11,7 @@
 //! | `successors` | the same, by a replica that missed how an admission ended |
 //! | `tail` | not taking a suspect's uncommitted entries on their terms alone |
 //! | `forks` | finding out that two logs differ |
+//! | `offers` | the same, where no hash is left to tell by |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
@@ -18,6 +19,7 @@
 //! | `serving` | writes, read barriers, log time and applying |
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
 //! | `spans` | naming each leader's stretch of the log |
+//! | `doubts` | ending one at a sign that the leader is a restored image |
 //! | `saving` | flushes, what waits for them, and compaction |
 //! | `space` | what is taken on while disks are full, or snapshots are behind |
 //! | `headroom` | the memory that it holds besides its keys |
@@ -28,6 +30,7 @@
 mod admission;
 mod catch_up;
 mod confirmation;
+mod doubts;
 mod epoch;
 mod exchange;
 mod export;
@@ -41,6 +44,7 @@ mod log;
 mod marks;
 mod message;
 mod moving;
+mod offers;
 mod outgoing;
 mod peer;
 mod recovery;
@@ -135,6 +139,10 @@ pub struct Replica {
     serving: serving::Serving,
     rounds: rounds::Rounds,
     last_span: Option<spans::Opened>,
+    /// The last one in which a client has seen what this log lacks.
+    doubted_span: u32,
+    /// Where the log ended when this process started.
+    first_index_of_life: u64,
     /// An entry that is not in the `Log` yet, and the hash of the log up to it.
     last_hashed: Option<(LogEnd, u64)>,
     saving: saving::Saving,
@@ -157,6 +165,7 @@ impl Replica {
         let admitted = promises.admitted(&state, settings.rank).filter(|_| is_member);
         assert!(settings.rank < settings.replicas && settings.replicas <= REPLICAS_MAX);
         Self {
+            first_index_of_life: log.last(),
             node: start_library(&settings, log),
             serving: serving::Serving::new(state.summary.time_ms, now),
             settings,
@@ -181,6 +190,7 @@ impl Replica {
             leading: leading::Leading::new(now),
             rounds: rounds::Rounds::default(),
             last_span: None,
+            doubted_span: 0,
             last_hashed: None,
             saving,
             transfers: transfer::Transfers::default(),
@@ -214,6 +224,9 @@ impl Replica {
         self.now = now;
         self.drain_library();
         self.confirm_if_all_have_answered();
+        if now >= self.next_beat + doubts::PAUSE_MIN {
+            self.note_pause();
+        }
         if now >= self.next_beat {
             self.next_beat = next_multiple(now, BEAT);
             self.beat();
@@ -231,6 +244,7 @@ impl Replica {
             self.lead();
             self.prepare_move_if_due();
             self.tick_if_due();
+            self.end_span_in_grave_doubt();
         } else {
             self.look_through_log();
         }

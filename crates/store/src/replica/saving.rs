@@ -7,6 +7,7 @@ use raft::eraftpb::{Entry, MessageType};
 
 use super::exchange::Letter;
 use super::log::entry_bytes;
+use super::marks::Marks;
 use super::settings::FLUSH_STALL;
 use super::{Output, Recovery, Replica, Room, Save};
 use crate::{Epoch, Snapshot, Time};
@@ -33,6 +34,7 @@ pub(super) enum AfterFlush {
 struct Flush {
     number: u64,
     started_at: Time,
+    marks: Marks,
     then: Vec<AfterFlush>,
 }
 
@@ -56,6 +58,8 @@ pub(super) struct Saving {
     then: Vec<AfterFlush>,
     /// The last entry that the library has named as both committed and flushed here.
     flushed_commit: u64,
+    /// As of the last flush that has ended.
+    pub(super) saved_marks: Marks,
     pub(super) bytes_since_snapshot: u64,
     pub(super) snapshot_job: Option<SnapshotJob>,
     snapshot_after: Time,
@@ -68,7 +72,15 @@ impl Saving {
     pub(super) fn new(recovery: &Recovery) -> Self {
         let &Recovery { log_is_void: clear, bytes_since_snapshot, .. } = recovery;
         let sets_aside = clear && recovery.promises.disk == super::Disk::Damaged;
-        Self { needed: true, sets_aside, clear, bytes_since_snapshot, ..Self::default() }
+        let saved_marks = recovery.promises.marks;
+        Self {
+            needed: true,
+            sets_aside,
+            clear,
+            bytes_since_snapshot,
+            saved_marks,
+            ..Self::default()
+        }
     }
 
     /// Sets aside any data, and makes sure that nothing comes of the host's work that is under way.
@@ -87,6 +99,7 @@ impl Replica {
         // What the library did since must be handed over before it hears of the flush.
         self.pass_on_decisions();
         while let Some(flush) = self.saving.flushes.pop_front_if(|flush| flush.number <= number) {
+            self.saving.saved_marks = flush.marks;
             flush.then.into_iter().for_each(|step| self.after_flush(step));
         }
     }
@@ -201,7 +214,8 @@ impl Replica {
         saving.needed = false;
         saving.last_number += 1;
         let number = saving.last_number;
-        saving.flushes.push_back(Flush { number, started_at: self.now, then: Vec::new() });
+        let (started_at, marks) = (self.now, promises.marks);
+        saving.flushes.push_back(Flush { number, started_at, marks, then: Vec::new() });
         let (clear, compact_before) =
             (std::mem::take(&mut saving.clear), saving.compact_before.take());
         self.outputs.push_back(Output::Save(Save {

@@ -107,7 +107,7 @@ impl Replica {
         };
         if self.leads() {
             let lacked = seen.into_iter().zip(holds).filter(|(_, holds)| *holds != Holds::Yes);
-            lacked.for_each(|(seen, _)| self.doubt_span(seen));
+            lacked.for_each(|(seen, _)| self.doubt_span(seen.span()));
         }
         self.answer(ticket, Err(refusal));
         true

@@ -8,23 +8,24 @@
 //! it can do harm only out of reach of a replica that knows better. So a leader also opens a span
 //! when it loses a follower, and when it has one again. The entries since that follower's mark
 //! are pinned then, since the images may have been taken at any of them. If the follower was away
-//! all along, only a client can know better, and that too ends the span.
+//! all along, only a client or a clock can know better, and that too ends the span; see `doubts`.
 
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Replica;
+use super::doubts::Doubt;
 use super::log::HASHES_KEPT_MAX;
 use crate::history::PLACES_KEPT;
 use crate::state::Action;
-use crate::{REPLICAS_MAX, Seen, Time};
+use crate::{REPLICAS_MAX, Time};
 
 /// A follower that lacks this many entries is behind. The span that it is in then ends well
 /// within the hashes that are kept for it.
 pub(crate) const ENTRIES_APART: u64 = HASHES_KEPT_MAX / 4;
 /// A span pins no more than this, so that it leaves room for what the others have pinned.
-const PINNED_MAX: u64 = PLACES_KEPT / 2;
+pub(super) const PINNED_MAX: u64 = PLACES_KEPT / 2;
 /// Only so many spans are remembered, so followers that come and go end none that is both younger
 /// than this and shorter than [`ENTRIES_APART`].
 const AGE_MIN: Duration = Duration::from_secs(10);
@@ -45,16 +46,35 @@ pub(super) struct Opened {
     at: Time,
     /// By rank.
     followers: [Follower; REPLICAS_MAX],
-    /// A client has seen an entry of this span that the log lacks.
-    is_doubted: bool,
+    doubt: Option<Doubt>,
 }
 
 impl Replica {
-    /// As leader, takes a client's word that it has `seen` what this log lacks. Nobody else writes
-    /// this span, so if that is in it, the leader is an image or the client is wrong.
-    pub(super) fn doubt_span(&mut self, seen: Seen) {
-        if self.state.summary.term == self.term() && seen.span() == self.progress().seen().span() {
-            self.last_span.iter_mut().for_each(|last| last.is_doubted = true);
+    fn own_span(&self) -> Option<Opened> {
+        self.last_span.filter(|last| self.leads() && last.term == self.term())
+    }
+
+    pub(super) fn is_last_span_applied(&self) -> bool {
+        self.own_span().is_some_and(|last| last.index < self.state.summary.index)
+    }
+
+    /// Whether it leads, and began its span with a follower away or behind.
+    pub(super) fn is_last_span_unwatched(&self) -> bool {
+        self.own_span().is_some_and(|last| last.followers != [Follower::InStep; REPLICAS_MAX])
+    }
+
+    pub(super) fn add_doubt(&mut self, new: Doubt) {
+        if let Some(last) = &mut self.last_span {
+            let old = last.doubt.unwrap_or(new);
+            let (from, is_grave) = (old.from.min(new.from), old.is_grave || new.is_grave);
+            last.doubt = Some(Doubt { from, is_grave });
+        }
+    }
+
+    /// Reads are believed until that is done, so it does not wait for a write.
+    pub(super) fn end_span_in_grave_doubt(&mut self) {
+        if self.leads() && self.last_span.and_then(|it| it.doubt).is_some_and(|it| it.is_grave) {
+            self.open_span_if_due();
         }
     }
 
@@ -72,15 +92,17 @@ impl Replica {
         }
         let is_due = self.last_span.is_none_or(|last| {
             let may_end = last.at + AGE_MIN <= at || last.index + ENTRIES_APART <= index;
-            last.term != term || (last.followers != followers || last.is_doubted) && may_end
+            last.term != term || (last.followers != followers || last.doubt.is_some()) && may_end
         });
         if !is_due {
             return;
         }
         let nonce = xxh3_64_with_seed(&at.as_nanos().to_le_bytes(), self.life.incarnation.start_id);
         let (epoch_number, pins_from) = (self.promises.epoch.number, self.first_to_pin(followers));
-        if self.propose_in_span(Action::Open { nonce, epoch_number, pins_from }) {
-            self.last_span = Some(Opened { term, index, at, followers, is_doubted: false });
+        let doubt = self.last_span.and_then(|last| last.doubt);
+        let doubts_after = doubt.filter(|it| it.is_grave).map(|it| it.from);
+        if self.propose_in_span(Action::Open { nonce, epoch_number, pins_from, doubts_after }) {
+            self.last_span = Some(Opened { term, index, at, followers, doubt: None });
             // It is saved with that entry.
             self.promises.led_term = term;
         }
@@ -92,12 +114,13 @@ impl Replica {
         let earliest = index.saturating_sub(PINNED_MAX);
         let has_left_from_behind = |pair| matches!(pair, (Follower::Behind, Follower::AwayAt(_)));
         let has_no_mark = self.last_span.is_some_and(|last| {
-            last.is_doubted || last.followers.into_iter().zip(followers).any(has_left_from_behind)
+            last.followers.into_iter().zip(followers).any(has_left_from_behind)
         });
         if has_no_mark {
             return earliest;
         }
         let marks = self.peer_ranks().map(|rank| self.flushed_by(rank));
-        marks.filter(|&mark| mark >= earliest).fold(index, u64::min)
+        let doubted = self.last_span.and_then(|last| Some(last.doubt?.from.max(earliest)));
+        marks.filter(|&mark| mark >= earliest).chain(doubted).fold(index, u64::min)
     }
 }

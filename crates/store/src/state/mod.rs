@@ -70,6 +70,8 @@ pub(crate) enum Action {
         epoch_number: u16,
         /// The first of the entries before it that are to be pinned; see `history`.
         pins_from: u64,
+        /// The spans that began after this entry may have forked; see `replica::doubts`.
+        doubts_after: Option<u64>,
     },
 }
 
@@ -244,9 +246,10 @@ impl State {
                     self.summary.admission_terms[rank] = entry.term;
                 }
             }
-            Action::Open { nonce, epoch_number, pins_from } => {
+            Action::Open { nonce, epoch_number, pins_from, doubts_after } => {
                 self.skip_versions(nonce, epoch_number);
                 self.summary.history.pin(pins_from);
+                doubts_after.into_iter().for_each(|index| self.summary.history.doubt_after(index));
             }
             Action::Invite(roster) => self.summary.invited = roster,
             Action::Seat(roster, seated) => {

@@ -1,7 +1,8 @@
 //! Two logs that differ are found out when they meet, and neither replaces the other.
 //!
 //! The code needs an exchange for that, in which the replica that is further on judges. The model's
-//! replicas have all their hashes, so it leaves out setting aside what cannot be judged.
+//! replicas have all their hashes, so it leaves out setting aside what cannot be judged. `offers`
+//! has the rule for a replica that no hash can judge.
 
 use crate::log::{Body, Entry, Message};
 use crate::replica::Replica;

@@ -11,6 +11,7 @@ mod forks;
 mod log;
 mod marks;
 mod moves;
+mod offers;
 mod properties;
 mod replica;
 mod rule;

@@ -1,5 +1,7 @@
 //! Positions from a stretch of the log that restored images have lost, long after they went back.
 
+use std::time::Duration;
+
 use oncue_store::wire::{EXACTLY, Get, GetRequest, GetResponse, Known, Place};
 use oncue_store::{Heard, Holds, Problem, Reading, Seen};
 use rand::SeedableRng;
@@ -49,6 +51,9 @@ fn a_sound_position_is_held_however_old_it_is() {
     let old = seen(&mut world, 0);
     assert!(vouches(&mut world, old));
     write_entries(&mut world, FORGOTTEN);
+    // All three are in step, so a clock that is set changes nothing.
+    world.replica(0).handle_clock_step();
+    world.run_ms(100);
     assert_eq!(held_by_pair(&mut world, old), [Holds::Yes; 2]);
     assert!(!vouches(&mut world, old), "it can no longer be sure");
 }
@@ -133,6 +138,52 @@ fn restored_images_that_have_turned_a_writer_away_never_answer_it() {
     }
 }
 
+/// It has asked the follower, which cannot pin anything by itself.
+#[test]
+fn restored_images_that_have_turned_a_reader_away_never_answer_it() {
+    let (lost, mut world) = lose_entries(without_the_third, 3);
+    write_entries(&mut world, 100);
+    let request = GetRequest { seen: lost.into(), ..GetRequest::new_zeroed() };
+    let (get, view) = (Get { request, others: &[], key: b"" }, world.replica(1).view().unwrap());
+    world.replica(1).doubt_span(get.doubted_span(&view).unwrap());
+    write_entries(&mut world, FORGOTTEN);
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
+}
+
+/// The follower is the first to run again, so its leader finds an answer waiting and goes on.
+#[test]
+fn restored_images_whose_clocks_ran_on_answer_no_position_that_they_lost() {
+    let (lost, mut world) = lose_entries(without_the_third, 3);
+    let (sound, term) = (seen(&mut world, 0), world.status(0).unwrap().last_term);
+    world.clients.writing = true;
+    world.run_until("an append is on its way", |world| {
+        world.status(0).unwrap().last_index > world.status(1).unwrap().last_index
+    });
+    world.servers[0].paused_until = world.now + Duration::from_millis(20);
+    world.run_ms(19);
+    world.servers[0].clock_offset += Duration::from_secs(60);
+    write_entries(&mut world, FORGOTTEN);
+    assert_eq!(world.status(0).unwrap().last_term, term, "an election would end the span");
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
+    assert_eq!(held_by_pair(&mut world, sound), [Holds::Yes; 2]);
+}
+
+#[test]
+fn restored_images_whose_clocks_are_put_right_answer_no_position_that_they_cannot_check() {
+    let watched = seen(&mut long_past(0), 0);
+    let (lost, mut world) = lose_entries(without_the_third, 3);
+    write_entries(&mut world, FORGOTTEN);
+    let recent = seen(&mut world, 0);
+    world.replica(0).handle_clock_step();
+    world.run_ms(100);
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Forgotten; 2]);
+    assert_eq!([watched, recent].map(|it| held_by_pair(&mut world, it)), [[Holds::Yes; 2]; 2]);
+    world.start(2);
+    world.settle();
+    assert_eq!(world.replica(2).view().unwrap().holds(lost), Holds::Forgotten);
+    assert_eq!(world.servers[2].disk.set_aside, 0);
+}
+
 #[test]
 fn restored_images_are_not_followed_by_a_straggler_that_stopped_well_after_the_fork() {
     let mut world = restore_pair_beside_a_straggler(0, [1_024, FORGOTTEN + 1_024]);
@@ -171,7 +222,6 @@ fn restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten() 
 }
 
 #[test]
-#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
 fn restored_images_that_have_forgotten_their_fork_are_not_followed() {
     let mut world = restore_pair_beside_a_straggler(0, [30, FORGOTTEN]);
     world.run_ms(2_000);

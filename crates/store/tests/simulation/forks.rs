@@ -1,5 +1,7 @@
 //! Two logs of one epoch, and what happens when they meet.
 
+use std::time::Duration;
+
 use oncue_store::{Holds, Problem};
 use rand::SeedableRng;
 
@@ -161,16 +163,45 @@ pub(crate) fn restore_pair_beside_a_straggler(
     world
 }
 
+/// The same straggler beside a sound pair. That has no hash to tell by either, but it has its offer.
 #[test]
 fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
     for seed in 0..6 {
-        let mut world = restore_pair_beside_a_straggler(seed, [30, FORGOTTEN]);
+        let mut world = past(seed, 10_000);
+        // A restart would be admitted by an entry, and what is around that would be pinned.
+        world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
+        write_entries(&mut world, FAR);
+        world.network.severed.clear();
+        world.run_until("it has a snapshot", |world| world.status(2).unwrap().applied > FAR);
+        let tip = world.replica(2).progress().seen();
+        world.kill(2);
+        world.run_ms(500);
+        write_entries(&mut world, FORGOTTEN);
+        if seed % 2 == 1 {
+            restart_pair(&mut world);
+        }
+        assert!(!world.replica(0).view().unwrap().remembers(tip), "seed {seed}");
+        world.start(2);
         let snapshot = world.servers[2].disk.snapshot.clone();
         world.run_until("it is set aside", |world| world.servers[2].disk.set_aside == 1);
         assert!(world.servers[2].disk.snapshot == snapshot, "seed {seed}");
         world.settle();
         assert_eq!(world.servers[2].disk.set_aside, 1);
     }
+}
+
+/// Or a power cut would leave a sound third with what nobody remembers sending.
+#[test]
+fn a_leader_sends_nothing_far_beyond_a_mark_until_its_offer_is_saved() {
+    let mut world = past(0, 0);
+    world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
+    write_entries(&mut world, FAR);
+    let until = world.now + Duration::from_secs(1);
+    PAIR.into_iter().for_each(|rank| world.servers[rank].disk_hangs_until = until);
+    world.network.severed.clear();
+    world.run_ms(990);
+    assert!(world.status(2).unwrap().applied < FAR);
+    world.run_until("it has a snapshot", |world| world.status(2).unwrap().applied > FAR);
 }
 
 /// The fork is within one span, and too far back for the third to have its hashes.
