@@ -20,8 +20,8 @@ use rand::seq::IteratorRandom;
 use crate::cluster::{SERVERS, SHARDS};
 
 /// The first shard of each server has eight lists, eight registers, the numbers, and nearly all of
-/// the load. In one that was spread evenly, calls would seldom meet in a shard, and a pipeline would
-/// never have two lists in one.
+/// the load. In one that was spread evenly, calls would seldom meet in a shard, and a pipeline
+/// would never have two lists in one.
 pub(crate) const BUSY_SHARDS: usize = SERVERS;
 /// Every other shard has a list and a register, so that none goes unwatched.
 const KEYS_OF_A_KIND: u64 = (SHARDS + 7 * BUSY_SHARDS) as u64;

@@ -12,7 +12,8 @@
 //!
 //! No memory could hold something of every entry for good. So those are *pinned* at which a fork
 //! is likely to be asked about: the last that an absent replica can have had. Where a fork is
-//! suspected and too much would have to be pinned, the span is *doubted*, and its name is not enough.
+//! suspected and too much would have to be pinned, the span is *doubted*, and its name is not
+//! enough.
 
 mod trail;
 

@@ -2,8 +2,9 @@
 //!
 //! Of entries that are long past, a pair keeps nothing by which to judge a third that stopped
 //! there. But it can know how far that third may have come: its *reach*. Before a leader sends
-//! more than that, it raises the rank's *offer* in the marks, and saves it. Restored images lack the
-//! offers that were made since they were taken, so a third that is beyond its reach shows them up.
+//! more than that, it raises the rank's *offer* in the marks, and saves it. Restored images lack
+//! the offers that were made since they were taken, so a third that is beyond its reach shows them
+//! up.
 //!
 //! Only one who knows every offer may say so. That is a leader whose term is no earlier than the
 //! third's, once it has heard in that term from the other replica, and that one's disk is trusted.

@@ -1,8 +1,9 @@
 //! A model of its own for `replica::offers`, which needs what the other leaves out: marks that are
 //! not saved yet, and standings that are out of date.
 //!
-//! Replicas 0 and 1 have the whole log, and no hash of it. The third is far behind. Each *step* that
-//! it is sent is beyond its last reach, and none is ever acknowledged, which is the worst case.
+//! Replicas 0 and 1 have the whole log, and no hash of it. The third is far behind. Each *step*
+//! that it is sent is beyond its last reach, and none is ever acknowledged, which is the worst
+//! case.
 
 use stateright::{Checker, Model, Property};
 

@@ -163,7 +163,8 @@ pub(crate) fn restore_pair_beside_a_straggler(
     world
 }
 
-/// The same straggler beside a sound pair. That has no hash to tell by either, but it has its offer.
+/// The same straggler beside a sound pair. That has no hash to tell by either, but it has its
+/// offer.
 #[test]
 fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
     for seed in 0..6 {

@@ -86,7 +86,8 @@ fn a_rolled_back_pair_that_has_run_by_itself_stops_when_the_third_returns() {
         let left = go_on_from_copies(&mut world, false);
         let true_index = world.status(2).unwrap().last_index;
         (0..3).for_each(|rank| world.kill(rank));
-        // A heartbeat that is still on its way would warn the pair, which then never runs by itself.
+        // A heartbeat that is still on its way would warn the pair, which then never runs by
+        // itself.
         world.run_ms(1);
         let true_disk = world.servers[1].disk.clone();
         put_back(&mut world, left);
