@@ -11,7 +11,8 @@ So a start found the stale entries, followed by the sound ones. The stale one at
 **Fix.** Each compaction also saves the shard's floor, as a pair, which the library never forgets. Nothing below it counts at a start. If the log was empty, nothing counts at all, since stale copies can reach past the floor.
 The next write removes them from the library too. A replica that is sent compacted entries again, for a lost snapshot, lowers its floor. An export drops such copies in the same way.
 A log that is emptied gets a floor above all, since the library forgets an erasure too if a purge meets a full disk. The tester saw that by reading.
+A second tester saw that an empty log may go on from further up, after a crash, so its first entry always sets the floor.
 
-**Test.** `copies_of_entries_that_were_overruled_do_not_come_back_at_a_start`, `entries_that_are_sent_again_for_a_lost_snapshot_count_though_they_were_once_compacted`, `copies_do_not_come_back_to_a_log_that_was_emptied`.
+**Test.** `copies_of_entries_that_were_overruled_do_not_come_back_at_a_start`, `entries_that_are_sent_again_for_a_lost_snapshot_count_though_they_were_once_compacted`, `copies_do_not_come_back_to_a_log_that_was_emptied`, `copies_do_not_come_back_beneath_a_log_that_goes_on_from_further_up`.
 
-**Cost.** A new pair in the log, in disk format 11, and one lookup in memory for each shard in a flush. An export of a folder whose snapshot is lost no longer uses compacted entries that it has only as copies.
+**Cost.** A new pair in the log, in disk format 11, and two lookups in memory for each shard in a flush. An export of a folder whose snapshot is lost no longer uses compacted entries that it has only as copies.

@@ -337,11 +337,9 @@ fn at_the_memory_limit_only_writes_that_free_memory_run() {
     write(&session, Write::set("large", vec![1; 10_000]));
     cluster.await_problem(0, "memory limit");
     // A write times out if one of its attempts was slow, even though the next is refused.
-    wait_until("a write is refused", || match block_on(session.write(Write::set("more", "v"))) {
-        Outcome::Busy(oncue::Refusal::Declined) => true,
-        Outcome::Timeout => false,
-        outcome => panic!("{outcome:?}"),
-    });
+    let mut outcomes = (0..4).map(|_| block_on(session.write(Write::set("more", "v"))));
+    let outcome = outcomes.find(|outcome| *outcome != Outcome::Timeout);
+    assert_eq!(outcome, Some(Outcome::Busy(oncue::Refusal::Declined)));
     assert_eq!((get(&session, "large").is_some(), get(&session, "more")), (true, None));
     assert_eq!(write(&session, Write::delete("large")), Reply::Deleted);
     write(&session, Write::set("more", "v"));

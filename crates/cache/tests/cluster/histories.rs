@@ -56,8 +56,12 @@ fn term(cluster: &Cluster) -> u64 {
 #[track_caller]
 fn expect_one_place(session: &Session, cluster: &Cluster, since: u64) {
     let position = session.position().to_string();
-    let elections = term(cluster) - since;
     let places = position.matches(':').count() as u64;
+    if places > 1 {
+        // A status is some moments old.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
+    let elections = term(cluster) - since;
     assert!((1..=1 + elections).contains(&places), "{position} after {elections} elections");
 }
 

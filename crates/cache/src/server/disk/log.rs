@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::floor::{self, FLOOR};
+use super::floor::{self, FLOOR, Floor};
 use super::ledger::Ledger;
 use super::proof::{FlushCount, Proof};
 use super::purge::Pins;
@@ -274,11 +274,9 @@ impl Log {
             if let Some(index) = save.compact_before {
                 batch.add_command(shard_id, Command::Compact { index });
             }
-            let saved_floor = || floor::read(self.engine.load().get(shard_id, FLOOR).as_deref());
-            let floor = floors.entry(shard_id).or_insert_with(saved_floor);
-            if let Some(moved) = floor::moved_by(save, *floor) {
-                *floor = moved;
-                batch.put(shard_id, FLOOR.into(), encode(floor)).map_err(convert)?;
+            let floor = floors.entry(shard_id).or_insert_with(|| self.floor(shard_id));
+            if let Some(index) = floor.after(save) {
+                batch.put(shard_id, FLOOR.into(), encode(&index)).map_err(convert)?;
             }
             promises.insert(shard_id, Some(save.promises));
         }
@@ -287,6 +285,13 @@ impl Log {
         let (file, mut pins) = (*self.files().end(), self.pins.lock());
         saves.into_iter().for_each(|(shard_id, save)| pins.note(shard_id, save, file));
         Ok(())
+    }
+
+    fn floor(&self, shard_id: u64) -> Floor {
+        let (engine, dead_before) = (self.engine.load(), self.dead_before.lock());
+        let is_empty =
+            engine.last_index(shard_id) < Some(*dead_before.get(&shard_id).unwrap_or(&0));
+        Floor::new(floor::read(engine.get(shard_id, FLOOR).as_deref()), is_empty)
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {

@@ -260,6 +260,17 @@ fn copies_of_entries_that_were_overruled_do_not_come_back_at_a_start() {
     }
 }
 
+/// A crash came between the saving of a leader's snapshot, at 7, and the clearing of the log.
+#[test]
+fn copies_do_not_come_back_beneath_a_log_that_goes_on_from_further_up() {
+    let (folder, disk) = overruled_and_compacted();
+    drop(disk);
+    flush(&folder.open(), &[save(2, [], 7)]);
+    assert_eq!(found_in(&folder), []);
+    flush(&folder.open(), &[save(2, [8], 8)]);
+    assert_eq!(found_in(&folder), [(2, 8)]);
+}
+
 #[test]
 fn entries_that_are_sent_again_for_a_lost_snapshot_count_though_they_were_once_compacted() {
     let (folder, disk) = overruled_and_compacted();
