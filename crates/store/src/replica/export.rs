@@ -52,14 +52,15 @@ impl Recovery {
         (epoch, Seen { position: epoch.position(summary.index), fingerprint })
     }
 
-    /// Every key that is still there, with the time that it has left to live.
+    /// Every key that is still there, with the time that it has left to live. A delayed flush may
+    /// end that.
     pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
-        let time_ms = self.state.summary.time_ms;
+        let (time_ms, flush_ms) = (self.state.summary.time_ms, self.state.summary.flush_ms);
         let items = self.state.table.items();
         items.filter(move |item| item.header().expires_ms > time_ms).map(move |item| {
             let (header, bytes) = (item.header(), item.as_ref().value.to_vec());
-            let ttl = (header.expires_ms != NEVER_MS)
-                .then(|| Duration::from_millis(header.expires_ms - time_ms));
+            let ends_ms = header.expires_ms.min(flush_ms);
+            let ttl = (ends_ms != NEVER_MS).then(|| Duration::from_millis(ends_ms - time_ms));
             (item.key().to_vec(), Value { bytes, flags: header.flags, ttl })
         })
     }

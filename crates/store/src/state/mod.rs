@@ -101,7 +101,8 @@ pub(crate) struct Summary {
     last_cas: u64,
     /// The number of the last epoch for which versions were skipped.
     epoch_of_versions: u16,
-    flush_ms: u64,
+    /// When a delayed flush takes every key.
+    pub(crate) flush_ms: u64,
 }
 
 /// The same on every replica that has applied the same entries.

@@ -232,3 +232,21 @@ fn an_epoch_skips_what_it_gave_up_however_old_its_shard_is() {
         assert!(first > last_cas + 50_000_000 && version_after_a_span(state, 0, 2) == first);
     }
 }
+
+#[test]
+fn an_export_gives_no_key_more_time_than_a_delayed_flush_leaves() {
+    let (mut state, initial) = (State::new(two_keys()), Table::new(1));
+    run(&mut state, "k", Change::Set(value("1", Some(100))));
+    run(&mut state, "old", Change::Touch(Some(Duration::from_millis(300))));
+    run(&mut state, "-", Change::FlushAll(Duration::from_millis(200)));
+    apply(&mut state, 50, Action::Tick);
+    let (member, roster, limits) = Default::default();
+    let settings = crate::Settings { rank: 0, replicas: 1, member, roster, initial, limits };
+    let mut snapshot = crate::Snapshot::first(Table::new(1), crate::Epoch::FIRST);
+    snapshot.state = state;
+    let promises = crate::Save::beside_first(&snapshot).promises;
+    let (export, _) = crate::Recovery::salvage(settings, Some(promises), Some(snapshot), [].into());
+    let mut left = Vec::from_iter(export.into_values().map(|(_, value)| value.ttl));
+    left.sort_unstable();
+    assert_eq!(left, [50, 150, 150].map(|ms| Some(Duration::from_millis(ms))));
+}
