@@ -44,6 +44,8 @@ pub struct Choice {
     others: Vec<ReplicaStatus>,
     /// What the map said of the shard. The choice is void if that changes.
     in_map: (Epoch, Roster),
+    /// The latest that anyone knew, whose members were counted. The replica's own may be older.
+    roster: Roster,
     pub(crate) epoch: Epoch,
 }
 
@@ -99,7 +101,7 @@ pub fn empty_shards(map: &ShardMap, survey: &Survey) -> (Vec<Choice>, Vec<String
             awaited.extend(silent_witnesses(map, survey).cloned());
             let first = heard.iter().find(|it| it.server == map.servers[servers[0]].name);
             match first.filter(|_| silent.is_empty()) {
-                Some(first) => choices.extend(Choice::new(first, &heard, silent, in_map)),
+                Some(first) => choices.extend(Choice::new(first, &heard, silent, in_map, in_map.1)),
                 None => awaited.extend(silent),
             }
         }
@@ -170,7 +172,7 @@ pub fn choose(
             "has too few replicas; start {silent}, with an empty disk if need be"
         ));
     }
-    Choice::new(chosen, &heard, silent, in_map)
+    Choice::new(chosen, &heard, silent, in_map, roster)
         .map_or_else(|| decline("has used up its epochs".into()), Ok)
 }
 
@@ -180,6 +182,7 @@ impl Choice {
         heard: &[&ReplicaStatus],
         silent: Vec<String>,
         in_map: (Epoch, Roster),
+        roster: Roster,
     ) -> Option<Self> {
         // A replica, or its server's map, is ahead of a map that is an old copy.
         let latest =
@@ -189,12 +192,12 @@ impl Choice {
         let (epoch, is_lossy) = (latest.next(nonce)?, latest != Epoch::default());
         let others = heard.iter().filter(|it| it.server != replica.server && it.log_end.1 > 0);
         let others = others.copied().cloned().collect();
-        Some(Self { replica: replica.clone(), others, silent, is_lossy, in_map, epoch })
+        Some(Self { replica: replica.clone(), others, silent, is_lossy, in_map, roster, epoch })
     }
 
     /// Writes the epoch in the map, and cancels any move. It may be shown its own result.
     fn record(&self, map: &mut ShardMap) -> Result<(), Error> {
-        let ReplicaStatus { cache: name, shard, roster, .. } = &self.replica;
+        let (ReplicaStatus { cache: name, shard, .. }, roster) = (&self.replica, self.roster);
         let cache = map.cache(name)?;
         if cache.epoch(*shard) == self.epoch {
             return Ok(());
@@ -207,10 +210,9 @@ impl Choice {
         wish.into_iter()
             .for_each(|wish| map.record(index, *shard, roster.cancelling(wish, self.epoch)));
         if self.replica.log_end.1 == 0 && map.caches[index].shards[*shard].len() == REPLICAS_MAX {
-            let latest = std::cmp::max_by_key(*roster, self.in_map.1, |it| it.version);
             let version =
-                latest.version.saturating_add(MOVES_OUTRANKED).max(version_by_the_clock());
-            map.record(index, *shard, Roster { version, epoch: self.epoch, ..latest });
+                roster.version.saturating_add(MOVES_OUTRANKED).max(version_by_the_clock());
+            map.record(index, *shard, Roster { version, epoch: self.epoch, ..roster });
         }
         let cache = &mut map.caches[index];
         cache.epochs.resize(cache.shards.len(), Epoch::default());
@@ -384,5 +386,24 @@ mod tests {
         let mut survey = survey(&map, &[(0, 0), (0, 0), (0, 0), (1, 50)]);
         survey.servers.get_mut("s3").unwrap()[0].roster.version = 3;
         assert!(empty_shards(&map, &survey).0.is_empty());
+    }
+
+    /// s2 was moving to s3. The shard had made the move, and s0 had not heard that yet.
+    #[test]
+    fn a_cancelled_move_keeps_the_members_that_were_counted_whichever_is_trusted() {
+        for trusted in ["s0", "s1"] {
+            let mut map = map();
+            let entry = oncue_cache::MoveEntry { rank: 2, to: 3, is_called_off: false };
+            map.caches[0].moves.insert(0, entry);
+            let mut survey = survey(&map, &[(1, 50); 4]);
+            survey.servers.remove("s2");
+            map.servers[2].state = oncue_cache::ServerState::Gone;
+            for server in ["s1", "s3"] {
+                let roster = &mut survey.servers.get_mut(server).unwrap()[0].roster;
+                (roster.version, roster.members[2]) = (1, map.wish(&map.caches[0], 0).unwrap().to);
+            }
+            choose(&map, &survey, ("a", 0), trusted).unwrap().record(&mut map).unwrap();
+            assert_eq!(map.caches[0].shards[0], [0, 1, 3], "{trusted}");
+        }
     }
 }
