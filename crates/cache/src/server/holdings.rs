@@ -133,7 +133,11 @@ impl Keeper {
             list.iter().any(|other| (other.slot, other.member) == (one.slot, one.member))
         };
         let (done, all_done) = mpsc::channel();
-        for Holding { slot, .. } in self.held.extract_if(.., |held| !is_in(&wanted, held)) {
+        // One that is placed anew may be the same member, and starts again.
+        let leaves = |held: &mut Holding| {
+            !is_in(&wanted, held) || change.departures.contains(&shared.slots[held.slot].id)
+        };
+        for Holding { slot, .. } in self.held.extract_if(.., leaves) {
             drop(self.orders.send(Order::Leave { slot, done: done.clone() }));
         }
         let (staying, coming): (Vec<_>, Vec<_>) =

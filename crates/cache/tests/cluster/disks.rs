@@ -173,6 +173,26 @@ fn a_folder_refuses_another_server_or_another_placement() {
 }
 
 #[test]
+fn a_map_that_simply_puts_a_shard_elsewhere_is_refused_by_its_servers_and_can_be_undone() {
+    // In the second, the shard has had a move called off.
+    for version in [0, 1] {
+        let mut cluster = Cluster::new(4, 1);
+        let roster = oncue_cache::RosterEntry { version, ..Default::default() };
+        cluster.map.caches[0].rosters.insert(0, roster);
+        cluster.publish();
+        let mut wrong = cluster.map.clone();
+        (wrong.version, wrong.caches[0].shards[0][2]) = (wrong.version + 1, 3);
+        let taken = [0, 1, 2, 3].map(|server| cluster.server(server).follow(&wrong).is_ok());
+        assert_eq!(taken, [false, false, false, true], "at version {version}");
+        cluster.map.version = wrong.version;
+        cluster.publish();
+        cluster.stop(3);
+        cluster.start_all();
+        assert_eq!(cluster.server(3).status(), []);
+    }
+}
+
+#[test]
 fn the_disk_stays_bounded_under_endless_writes() {
     let mut cluster = Cluster::new(1, 2);
     let session = cluster.session();

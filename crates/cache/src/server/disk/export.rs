@@ -94,8 +94,8 @@ impl Export {
             return Err(Error::Invalid(format!("a server is using {folder}; stop it first")));
         }
         let (stamped, log) = (stamp::read(folder)?, folder.join("log"));
-        let paths = if log.exists() { log_files(&log) } else { Ok(Vec::new()) };
-        let salvage = paths.and_then(|paths| Salvage::read(&paths)).map_err(Error::at(&log))?;
+        let salvage = Salvage::of_log(&log).map_err(Error::at(&log))?;
+        identity::check_format(salvage.identity.as_deref(), folder)?;
         let flushes = salvage.last_tally.map(|tally| tally.flushes);
         if flushes.is_none() || flushes < stamped {
             self.gaps.push(format!("{} has lost its end", log.display()));

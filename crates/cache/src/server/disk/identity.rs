@@ -13,18 +13,26 @@ use crate::server::holdings::Holding;
 use crate::server::slot::Slot;
 use crate::{Error, ServerConfig, ShardMap};
 
+/// Checks that a folder was not written in another format.
+pub(super) fn check_format(saved: Option<&[u8]>, folder: &Path) -> Result<(), Error> {
+    match saved.map(decode) {
+        Some(Ok(format)) if format != FORMAT => Err(other_format(folder, format)),
+        _ => Ok(()),
+    }
+}
+
 /// Checks that a folder is this server's, before anything in it is changed.
 pub(super) fn check_owner(saved: Option<&[u8]>, config: &ServerConfig) -> Result<(), Error> {
     let (Some(saved), folder) = (saved, &config.data_dir) else { return Ok(()) };
-    let problem = match (decode(saved), decode::<Identity>(saved)) {
-        (Ok(format), _) if format != FORMAT => return Err(other_format(folder, format)),
-        (_, Err(_)) => "was written by another release; run that one".into(),
-        (_, Ok(Identity { cluster, .. })) if cluster != config.map.cluster => format!(
+    check_format(Some(saved), folder)?;
+    let problem = match decode(saved) {
+        Err(_) => "was written by another release; run that one".into(),
+        Ok(Identity { cluster, .. }) if cluster != config.map.cluster => format!(
             "belongs to the cluster {cluster}, and the map is of {}; check both, or give this \
              server an empty folder",
             config.map.cluster
         ),
-        (_, Ok(Identity { server, .. })) if server != config.name => {
+        Ok(Identity { server, .. }) if server != config.name => {
             format!("belongs to the server {server}; give {} its own folder", config.name)
         }
         _ => return Ok(()),
@@ -76,22 +84,28 @@ impl Identity {
     }
 
     /// Checks that a folder with the identity `saved` may be used under this one. Returns the
-    /// shards whose replicas must go, by their ids.
+    /// shards whose replicas must go, by their ids. `is_blank` says that one has nothing to lose.
     pub(super) fn check(
         &self,
         saved: Option<&[u8]>,
         map: &ShardMap,
         folder: &Path,
+        is_blank: impl Fn(u64) -> bool,
     ) -> Result<Vec<u64>, Error> {
         let Some(saved) = saved else { return Ok(Vec::new()) };
         let departures = match decode::<Self>(saved) {
-            Ok(saved) => self.departures_since(&saved, map),
+            Ok(saved) => self.departures_since(&saved, map, is_blank),
             _ => Err("was written by another release; run that one".into()),
         };
         departures.map_err(|problem| Error::Invalid(format!("{} {problem}", folder.display())))
     }
 
-    fn departures_since(&self, saved: &Self, map: &ShardMap) -> Result<Vec<u64>, String> {
+    fn departures_since(
+        &self,
+        saved: &Self,
+        map: &ShardMap,
+        is_blank: impl Fn(u64) -> bool,
+    ) -> Result<Vec<u64>, String> {
         let Self { cluster, map_version, .. } = saved;
         if *cluster != self.cluster {
             return Err(format!("belongs to the cluster {cluster}; use that cluster's map"));
@@ -104,21 +118,29 @@ impl Identity {
         }
         let departed =
             saved.replicas.iter().filter(|old| !self.replicas.iter().any(|new| new.continues(old)));
-        departed.map(|old| old.departure(map)).collect()
+        departed.map(|old| old.departure(map, is_blank(old.shard_id))).collect()
     }
 }
 
 impl ReplicaIdentity {
     fn continues(&self, old: &Self) -> bool {
         (self.shard_id, self.rank, self.member) == (old.shard_id, old.rank, old.member)
-            && (self.roster.version > 0 || self.roster == old.roster)
+            && (old.is_of_another_version(self.roster) || self.roster.members == old.roster.members)
     }
 
-    /// Fails unless the map rules this replica out.
-    fn departure(&self, map: &ShardMap) -> Result<u64, String> {
+    /// Members change only with the version. Any other difference was made by hand.
+    fn is_of_another_version(&self, roster: Roster) -> bool {
+        roster.version > 0 && roster.version != self.roster.version
+    }
+
+    /// Fails unless the map rules this replica out, or it is blank. A blank one may have come from
+    /// a wrong map, which no roster would ever undo.
+    fn departure(&self, map: &ShardMap, is_blank: bool) -> Result<u64, String> {
         let Self { shard_id, cache, shard, member, .. } = self;
         let entry = map.cache(cache).ok().filter(|entry| map.shard_id(entry, *shard) == *shard_id);
-        if entry.is_some_and(|entry| map.roster(entry, *shard).rules_out(*member)) {
+        let is_out =
+            |roster: Roster| self.is_of_another_version(roster) && roster.rules_out(*member);
+        if entry.is_some_and(|entry| is_blank || is_out(map.roster(entry, *shard))) {
             return Ok(*shard_id);
         }
         Err(format!(

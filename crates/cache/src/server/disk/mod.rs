@@ -54,6 +54,7 @@ pub(super) use self::log::LOG_FILE_BYTES;
 pub use self::log::Log;
 use self::proof::Proof;
 pub(super) use self::purge::COPIES;
+use self::salvage::Salvage;
 use self::stamp::Stamp;
 use super::ServerConfig;
 use super::holdings::Holding;
@@ -71,7 +72,7 @@ const CONFIRMED_FILE: &str = "confirmed";
 pub(super) struct Change {
     identity: Identity,
     /// The shards that leave, by their ids.
-    departures: Vec<u64>,
+    pub(super) departures: Vec<u64>,
 }
 
 /// An open data folder. No other process can open it meanwhile.
@@ -104,6 +105,12 @@ impl Disk {
             _ => Error::at(&folder)(error),
         })?;
         room::give_up_spare_if_needed(&folder, room::free_bytes(&lock), config.disk_reserve_bytes);
+        if stamp::read(&folder)?.is_none() {
+            // To this release, the log of another would look damaged.
+            let log = folder.join("log");
+            let salvage = Salvage::of_log(&log).map_err(Error::at(&log))?;
+            identity::check_format(salvage.identity.as_deref(), &folder)?;
+        }
         let (stamp, stamped) = Stamp::open(&folder)?;
         let findings = rescue::keep_damaged_log(&folder, stamped)?;
         let log_folder = folder.join("log");
@@ -161,7 +168,13 @@ impl Disk {
         holdings: &[Holding],
     ) -> Result<Change, Error> {
         let identity = Identity::new(server, map, slots, holdings);
-        let departures = identity.check(self.log.identity().as_deref(), map, &self.folder)?;
+        let is_blank = |shard_id| {
+            self.log.promises(shard_id).is_none_or(|promises| promises.epoch().number == 0)
+                && self.log.first_index(shard_id).is_none()
+                && !self.snapshot_path(shard_id).exists()
+        };
+        let saved = self.log.identity();
+        let departures = identity.check(saved.as_deref(), map, &self.folder, is_blank)?;
         // Every shard is looked at, since the map of another founding could also send one away.
         let is_foreign = |slot: &Slot| {
             let in_map = map.cache(slot.cache).map(|cache| cache.epoch(slot.shard));

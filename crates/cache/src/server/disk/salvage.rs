@@ -57,6 +57,11 @@ pub(super) fn log_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 impl Salvage {
+    /// All of the log in `folder`, which may be missing.
+    pub(super) fn of_log(folder: &Path) -> io::Result<Self> {
+        Self::read(&if folder.exists() { log_files(folder)? } else { Vec::new() })
+    }
+
     pub(super) fn read(paths: &[PathBuf]) -> io::Result<Self> {
         let mut salvage = Self::default();
         paths.iter().try_for_each(|path| salvage.read_file(path))?;

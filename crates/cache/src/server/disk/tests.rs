@@ -333,3 +333,30 @@ fn an_export_says_that_a_file_of_the_log_is_missing_empty_or_zeroed() {
         assert!(misses_a_file(), "file {file}");
     }
 }
+
+#[test]
+fn a_log_of_another_format_is_left_alone_though_its_stamp_is_lost() {
+    for stamp in [None, Some("rot")] {
+        let folder = Folder::new();
+        let disk = folder.open();
+        disk.log.set_identity(encode(&(9u32, "cluster", "s0"))).unwrap();
+        let mut batch = raft_engine::LogBatch::default();
+        batch.put(SHARD, log::PROMISES.into(), b"in another layout".into()).unwrap();
+        disk.log.engine.load().write(&mut batch, true).unwrap();
+        drop(disk);
+        fs::remove_file(folder.path("stamp")).unwrap();
+        stamp.inspect(|stamp| fs::write(folder.path("stamp"), stamp).unwrap());
+        let files = ["stamp", "log/0000000000000001.raftlog"];
+        let contents = || files.map(|name| fs::read(folder.path(name)).ok());
+        let before = contents();
+        let server = ServerEntry::new("s0", ([127, 0, 0, 1], 1).into());
+        let (map, path) = (ShardMap::spread(vec![server], &["test"], 1), folder.0.path());
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let config = ServerConfig::new(map, "s0", path);
+        let config = ServerConfig { memory_dir: memory.path().into(), ..config };
+        for error in [Disk::open(&config).err(), Export::read(path, None).err()] {
+            assert!(error.unwrap().to_string().contains("is in disk format 9"));
+        }
+        assert!(contents() == before && !folder.path("damaged").exists());
+    }
+}
