@@ -115,6 +115,16 @@ pub struct Capacity {
     pub is_reserved: bool,
 }
 
+/// The map that a server has last read, whether or not it could use it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapSeen {
+    /// It takes only a higher one.
+    pub version: u64,
+    /// Tells its file from a copy: the inode, and when that last changed, in seconds and
+    /// nanoseconds. `None` if the map lives in etcd.
+    pub file: Option<(u64, i64, i64)>,
+}
+
 /// Who a server says that it is. An address may have gone to a server of another cluster, or to one
 /// that is left over from an earlier founding, and both have the same secret and the same names.
 #[derive(Serialize, Deserialize)]
@@ -123,12 +133,13 @@ pub(crate) struct Nameplate {
     pub(crate) server: String,
     /// Of the first shard of each cache, since a server may have no replicas.
     pub(crate) epochs: Vec<(String, Epoch)>,
+    pub(crate) map_seen: Option<MapSeen>,
 }
 
 impl Nameplate {
     /// Fails, with what it is instead, unless it is the server that `map` calls `name`.
     fn check(&self, replicas: &[ReplicaStatus], map: &ShardMap, name: &str) -> Result<(), String> {
-        let Self { cluster, server, epochs } = self;
+        let Self { cluster, server, epochs, .. } = self;
         if (cluster.as_str(), server.as_str()) != (&map.cluster, name) {
             return Err(format!("{server} of the cluster {cluster}"));
         }
@@ -154,20 +165,22 @@ pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaS
     ask_status(client, server).await.and_then(|(_, replicas, _)| Ok(replicas))
 }
 
-/// The status of every replica on one of a map's servers, what the server itself can take, and the
-/// names of the caches that it started with. It is an error if anyone else answers at that address.
+/// The status of every replica on one of a map's servers, what the server itself can take, the
+/// names of the caches that it started with, and the map that it has read. It is an error if anyone
+/// else answers at that address.
 pub async fn report(
     client: &Client,
     map: &ShardMap,
     server: &ServerEntry,
-) -> Outcome<(Vec<ReplicaStatus>, Capacity, Vec<String>)> {
+) -> Outcome<(Vec<ReplicaStatus>, Capacity, Vec<String>, Option<MapSeen>)> {
     ask_status(client, server.address).await.and_then(|(nameplate, replicas, capacity)| {
         let stranger = |who| {
             let advice = "stop that one, or correct the map";
             call_error(ErrorKind::Service, format!("its address is taken by {who}; {advice}"))
         };
         nameplate.check(&replicas, map, &server.name).map_err(stranger)?;
-        Ok((replicas, capacity, nameplate.epochs.into_iter().map(|(cache, _)| cache).collect()))
+        let caches = nameplate.epochs.into_iter().map(|(cache, _)| cache).collect();
+        Ok((replicas, capacity, caches, nameplate.map_seen))
     })
 }
 

@@ -44,7 +44,7 @@ mod server;
 mod unique;
 mod wire;
 
-pub use admin::{Capacity, ReplicaStatus};
+pub use admin::{Capacity, MapSeen, ReplicaStatus};
 pub use client::{
     Batch, Cache, Entry, Found, Item, Portion, Position, Quota, ReadSink, Reader, Session,
 };
@@ -59,7 +59,7 @@ pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, snapshots};
-pub use server::{ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
+pub use server::{MapHook, ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
 /// For the benchmark, which plays servers. It may change in any release.
 #[doc(hidden)]
 pub use wire::add_notice;

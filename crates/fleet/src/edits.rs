@@ -48,7 +48,8 @@ fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
         let ServerEntry { name, address, .. } = known;
         return Err(invalid(format!("the map has {name} at {address}; choose another name")));
     }
-    *known = ServerEntry { domain: server.domain.or(known.domain.take()), ..server };
+    let (domain, relocations) = (server.domain.or(known.domain.take()), known.relocations);
+    *known = ServerEntry { domain, relocations, ..server };
     Ok(())
 }
 

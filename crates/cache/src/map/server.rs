@@ -19,6 +19,14 @@ pub struct ServerEntry {
     /// Whether shards should come or go.
     #[serde(default, skip_serializing_if = "ServerState::is_active")]
     pub state: ServerState,
+    /// How often its address or domain has changed in etcd, by which an old copy is told from an
+    /// edit. Leave it as it is.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub relocations: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 /// Whether shards should come to a server or leave it.
@@ -52,7 +60,13 @@ impl ServerState {
 impl ServerEntry {
     /// An active server, in a failure domain of its own.
     pub fn new(name: impl Into<String>, address: SocketAddr) -> Self {
-        Self { name: name.into(), address, domain: None, state: ServerState::Active }
+        Self {
+            name: name.into(),
+            address,
+            domain: None,
+            state: ServerState::Active,
+            relocations: 0,
+        }
     }
 
     /// What rosters call it.

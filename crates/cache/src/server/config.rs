@@ -5,10 +5,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::ShardMap;
+use crate::{MapSeen, ShardMap};
 
 /// Runs in the handler of each read that is answered, with its key.
 pub type ReadHook = Arc<dyn Fn(&oncue::Context, &[u8]) + Send + Sync>;
+
+/// Says which map the process has read. It runs in a handler, and must not block.
+pub type MapHook = Arc<dyn Fn() -> MapSeen + Send + Sync>;
 
 /// What a [`Server`](crate::Server) is told. [`ServerConfig::new`] gives the shipped defaults.
 #[derive(Clone)]
@@ -52,6 +55,9 @@ pub struct ServerConfig {
     // a server nothing. Set it only to measure or to test. No journal entry covers it.
     /// Extra work for each read.
     pub read_hook: Option<ReadHook>,
+    /// `oncue_fleet::MapSource::hook`. Without it, stewards cannot tell that they read copies of
+    /// the map, nor commands that its file was set back.
+    pub map_hook: Option<MapHook>,
 }
 
 impl ServerConfig {
@@ -70,6 +76,7 @@ impl ServerConfig {
             steward_wait: Duration::from_secs(2),
             allows_huge_pages: false,
             read_hook: None,
+            map_hook: None,
         }
     }
 }

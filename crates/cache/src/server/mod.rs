@@ -61,7 +61,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-pub use config::{ReadHook, ServerConfig};
+pub use config::{MapHook, ReadHook, ServerConfig};
 pub use fatal::exit_on_panic;
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::prctl::set_thp_disable;
@@ -214,9 +214,10 @@ impl Server {
         let caches = self.config.map.caches.iter().map(|cache| cache.name.as_str());
         let hook = &self.config.read_hook;
         let cache = |name| (name, services::cache_service(&self.shared, name, hook.clone()));
-        let (client, memory_limit_bytes) = (self.client.clone(), self.config.memory_limit_bytes);
-        let store =
-            (STORE_SERVICE, services::store_service(&self.shared, client, memory_limit_bytes));
+        let store = (
+            STORE_SERVICE,
+            services::store_service(&self.shared, self.client.clone(), &self.config),
+        );
         let guarantee = |(name, service): (&str, Service)| {
             service.guaranteed_cores(self.config.guaranteed_cores.get(name).copied().unwrap_or(0.0))
         };

@@ -68,8 +68,9 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
 pub(super) fn store_service(
     shared: &Arc<Shared>,
     client: Client,
-    memory_limit_bytes: u64,
+    config: &super::ServerConfig,
 ) -> Service {
+    let (memory_limit_bytes, map_hook) = (config.memory_limit_bytes, config.map_hook.clone());
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
@@ -80,7 +81,8 @@ pub(super) fn store_service(
         .handle(STATUS, move |_, _| {
             let capacity = status::capacity(&for_status, memory_limit_bytes);
             let replicas = status::describe_all(&for_status);
-            Ok(encode(&(status::nameplate(&for_status), replicas, capacity)).into())
+            let nameplate = status::nameplate(&for_status, map_hook.as_ref().map(|hook| hook()));
+            Ok(encode(&(nameplate, replicas, capacity)).into())
         })
         .handle(COMPARE, move |_, request| {
             let theirs = addressed_here(&for_witness, &request)?;

@@ -7,7 +7,7 @@ use oncue_store::{Problem, Status};
 use super::shared::Shared;
 use super::slot::Slot;
 use crate::admin::Nameplate;
-use crate::{Capacity, ReplicaStatus};
+use crate::{Capacity, MapSeen, ReplicaStatus};
 
 pub(crate) const STOPPED: &str = "the replica stopped on an internal error, and is about to be \
     loaded again; see the server's output, and give it an empty data folder if that keeps happening";
@@ -31,10 +31,10 @@ pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
     statuses
 }
 
-pub(super) fn nameplate(shared: &Shared) -> Nameplate {
+pub(super) fn nameplate(shared: &Shared, map_seen: Option<MapSeen>) -> Nameplate {
     let first_shards = shared.slots.iter().filter(|slot| slot.shard == 0);
     let epochs = first_shards.map(|slot| (slot.cache.into(), slot.latest().epoch)).collect();
-    Nameplate { cluster: shared.cluster.clone(), server: shared.name.clone(), epochs }
+    Nameplate { cluster: shared.cluster.clone(), server: shared.name.clone(), epochs, map_seen }
 }
 
 pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {

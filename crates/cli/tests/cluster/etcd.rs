@@ -172,6 +172,28 @@ fn an_edit_of_an_old_copy_is_neither_lost_nor_sets_etcd_back() {
 }
 
 #[test]
+fn an_edit_of_a_copy_from_before_an_address_changed_does_not_set_that_back() {
+    let Some(etcd) = SecureEtcd::start() else { return };
+    let (path, flags) = (etcd.path("map.toml"), format!("{} {BY_PASSWORD}", etcd.url));
+    let old = open(&etcd, BY_PASSWORD).latest();
+    let put = |from: &ShardMap, version, port| {
+        let mut map = ShardMap { version, ..from.clone() };
+        map.servers[0].address.set_port(port);
+        map.save(&path).unwrap();
+        etcd.use_etcd(&flags)
+    };
+    let old_port = old.servers[0].address.port();
+    printed(put(&old, old.version + 1, 7777));
+    let latest = ShardMap::load(&path).unwrap();
+    let output = put(&old, old.version + 50, old_port);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("last.toml"), "{output:?}");
+    assert!(printed(etcd.administer("get /oncue/map")).contains(":7777"));
+    // In the latest copy, the old address is an edit like any other.
+    printed(put(&latest, latest.version + 1, old_port));
+    assert!(!printed(etcd.administer("get /oncue/map")).contains(":7777"));
+}
+
+#[test]
 fn no_change_is_built_on_a_file_while_etcd_has_lost_the_map() {
     let Some(etcd) = SecureEtcd::start() else { return };
     open(&etcd, BY_PASSWORD);

@@ -347,6 +347,31 @@ fn a_server_on_an_old_disk_is_not_ready_until_etcd_says_what_it_holds() {
     wait_until("it is ready", is_ready);
 }
 
+#[test]
+fn no_command_changes_a_file_that_was_set_back_behind_its_servers() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let path = Path::new(&cluster.map);
+    let old = oncue_cache::ShardMap::load(path).unwrap();
+    let latest = oncue_cache::ShardMap { version: old.version + 9, ..old.clone() };
+    latest.save(path).unwrap();
+    for server in &cluster.nodes.servers {
+        let last = || oncue_cache::ShardMap::load(&server.data_dir.join("last.toml"));
+        wait_until("it has the change", || last().is_ok_and(|it| it == latest));
+    }
+    let add = format!("add {} --no-wait", entry(&cluster, 3));
+    for command in ["repair --after-seconds 777", "remove s9", &add] {
+        // A command goes ahead if no server answers it in time, as on a machine that stalls.
+        wait_until("it is refused", || {
+            old.save(path).unwrap();
+            String::from_utf8_lossy(&run(&cluster, command).stderr).contains("last.toml")
+        });
+        assert_eq!(oncue_cache::ShardMap::load(path).unwrap(), old);
+    }
+    latest.save(path).unwrap();
+    printed(run(&cluster, &add));
+}
+
 /// The new server never starts, so nothing moves and each command waits.
 #[test]
 fn a_change_that_is_undone_meanwhile_fails_and_one_that_is_done_may_be_repeated() {

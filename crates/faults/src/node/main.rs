@@ -104,6 +104,7 @@ fn main() -> Result<()> {
             let steward_wait =
                 if skip_steward_wait { Duration::ZERO } else { defaults.steward_wait };
             let config = ServerConfig { memory_limit_bytes, memory_dir, steward_wait, ..defaults };
+            let config = ServerConfig { map_hook: Some(source.hook()), ..config };
             let server = Server::start(config, binding.client())?;
             let host = server.services().into_iter().fold(binding, Binding::service).start()?;
             source.follow(move |map| server.follow(map))?;

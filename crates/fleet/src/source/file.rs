@@ -1,5 +1,6 @@
 //! Changing a map's file in one step.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,26 @@ use crate::{Error, invalid};
 /// that some writer gets through however slow the disk is.
 const PATIENCE: Duration = Duration::from_secs(1);
 const TIME_MAX: Duration = Duration::from_secs(60);
+
+/// See [`oncue_cache::MapSeen::file`].
+pub(super) type Mark = (u64, i64, i64);
+
+/// The same on all machines that mount one file. No copy has it, even one that keeps the dates.
+pub(super) fn mark(path: &Path) -> Option<Mark> {
+    path.metadata().ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
+pub(super) fn check_reaches(in_file: &ShardMap, seen_version: u64) -> Result<(), Error> {
+    if in_file.version >= seen_version {
+        return Ok(());
+    }
+    Err(invalid(format!(
+        "the map's file has version {}, and a server has read version {seen_version} and takes \
+         only a higher one; put back the latest `last.toml` from the servers' data folders, and \
+         raise its version to {seen_version} if it is lower",
+        in_file.version
+    )))
+}
 
 /// Replaces the map at `path` with what `change` makes of it, and returns that.
 pub(super) fn swap(

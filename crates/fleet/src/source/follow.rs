@@ -1,14 +1,13 @@
 //! Keeping up with the map.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::thread::sleep;
 use std::time::Duration;
 
 use oncue_cache::ShardMap;
 
-use super::MapSource;
 use super::etcd::Etcd;
+use super::{MapSource, file};
 use crate::Error;
 
 const FILE_POLL: Duration = Duration::from_millis(250);
@@ -67,11 +66,15 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
 
     fn follow_file(&mut self) -> Result<std::convert::Infallible, Error> {
         let path = self.source.0.path.clone();
-        let stamp = || fs::metadata(&path).ok().map(|it| (it.ino(), it.len(), it.modified().ok()));
+        let stamp = || (fs::metadata(&path).ok().map(|it| it.len()), file::mark(&path));
         loop {
-            let seen = stamp();
+            let (seen, version) = (stamp(), self.source.version());
+            *self.source.0.file.lock() = seen.1;
             self.source.refresh()?;
             self.hand_over()?;
+            if let Err(error) = self.source.check_not_set_back(version) {
+                tracing::warn!("{error}");
+            }
             while stamp() == seen {
                 sleep(FILE_POLL);
             }

@@ -1,6 +1,8 @@
 //! Whether one copy of the map comes from another. Versions cannot show that, since an operator
 //! raises them by hand, in whichever copy is at hand.
 
+use std::collections::BTreeMap;
+
 use oncue_cache::{CacheEntry, ServerEntry, ShardMap};
 
 use crate::{Error, invalid};
@@ -33,7 +35,8 @@ pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result
         return Err(invalid(describe_lag(Some(stored), own)));
     }
     let is_changed = |theirs: &&ServerEntry| {
-        !own.servers.iter().any(|ours| (&ours.name, &ours.state) == (&theirs.name, &theirs.state))
+        let ours = own.servers.iter().find(|ours| ours.name == theirs.name);
+        ours.is_none_or(|ours| ours.state != theirs.state || ours.relocations < theirs.relocations)
     };
     // Nobody writes a move by hand, so a copy that knows more of those is the later of the two.
     let is_later =
@@ -49,6 +52,20 @@ pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result
         "this copy has a higher version than etcd's, but lacks what etcd knows of the {what}; \
          {EDIT_THE_LATEST}. If it is etcd's that is wrong, delete its key first"
     )))
+}
+
+/// Notes in `map` each address or domain that it changes in `stored`. Nothing else shows which of
+/// two addresses is the older.
+pub(super) fn count_relocations(map: &mut ShardMap, stored: Option<&ShardMap>) {
+    let Some(stored) = stored else { return };
+    let before = BTreeMap::from_iter(stored.servers.iter().map(|it| (&it.name, it)));
+    for ours in &mut map.servers {
+        if let Some(theirs) = before.get(&ours.name)
+            && (ours.address, &ours.domain) != (theirs.address, &theirs.domain)
+        {
+            ours.relocations = ours.relocations.max(theirs.relocations.saturating_add(1));
+        }
+    }
 }
 
 /// Whether `map` lacks this cache of `other`, or an epoch, a roster or an open move of it.

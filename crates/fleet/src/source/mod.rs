@@ -11,11 +11,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use oncue_cache::{EtcdEntry, ShardMap};
+use oncue_cache::{EtcdEntry, MapHook, MapSeen, ShardMap};
 use parking_lot::Mutex;
 
 use self::etcd::{Etcd, Stored};
-use self::lineage::{check_follows, check_kin, check_unedited, describe_lag, is_same};
+use self::lineage::{
+    check_follows, check_kin, check_unedited, count_relocations, describe_lag, is_same,
+};
 use crate::{Error, invalid};
 
 /// Beyond this many lost races, somebody is writing the map without pause.
@@ -34,6 +36,8 @@ struct Inner {
     is_confirmed: AtomicBool,
     /// What etcd lacked when it last answered.
     lag: Mutex<Option<String>>,
+    /// As of the follower's last look.
+    file: Mutex<Option<file::Mark>>,
 }
 
 impl MapSource {
@@ -56,12 +60,14 @@ impl MapSource {
     fn of(path: &Path, map: ShardMap) -> Result<Self, Error> {
         let etcd = map.etcd.clone().map(Etcd::new).transpose()?;
         let (latest, is_confirmed) = (Mutex::new(Arc::new(map)), etcd.is_none().into());
+        let file = Mutex::new(etcd.is_none().then(|| file::mark(path)).flatten());
         Ok(Self(Arc::new(Inner {
             path: path.into(),
             etcd,
             latest,
             is_confirmed,
             lag: Mutex::default(),
+            file,
         })))
     }
 
@@ -98,6 +104,25 @@ impl MapSource {
     /// Advice for an operator, if etcd was empty or behind this copy when it last answered.
     pub fn etcd_lag(&self) -> Option<String> {
         self.0.lag.lock().clone()
+    }
+
+    /// For [`oncue_cache::ServerConfig::map_hook`].
+    pub fn hook(&self) -> MapHook {
+        let source = self.clone();
+        Arc::new(move || source.seen())
+    }
+
+    pub(crate) fn seen(&self) -> MapSeen {
+        MapSeen { version: self.version(), file: *self.0.file.lock() }
+    }
+
+    /// Fails if the map's file is behind a version that somebody had read before this call. They
+    /// take only a higher one, so a change of that file would reach none of them.
+    pub fn check_not_set_back(&self, seen_version: u64) -> Result<(), Error> {
+        match self.0.etcd {
+            Some(_) => Ok(()),
+            None => file::check_reaches(&ShardMap::load(&self.0.path)?, seen_version),
+        }
     }
 
     fn version(&self) -> u64 {
@@ -153,8 +178,10 @@ impl MapSource {
             self.edit_in_etcd(|own, stored| Err(invalid(describe_lag(stored, own))), change)?;
             self.keep_copy();
         } else {
+            let seen = self.latest();
             self.learn(file::swap(&self.0.path, |before| {
-                check_kin(before, &self.latest())?;
+                check_kin(before, &seen)?;
+                file::check_reaches(before, seen.version)?;
                 changed(before, &mut change)
             })?)?;
         }
@@ -176,7 +203,9 @@ impl MapSource {
             if !self.is_confirmed() {
                 check_copy(&before, in_etcd.as_ref())?;
             }
-            let mut after = ShardMap { etcd: None, ..changed(&before, &mut change)? };
+            let mut counted =
+                |map: &mut ShardMap| change(map).map(|()| count_relocations(map, in_etcd.as_ref()));
+            let mut after = ShardMap { etcd: None, ..changed(&before, &mut counted)? };
             // An etcd that was set back can reach this version by other changes. Those who follow
             // it take only a higher one.
             let tied = in_etcd.filter(|map| map.version == after.version);

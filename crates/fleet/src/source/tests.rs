@@ -101,3 +101,14 @@ fn an_edit_keeps_an_operators_own_drafts() {
     MapSource::open(&path, None).unwrap().edit(count).unwrap();
     assert!(own.iter().all(|own| own.exists()));
 }
+
+/// Its version would rise until the servers took it, with all that it lacks.
+#[test]
+fn a_file_that_was_set_back_is_not_edited_by_one_who_has_read_a_later_version() {
+    let (_folder, path) = saved();
+    let source = MapSource::open(&path, None).unwrap();
+    source.edit(count).unwrap();
+    founded(1).save(&path).unwrap();
+    assert!(source.edit(count).unwrap_err().to_string().contains("last.toml"));
+    assert_eq!(ShardMap::load(&path).unwrap(), founded(1));
+}

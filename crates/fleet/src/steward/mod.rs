@@ -9,6 +9,7 @@ mod health;
 mod memory;
 mod placing;
 mod plan;
+mod sharing;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use oncue::Client;
 use oncue_cache::{ServerState, ShardMap, exit_on_panic};
 pub use placing::{clashes, replicas_without_room};
 pub use plan::is_braked;
+pub use sharing::unshared_file;
 pub use survey::Survey;
 
 use self::survey::Ages;
@@ -36,6 +38,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A steward whose map was set back leaves it alone for this long, so that one with the latest can
 /// mend it. Otherwise it would ask for moves that the latest map knows nothing of.
 const SET_BACK_PATIENCE: Duration = Duration::from_secs(30);
+/// For this long after it has seen that the others read its file, a steward may change it.
+const SHARING_TRUST: Duration = Duration::from_secs(5);
 
 /// The servers that act as stewards: the first that hold shards, in different domains if there are
 /// enough. One that is drained or gone passes the duty on, so draining gets past three dead
@@ -105,17 +109,32 @@ struct Steward {
     ages: Ages,
     checked_at: Instant,
     set_back_at: Option<Instant>,
+    /// When the others were last seen to read its map. Each change hides that for a moment.
+    shared_at: Option<Instant>,
     is_troubled: bool,
 }
 
 impl Steward {
     fn new(source: MapSource, now: Instant) -> Self {
         let ages = Ages::default();
-        Self { source, ages, checked_at: now, set_back_at: None, is_troubled: false }
+        Self {
+            source,
+            ages,
+            checked_at: now,
+            set_back_at: None,
+            shared_at: None,
+            is_troubled: false,
+        }
     }
 
     fn act(&mut self, map: &ShardMap, survey: &Survey, now: Instant) {
         self.ages.update(map, survey, now);
+        if sharing::is_shared(map, survey, self.source.seen()) {
+            self.shared_at = Some(now);
+        }
+        if self.shared_at.is_none_or(|at| now - at > SHARING_TRUST) {
+            return self.report(sharing::unshared_file(map, survey));
+        }
         let since = self.set_back_at.unwrap_or(now);
         self.set_back_at = survey.is_ahead_of(map).then_some(since);
         if self.set_back_at.is_some_and(|since| now - since < SET_BACK_PATIENCE) {
@@ -132,11 +151,16 @@ impl Steward {
             deeds = plan::step(map, survey, &self.ages);
             Ok(())
         });
-        match &result {
-            Ok(_) => deeds.iter().for_each(plan::Deed::log),
-            Err(error) if !self.is_troubled => tracing::warn!("shards cannot move: {error}"),
-            Err(_) => {}
+        if result.is_ok() {
+            deeds.iter().for_each(plan::Deed::log);
         }
-        self.is_troubled = result.is_err();
+        self.report(result.err().map(|error| format!("shards cannot move: {error}")));
+    }
+
+    /// A trouble is logged once, when it begins.
+    fn report(&mut self, trouble: Option<String>) {
+        if !std::mem::replace(&mut self.is_troubled, trouble.is_some()) {
+            trouble.inspect(|trouble| tracing::warn!("{trouble}"));
+        }
     }
 }

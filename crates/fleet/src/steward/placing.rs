@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use oncue_cache::{MoveEntry, REPLICAS_MAX, ServerState, ShardMap};
+use oncue_cache::{CacheEntry, MoveEntry, REPLICAS_MAX, ReplicaStatus, ServerState, ShardMap};
 
 use super::memory::Memory;
 use super::plan::Deed;
@@ -30,7 +30,9 @@ struct Placer<'a> {
     map: &'a mut ShardMap,
     survey: &'a Survey,
     deeds: &'a mut Vec<Deed>,
-    /// For each server, its replicas of each rank once the moves under way are done.
+    /// By cache and shard, its servers once the moves under way are done.
+    shards: Vec<Vec<Vec<usize>>>,
+    /// For each server, its replicas of each rank by then.
     loads: Vec<[usize; REPLICAS_MAX]>,
     incoming: Vec<usize>,
     memory: Memory,
@@ -82,16 +84,17 @@ impl<'a> Placer<'a> {
     fn new(map: &'a mut ShardMap, survey: &'a Survey, deeds: &'a mut Vec<Deed>) -> Self {
         let count = map.servers.len();
         let (mut loads, mut incoming) = (vec![[0; REPLICAS_MAX]; count], vec![0; count]);
-        for cache in &map.caches {
-            cache.moves.values().for_each(|entry| incoming[entry.to] += 1);
-            for (shard, servers) in cache.shards.iter().enumerate() {
-                for (rank, &server) in servers.iter().enumerate() {
-                    let entry = cache.moves.get(&shard).filter(|entry| entry.rank == rank);
-                    loads[entry.map_or(server, |entry| entry.to)][rank] += 1;
-                }
+        let mut shards = Vec::from_iter(map.caches.iter().map(|cache| cache.shards.clone()));
+        for (cache, shards) in map.caches.iter().zip(&mut shards) {
+            for (&shard, entry) in &cache.moves {
+                shards[shard][entry.rank] = entry.to;
+                incoming[entry.to] += 1;
+            }
+            for (rank, &server) in shards.iter().flat_map(|servers| servers.iter().enumerate()) {
+                loads[server][rank] += 1;
             }
         }
-        Self { memory: Memory::new(map, survey), map, survey, deeds, loads, incoming }
+        Self { memory: Memory::new(map, survey), map, survey, deeds, shards, loads, incoming }
     }
 
     /// Those of the shards that can move at all.
@@ -118,7 +121,7 @@ impl<'a> Placer<'a> {
     }
 
     fn servers(&self, seat: Seat) -> &[usize] {
-        &self.map.caches[seat.cache].shards[seat.shard]
+        &self.shards[seat.cache][seat.shard]
     }
 
     fn holder(&self, seat: Seat) -> usize {
@@ -127,6 +130,17 @@ impl<'a> Placer<'a> {
 
     fn stayers(&self, seat: Seat) -> impl Iterator<Item = usize> {
         self.servers(seat).iter().copied().filter(move |&server| server != self.holder(seat))
+    }
+
+    /// Whether it still has a replica that is leaving, or has left. Until that is gone, nobody can
+    /// tell what it has room for.
+    fn is_shedding(&self, server: usize) -> bool {
+        let replicas = self.survey.servers.get(&self.map.servers[server].name);
+        replicas.into_iter().flatten().any(|&ReplicaStatus { ref cache, shard, .. }| {
+            let is_it = |it: &CacheEntry| it.name == *cache && shard < it.shards.len();
+            let cache = self.map.caches.iter().position(is_it);
+            cache.is_some_and(|cache| !self.shards[cache][shard].contains(&server))
+        })
     }
 
     fn clashes(&self, seat: Seat, server: usize) -> usize {
@@ -170,7 +184,7 @@ impl<'a> Placer<'a> {
     }
 
     /// Where a replica that must leave can go now. It waits for the best place, if that is only
-    /// busy.
+    /// busy. A server that could not be filled of late comes last, so that each gets its turn.
     fn refuge(&self, seat: Seat, ages: &Ages) -> Option<usize> {
         let (servers, leaver) = (&self.map.servers, &self.map.servers[self.holder(seat)]);
         let best = self.places(seat).into_iter().filter(|&server| !self.is_too_full(seat, server));
@@ -181,11 +195,14 @@ impl<'a> Placer<'a> {
         // An heir that has not started yet is waited for, but not beyond the time for a repair.
         let is_late = ages.of_stall(&leaver.name).zip(self.map.repair_after_seconds);
         let is_late = is_late.is_some_and(|(stall, seconds)| stall.as_secs() >= seconds.into());
-        let is_up = |&server: &usize| self.survey.hears(&servers[server].name);
-        let heir = best.clone().find(is_heir).filter(|heir| is_up(heir) || !is_late);
+        let cache = &self.map.caches[seat.cache].name;
+        let is_up = |&server: &usize| self.survey.can_hold(&servers[server].name, cache);
+        let failures = |server: usize| ages.failures(&servers[server].name, cache, seat.shard);
+        let is_sound = |heir: &usize| is_up(heir) && failures(*heir).0.is_none();
+        let heir = best.clone().find(is_heir).filter(|heir| is_sound(heir) || !is_late);
         let burden = |&server: &usize| {
             let tenths = self.memory.tenths_with(server, self.bytes(seat));
-            (tenths, self.load(server), self.incoming[server])
+            (failures(server), tenths, self.load(server), self.incoming[server])
         };
         let lightest = || best.filter(is_up).min_by_key(burden);
         heir.or_else(lightest).filter(|&server| self.can_receive_now(server))
@@ -212,6 +229,7 @@ impl<'a> Placer<'a> {
                 Some(&(_, seat)) if self.can_receive_now(server) => self.start(seat, server),
                 None if wanted.is_empty()
                     && self.incoming[server] == 0
+                    && !self.is_shedding(server)
                     && self.can_receive_now(server) =>
                 {
                     return self.map.servers[server].state = ServerState::Active;
@@ -223,6 +241,7 @@ impl<'a> Placer<'a> {
 
     fn start(&mut self, seat: Seat, to: usize) {
         let (Seat { cache, shard, rank }, from) = (seat, self.holder(seat));
+        self.shards[cache][shard][rank] = to;
         self.loads[from][rank] -= 1;
         self.loads[to][rank] += 1;
         self.incoming[to] += 1;

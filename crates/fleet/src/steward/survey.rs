@@ -6,9 +6,13 @@ use std::time::{Duration, Instant};
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
 use oncue::Client;
-use oncue_cache::{CacheEntry, Capacity, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin};
+use oncue_cache::{
+    CacheEntry, Capacity, MapSeen, MoveEntry, ReplicaStatus, ServerEntry, ServerState, ShardMap,
+    admin,
+};
 
 use super::health::CatchUps;
+use super::plan::MOVE_PATIENCE;
 
 /// A server that is busy refuses at once, so it is asked again.
 const ATTEMPTS: usize = 2;
@@ -23,6 +27,8 @@ pub struct Survey {
     pub capacities: BTreeMap<String, Capacity>,
     /// The caches that each of them started with. It can hold no shard of another.
     pub caches: BTreeMap<String, Vec<String>>,
+    /// The map that each of them has read, of those that say.
+    pub maps: BTreeMap<String, MapSeen>,
 }
 
 impl Survey {
@@ -47,10 +53,11 @@ impl Survey {
             let silent: Vec<_> = servers.iter().filter(|it| !survey.hears(&it.name)).collect();
             let calls = Vec::from_iter(silent.iter().map(|it| admin::report(&client, map, it)));
             for (server, answer) in silent.into_iter().zip(join_all(calls).await) {
-                if let Ok((replicas, capacity, caches)) = answer.into_result() {
+                if let Ok((replicas, capacity, caches, seen)) = answer.into_result() {
                     survey.servers.insert(server.name.clone(), replicas);
                     survey.capacities.insert(server.name.clone(), capacity);
                     survey.caches.insert(server.name.clone(), caches);
+                    survey.maps.extend(seen.map(|seen| (server.name.clone(), seen)));
                 }
             }
         }
@@ -92,6 +99,12 @@ impl Survey {
         self.servers.contains_key(server)
     }
 
+    /// Whether the server answered, and did not start before the cache was added.
+    pub(super) fn can_hold(&self, server: &str, cache: &str) -> bool {
+        self.hears(server)
+            && self.caches.get(server).is_none_or(|known| known.iter().any(|it| it == cache))
+    }
+
     pub(super) fn has_disk_room(&self, server: &str) -> bool {
         self.capacities.get(server).is_some_and(|capacity| capacity.has_disk_room)
     }
@@ -122,11 +135,15 @@ pub(super) struct Ages {
     stalls: BTreeMap<String, Duration>,
     catch_ups: CatchUps,
     moves: BTreeMap<MoveKey, Duration>,
+    /// By newcomer, and then by cache and shard, when a move to it was last seen to be stuck.
+    failures: BTreeMap<String, BTreeMap<(String, usize), Instant>>,
     updated_at: Option<Instant>,
 }
 
 /// A steward that was paused saw nothing meanwhile, so that time does not count.
 const STEP_MAX: Duration = Duration::from_secs(3);
+/// For how long a newcomer that could not be filled is the last choice.
+const FAILURE_MEMORY: Duration = Duration::from_secs(300);
 
 impl Ages {
     pub(super) fn update(&mut self, map: &ShardMap, survey: &Survey, now: Instant) {
@@ -136,19 +153,44 @@ impl Ages {
         self.stalls = aged(&self.stalls, stalled.map(|server| server.name.clone()), step);
         let leaders = survey.leaders();
         // A filled newcomer waits for a replica that is away. To call its move off would only
-        // throw the copy away, and a repair of that replica does so if it comes to one.
-        let is_sound = |cache: &CacheEntry, shard: usize, newcomer: usize| {
+        // throw the copy away, and a repair of that replica does so if it comes to one. No move
+        // waits for its own leaver.
+        let is_sound = |cache: &CacheEntry, shard: usize, entry: &MoveEntry| {
+            let name = |server: usize| &map.servers[server].name;
+            let leaver = name(cache.shards[shard][entry.rank]);
             leaders.get(&(cache.name.as_str(), shard)).is_some_and(|leader| {
                 let has_agreed = leader.roster.version > map.roster(cache, shard).version;
-                let waits_for_member = !has_agreed && !leader.unheard.is_empty();
-                leader.is_filling || waits_for_member && survey.hears(&map.servers[newcomer].name)
+                let waits_for_member = !has_agreed && leader.unheard.iter().any(|it| it != leaver);
+                leader.is_filling || waits_for_member && survey.hears(name(entry.to))
             })
         };
         let stuck = map.caches.iter().flat_map(|cache| {
-            let stuck = cache.moves.iter().filter(|(shard, it)| !is_sound(cache, **shard, it.to));
+            let stuck = cache.moves.iter().filter(|(shard, it)| !is_sound(cache, **shard, it));
             stuck.map(|(&shard, _)| (cache.name.clone(), shard, map.roster(cache, shard).version))
         });
         self.moves = aged(&self.moves, stuck, step);
+        self.note_failures(map, now);
+    }
+
+    /// Well before a move is overdue, since another steward may be the one to call it off.
+    fn note_failures(&mut self, map: &ShardMap, now: Instant) {
+        self.failures.retain(|_, shards| {
+            shards.retain(|_, at| now - *at < FAILURE_MEMORY);
+            !shards.is_empty()
+        });
+        let long_stuck = self.moves.iter().filter(|(_, age)| **age > MOVE_PATIENCE / 2);
+        for ((name, shard, _), _) in long_stuck {
+            if let Some(entry) = map.cache(name).ok().and_then(|cache| cache.moves.get(shard)) {
+                let shards = self.failures.entry(map.servers[entry.to].name.clone()).or_default();
+                shards.insert((name.clone(), *shard), now);
+            }
+        }
+    }
+
+    /// When a move of this shard to the server last failed, and whether that of any shard has.
+    pub(super) fn failures(&self, to: &str, cache: &str, shard: usize) -> (Option<Instant>, bool) {
+        let shards = self.failures.get(to);
+        (shards.and_then(|it| it.get(&(cache.into(), shard)).copied()), shards.is_some())
     }
 
     pub(super) fn of_stall(&self, server: &str) -> Option<Duration> {

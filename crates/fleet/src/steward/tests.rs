@@ -34,6 +34,8 @@ struct Fleet {
     capacities: BTreeMap<String, Capacity>,
     /// While set, a newcomer that is up is still being filled.
     are_fills_slow: bool,
+    /// These answer the steward, but no leader can fill them.
+    unfillable: BTreeSet<String>,
     ages: Ages,
     now: Instant,
 }
@@ -57,6 +59,7 @@ impl Fleet {
             shard_bytes,
             capacities,
             are_fills_slow: false,
+            unfillable: BTreeSet::new(),
             have_diverged: false,
             ages,
             now: Instant::now(),
@@ -67,20 +70,21 @@ impl Fleet {
         let (map, mut survey) = (&self.map, Survey::default());
         let name = |server: usize| map.servers[server].name.clone();
         let is_up = |server: &usize| !self.down.contains(&name(*server));
+        let can_come = |server: &usize| is_up(server) && !self.unfillable.contains(&name(*server));
         survey.servers.extend((0..map.servers.len()).filter(is_up).map(|it| (name(it), vec![])));
         for cache in &map.caches {
             for (shard, mut servers) in cache.shards.iter().cloned().enumerate() {
                 let mut roster = map.roster(cache, shard);
                 let entry = cache.moves.get(&shard);
                 let is_filling = self.are_fills_slow
-                    && entry.is_some_and(|entry| !entry.is_called_off && is_up(&entry.to));
+                    && entry.is_some_and(|entry| !entry.is_called_off && can_come(&entry.to));
                 if let Some((wish, entry)) =
                     map.wish(cache, shard).zip(entry).filter(|_| !is_filling)
                 {
-                    if !wish.is_called_off && is_up(&entry.to) {
+                    if !wish.is_called_off && can_come(&entry.to) {
                         (roster.members[wish.rank], servers[wish.rank]) = (wish.to, entry.to);
                     }
-                    roster.version += u32::from(wish.is_called_off || is_up(&entry.to));
+                    roster.version += u32::from(wish.is_called_off || can_come(&entry.to));
                 }
                 let (up, down): (Vec<_>, Vec<_>) = servers.into_iter().partition(is_up);
                 for &server in &up {
@@ -433,5 +437,78 @@ fn a_steward_with_nothing_to_do_looks_at_the_maps_home_every_ten_seconds() {
             fleet.now += IDLE_INTERVAL;
             steward.act(&source.latest(), &fleet.survey(), fleet.now);
         }
+    }
+}
+
+#[test]
+fn a_server_that_comes_while_replicas_are_leaving_its_domain_is_filled() {
+    for (is_drained, comer) in [(false, 1), (true, 1), (true, 4)] {
+        let mut fleet = Fleet::new(4, 3);
+        fleet.map.caches = ShardMap::spread(fleet.map.servers.clone(), &["a"], 2).caches;
+        (fleet.are_fills_slow, fleet.shard_bytes) = (true, 400);
+        for name in ["s0", "s3"] {
+            fleet.capacities.insert(name.into(), Capacity { memory_limit_bytes: 9000, ..CAPACITY });
+        }
+        match is_drained {
+            true => edits::drain(&mut fleet.map, "s1").unwrap(),
+            false => fleet.down = ["s1".into()].into(),
+        }
+        fleet.run(REPAIR_SECONDS + 5);
+        assert_eq!(fleet.moves().count(), 2);
+        fleet.down.clear();
+        if is_drained {
+            edits::add(&mut fleet.map, &server(comer, 3)).unwrap();
+        }
+        fleet.run(5);
+        fleet.are_fills_slow = false;
+        fleet.run(30);
+        let name = format!("s{comer}");
+        assert_eq!((fleet.held_by(&name), fleet.state(&name)), (2, &ServerState::Active));
+        fleet.spread();
+    }
+}
+
+#[test]
+fn a_repair_gets_past_newcomers_that_answer_and_cannot_be_filled() {
+    let mut fleet = Fleet::new(12, 12);
+    // With nothing on them, they are the lightest.
+    for number in 12..14 {
+        fleet.map.servers.push(server(number, 99));
+        fleet.unfillable.insert(format!("s{number}"));
+    }
+    fleet.down.insert("s5".into());
+    fleet.run(REPAIR_SECONDS + 3 * MOVE_PATIENCE.as_secs() as u32);
+    assert_eq!((fleet.held_by("s5"), fleet.moves().count()), (0, 0));
+}
+
+#[test]
+fn no_replica_is_sent_to_a_server_that_started_without_its_cache() {
+    let mut fleet = Fleet::new(12, 12);
+    fleet.map.servers.push(server(12, 99));
+    edits::drain(&mut fleet.map, "s5").unwrap();
+    let mut survey = fleet.survey();
+    survey.caches.insert("s12".into(), vec!["b".into()]);
+    plan::step(&mut fleet.map, &survey, &fleet.ages);
+    let comes = |cache: usize| fleet.map.caches[cache].moves.values().any(|entry| entry.to == 12);
+    assert_eq!([comes(0), comes(1)], [false, true]);
+}
+
+#[test]
+fn a_steward_asks_for_moves_only_in_a_file_that_most_servers_read() {
+    for (readers, heard, asks) in [(5, 5, true), (3, 5, true), (2, 5, false), (1, 1, false)] {
+        let (mut fleet, folder) = (Fleet::new(5, 5), tempfile::tempdir().unwrap());
+        edits::drain(&mut fleet.map, "s4").unwrap();
+        let (path, mut survey) = (folder.path().join("map.toml"), fleet.survey());
+        fleet.map.save(&path).unwrap();
+        for number in 0..heard {
+            let copy = folder.path().join(number.to_string());
+            std::fs::copy(&path, &copy).unwrap();
+            let source = MapSource::open(if number < readers { &path } else { &copy }, None);
+            survey.maps.insert(format!("s{number}"), source.unwrap().hook()());
+        }
+        let source = MapSource::open(&path, None).unwrap();
+        Steward::new(source, fleet.now).act(&fleet.map, &survey, fleet.now);
+        assert_eq!(ShardMap::load(&path).unwrap() != fleet.map, asks, "{readers} of {heard}");
+        assert_eq!(super::unshared_file(&fleet.map, &survey).is_some(), readers == 2);
     }
 }

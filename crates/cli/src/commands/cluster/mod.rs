@@ -10,11 +10,14 @@ use std::io::Write;
 use std::net::ToSocketAddrs;
 
 use anyhow::{Context, Result};
+use oncue::Config;
 use oncue_cache::{ServerEntry, ShardMap};
-use oncue_fleet::edits;
+use oncue_fleet::steward::Survey;
+use oncue_fleet::{MapSource, edits};
 
 use self::progress::Goal;
 use crate::flags::MapFlag;
+use crate::node;
 
 pub(crate) const DEFAULT_KEY: &str = "/oncue/map";
 /// Longer than a machine takes to reboot.
@@ -109,7 +112,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             change.make(&old, Goal::Replaced(&new.name), |map| edits::replace(map, &old, &new))?
         }
         Command::Remove { server, map } => {
-            let source = map.open(None)?;
+            let source = open_to_change(&map)?;
             let was_there = source.latest().server_index(&server).is_ok();
             source.edit(|map| edits::remove(map, &server))?;
             format!(
@@ -118,7 +121,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             )
         }
         Command::Repair { after_seconds, map } => {
-            let map = map.open(None)?.edit(|map| {
+            let map = open_to_change(&map)?.edit(|map| {
                 map.repair_after_seconds = after_seconds;
                 Ok(())
             })?;
@@ -129,6 +132,24 @@ pub(crate) fn run(command: Command) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{done}")?)
 }
 
+/// Fails if the servers that answer would pass over a change of this file.
+fn open_to_change(flag: &MapFlag) -> Result<MapSource> {
+    let source = flag.open(None)?;
+    let map = source.latest();
+    if map.etcd.is_none() {
+        match flag.secret().and_then(|secret| node::calling_host(&map, secret, Config::new)) {
+            Ok(host) => check_not_set_back(&source, &Survey::take(&host.client(), &map))?,
+            Err(error) => eprintln!("warning: cannot ask the servers for a later map: {error}"),
+        }
+    }
+    Ok(source)
+}
+
+fn check_not_set_back(source: &MapSource, survey: &Survey) -> Result<()> {
+    let latest = survey.maps.values().map(|seen| seen.version).max();
+    Ok(source.check_not_set_back(latest.unwrap_or(0))?)
+}
+
 impl Change {
     fn make(
         &self,
@@ -136,7 +157,7 @@ impl Change {
         goal: Goal,
         edit: impl FnMut(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
     ) -> Result<String> {
-        let source = self.map.open(None)?;
+        let source = open_to_change(&self.map)?;
         let version = source.edit(edit)?.version;
         if self.no_wait {
             return Ok(format!("the map is at version {version}; see `oncue cluster status`"));

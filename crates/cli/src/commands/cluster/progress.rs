@@ -96,7 +96,8 @@ fn describe(map: &ShardMap, server: &str, goal: Goal) -> Stage {
 }
 
 fn obstacle(map: &ShardMap, survey: &Survey) -> String {
-    if let Some(line) = steward::replicas_without_room(map, survey).into_iter().next() {
+    let without_room = steward::replicas_without_room(map, survey).into_iter().next();
+    if let Some(line) = steward::unshared_file(map, survey).or(without_room) {
         return line;
     }
     let awaited = map.servers.iter().filter(|server| server.state.takes_shards());

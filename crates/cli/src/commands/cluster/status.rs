@@ -56,6 +56,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     }
     lines.extend(server_table(&map, &survey));
     lines.extend(silences.iter().map(silences::describe));
+    lines.extend(super::check_not_set_back(&source, &survey).err().map(|it| it.to_string()));
+    lines.extend(steward::unshared_file(&map, &survey));
     lines.extend(steward::replicas_without_room(&map, &survey));
     lines.extend(steward::unfinished_caches(&map, &survey));
     let (mut count, mut short) = (0, 0);

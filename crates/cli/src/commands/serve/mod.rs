@@ -148,6 +148,7 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
 
     let mut config = ServerConfig::new(ShardMap::clone(&source.latest()), name, arguments.data_dir);
     (config.background_cpus, config.memory_dir) = (background_cpus, arguments.memory_dir);
+    config.map_hook = Some(source.hook());
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
     }
