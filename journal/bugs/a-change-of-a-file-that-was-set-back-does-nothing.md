@@ -2,7 +2,7 @@
 
 **How it showed.** An old copy was put in the place of the map's file while the servers ran. `repair`, `remove` and the commands with `--no-wait` changed it and exited with 0, and the servers passed over it without a word.
 
-**Found by.** A tester of the operator's tools, by reading the code. The author reproduced it with the test below.
+**Who found it.** A tester of the operator's tools, by reading the code. The author reproduced it with the test below.
 
 **Cause.** Servers take only a higher version than they have read, and nothing asked them which that was. A steward would even change the old file, until its version was high enough to be taken.
 

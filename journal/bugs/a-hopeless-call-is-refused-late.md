@@ -6,6 +6,8 @@ This is open. Its second half, the prefix that was sent again, is fixed.
 The 201 that it cannot serve are `Busy` after 17.55 ms, where they once were in 100 µs. A large request that could not start in time sent its prefix two or three times,
 as probes, where it once sent it once. No call times out or runs wrongly, but its caller loses the time in which it could have gone elsewhere.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A host that is not in a lasting overload believes its forecast only when an eighth of the timeout is left. Forecasts that were wrong
 once [cost bursts that could be served](../bursts.md). A probe carried bytes in case they could save a grant, which only a whole request can.
 

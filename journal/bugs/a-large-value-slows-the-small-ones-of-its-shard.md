@@ -3,6 +3,8 @@
 **How it showed.** With `--link-gbit 1`, a `get` of 30 values of 100 KB and 3,000 of 10 bytes took 259 ms, and over 500 with a round trip of 1 ms. It had taken 120 and 151
 before [large reads waited for room](large-reads-starve-other-connections.md). The link needs 24.
 
+**Who found it.** Not recorded.
+
 **Cause.** A response ended at the first value that did not fit, and the keys after it were taken to be as large. So each went in a call of its own, which booked 64 KiB of room, and only six of those fit at a time.
 
 **Fix.** A response answers every key, with its value if that fits and with its size otherwise. Further calls are packed by those sizes, and book just what they will bring.

@@ -2,6 +2,8 @@
 
 **How it showed.** What a replica had set aside was deleted after a week, whether or not the shard still had those writes. `shard export` refused `damaged/` and a stopped server's folder.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Age stood in for knowledge. And export opened a log with its library, which changes it, stops at the first damage, and needs all its files.
 
 **Fix.** Nothing is deleted by age, and `ServerConfig::set_aside_time` is gone. A copy goes once each of the shard's replicas answers a read that has seen its last entry, in the same epoch.

@@ -2,6 +2,8 @@
 
 **How it showed.** A `get` of 2,400 keys was followed by 300 pairs of `incr` and `get` of one key. Of those 600 requests 511 were `busy`, at a gateway that refused nothing to its ten other clients.
 
+**Who found it.** Not recorded.
+
 **Cause.** Threads that were [over 1 ms behind](full-gateway-queues.md) guessed that a long line had half as much again to come, and read that much. What lay beyond the line's end was read with it,
 and had one timeout for hundreds of flushes.
 

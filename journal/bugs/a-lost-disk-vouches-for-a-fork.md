@@ -3,6 +3,8 @@
 **How it showed.** In the simulation, two restored images wrote a longer log than the third's, and one of them then lost its disk. It heard both of the others before they heard each other.
 A snapshot then replaced the third's saved writes, with no stop and no copy.
 
+**Who found it.** Not recorded.
+
 **Cause.** An empty disk cannot judge a log, so it took the third's own mark and passed it on. The other image took that to mean that the third had had so much of *its* log, and dropped the hashes that would have told.
 
 **Fix.** A replica whose disk is empty, damaged or short of its mark takes no peer's own mark until it can judge that peer's log. It still takes the rest of their marks.

@@ -2,6 +2,8 @@
 
 **How it showed.** A shard's leader was unseated more often than one snapshot took to send. The replica that needed it never caught up until that ended. The other two went on.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A snapshot is a frozen copy of one leader's state, in the order of that replica's own table. Both sides dropped it with the term, even when it was whole and saved.
 
 **Fix.** A snapshot holds only what is committed, so it is true whoever leads.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two disks went back in time, unseen by the third. The connection that had saved 30 keys was refused at first. Once other writes had made the log long enough, it read all 30 as missing. Its own writes were taken throughout.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A position was an epoch and an index, which any log reaches in time. Writes and barriers carried none.
 
 **Fix.** A position also names its [span](versions-repeat-when-the-log-goes-back.md), by the hash of the log up to that span's first entry, and the state keeps the last 4,096 spans (`store/src/history`). Every request carries the position.

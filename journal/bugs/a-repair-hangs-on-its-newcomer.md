@@ -2,7 +2,7 @@
 
 **How it showed.** A dead server's replica was sent to a server that had lost its way to etcd, or to the shard's leader. After 90 s the move still stood, and the shard had two replicas. A drain in the same state was called off every ten seconds, and then asked of the same server again.
 
-**Found by.** A tester of the operator's tools.
+**Who found it.** A tester of the operator's tools.
 
 **Cause.** A move does not age while it waits for a replica that is away, and the dead leaver counted as one. And the stewards remembered no failure, so the lightest server was always the same.
 

@@ -6,6 +6,8 @@
 - A late copy of a snapshot's first chunk left a transfer that neither ended nor gave up.
 - The lead returned to a shard's first replica in the middle of a snapshot, which then began again.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A chunk held a whole value, and was queued again every 200 ms while its first copy still waited in the link. Once that wait passed 2 s, every transfer began again behind the same queue.
 Between crowded CPUs an answer is slow, and only one chunk was on its way at a time. The thread that writes snapshots ran at nice 10 and rested half of the time, even while a replica waited for it. Any answer counted as progress. And a handover took no account of a transfer.
 

@@ -3,6 +3,8 @@
 **How it showed.** In the simulation, only the leader was restored from an image of its memory. It logged a few writes while the others were out of its reach, and its process was then killed and started again.
 It had saved none of them, but when it met the others they stopped too, and waited for `shard trust`.
 
+**Who found it.** Not recorded.
+
 **Cause.** Its uncommitted entries have the indices and term of others that are committed. [A replica that led that term](one-restored-leader-stops-its-shard.md) knows that it is the one bad disk,
 but it kept that only in memory. After a restart it was like a follower, whose entry may be a saved write.
 

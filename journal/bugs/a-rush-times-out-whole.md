@@ -3,6 +3,8 @@
 **How it showed.** A host of one core is sent 1,000 writes at once, four times what it can do by their deadline. Usually some 900 are `Busy`. In three runs of eight beside the other tests
 of hosts, none was, and 900 or more timed out. Alone, the test passed 810 times of 810.
 
+**Who found it.** The review of `98c567c`, in a run of CI on a loaded machine.
+
 **Cause.** We traced the server's verdicts in runs that failed. The rush came within a few samples of the load, which stayed under 0.4, so the host counted as idle and kept every refusal for the last eighth of the timeout.
 Its one thread then lost its CPU for 40 to 90 ms, across all of that eighth. The caller had been told of each deferral, but could make nothing of it: a notice promised nothing, and its own probes had sent the bytes again.
 

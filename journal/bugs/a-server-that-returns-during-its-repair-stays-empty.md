@@ -2,7 +2,7 @@
 
 **How it showed.** The only server of one rack was given up, and came back while its shards were being copied. It was marked active at once, the moves finished, and it had no replica for good, with each shard twice in another rack. So too if `add` undid a drain, or brought a new server to that rack, in the middle of the moves.
 
-**Found by.** A tester of the operator's tools.
+**Who found it.** A tester of the operator's tools.
 
 **Cause.** A server that is being filled looked at where the shards were, and not at where they were going. It saw nothing to take, and nothing fills an active server.
 

@@ -1,7 +1,9 @@
 # A third follows restored images that have forgotten their fork
 
-**How it showed.** The author of [the fingerprints](restored-images-pass-within-their-span.md) found it, in the simulation. A pair was restored from images that were taken while the third was long away, and wrote more than 32,768 entries.
+**How it showed.** A pair was restored from images that were taken while the third was long away, and wrote more than 32,768 entries.
 The third had meanwhile had a snapshot of the lost log, and had stopped. When they met, it set its saved writes aside and followed, and nobody was told.
+
+**Who found it.** The author of [the fingerprints](restored-images-pass-within-their-span.md), in the simulation.
 
 **Cause.** The pair had no hash to judge it by. A sound third that dies just after a snapshot looks the same, so it was not stopped.
 

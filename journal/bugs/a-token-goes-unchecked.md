@@ -5,6 +5,8 @@
 - It had observed other tokens too, and its next call was a write.
 - Tokens of sixteen other spans were waiting to be checked.
 
+**Who found it.** Not recorded.
+
 **Cause.** Of a token and the session's position, only the lesser was kept for a check, so any reply could take the greater's place. A write had room for one waiting token. The seventeenth was dropped.
 
 **Fix.** A session that has called the shard keeps the token too. A write for which several are waiting first has its replica vouch for them, as a read does.

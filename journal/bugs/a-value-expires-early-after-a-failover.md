@@ -2,6 +2,8 @@
 
 **How it showed.** A key was saved for 1 s on an idle shard, whose leader died before its followers heard of the commit. The key was gone after 119 ms.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A replica set its clock by an entry only while it did not lead, and never by a snapshot. So a new leader kept a clock from before the idle time, and log time jumped a second past the write.
 
 **Fix.** Every entry that another leader timed sets the clock, and so does a snapshot. A new leader's log time stands still until it has applied all that it inherited.

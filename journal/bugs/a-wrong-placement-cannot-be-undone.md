@@ -2,7 +2,7 @@
 
 **How it showed.** A shard's list of servers was edited by hand. Its three servers refused that map, and the fourth took it. Once the edit was undone, the fourth refused every map, and did not start until its whole folder was wiped. In a shard that had ever been asked to move, the three took the edit too, and the one that it left out set its replica aside.
 
-**Found by.** A tester of the operator's tools. The author found the part about shards that have moved, while mending it.
+**Who found it.** A tester of the operator's tools. The author found the part about shards that have moved, while mending it.
 
 **Cause.** A replica could go only if a roster ruled it out, and none ever would rule this one out. And any roster after the first was believed, even one with other members at the same version.
 

@@ -3,6 +3,8 @@
 **How it showed.** A cache was added by hand. The servers that were to hold it were restarted, and a drained one was not. `oncue cluster add` of that one then waited without end,
 and said only that the status shows each move. The status said "that server has not taken it up".
 
+**Who found it.** Not recorded.
+
 **Cause.** A server knows only the caches that it started with. The stewards moved shards of the new cache to it, called each move off after ten seconds, and asked again.
 Every server named its caches in its answer to a survey, but nobody held them against the map. An add also waits for a cache that is not founded, since its shards cannot move, and did not say that either.
 

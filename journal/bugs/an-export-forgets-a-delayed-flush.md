@@ -2,7 +2,7 @@
 
 **How it showed.** Keys that a delayed `flush_all` was about to take were printed with their own expiry, or with none, so loading them kept them for good.
 
-**Found by.** A tester of the operator's tools, by reading the code. The author reproduced it with the test below.
+**Who found it.** A tester of the operator's tools, by reading the code. The author reproduced it with the test below.
 
 **Cause.** The time of the flush is the shard's, and the export looked only at each key's.
 

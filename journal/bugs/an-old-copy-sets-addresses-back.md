@@ -2,7 +2,7 @@
 
 **How it showed.** Two servers' addresses were changed. Then a cache was added to a copy from before that, with a version above etcd's. `use-etcd` succeeded, etcd had the old addresses again, and those servers' shards stopped.
 
-**Found by.** A tester of the operator's tools.
+**Who found it.** A tester of the operator's tools.
 
 **Cause.** Copies were compared by their servers' names and states. An old address looks just like a new edit.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With its `stamp` missing or garbled, a folder of another disk format had its log moved to `damaged/`, where the server should have refused it and changed nothing.
 
-**Found by.** A tester of the operator's tools, by reading the code. The author reproduced it with the test below.
+**Who found it.** A tester of the operator's tools, by reading the code. The author reproduced it with the test below.
 
 **Cause.** The log names its format too, but that was read only once the log was open. Promises of another layout cannot be read, so opening it failed first, as for damage.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After `announcement = names.announce(..)?`, or `etcdctl del --prefix`, no caller found a healthy host until it restarted.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A host renewed its lease and never looked at its key. And a withdrawal overwrote whatever was there, the next announcement included.
 
 **Fix.** Each renewal reads the key, and writes it again unless it is sound. A withdrawal is a transaction on its own lease. A lease is noted before it is used, so a write that timed out and was applied is renewed too.

@@ -3,6 +3,8 @@
 **How it showed.** Another user made `/tmp/oncue` first. `oncue up`, as root, emptied a file that a link there led to, and ran the cluster
 with that user's secret.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Nothing asked who owned a folder, a secret or a lock, and locks were opened with `File::create`, which follows a link and
 truncates.
 

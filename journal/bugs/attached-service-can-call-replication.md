@@ -3,6 +3,8 @@
 **How it showed.** A service's call to `store/replicate` ran on the server that it named, and `begin-epoch` would have too. A well-formed
 lie to either can lose data.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The host sealed whatever a service asked it to.
 
 **Fix.** The host refuses any call to the service `store`, which has all of the methods that are not for clients. It compares the hash by

@@ -2,6 +2,8 @@
 
 **How it showed.** While the old and the new hosts of a service were both whole, running callers kept the old division and a new caller took the larger. They sent one key to different hosts.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Which division is in use depends on the past, and each caller kept only its own.
 
 **Fix.** The hosts keep the choice in one key of etcd, which they change by compare-and-swap when another division has fewer gaps, and callers follow it. A host that comes or goes on purpose looks at once.

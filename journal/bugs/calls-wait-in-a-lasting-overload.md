@@ -3,6 +3,8 @@
 **How it showed.** The review of `98c567c` had a test [put back as it first was](../strict-tests.md). One core is offered twice what it can do, and the second 100 ms are judged.
 With every call at the top rank, 706 of 892 refusals took over 100 µs and 282 of 1,108 answers over 1 ms, up to 17.5 ms. It was the same after a second. No call timed out.
 
+**Who found it.** The review of `98c567c` found that the test had been loosened. Its first form then showed the bug.
+
 **Cause.** Refusing at once was left to the callers' cutoffs, which never shed the top rank, so those calls were deferred as in a burst. Prompt ones then passed them until their time was up.
 
 **Fix.** A service whose overload costs it more than one call of the top rank for every eight that it serves is [past shedding](../../docs/control.md#cutoffs), and says `Busy` where it would defer.

@@ -3,6 +3,8 @@
 **How it showed.** With etcd down and a copy of the map from before the last moves, it passed for a server that had since been given shards, beside a
 dead one. And two servers of one shard that asked together both passed.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** It looked only at the shards that its copy gave the server, and it left no trace.
 
 **Fix.** It asks the server itself too, or every server if that one is silent, and fails if a roster lists the server where the map does not. It also

@@ -2,6 +2,8 @@
 
 **How it showed.** A client's own deadline was replaced by the handler's, or by the channel's default. A call whose message never came stayed open for ever.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** `Context::adopt` overwrote a deadline, the channel looked only at timeouts, and its clock started once the message was whole.
 
 **Fix.** The earliest deadline holds, and it is fixed before the message is waited for. The gateway's own timer for that is gone, and with it `Channel::timeout_of`.

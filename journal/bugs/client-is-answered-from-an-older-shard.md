@@ -3,6 +3,8 @@
 **How it showed.** Three former servers started from old images while a shard's new members were down, and a gateway with the latest
 map read every key wrongly. So did one whose map had epoch 2, from a pair that another copy of the map had also given an epoch 2.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A request named only the number of its client's epoch, and neither the nonce nor the roster.
 
 **Fix.** Every read, write and barrier carries `Known`: the roster's version, and the epoch's number, nonce and founding. A replica that

@@ -3,6 +3,8 @@
 **How it showed.** A client whose map named epoch 65,535 sent one write. Every replica that it reached stopped, also after a restart, and
 `shard trust` said that the shard had used up its epochs.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A replica took a client's epoch as it takes a map's or a peer's, and saved it.
 
 **Fix.** A client's word refuses that client, and changes nothing in the replica. Maps, peers and witnesses still stop a replica that was overruled.

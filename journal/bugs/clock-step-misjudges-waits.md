@@ -2,6 +2,8 @@
 
 **How it showed.** In a test only. After a step back, a datagram that had waited 20 ms counted as new, so its handler started late. After a step forward it counted as far too old.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The kernel stamps arrivals with the wall clock, and a core took the stamp from that clock's present reading.
 
 **Fix.** Each socket, and each ring of the direct path, remembers both clocks from when it was last found empty. A datagram came between then and now, so of the wall clock as it was and as it is, the one that puts it there is believed.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a power cut one disk was empty, one was behind, and the third had a rotten write that sound ones followed. The shard went on, and 30 of 30 saved keys read as missing.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The log's library cuts the last file at its first bad batch, as is right for a torn write. Only the `stamp` could tell the two apart, and that was written every 200 ms and never flushed.
 A stamp that could not be read counted as 0, and promises that could not be decoded as none.
 

@@ -3,6 +3,8 @@
 **How it showed.** User 65534 read a saved value in the log. It also locked the data folder, so that the server would not start, and the
 map's lock, which hung `oncue cluster drain`.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Folders and files had the umask's modes, and whoever can open a file can lock it.
 
 **Fix.** Data folders are made 700, or closed to that when a server opens them. Locks, maps and results are made 600. `oncue serve` and

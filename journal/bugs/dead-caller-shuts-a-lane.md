@@ -2,6 +2,8 @@
 
 **How it showed.** A caller asked for 150 responses of 1 MiB and died. Five seconds later a call of 8 bytes from another machine was `Busy`.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Responses were held without a check, until their deadlines. Once they passed the lane's 128 MiB, nobody had a share.
 
 **Fix.** Responses are held to their account's share. A read whose response has no room runs again when there is some. A write's spills into

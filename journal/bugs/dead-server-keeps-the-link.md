@@ -3,6 +3,8 @@
 **How it showed.** A server died in the middle of eight large responses that had 15 s. All of the next 500 calls for 100 KB to a healthy
 server failed.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A response's credit went back only at its next probe, which granted it again at once. The gaps between probes grew to an eighth
 of the timeout.
 

@@ -3,6 +3,8 @@
 **How it showed.** After 328 deaths with a timer set, a server had 1,016 files open and exited, since its log could open none. After 16
 deaths with calls open, a host had grown from 15 to 1,949 MiB.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Each open call and timer held its process's sockets, seats and request until its deadline. The limit on a user's processes
 counted only live ones.
 

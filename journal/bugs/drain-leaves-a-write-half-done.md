@@ -3,6 +3,8 @@
 **How it showed.** `drain` returned true while an async write was in the middle of its handler, if its caller had timed out or given up. The
 process then exited.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** It looked only at the records of requests, and a record goes with its caller.
 
 **Fix.** A drain also waits for every handler that has started.

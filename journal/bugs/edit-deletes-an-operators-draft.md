@@ -2,6 +2,8 @@
 
 **How it showed.** `map.toml.draft.2`, written by hand beside the map, was gone after the next change.
 
+**Who found it.** Not recorded.
+
 **Cause.** A writer took every `map.toml.draft.*` for a rival's.
 
 **Fix.** Only a name that ends in 16 hexadecimal digits is.

@@ -3,6 +3,8 @@
 **How it showed.** A cache was added by hand to the file that a `drain` had left, and `use-etcd` said that the map was in etcd. With a version below etcd's, the edit was erased.
 With the same, the file and etcd differed for good, and commands believed the file. With a higher one, etcd got the rosters from before the drain, and the servers refused it. Likewise, a command that met an empty etcd filled it from its own old file, and its change was undone or never seen. No data was lost.
 
+**Who found it.** Not recorded.
+
 **Cause.** Copies were compared only by their versions, which an operator raises by hand.
 
 **Fix.** A process that has not seen its map in etcd has only a file's word for it. Only `use-etcd` may then write, and only a map that has every cache, roster, open move and epoch of etcd's. It must have etcd's servers too, in their states, unless it knows of later moves or epochs. A copy that differs at the same version is not confirmed, and `status` says so.

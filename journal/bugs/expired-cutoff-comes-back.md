@@ -2,6 +2,8 @@
 
 **How it showed.** A caller that had not heard an overload end shed a third of an idle server's calls for a moment, every 71.6 minutes.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A cutoff was dated by 32 bits of microseconds, and a healthy server sends none to overwrite it.
 
 **Fix.** Every dated number keeps a whole time. The short stamp is gone.

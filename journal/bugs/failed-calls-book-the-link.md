@@ -2,6 +2,8 @@
 
 **How it showed.** After five seconds of declined echoes of 1 MiB, another method's small reads were `Busy` for over six idle seconds.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Each call books the link's time for its response, and nothing gave that back. A call whose request is as large as its response is
 never held, so the booking had no bound.
 

@@ -3,6 +3,8 @@
 **How it showed.** One operator was told that s0 could stop. Another asked about s0 and was told no. Then s1 passed too, within the ten seconds.
 And a monitor that polled one server's `/can-stop` would have kept its neighbours from ever passing.
 
+**Who found it.** Not recorded.
+
 **Cause.** A server had one reservation, which any failure ended and any question renewed.
 
 **Fix.** An asker gets a receipt, and undoes only its own renewal. A reservation is renewed for 30 s at most. Then the server fails until it has been free for 5 s.

@@ -11,6 +11,8 @@
   `98c567c` saved one a second there, and half timed out. [That case now has 0.1 to 0.6%](large-floods-pass-the-gates.md), and had no election in five steps. With fewer connections, or four CPUs, up to 8% still time out.
 - With such values, 100 callers and three servers in one process, 5 to 65 were saved in 2 s, where eight writers saved over 1,000. Another caller's small writes were mostly refused meanwhile. That was not traced either.
 
+**Who found it.** Not recorded.
+
 **Cause.** Where threads wait for CPUs, an attempt takes 6 ms with no flood at all, and one in a hundred takes three times the median. Most of that is spent in
 replicating and flushing, after the write can no longer be refused. A gate also grows bold again after 5,000 answers, and the next stall then catches all that is open.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A process that was offered 400,000 writes in a second had 90% of their outcomes after over 50 ms.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Writes have the top rank, which the bound on a lane's mail exempts, and nothing else limited how many a process had open.
 
 **Fix.** Writes pass [gates](../../docs/control.md#gates). A process keeps only as many waiting as it can refuse in time, and refuses the rest on the thread that offers them.

@@ -3,6 +3,8 @@
 **How it showed.** One steward froze while it changed a shared file. No other steward could then repair anything, and the operator's commands hung.
 The lock's file was also opened through links and truncated, and any user who could read it could hold it.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Writers waited for a `flock` without limit, and such a lock cannot be taken from its holder.
 
 **Fix.** There is no lock. A writer makes a draft under a new name, deletes all other drafts, reads the map, and renames its draft over it. A writer

@@ -2,6 +2,8 @@
 
 **How it showed.** Beside 1,000 connections that each get 300 keys at a time, a lone `get` took 163 ms at the median, and at another gateway 0.5.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Room was judged only within one connection. Once the threads were full, a request waited for one with no clock, and its timeout started only when it was read.
 
 **Fix.** A request's time runs from when its connection was woken. Threads that are over 1 ms behind go on reading, but a request starts only in its turn, which comes when a thread has nothing

@@ -10,6 +10,8 @@ Connections sent pipelines of 32 small writes, and rested for 0.1 s after a fail
 
 At four connections 66% were `Busy`, where 0.2% had been, and under 1% timed out either way.
 
+**Who found it.** Not recorded.
+
 **Cause.** On such servers an attempt takes 7 to 10 ms of its 22 at any load, and more than one in 1,000 gets no answer. So the gate grew cautious, aimed at 4.4 ms,
 which no window can reach, and closed to about three places. A caller cannot tell servers that are slow from servers that many other callers are flooding.
 

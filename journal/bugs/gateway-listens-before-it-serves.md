@@ -2,6 +2,8 @@
 
 **How it showed.** With etcd frozen, a new gateway's first request had its outcome after 3 s, while a load balancer's check of its port passed.
 
+**Who found it.** The audit of `98c567c`.
+
 **Cause.** It listened first, and then read its map and started its host.
 
 **Fix.** It listens last.

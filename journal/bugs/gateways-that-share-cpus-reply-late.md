@@ -5,6 +5,8 @@ This is open.
 **How it showed.** Two gateways shared two CPUs, and a flood of writes kept those about 80% busy. In most runs from 1 to 30 requests in 10,000 took over 50 ms, and the slowest 55 to 77.
 With faults and no flood, two runs in seven had a few replies of up to 54 ms.
 
+**Who found it.** Not recorded.
+
 **Cause.** Twelve threads take turns on two CPUs. In a trace of the flood, connections that had been woken waited up to 31 ms for their thread, and a timer of 1 ms took up to 39.
 A request may use 40 ms, so a wait of over 10 near its end makes it late. The replies without a flood were not traced.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One client, with one call of 4 MB open at a time, took a server to 2 GiB in 10 s.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A reset stream freed its place and its bytes in the gateway, while its handler went on and kept the request.
 
 **Fix.** The call stays open in the gateway, and charged to its connection, until the server answers or its deadline passes. A connection has 2,048 calls at most, with those that it has given up.

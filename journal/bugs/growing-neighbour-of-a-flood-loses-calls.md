@@ -2,6 +2,8 @@
 
 **How it showed.** In simulation, a service goes from 10% to 20% of its host while another there is flooded. It lost its calls in 96% of the pages that call both.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Growth of over 15% in a neighbour was taken for a surge of whole pages, which are then shed whole, however little of the host the neighbour uses.
 
 **Fix.** A surge multiplies every service's calls alike, and a flood does not. So a neighbour is not held back while the overloaded services' calls have grown twice as much as its own.

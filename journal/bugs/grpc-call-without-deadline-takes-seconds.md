@@ -2,6 +2,8 @@
 
 **How it showed.** Through the gateway, such a call to a dead host ended after 13.2 s. Every call is promised an outcome within 50 ms unless its caller chooses otherwise.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The channel's default was Envoy's 15 s.
 
 **Fix.** It is 40 ms. `Channel::with_default_timeout` and the gateway's `--timeout-ms` set another, and a call's own takes the place of either. The status of a call that ran out of the default says all that.

@@ -2,6 +2,8 @@
 
 **How it showed.** In three ways: by taking only small responses, by reading nothing while being refused, and by never finishing the HTTP/2 preface.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The check compared counts of responses, and left refusals out. hyper's keep-alive starts after the preface, and cannot end a connection whose socket is full.
 
 **Fix.** Each response has a time by which it must have left. The preface has 20 s, and the socket has `TCP_USER_TIMEOUT` of 40 s.

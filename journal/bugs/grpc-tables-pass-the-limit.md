@@ -9,7 +9,7 @@
 | 150 that each have 1,000 calls open once, one after the other, and stay | 87 MiB | 53 |
 | 400 that each send a message in 15,000 frames of one byte | 47 MiB | 31 |
 
-**Found by** the author of [an earlier fix](refusals-on-many-grpc-connections-pass-the-limit.md), who saw the tables, and 135 MiB from a flood of one-byte frames. The author of this one found the first two rows while reading the library, and did not get that flood above 47 MiB.
+**Who found it.** The author of [an earlier fix](refusals-on-many-grpc-connections-pass-the-limit.md), who saw the tables, and 135 MiB from a flood of one-byte frames. The author of this one found the first two rows while reading the library, and did not get that flood above 47 MiB.
 
 **Cause.** Three things were charged to nothing.
 

@@ -3,6 +3,8 @@
 **How it showed.** If a server died after `found` had changed the map, the next `found` said that the shards "were founded before", and asked for the
 flag that gives up saved writes. And an empty shard that a server knew to have moved was counted as "founded already", with status 0.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The map was changed first. A map with an epoch over empty disks is also what three lost disks look like.
 
 **Fix.** A new shard is formed first, and the map is changed last. No server answers a client until its map has the epoch, so nothing is saved in

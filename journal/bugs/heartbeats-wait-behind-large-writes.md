@@ -1,7 +1,9 @@
 # Heartbeats waited behind a flood of large writes
 
-**How it showed.** Four servers shared two CPUs, and 64 connections set values of 500 KB. Some steps had elections. The author saw them while mending [another bug](large-floods-pass-for-stuck-shards.md).
+**How it showed.** Four servers shared two CPUs, and 64 connections set values of 500 KB. Some steps had elections.
 In a trace, frames of 200 bytes to 2 KB took up to 89 ms, and followers campaigned after 102 ms without a word from a leader that was sending all along.
+
+**Who found it.** The author, while mending [another bug](large-floods-pass-for-stuck-shards.md).
 
 **Cause.** A request that has waited for over 1 ms is deferred, which is common where threads wait for CPUs. A deferred one is granted only in spare time, into spare room on the link, and eldest first.
 Large messages leave neither for as long as they keep coming. So a heartbeat has a stream of its own, but it still stood behind the flood in the transport.

@@ -2,6 +2,8 @@
 
 **How it showed.** A host announced the alias at which callers reach it, and declined every call.
 
+**Who found it.** Not recorded.
+
 **Cause.** The [check of a call's shard](reused-address-answers-for-another-shard.md) looked only at what had been announced for the address that the host is bound to.
 
 **Fix.** What is announced for any of a host's aliases counts too, and ends with that host.

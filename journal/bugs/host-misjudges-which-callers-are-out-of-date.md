@@ -3,6 +3,8 @@
 **How it showed.** A host that was restarted in a division which callers had left answered one that had not heard, for good. So two callers sent one key to different hosts.
 And when callers went back to the old division, the reads of a host that had stayed up failed until its next renewal.
 
+**Who found it.** Not recorded.
+
 **Cause.** A host declined everyone if its division had been in use during its own life, and nobody otherwise. It could not tell a caller that was behind it from one that was ahead.
 
 **Fix.** A call says how many changes its caller has heard of. A host whose division is not in use declines those that have heard of no more than it has.

@@ -3,6 +3,8 @@
 **How it showed.** Four real servers of two cores were started straight into `steady` at 1.5 times its rate. In most runs of 5 s, 12 to 23% of the pages were whole, and 0.3 to 1% of the calls timed out.
 Before [a flood's neighbour was spared after a restart](restart-into-flood-sheds-neighbour.md), 35 to 51% were whole, by the machine, with timeouts of 0.1% at most. It showed without writes too.
 
+**Who found it.** A comparison on a cluster, to measure [what the fixes cost](../cost-of-the-fixes.md).
+
 **Cause.** That fix has a host that has known no calm take its first samples for each service's usual use. In a surge those are of more than it can serve, so no service ever seemed to have grown.
 Pages were then shed whole only while a second service was overloaded. Shedding them ends that overload, and so all the pages with a hole came back at once.
 

@@ -3,6 +3,8 @@
 **How it showed.** Four clients that kept connecting took a server to 1,024 open files of 1,024. A server exits if its log cannot open one.
 A silent client stayed until 64 more had come.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A connection that gave way was only shut down. Its descriptor lived until its task ran, and accepting outran that. Nothing had a
 timeout.
 

@@ -3,6 +3,8 @@
 **How it showed.** With 16 calls of 4 MiB, 1,342 of 50 KB or 16,384 small ones hung in one service, every call of the same machine to an
 idle neighbour was `Busy`.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A peer's bytes and a session's records were shared by all services.
 
 **Fix.** One peer's calls to one service are an account, which may hold only as much as is still free of the lane, of its peer's half and of

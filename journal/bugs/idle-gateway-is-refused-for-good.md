@@ -3,6 +3,8 @@
 **How it showed.** It was found by reading. A shard refuses a position from before its last 4,096 spans, and a follower that keeps failing opens one every ten
 seconds. After half a day of that, a gateway that had left the shard alone would get only errors from it, although nothing was lost.
 
+**Who found it.** Not recorded.
+
 **Cause.** Only a call moved the gateway's position on.
 
 **Fix.** A gateway reads one key of each shard every minute. A program's own session that is idle for that long, and an old token, are still refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** Of 24 requests of 4 MB with 50 s to go, 7 were refused, with a text that blamed their deadline.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A request that its peer's share had no room for was refused at once, as *busy*.
 
 **Fix.** It waits at its sender, outside the line, until bytes are freed. If none are by the last eighth of its timeout it is refused as

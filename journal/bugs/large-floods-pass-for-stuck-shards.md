@@ -3,6 +3,8 @@
 **How it showed.** Four servers shared two CPUs, and 64 connections set values of 500 KB. No shard was stuck, but nearly half of all attempts passed their gate in the places that
 [a stuck shard has beside the window](stuck-shards-hold-a-gates-places.md), where their silences were not counted.
 
+**Who found it.** Not recorded.
+
 **Cause.** A silent shard is stuck if another's write is prompt, and none is prompt for 100 ms after a save that met a queue. In such a flood few writes are saved, so a small one that
 happened to meet no queue made every silent shard stuck for a second.
 

@@ -1,7 +1,8 @@
 # A flood of large writes passed the gates
 
 **How it showed.** Four servers shared two CPUs, and connections set values of 500 KB through two gateways. With 16 connections 15% timed out, and with more there were [elections](heartbeats-wait-behind-large-writes.md).
-The author found it while measuring [floods on shared CPUs](flood-on-shared-cpus-times-out.md).
+
+**Who found it.** The author, while measuring [floods on shared CPUs](flood-on-shared-cpus-times-out.md).
 
 **Cause.** A gate could close no further than one place. Such a write takes about 20 ms of the servers' CPUs, so eight gates with one each are already too many.
 The usher gave no turns, since it counts a write's time from its last byte. A gate did rest after a silence, but the next save ended that.

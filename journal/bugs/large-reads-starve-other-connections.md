@@ -2,6 +2,8 @@
 
 **How it showed.** Beside one connection that repeats a pipeline of 31 reads of 1 MB, 38% of another's lone `get`s were `busy` or timed out, and none at another gateway.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The transport holds calls in one line until the link has room for their responses, and expects each to be like its method's last ones. All reads were one method, so a small read
 waited behind 25 ms of large ones, and was itself taken to be large. A connection's limit on bytes could not help, since nobody knew a value's size before it came.
 

@@ -3,6 +3,8 @@
 **How it showed.** Of 20 requests of 4 MiB and 1,000 bytes, 7 failed, and they were dropped 575 times. Those just under 4 MiB were never
 dropped.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The buffer doubled as the grants passed a power of two. That copy took over the 1 ms for which the last bytes may wait in the
 socket, so the whole request was deferred, sent again, and met the same copy.
 

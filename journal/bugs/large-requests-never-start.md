@@ -2,6 +2,8 @@
 
 **How it showed.** With the default settings and idle hosts, no request of 2 MiB or more was served, while a linked twin served all.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The worker checked the 1 ms limit after the request had been copied four times and hashed twice, which alone took longer. It said
 `Busy`, and the request was sent again until its deadline.
 

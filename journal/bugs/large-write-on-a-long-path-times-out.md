@@ -2,6 +2,8 @@
 
 **How it showed.** A large write needs several round trips, so beyond about 2.5 ms of round trip its first attempt was always abandoned, and the next went to a follower.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The time was fixed.
 
 **Fix.** An attempt also gets eight of the round trips that [its server's gate](../../docs/control.md#gates) has measured, or four times an attempt's mean.

@@ -2,6 +2,8 @@
 
 **How it showed.** While every server was down, a gateway took 147 ms to refuse a lone `set` of 232 KB. On crowded CPUs, lone writes of 240 to 835 KB took 62 to 118 ms.
 
+**Who found it.** A later audit, with its `disk` profile at seed 394133.
+
 **Cause.** The value was still in the client's kernel, with the gateway's window wide open. The gateway's kernel keeps an acknowledgement for up to 40 ms, for the reply to carry. When replies were slow,
 a client with BBR took that for a path of 1 to 10 MB a second, and paced its next value so. Among 16 clients of servers that kept freezing, values took up to 137 ms to arrive with BBR, and 8 with Reno.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** On an idle host, ten calls with 50 s to go were refused as "this host is overloaded", beside one that had no time.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A round was judged by its first call, and `Page::call_as` gives calls different deadlines.
 
 **Fix.** It is judged by its latest deadline. A call that is late by itself ends by itself.

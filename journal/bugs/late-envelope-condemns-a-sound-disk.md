@@ -2,6 +2,8 @@
 
 **How it showed.** At seed 3443 of the random search, a power cut and one old disk left the shard waiting for `--force`.
 
+**Who found it.** The review of `98c567c`, with the random search.
+
 **Cause.** A follower that had not heard a rebooted peer still knew its former life, which had once answered it. When it came to lead, one late envelope of that life made it admit the dead disk.
 The living replica then took its own for old.
 

@@ -3,6 +3,8 @@
 **How it showed.** A cluster was wiped and founded again from its first map. One former server then ran for three seconds. Every key stayed refused,
 and `trust` asked for a later map, which did not exist.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The two clusters had one identity, so the leftover's later roster was taken for a fact.
 
 **Fix.** A shard's first epoch draws a *founding*, which every later epoch keeps. Envelopes, the roll call, reports, requests and maps all carry it,

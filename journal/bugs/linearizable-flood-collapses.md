@@ -3,6 +3,8 @@
 **How it showed.** With three servers of one core and 30 shards, one process kept more and more such reads open. From 2,000 on, next to none was answered, and most of
 another caller's sparse writes failed.
 
+**Who found it.** Not recorded.
+
 **Cause.** That of [the flood of writes](write-flood-collapses.md). Their calls to the leader have the top rank, nothing limited how many were open, and each silence or refusal made another.
 
 **Fix.** They wait at their sender, at [gates](../../docs/control.md#gates) apart from those of writes. A refusal for load no longer sends one to another replica.

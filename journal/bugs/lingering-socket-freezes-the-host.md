@@ -2,6 +2,8 @@
 
 **How it showed.** Any local user could stop all attaching, and a service could stop every core, for as long as they liked.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A peer sent a TCP socket with `SO_LINGER` and unsent data over a Unix socket, and closed its own copy. Whichever thread of the
 host closed the Unix socket then waited for that one.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. Each replica could keep 128 MiB of log for a slow follower, or three times its size for one that was sent a snapshot, however many replicas its server had. A snapshot that was being received had no bound at all.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The memory limit counted only keys and values.
 
 **Fix.** The engine adds up keys, log in memory and snapshots on their way in. Once that is 256 MiB past the limit, the server counts as at its limit, and log is kept only for a follower that is catching up and has room.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a drain the map's file was lost, and its backup was from the founding. The servers refused that, and no later copy existed.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A server kept `last.toml` only if the map lived in etcd.
 
 **Fix.** It keeps the last map that it used in any case, and the refusal of an older map says so.

@@ -2,7 +2,7 @@
 
 **How it showed.** In seed 8,211,747 of the swarm, a host had not caught up 1.5 s after the faults. Three slowdowns of thirty times overlap there, so handlers of 100 µs take 3 ms, then 90 ms, and then 2.7 s.
 
-**Found by** a run of 20,000 seeds at `6c80d5a`. It was first put down to the test, which counts a slowdown as over before its last handler has ended. The author, while checking that, saw that the host had such a handler on
+**Who found it.** A run of 20,000 seeds at `6c80d5a`. It was first put down to the test, which counts a slowdown as over before its last handler has ended. The author, while checking that, saw that the host had such a handler on
 both of its cores, though its cache is guaranteed one. The method had by then run for 3 ms or more 29 times in a row, and still passed for short.
 
 **Cause.** A cost is learned from one run in each 200 µs of work, going by the old mean. So a method of 2 µs is learned from once in a hundred runs, however long those have become, and it takes some 15 of them to

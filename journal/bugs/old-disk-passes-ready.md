@@ -2,6 +2,8 @@
 
 **How it showed.** With etcd down, a server that started on an old copy of its folder was ready, although it had since been given replicas.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** It took the map in its folder for the last one that it had used.
 
 **Fix.** That holds only if the disk is proved current. Any other start marks the copy as not from etcd, so a later start does not trust it either.

@@ -3,6 +3,8 @@
 **How it showed.** By reading. For under a second a replica that is cut off still answers, while two whose disks went back unnoticed may answer too. A session with a call at each kept only the greater position.
 Its later reads could then miss what it had seen, with no error.
 
+**Who found it.** Not recorded.
+
 **Cause.** An answer vouches for the position that its call carried, and not for one that came meanwhile.
 
 **Fix.** If an answer is of another span than the session's position, the lesser of the two is kept until a replica has vouched for both, as for a token.

@@ -3,6 +3,8 @@
 **How it showed.** If one of the two replicas that stay died for good between the proposal of the new roster and the newcomer's admission, the shard stopped until `trust --force`.
 No saved write was lost, and nothing was answered wrongly.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The two stayers had to commit both entries between themselves.
 
 **Fix.** The leaver and the newcomer together stand in for a stayer, as in Raft's joint consensus.

@@ -2,6 +2,8 @@
 
 **How it showed.** A write with 15 s timed out after 231 ms, without having run.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Its method was slow, so it was probed late. By then a later call had been forgotten, which raised the watermark past it.
 
 **Fix.** A session remembers the last 64 runs of attempts that it has never had, and those pass the watermark.

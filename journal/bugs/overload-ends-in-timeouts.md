@@ -4,6 +4,8 @@ This is open, for the calls whose fate their caller cannot know.
 
 **How it showed.** In the first 0.2 s of five times `peak` on a simulated server, 10,548 of 600,278 calls timed out. On real cores up to 6 in 1,000 did when the caller's own were full.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** We traced each at both ends, the warm-up included. All fall within about 50 ms, before the cutoff has taken hold, while the server's port drops tens of thousands of packets.
 
 | the call | before | now |

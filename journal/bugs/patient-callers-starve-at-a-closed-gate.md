@@ -3,6 +3,8 @@
 **How it showed.** [Gates](../../docs/control.md#gates) brought it. With ten threads for each CPU, `a_large_busy_shard_catches_up` and `servers_die_and_freeze_in_a_flood_of_writes` gave up:
 writers with a timeout of a second had a few writes saved in each. On a simulated clock, with servers that wait 25 ms for a CPU, 107 of 2,917 were saved.
 
+**Who found it.** Two tests that were already there, on a crowded machine.
+
 **Cause.** An attempt was given up after 112 ms at most, and after 12 once its server had been silent. Each such silence halved the window, down to a rest of 250 ms
 between attempts. The rests then kept the server silent, so no attempt was ever given the time to succeed.
 

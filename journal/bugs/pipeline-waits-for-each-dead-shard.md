@@ -3,6 +3,8 @@
 **How it showed.** With a timeout of 400 ms and no server answering, 300 `get`s of 300 keys took 2.4 s, and 50 pairs of `set` and `get` 5.6 s. With the defaults and two of three servers
 dead, a steady stream fell 22 s behind, and requests for healthy shards waited in it too. A live shard that had stalled once was refused for the next 32 KiB.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A connection learned of a dead shard only by waiting for it, and forgot after 32 KiB. It stops reading while a request waits, so each timeout found only the shards of the next 128 bytes.
 
 **Fix.** Once a request has held up the reading for half of its time, the gateway probes every shard that it has not heard from since, with a write that changes nothing. That also finds a shard which has

@@ -2,6 +2,8 @@
 
 **How it showed.** 500 connections that made calls which were refused, and read nothing, took 866 MiB of a gateway with `--buffers-mib 32`. With 450 fields of one byte in each call they took 2,435 MiB.
 
+**Who found it.** Not recorded.
+
 **Cause.** A refusal that found no room was still queued, and a connection could have 1,024 of them. HTTP/2 opened every stream that it could read before the gateway heard of any, and queued resets of its own for malformed ones.
 
 **Fix.** The gateway lets a connection's streams in one at a time, and charges for each before it reads the next. While a refusal that found no room is unsent, or a reset of HTTP/2's own cannot be written, the start of the next stream stays unread. Neither needs a window, so a client that reads is never stuck. HTTP/2 also remembers its resets for 5 s, so a client whose malformed streams outnumber its calls by 64 is read no further.

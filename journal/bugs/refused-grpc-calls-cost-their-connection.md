@@ -3,6 +3,8 @@
 **How it showed.** A tonic client made 200 calls of 10 bytes at a time, at a full gateway. Its connection was closed with `ENHANCE_YOUR_CALM`, again and again.
 A write that was open there ran, and its outcome was lost. `2c520e6` has it too.
 
+**Who found it.** Not recorded.
+
 **Cause.** tonic sends a message, and the end of its stream, in frames of their own. A call can be refused before they come. HTTP/2 counts each frame of under 256 bytes against its connection
 until it is read, unless it ends its stream. One that comes for a body which has been dropped is never read, so those add up for as long as the connection lives.
 

@@ -3,6 +3,8 @@
 **How it showed.** With the defaults and two of three servers killed, a stream of 2,000 `mg`s a second fell 3 to 5 s behind, in two runs of five on a busy machine.
 With a timeout of 400 ms, every request of a stream of `set`s waited, for up to 795 ms.
 
+**Who found it.** Not recorded.
+
 **Cause.** The gate to a silent server refused the [gateway's probes](pipeline-waits-for-each-dead-shard.md) after a quarter of their time, and a probe that ended early counted as an answer.
 Second, the time for which a connection had held its reading back counted as a pause of its client, so it forgot that it had waited.
 

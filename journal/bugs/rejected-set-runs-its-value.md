@@ -2,6 +2,8 @@
 
 **How it showed.** `set my key 0 0 9`, with the value `flush_all`, emptied the store. So did an empty key, one word too many, `ms my key 9`, and a length that was too small.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The parser skipped a rejected value only if the line had the right number of words and a number in the length's place. Otherwise it went on with the next line,
 which was the value. After a value that did not end where it should, it skipped one line, and took the rest for commands.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `oncue secret switch`, run twice, went back to the old key. `retire` then dropped the new one, as it also did with no `switch` at all. Each exited with 0.
 
+**Who found it.** Not recorded.
+
 **Cause.** The file held two keys in order, and nothing that said which was the new one.
 
 **Fix.** A comment in the file says that the switch has been made. A second `switch` changes nothing, and `retire` is refused before the first. `rotate` finishes a rotation that was interrupted, and then makes its own.

@@ -2,6 +2,8 @@
 
 **How it showed.** In simulation, a neighbour lost no call to a flood until the host restarted, and then 99.6% of the pages that call both, for good.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A service's usual use began at zero, and was learned only in calm. So any use at all counted as growth.
 
 **Fix.** A host that has known no calm takes its first samples for the usual use.

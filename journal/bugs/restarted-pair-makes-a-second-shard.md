@@ -3,6 +3,8 @@
 **How it showed.** Two servers were copied to new machines and rolled back, or overruled by `trust` and restarted. With the third down, or sending to the
 new addresses, they served old values and saved writes in a second log. Repair could then evict the third, and with it the true log.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Their proofs fitted, and they gave the third only 220 ms to speak.
 
 **Fix.** A start campaigns only once it is confirmed: by a confirmed peer, by both peers, or by the operator (`replica/confirmation.rs`). Only an envelope that names this very start counts.

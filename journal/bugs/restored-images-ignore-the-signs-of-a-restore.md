@@ -1,7 +1,9 @@
 # Restored images ignore the signs of a restore
 
-**How it showed.** The author found it, while trying to close [what is left](restored-images-pass-once-their-fork-is-forgotten.md). A restored pair whose third was long away answered a lost position after 32,768 writes, although it had been warned:
+**How it showed.** A restored pair whose third was long away answered a lost position after 32,768 writes, although it had been warned:
 it had refused that very reader before, or its monotonic clock had jumped, or its wall clock had been put right.
+
+**Who found it.** The author, while trying to close [what is left](restored-images-pass-once-their-fork-is-forgotten.md).
 
 **Cause.** Only a writer made a leader pin the entries at which it may have forked. Nothing made it distrust those that it had forgotten.
 

@@ -7,6 +7,8 @@ So does a token that its session gives up for a later one of the same span, as i
 Versions [repeat](versions-repeat-when-the-log-goes-back.md) until the span ends, which matters to a client that holds one without its position.
 So does the lesser of two answers that one session gets at once, from the pair and from a third that is cut off.
 
+**Who found it.** Not recorded.
+
 **Cause.** The pair remembers nothing of the entries by which the two logs differ there, and nothing told it that those were worth keeping.
 
 **Fix.** None can be whole: [the promises](../../docs/promises.md#what-no-replica-can-tell) have the argument. Three attempts stay, and cover all but this:

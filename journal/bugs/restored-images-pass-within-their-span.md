@@ -3,6 +3,8 @@
 **How it showed.** In the simulation, two machines were restored from images of their memory, were not told so, and wrote while the third was out of reach. Their leader went on in its old span.
 A client whose position was in that stretch of the lost log was answered from the false one. If the third had stopped in that stretch too, more than 16,384 entries beyond what the pair knew of it, it set its log aside and followed them.
 
+**Who found it.** Not recorded.
+
 **Cause.** A position and a replica's tip named only their span. Nothing inside an image knows that it is a copy, so only a hash of the very entry can tell.
 
 **Fix.** Both now carry a *fingerprint*, in the same 64 bits: the span's name, the log's hash at the last multiple of 1,024 entries, and its hash at the entry itself (`store/src/history`).

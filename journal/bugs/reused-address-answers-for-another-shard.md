@@ -3,6 +3,8 @@
 **How it showed.** A killed host stays listed for 20 to 50 s, or until a file changes. A host with other shards that took its address got its keys, and said "not found" or saved them.
 In a file of DNS names it lasted for as long as the old name was missing.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A call did not say which shard it was for. And a name that no longer resolved kept an address that another name had been given.
 
 **Fix.** Every shard that `Hosts` gives carries a `Part`: the service's name, its number of shards and the shard's. That rides in the request's trailer, beside the trace context, so attached services have it too.

@@ -2,6 +2,8 @@
 
 **How it showed.** They ended as `UnknownMethod`, although another replica was well.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The caller took that answer as final.
 
 **Fix.** It counts as a refusal while another replica may know better. Nothing has run, so writes move too.

@@ -3,6 +3,8 @@
 **How it showed.** `found --force` ran from a restored map, two servers were replaced, and it ran again from the same map. One of the replacements then ran for
 three seconds. All 12 saved keys stayed refused, and `trust` asked for a later map.
 
+**Who found it.** Not recorded.
+
 **Cause.** Both times the roster skipped to the same version, so the leftover's moves were the later.
 
 **Fix.** The version is also at least the clock's count of seconds. A leftover with a higher epoch still stops the shard, but `trust` ends that.

@@ -4,6 +4,8 @@ This is open.
 
 **How it showed.** Of random bursts that an ideal scheduler would finish in 70% of their timeout, 6% have a hole in simulation, and 29% on real floating cores.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The worst mix handlers of milliseconds with a service that needs the whole link. [An earlier page](../bursts.md) has the causes, and what was tried then.
 
 **Fix.** None has been found. These were tried since, each alone, on the 1,800 simulated rounds of 600 seeds. 118 of those have a hole, and 110 had before [deferred requests were barred](a-rush-times-out-whole.md).

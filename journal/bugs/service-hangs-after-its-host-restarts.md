@@ -3,6 +3,8 @@
 **How it showed.** A healthy service that made pages of 2,000 calls never attached again, and never exited, at about one stop of its host in
 four.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A worker was paused inside the library, and waited with no timeout for its next turn. The only thread that could find the host
 gone was waiting for a lock that the worker held.
 

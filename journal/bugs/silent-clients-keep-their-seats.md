@@ -2,6 +2,8 @@
 
 **How it showed.** After 50 clients vanished without closing, a gateway with 50 seats turned everyone away until it was restarted. Clients that only stayed silent could do the same.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** There was no keep-alive, and nothing ever closed a connection that held no memory.
 
 **Fix.** Connections have keep-alive, which notices a machine that has gone within a minute. When every seat is taken, a newcomer gets that of the connection which has taken on

@@ -2,6 +2,8 @@
 
 **How it showed.** With one of three members stopped, a rollout failed every read for 25 s.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A watch took silence for an absence of changes, until it was renewed after 30 s.
 
 **Fix.** A watch that has heard nothing for 2 s asks its member a question that needs no quorum. With no answer in 3 s it ends, and the next call starts at another member. At first the fleet's map had the same watch, and

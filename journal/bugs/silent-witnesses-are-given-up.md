@@ -3,6 +3,8 @@
 **How it showed.** Three former servers of a shard started with old disks and an old map. If the servers that knew better were silent for 5 s, they made a second shard, whose writes were later set aside.
 With proofs they asked nobody.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The roll call had a time limit, and guarded only recovery elections.
 
 **Fix.** It waits for every server that takes shards, as `trust` does, and reads the map anew each time, so that draining a dead one ends the wait. `shard status` names the silent.

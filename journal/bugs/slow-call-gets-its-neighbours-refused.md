@@ -3,6 +3,8 @@
 **How it showed.** With one slow call open, an idle server refused the same caller's 1,118th call for 60 KB, and nearly all after it. Of a
 dropped page of 200 calls, 152 stayed in line.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The slow call held the floor down, and only responses over 64 KiB were cancelled, so the rest stayed until their deadlines. A
 session kept only 48 cancellations.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In simulation, a shard whose core needs 0.2 ms for each write had 16% of its writes time out in an overload.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A round of up to 16 writes was taken to show the disks and the network alone. On such a core it takes 3.2 ms to apply, so the window grew,
 little was shed, and the forecast left the applying out. A smaller count for all cores fails where it is a link that is slow.
 

@@ -3,6 +3,8 @@
 **How it showed.** After a handler had taken 50 ms for some seconds, an idle server answered none of 3,000 calls of 700 bytes, until it was
 restarted.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A request must start by its deadline less its method's cost. Once the cost had passed the timeout every request that needs a
 grant was refused, and a cost is learned only from runs.
 

@@ -3,6 +3,8 @@
 **How it showed.** In simulation, 72 callers that wait for their answers kept a queue of 7 ms, of their 20, with no failure. After a stall of 3 ms they
 had 680,000 refusals a second to the end of the run.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Each time that the cutoff was lifted, prompt calls passed deferred ones until one was refused, which renewed the cutoff for 3 s.
 The rule against starving was off throughout an overload, and needed a line of under a quarter of the timeout.
 

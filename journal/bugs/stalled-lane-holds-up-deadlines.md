@@ -2,6 +2,8 @@
 
 **How it showed.** Outcomes of 50 to 94 ms on real machines, now and then. With a lane's lock held, a call did not end at all until it was released.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A call's deadline and its sink were both inside its lane. A core that the kernel stops in the middle of a step keeps that lane's lock, so no other core could end the call. Nor could any reach the endings that a stalled core had taken out, and not yet told.
 
 **Fix.** Sinks are kept outside the lane, in slots that each have a lock of their own, until the moment that they are told. The cores look through those every 1 to 5 ms. A call or a timer that has been due for three looks, which is about 3 ms, is ended by whichever core finds it, after that has tried the lane itself.

@@ -3,6 +3,8 @@
 **How it showed.** 192 MB of values were overwritten at 60 MB/s, on disks that flush in 5 ms. After 11 s a folder had passed its allowance of 757 MiB. Disks of 1,009 MiB filled, and the cluster never wrote again.
 Deletes were refused too, and `/ready` said 200. On fast disks, a few large values beside many small ones did the same.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Nothing slowed writes while snapshots were behind. The log's library made that worse: it copied live entries out of old files, on the thread that should have been writing the snapshots,
 and into the disk's last byte. It then dropped dead copies by their count and not their size. With no room for a snapshot or a copy, nothing could shrink.
 

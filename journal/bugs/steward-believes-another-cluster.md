@@ -3,6 +3,8 @@
 **How it showed.** A drained server was still in the map, and its address went to a server of another cluster with the same secret. The stewards
 recorded that server's roster as their own shard's, and all three true replicas set their data aside.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A survey filed whatever answered at an address under the map's name for it. The roll call took any answer for a witness's. And
 `MapSource::edit` changed and saved a file before it looked whose map that was.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Each server had a copy of the map, in a folder that it could write. After a power cut a dead server was drained, as the guide says, and the file was installed. The stewards carried the drain out in their own copies. Four moves were made that the operator's map never had, two hung, the operator's later files were passed over without a word, and a restart on one was refused. No write was lost.
 
-**Found by.** A tester of the operator's tools.
+**Who found it.** A tester of the operator's tools.
 
 **Cause.** Nothing checked that a steward's file was the one that the others read.
 

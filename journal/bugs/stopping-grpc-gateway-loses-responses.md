@@ -2,6 +2,8 @@
 
 **How it showed.** In 4 of 21 stops, clients lost responses of 4 MB and saw `UNAVAILABLE`. So did any call that outlasted the drain, or whose connection was cut off.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The socket was closed while the client still sent, which draws a reset. And open calls were dropped with their connection, unanswered.
 
 **Fix.** The gateway reads until its client closes, for 20 s at most. Before it ends a connection itself, it answers every open call with `DEADLINE_EXCEEDED`, and gives that a second to leave.

@@ -3,6 +3,8 @@
 **How it showed.** On a simulated clock, five shards of a live server took writes and answered none. At 30 to 3,000 writes a second in all, only 21 to 63% of the
 writes to its other shards were saved, for as long as that lasted. Without [gates](../../docs/control.md#gates) all were. With patient callers one stuck shard was enough.
 
+**Who found it.** Not recorded.
+
 **Cause.** A silence counted as time in a queue unless some answer had come meanwhile, and with sparse writes none had. The silence of a second shard then took the window
 under one, and the stuck shards' attempts kept it there.
 

@@ -3,6 +3,8 @@
 **How it showed.** In the simulation, a pair went back and ran by itself until its log was longer than the third's. When they met, all three were ready, and the third's saved writes were gone or mixed with the pair's.
 That happened with old disks whose successors had proofs, and with restored images of memory. Where a fork was noticed, `shard trust` took only the longer log.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Marks are bare indices, which a fork outgrows. Raft compares only indices and terms, and a restored image goes on in its old term. A snapshot replaced whatever a follower had.
 
 **Fix.** `store/src/replica/forks.rs`; [store.md](../../docs/store.md#two-logs) has the rule. Standings and appends carry a running hash, the replica that is further on judges, and two that differ both stop.

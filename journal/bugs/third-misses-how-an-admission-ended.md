@@ -3,6 +3,8 @@
 **How it showed.** In the simulation, the third voted in the recovery election of two copied servers, and died within a few milliseconds. The copies saved writes and were rolled back.
 The third then spoke, knew nothing, and a linearizable read went backwards. So it did if the two moved in turn, and the third died with the second's admission in its log.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Marks cover only what is known to be committed, and a vote did not record whose disks attended.
 
 **Fix.** A vote saves the names of the disks that it is to replace, until the voter is admitted. Every standing carries them, and those that its log's open admissions replace (`replica/successors.rs`).

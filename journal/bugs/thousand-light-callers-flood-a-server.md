@@ -4,6 +4,8 @@
 promised. Offered 150,000 they saved 39%, with 7% timing out. Up to 300 processes keep the promise. The played servers refuse nothing by themselves, unlike the
 transport, and it has not been tried on real ones.
 
+**Who found it.** Not recorded.
+
 **Cause.** Each process learns only from its own attempts, and here it has ten a second for each server. That is too slow for a queue that must stay under 10 ms,
 so the load swings. Each swing's silences also send later writes to followers.
 

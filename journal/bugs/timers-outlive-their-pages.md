@@ -3,6 +3,8 @@
 **How it showed.** After 65,536 pages with a far `until`, an idle host ended the next one's wait at once. An attached service was declined
 after about 30,000 requests, and a replaced version stayed until its last deadline.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Nothing removed the timer of `until`. Until it rang it held a place in its lane, and for an attached service a place at both ends
 and its answered request.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A shard stopped just after it had made a move, and the replica that was trusted had not heard that yet. The command counted the newcomer among the shard's replicas, and then wrote a roster with the dead leaver in its place.
 
-**Found by.** A tester of the operator's tools, by reading the code. The author reproduced it with the test below.
+**Who found it.** A tester of the operator's tools, by reading the code. The author reproduced it with the test below.
 
 **Cause.** The choice was checked against the latest roster that anyone knew, and the move was cancelled with the chosen replica's own.
 

@@ -3,6 +3,8 @@
 **How it showed.** Two disks were lost while a filled newcomer waited for the third replica. `trust` accepted the third, never named the newcomer, and
 cancelled its move.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** It compared only the shard's members.
 
 **Fix.** It compares every replica that answers. If one that is moving in or out has more, it refuses, and says how to keep that one's keys.

@@ -3,6 +3,8 @@
 **How it showed.** A read of eight replicas made a ninth attempt, and overflowed its list. And a probe that followed the cancellation of a
 call to an unknown method panicked.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The first looked twice at routes that lanes share, and another lane could mark the last untried one silent in between. The second
 asked for the cost of a method that there was not.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A handler changed something, made a call that was refused, and returned that status. Its client saw the code that means "has not run", which gRPC's clients retry.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** Only the status's `source()` told the two apart, and that does not leave the process.
 
 **Fix.** A write's `UNAVAILABLE` becomes `INTERNAL` unless its handler made it, or said `busy()`. A status that a channel made has a source. One that came from another service is marked by the channel with the metadata

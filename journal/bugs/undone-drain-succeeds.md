@@ -3,6 +3,8 @@
 **How it showed.** Another operator's `add` undid a drain, which printed "s0 is active, with 3 replicas" and succeeded. A second `remove`, and a
 `replace` that had finished, failed although each command may be run again.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** `add`, `drain` and `replace` all ended on any settled state of the server.
 
 **Fix.** Each waits for its own goal, and fails once the map no longer asks for that. `remove` and `replace` succeed if the map is already as they want it.

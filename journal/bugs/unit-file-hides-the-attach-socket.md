@@ -2,6 +2,8 @@
 
 **How it showed.** By reading systemd's source: a service of another user would end with "Permission denied" at `/run/oncue/attach.sock`.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** With `DynamicUser` and `RuntimeDirectoryPreserve`, `/run/oncue` is a link into `/run/private`, which only root can enter.
 
 **Fix.** The unit has no `DynamicUser`, since the install makes a real user. It states the protections which that implied, and the modes of

@@ -2,6 +2,8 @@
 
 **How it showed.** Through a new gateway with one dead replica of two, a write waited 13.1 s and was then refused, while the other replica was idle.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A write leaves only once its server has answered a ping, and only reads moved off a silent server.
 
 **Fix.** A write whose attempt was never announced, and has been overdue twice at a silent server, closes that attempt and opens one elsewhere. It still has one attempt at a time, and the closed one cannot run.

@@ -3,6 +3,8 @@
 **How it showed.** `until(30 ms)` took 5 s, for a page with a call that had a longer timeout of its own, or whose reviewer carried a call
 on.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** `until` sets no timer if all calls end sooner, and judged that by the round's deadline alone. For the same reason a patient call
 ended as `Timeout`, unsent, once its round's deadline had passed.
 

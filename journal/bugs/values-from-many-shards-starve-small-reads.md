@@ -2,6 +2,8 @@
 
 **How it showed.** Beside one connection that repeats a `get` of 300 values of 60 KB in a cache of 300 shards, 44% of another's lone `get`s failed, and none at another gateway.
 
+**Who found it.** Not recorded.
+
 **Cause.** Only what did not fit in 64 KiB for each shard [waited for room](large-reads-starve-other-connections.md). The first responses of one `get` could together be many megabytes.
 
 **Fix.** A batch's first calls share 3 ms of the link evenly, and each tells its server how much it may bring. All further calls use `get-large`, so the transport goes on expecting little of first ones.

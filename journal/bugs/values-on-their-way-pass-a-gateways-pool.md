@@ -3,7 +3,7 @@
 **How it showed.** 300 clients ask a gateway for values of 1 MiB at once, and read nothing. Its pool is 16 MiB, and its timeout is very long.
 It grew by 56 to 130 MiB in 51 runs on a loaded machine, and one of those passed the test's 128. If each client waits for the one before to get a byte, it grows by about 50.
 
-**Found by** a test that was [put back as it first was](../strict-tests.md).
+**Who found it.** A test that was [put back as it first was](../strict-tests.md).
 
 **Cause.** A value was charged for when its connection first looked at it. Until then nothing bounded it but the link: it was fetched even if the pool was used up, and lay in the gateway for as long as its connection waited for a thread.
 One connection could also borrow the whole pool.

@@ -2,6 +2,8 @@
 
 **How it showed.** The first fix of [repeated versions](versions-repeat-when-the-log-goes-back.md) made `meta_memcache_works` fail: a second `cas` with the same version was stored.
 
+**Who found it.** A reviewer who attacked the fixes.
+
 **Cause.** Each leader skipped up to 2³⁶ versions. meta-memcache holds a version in 32 bits, reads a longer one as none, and then writes with no condition.
 
 **Fix.** A span skips less than a 1,024th of what is left of 2³¹, or than 2¹⁶ if that is more. An epoch adds 2²⁶ to the counter, whatever it stands at.

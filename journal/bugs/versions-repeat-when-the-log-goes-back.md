@@ -3,6 +3,8 @@
 **How it showed.** A client held the version of a write that `shard trust` gave up. A later write got the same version, and the client's stale `cas` replaced it.
 The same followed `found --force`, and two old disks that nobody noticed.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** The counter of versions is part of the state, so it went back with the log.
 
 **Fix.** Before a leader proposes anything, it appends an entry with a random number, which opens a *span* of the log. Applying it skips 2²⁶ versions for each new epoch, and then a random count.

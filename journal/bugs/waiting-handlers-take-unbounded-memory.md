@@ -3,6 +3,8 @@
 **How it showed.** Calls of 1 MiB to a handler that waits took 640 MiB of a lane that has 128. Through the gRPC gateway, one client that
 cancelled its calls took a server to 2 GiB in ten seconds.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A request stopped counting when its caller gave up, although its handler still had it.
 
 **Fix.** It stays charged to its account, with 1 KiB more, until the host says that the handler has ended or been dropped. That word is

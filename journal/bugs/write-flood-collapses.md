@@ -3,6 +3,8 @@
 **How it showed.** With the default shards, saved writes fell to a fifth or to none as connections were added. Up to three quarters timed out, and on slow servers
 there were elections. It happened with the servers full, and with only the gateway full.
 
+**Who found it.** The review of `98c567c`, and the audit of `98c567c`.
+
 **Cause.** Nothing limited a process's open writes. They have the top rank, so no cutoff shed them, and no one shard's line was full. Failures then made more
 attempts: one was abandoned after 12 ms and repeated at a follower, and the transport's `Busy` was taken for "not the leader". Each turn of the engine also sent a
 small frame, up to 32 a stream, and those queued with the flood.

@@ -3,6 +3,8 @@
 **How it showed.** On servers of one CPU, over 1 ms passed between a write's arrival and the engine taking it for 18% of writes at 63,000 a second, and for 70% just
 past capacity. Nothing outside the process showed it.
 
+**Who found it.** The review of `98c567c`.
+
 **Cause.** A write's handler only puts it in the engine's inbox, and nothing looked at how long it lay there. The engine read the inbox once in a turn of all its
 replicas, and after a long turn only on its own thread, which may have to wait for a CPU.
 
