@@ -43,6 +43,10 @@ pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 /// One sample counts for this much of that at most, or a stall would pass for an overload.
 pub(crate) const LOAD_SAMPLE_MAX: Duration = Duration::from_millis(5);
 
+/// While a queue costs calls, the gap between two samples that find it counts for up to this much.
+/// So it takes five pages in a row to show an overload, and no one stall or burst does.
+pub(crate) const LOAD_GAP_MAX: Duration = Duration::from_millis(10);
+
 /// Above this load a queue is lasting, and a deadline that it costs begins an overload. A queue
 /// that never empties reaches it in 46 ms.
 pub(crate) const LOAD_LASTING: f32 = 0.9;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::support::Gauge;
-use crate::tuning::{LOAD_MEMORY, LOAD_SAMPLE_MAX, LOAD_TARGET};
+use crate::tuning::{LOAD_GAP_MAX, LOAD_MEMORY, LOAD_SAMPLE_MAX, LOAD_TARGET};
 use crate::{Settings, Time};
 
 /// One look at a queue.
@@ -31,6 +31,10 @@ pub(super) struct Load {
     last_wait: Gauge,
     sampled_at_ns: AtomicU64,
     loaded_at_ns: AtomicU64,
+    /// The share that the latest run of samples would make, if each found a queue that cost calls.
+    unbroken: Gauge,
+    /// Until when a queue is taken to cost calls.
+    costly_until_ns: AtomicU64,
 }
 
 /// How much of a running mean is left after `time`.
@@ -46,6 +50,11 @@ impl Load {
 
     pub(super) fn quiet_for(&self, now: Time) -> Duration {
         now - Time::from_nanos(self.sampled_at_ns.load(Relaxed))
+    }
+
+    /// Says that the queue has cost a call its answer, which counts `until` then.
+    pub(super) fn note_miss(&self, until: Time) {
+        self.costly_until_ns.store(until.as_nanos(), Relaxed);
     }
 
     /// Takes the wait of a call that has just come, unless the last sample is too recent.
@@ -68,6 +77,12 @@ impl Load {
         let last = wait.min(known - first);
         let with_queue = |share: f32, time| 1.0 - (1.0 - share) * decay(time);
         self.share.set(with_queue(with_queue(self.get(), first) * decay(gap - first - last), last));
+        // Large pages come so seldom that most of each gap is unknown. If page after page finds a
+        // queue, and calls are being lost to it, then it has stood in between too.
+        let is_costly = !wait.is_zero() && now.as_nanos() < self.costly_until_ns.load(Relaxed);
+        let unbroken = with_queue(self.unbroken.get(), gap.min(LOAD_GAP_MAX));
+        self.unbroken.set(if is_costly { unbroken } else { 0.0 });
+        self.share.set(self.get().max(self.unbroken.get()));
         self.last_wait.set(wait.as_secs_f32());
         if self.get() > LOAD_TARGET {
             self.loaded_at_ns.store(now.as_nanos(), Relaxed);

@@ -78,6 +78,7 @@ impl Server {
             Reason::Deflected
         } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
         {
+            overload.note_miss(now, announce.timeout);
             self.link.note_danger(now, target, announce.method.service);
             Reason::Busy
         } else if is_new && self.would_be_passed(now, target) {

@@ -64,6 +64,51 @@ fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
     }
 }
 
+/// Offers `percent` of what the core can do for 2 s, in even pages. Returns each page's calls.
+fn offer_pages(world: &mut World, calls: u64, percent: u64) -> Vec<Vec<usize>> {
+    let gap_us = calls * COST_US * 100 / percent;
+    let page = |_| {
+        world.run_for(micros(gap_us));
+        let priority = world.random.random_range(..u8::MAX);
+        let call = |_| world.call_with(0, READ, (50, 8), |call| Call { priority, ..call });
+        (0..calls).map(call).collect()
+    };
+    (0..2_000_000 / gap_us).map(page).collect()
+}
+
+/// A page takes the core 10 ms, so no call comes for most of the time.
+#[test]
+fn a_lasting_overload_by_large_pages_sheds_some_and_serves_others_whole() {
+    for percent in [110, 150] {
+        let mut world = world();
+        let pages = offer_pages(&mut world, 100, percent);
+        world.run_for(micros(100_000));
+        let count = |has: &dyn Fn(usize) -> bool| {
+            pages.iter().filter(|page| page.iter().all(|&call| has(call))).count()
+        };
+        let whole = count(&|call| world.is_answered(call));
+        let shed = count(&|call| refusal(&world, call) == Some(Refusal::Overloaded));
+        assert!(whole >= 90 && shed >= 20, "{whole} whole of 200, {shed} shed at {percent}%");
+        offer(&mut world, 10, 1000);
+        let after = offer_pages(&mut world, 100, 80);
+        world.assert_drains();
+        assert!(after.iter().flatten().all(|&call| world.is_answered(call)));
+    }
+}
+
+/// Every page finds a queue of over half of its timeout, and yet is in time.
+#[test]
+fn large_pages_that_are_all_in_time_are_not_shed_for_a_queue_that_never_empties() {
+    let mut world = world();
+    let deadline = world.now + micros(1_000_000);
+    for _ in 0..164 {
+        world.call_with(1, READ, (50, 8), |call| Call { deadline, ..call });
+    }
+    offer_pages(&mut world, 60, 100);
+    world.assert_drains();
+    assert!((0..world.records.len()).all(|call| world.is_answered(call)));
+}
+
 /// Twice what the core can do for 200 ms, all of it at the top rank, which no cutoff sheds.
 #[test]
 fn after_100_ms_of_overload_every_answer_and_every_refusal_is_prompt() {
