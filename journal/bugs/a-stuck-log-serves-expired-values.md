@@ -11,7 +11,9 @@ Other keys are read as before: a batch leaves an overdue key out, and it is aske
 
 A second tester broke the first fix in two ways. An overdue key failed its whole batch. And with flushes of 1.5 s, each commit forgave all lateness, while log time lost two seconds in three.
 So one leader's log time now keeps up with its clock whenever something is waiting to expire, and a replica carries the lateness from one entry to the next, less a sixteenth for drift.
+A third tester found that writes to such slow disks were then all refused as expired, since the refusal gave the applied time. It now gives a recent one.
+That tester also found [a case that is still open](a-new-leader-forgives-a-stall.md).
 
-**Test.** `a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue`, `a_value_is_not_read_past_its_time_while_no_disk_takes_the_tick`, `disks_that_take_seconds_do_not_have_a_value_read_past_its_time`.
+**Test.** `a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue`, `a_value_is_not_read_past_its_time_while_no_disk_takes_the_tick`, `disks_that_take_seconds_do_not_have_a_value_read_past_its_time`, `a_write_that_goes_by_the_time_in_a_refusal_is_not_refused_as_expired_after_a_stall`.
 
 **Cost.** In a shard that has values which expire, each read looks at the clock once more, and looks its key up twice if the view is over 100 ms old. Once a shard can save again under the same leader, its values expire by the time that has really passed.

@@ -29,3 +29,6 @@ Having the cores take large writes into the engine ended its refusals, and made 
 
 **Cost.** More are `Busy`, in place of the timeouts. A gap outlasts its flood by a few writes: in the first form, two connections saved 53 a second just after one, against 75.
 With four connections, just past capacity, 30 to 91 were saved a second, against 66 to 91.
+
+A tester found that it also deepens [an open bug](gates-close-on-servers-that-wait-for-cpus.md). With eight busy loops on the servers' four CPUs, a light load of 60 KB values had 1,032 and 1,249 saved in 22 s, against 1,938 and 1,959.
+Its timeouts fell from about 215 to 75. With twelve loops it saved almost none for six seconds. On a calmer machine the two builds were equal. The fix stays, since a flood's elections cost every caller.

@@ -148,7 +148,8 @@ mod tests {
     fn a_hoarder_takes_the_pool_but_no_allowance_and_gives_it_back() {
         let pool = Pool::new(100_000);
         let [mut hoard, modest] = [(); 2].map(|()| Charge::new(&Account::new(pool.clone())));
-        assert!(hoard.set(ALLOWANCE + 50_000) && !hoard.set(ALLOWANCE + 100_001));
+        assert!(hoard.set(ALLOWANCE + 50_000) && !hoard.set(ALLOWANCE + 50_001));
+        assert!(!hoard.set(ALLOWANCE + 100_001));
         assert!(modest.try_add(ALLOWANCE) && !modest.try_add(1));
         drop(hoard);
         assert_eq!(pool.lent_bytes(), 0);

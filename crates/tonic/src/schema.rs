@@ -55,6 +55,10 @@ impl Schema {
         Ok(Self { services: services.into() })
     }
 
+    // Off by default. A read may be hedged and sent again after a host's death; that gain was not
+    // measured. It is off because only a service can say what is safe to run twice. Turn it on for
+    // a method without side effects whose descriptor does not say so. No journal entry covers it;
+    // journal/tonic.md says why servers need descriptors.
     /// Makes reads of these methods, each given as `package.Service/Method`.
     pub fn with_reads(
         mut self,

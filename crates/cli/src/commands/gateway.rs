@@ -25,8 +25,9 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     connections_max: u32,
-    /// The memory for requests and replies, beyond 16 KiB for each connection.
-    #[arg(long, value_name = "MIB")]
+    /// The memory for requests and replies, beyond 16 KiB for each connection. With under 4, the
+    /// largest values could not be read.
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(4..))]
     #[arg(default_value_t = (Limits::default().buffer_bytes >> 20) as u32)]
     buffers_mib: u32,
     /// How many threads serve the connections. It takes two to keep each of --threads busy.

@@ -194,7 +194,9 @@ impl Replica {
         {
             Err(Refusal::TooHeavy(count))
         } else if request.expires_ms < self.log_time_ms() + REQUEST_LIFE_MIN_MS {
-            Err(Refusal::Expired { time_ms: self.state.summary.time_ms })
+            // On slow disks, what is applied can be too old for any request that goes by it.
+            let recent_ms = self.log_time_ms().saturating_sub(IDLE_ADVANCE_MAX_MS);
+            Err(Refusal::Expired { time_ms: recent_ms.max(self.state.summary.time_ms) })
         } else {
             Ok(())
         }

@@ -103,10 +103,11 @@ impl Log {
             })?;
         let saved = engine.get(SERVER_GROUP, FLUSHES).and_then(|saved| decode(&saved).ok());
         let (series, flushes, saved_digest): (u64, u64, u64) = saved.unwrap_or_default();
-        let hash = |id| Some((id, xxh3_64_with_seed(&engine.get(id, PROMISES)?, id)));
+        let saved_promises = |id| engine.get(id, PROMISES).filter(|bytes| !bytes.is_empty());
+        let hash = |id| Some((id, hash_of_promises(&saved_promises(id)?, id)));
         let hashes: BTreeMap<_, _> = engine.raft_groups().into_iter().filter_map(hash).collect();
         let digest = hashes.values().fold(0, |digest, hash| digest ^ hash);
-        let promises = hashes.keys().filter_map(|&id| engine.get(id, PROMISES));
+        let promises = hashes.keys().filter_map(|&id| saved_promises(id));
         let promises = promises.map(|bytes| decode(&bytes)).collect::<Result<Vec<Promises>, _>>();
         let promises = promises.map_err(|_| {
             io::Error::new(io::ErrorKind::InvalidData, "a shard's promises cannot be read")
@@ -156,13 +157,12 @@ impl Log {
         written.has_been_used |= promises.values().flatten().any(Promises::has_term);
         let (mut digest, mut hashes) = (written.digest, Vec::new());
         for (shard_id, promises) in promises {
-            let bytes = promises.as_ref().map(encode);
-            let hash = bytes.as_ref().map_or(0, |bytes| xxh3_64_with_seed(bytes, shard_id));
+            // The library can forget an erasure, but not an empty pair.
+            let bytes = promises.as_ref().map(encode).unwrap_or_default();
+            let hash = hash_of_promises(&bytes, shard_id);
             digest ^= hash ^ written.hashes.get(&shard_id).unwrap_or(&0);
             hashes.push((shard_id, hash));
-            if let Some(bytes) = bytes {
-                batch.put(shard_id, PROMISES.into(), bytes).map_err(convert)?;
-            }
+            batch.put(shard_id, PROMISES.into(), bytes).map_err(convert)?;
         }
         let count = FlushCount { flushes: written.count.flushes + 1, ..written.count };
         let summary = encode(&(count.series, count.flushes, digest));
@@ -341,6 +341,10 @@ impl Log {
     }
 }
 
+pub(super) fn hash_of_promises(bytes: &[u8], shard_id: u64) -> u64 {
+    if bytes.is_empty() { 0 } else { xxh3_64_with_seed(bytes, shard_id) }
+}
+
 /// A shard that has dead entries, and the index after the last of them.
 fn dead_end(engine: &Engine<ZeroingFileSystem>, shard_id: u64) -> Option<(u64, u64)> {
     let floor = floor::read(engine.get(shard_id, FLOOR).as_deref());
@@ -349,9 +353,15 @@ fn dead_end(engine: &Engine<ZeroingFileSystem>, shard_id: u64) -> Option<(u64, u
     (engine.first_index(shard_id)? < first_live).then_some((shard_id, first_live))
 }
 
-/// The library panics on some kinds of corruption.
+/// The library panics on some kinds of corruption, and also when it cannot start its threads.
 fn reading<T>(read: impl FnOnce() -> raft_engine::Result<T>) -> io::Result<T> {
-    catch_unwind(AssertUnwindSafe(read)).map_err(|_| io::ErrorKind::InvalidData)?.map_err(convert)
+    let result = catch_unwind(AssertUnwindSafe(read)).map_err(|panic| {
+        match panic.downcast::<String>().is_ok_and(|text| text.contains("ThreadPoolBuildError")) {
+            true => io::Error::other("cannot start a thread; raise the limit on them"),
+            false => io::ErrorKind::InvalidData.into(),
+        }
+    });
+    result?.map_err(convert)
 }
 
 fn convert(error: raft_engine::Error) -> io::Error {
@@ -367,6 +377,20 @@ fn convert(error: raft_engine::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// No thread can have a stack of a petabyte.
+    #[test]
+    fn a_start_that_can_make_no_thread_does_not_call_the_log_corrupt() {
+        let stack = ("RUST_MIN_STACK", "1000000000000000");
+        if std::env::var(stack.0).as_deref() != Ok(stack.1) {
+            let name = "a_start_that_can_make_no_thread";
+            return assert!(crate::server::children::run_test(name, stack).success());
+        }
+        // The first start leaves a file for the second to read.
+        let folder = tempfile::tempdir().unwrap();
+        let [_, error] = [(); 2].map(|()| Log::open(folder.path()).err().unwrap());
+        assert!(!super::super::is_corruption(&error) && error.to_string().contains("thread"));
+    }
 
     #[test]
     fn a_purged_file_is_deleted_and_not_kept_for_reuse() {

@@ -9,11 +9,10 @@ use std::{fs, io};
 
 use oncue_store::{Entry, Promises, decode};
 use protobuf::Message;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batches::{self, Batch};
 use super::floor::{self, FLOOR};
-use super::log::{FLUSHES, IDENTITY, PROMISES};
+use super::log::{FLUSHES, IDENTITY, PROMISES, hash_of_promises};
 use super::scrub::files;
 use super::tally::Tally;
 
@@ -132,7 +131,7 @@ impl Salvage {
                 (PAIR, PUT) => match (part(index)?, part(index)?) {
                     (PROMISES, bytes) => {
                         shard.promises = decode(bytes).ok();
-                        shard.promises_hash = xxh3_64_with_seed(bytes, id);
+                        shard.promises_hash = hash_of_promises(bytes, id);
                     }
                     (FLOOR, bytes) => shard.floor = floor::read(Some(bytes)),
                     (FLUSHES, bytes) => self.digest = decode::<(u64, u64, u64)>(bytes).ok()?.2,

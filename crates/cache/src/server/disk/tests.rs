@@ -230,7 +230,7 @@ fn found_in(folder: &Folder) -> Vec<(u64, u64)> {
     let salvage = salvage::Salvage::read(&paths).unwrap();
     folder.open().log.replay(SHARD, |entry| found.push((entry.term, entry.index))).unwrap();
     let salvaged = salvage.shards[&SHARD].entries.values().map(|entry| (entry.term, entry.index));
-    assert!(salvaged.eq(found.iter().copied()), "{found:?}");
+    assert!(!salvage.has_a_gap && salvaged.eq(found.iter().copied()), "{found:?}");
     found
 }
 
@@ -298,11 +298,13 @@ fn copies_do_not_come_back_to_a_log_that_was_emptied() {
             flush(&disk, &[save(2, 1..=2, 2)]);
         }
         purge_all(&disk);
+        disk.stamp().unwrap();
         drop(disk);
         let mut bytes = fs::read(&copies).unwrap();
         let note_bytes = batches::Batch::at(&bytes[note_at..], 1).unwrap().len();
         bytes.drain(note_at..note_at + note_bytes);
         fs::write(copies, bytes).unwrap();
+        assert!(!folder.open().log_was_damaged);
         assert_eq!(found_in(&folder).len(), if is_refilled { 2 } else { 0 });
     }
 }
