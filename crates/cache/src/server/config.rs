@@ -55,6 +55,9 @@ pub struct ServerConfig {
     // a server nothing. Set it only to measure or to test. No journal entry covers it.
     /// Extra work for each read.
     pub read_hook: Option<ReadHook>,
+    // Off by default, only because this crate does not read maps; `oncue serve` turns it on, and so
+    // should any program that follows one. It gains no speed, and nothing was measured. See
+    // journal/bugs/stewards-move-shards-in-their-own-copies.md.
     /// `oncue_fleet::MapSource::hook`. Without it, stewards cannot tell that they read copies of
     /// the map, nor commands that its file was set back.
     pub map_hook: Option<MapHook>,

@@ -96,6 +96,18 @@ fn a_lasting_overload_by_large_pages_sheds_some_and_serves_others_whole() {
     }
 }
 
+/// The core has time for 200 of them.
+#[test]
+#[ignore = "known bug: few-large-pages-are-whole-in-an-overload"]
+fn an_overload_by_large_pages_leaves_four_fifths_of_those_that_could_be_whole() {
+    let mut world = world();
+    let pages = offer_pages(&mut world, 100, 150);
+    world.run_for(micros(100_000));
+    let whole = pages.iter().filter(|page| page.iter().all(|&call| world.is_answered(call)));
+    let whole = whole.count();
+    assert!(whole >= 160, "{whole} are whole");
+}
+
 /// Every page finds a queue of over half of its timeout, and yet is in time.
 #[test]
 fn large_pages_that_are_all_in_time_are_not_shed_for_a_queue_that_never_empties() {
