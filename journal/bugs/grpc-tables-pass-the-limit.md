@@ -18,12 +18,12 @@
 - A call's path and its first frame kept their buffers too, while the call was charged 4 KiB.
 
 **Fix.** The path and the first frame are copied. After each 32 KiB of frames, reading waits until the calls have taken them. The gateway follows the frames that pass, and charges a connection for the most that its tables have held beyond 320 streams
-and 24 pseudo-fields. Only closing frees that. So while tables take over a quarter of the limit, the connections that are charged for any are asked to leave, and have 80 s to end their calls. One whose tables grow when tables fill the limit is cut off.
+and 24 pseudo-fields. Only closing frees that. So while tables take over a quarter of the limit, the connections that are charged for any are asked to leave, and have 80 s to end their calls. One whose tables grow when tables fill the limit was cut off, and [now only opens no more calls](grpc-cut-off-for-tables-loses-an-outcome.md).
 
 **What is left.** The charges are estimates, since the library does not say what it holds. What is free, and the connection's own buffers, are bounded only by `--connections-max`. A block of fields that is never finished took 200 to 280 KiB of those.
 By their sizes they can add up to about 1 MiB. Responses on their way from the servers are still not counted.
 
-**Test.** `a_client_with_large_tables_is_asked_to_leave_and_its_calls_end_as_usual`, `so_is_one_that_has_had_many_calls_open`, `a_client_whose_tables_outgrow_the_memory_is_cut_off`, `a_grpc_call_keeps_nothing_of_what_was_read_with_it`,
+**Test.** `a_client_with_large_tables_is_asked_to_leave_and_its_calls_end_as_usual`, `so_is_one_that_has_had_many_calls_open`, `a_client_whose_tables_outgrow_the_memory_opens_no_more_calls_and_learns_its_outcomes`, `a_grpc_call_keeps_nothing_of_what_was_read_with_it`,
 `reading_waits_until_every_frame_has_been_taken_or_dropped`, `each_entry_that_keeps_a_buffer_is_counted_however_the_bytes_are_cut`.
 
 **Cost.** Each call takes three more allocations and a copy of up to 16 KiB, and its fields are scanned once more. The time was not measured. Clients with over 320 calls at once, or over 24 methods, may have to connect again if there are hundreds of them.

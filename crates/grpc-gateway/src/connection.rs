@@ -122,9 +122,7 @@ async fn serve(
             }
             drained_at = Some(drained_at.map_or(at, |before| before.min(at)));
         }
-        if client.account.is_overgrown() {
-            break "there is no memory for its tables";
-        } else if client.unsent.has_overdue() {
+        if client.unsent.has_overdue() {
             break "it does not take its responses";
         } else if drained_at.is_some_and(|at| at <= Instant::now()) {
             break "it was asked to leave, and has not";

@@ -12,13 +12,14 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::door::Door;
 use crate::forward::Client;
+use crate::frames::HEADERS;
 use crate::tables::Tables;
 
 /// A frame begins with three bytes of length and one of kind. Its flags and its stream follow.
 const FRONT_BYTES: usize = 4;
 const FLAGS_AND_STREAM_BYTES: usize = 5;
-const HEADERS: u8 = 1;
 /// About what HTTP/2 takes to keep a frame, however short it is.
 const FRAME_BYTES: usize = 256;
 /// A body is charged for when its call takes it, so reading waits for the calls after this much.
@@ -35,6 +36,9 @@ pub(crate) struct Intake<Stream> {
     tables: Tables,
     /// What has been read from the stream, and not yet let in.
     held_back: Bytes,
+    door: Door,
+    /// What has passed the door, and did not fit into HTTP/2's buffer.
+    sifted: Vec<u8>,
     /// How many calls the client had made when its last stream was let in.
     calls_before: Option<u64>,
     /// The streams that were let in, and were no calls.
@@ -88,6 +92,8 @@ impl<Stream> Intake<Stream> {
             frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
             tables: Tables::new(preface.len()),
             held_back: Bytes::copy_from_slice(preface),
+            door: Door::new(preface.len()),
+            sifted: Vec::new(),
             calls_before: None,
             strays: 0,
             has_paused: false,
@@ -98,6 +104,10 @@ impl<Stream> Intake<Stream> {
 
     /// Waits until the last stream is charged for within the limit, or its answer has left.
     fn poll_turn(&mut self, context: &Context<'_>) -> Poll<()> {
+        // It will open no stream, and the frames behind it may be needed for a response.
+        if self.door.is_shut() {
+            return Poll::Ready(());
+        }
         let calls = Some(self.client.calls_made());
         if calls == self.calls_before {
             // HTTP/2 hands a call over once there is nothing to read.
@@ -116,14 +126,19 @@ impl<Stream> Intake<Stream> {
         }
         let account = &self.client.account;
         account.note_tables(self.tables.bytes(account.charges()));
-        // It is about to be cut off.
         if account.is_overgrown() {
-            return Poll::Pending;
+            self.door.shut();
+            return Poll::Ready(());
         }
         ready!(self.client.unsent.poll_within_limit(context));
         self.strays += u64::from(calls == self.calls_before);
         (self.calls_before, self.has_paused) = (calls, false);
         Poll::Ready(())
+    }
+
+    fn note_sent(&mut self, bytes: &[u8]) {
+        self.tables.note_sent(bytes);
+        self.door.note_sent(bytes);
     }
 
     fn note_write<T>(&mut self, context: &Context<'_>, written: Poll<T>) -> Poll<T> {
@@ -141,41 +156,62 @@ impl<Stream> Drop for Intake<Stream> {
     }
 }
 
+impl<Stream: AsyncRead + Unpin> Intake<Stream> {
+    /// Reads what may pass before the next wait.
+    fn poll_pass(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.frames.turn_bytes >= BYTES_A_TURN {
+            (self.frames.turn_bytes, self.is_after_turn) = (0, true);
+            // HTTP/2 first hands over any call that it has.
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        if self.is_after_turn {
+            ready!(self.client.backlog.poll_empty(context));
+            self.is_after_turn = false;
+        }
+        if self.frames.is_at_headers {
+            ready!(self.poll_turn(context));
+            self.frames.is_at_headers = false;
+        }
+        let start = buffer.filled().len();
+        if self.held_back.is_empty() {
+            self.held_back = Bytes::new();
+            ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+            let end = start + self.frames.pass(&buffer.filled()[start..]);
+            self.held_back = Bytes::copy_from_slice(&buffer.filled()[end..]);
+            buffer.set_filled(end);
+        } else {
+            let fitting = &self.held_back[..self.held_back.len().min(buffer.remaining())];
+            let passed = self.frames.pass(fitting);
+            buffer.put_slice(&fitting[..passed]);
+            self.held_back.advance(passed);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
 impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        if this.frames.turn_bytes >= BYTES_A_TURN {
-            (this.frames.turn_bytes, this.is_after_turn) = (0, true);
-            // HTTP/2 first hands over any call that it has.
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+        let (this, start) = (self.get_mut(), buffer.filled().len());
+        while this.sifted.is_empty() {
+            ready!(this.poll_pass(context, buffer))?;
+            if buffer.filled().len() == start {
+                return Poll::Ready(Ok(()));
+            }
+            this.sifted = this.door.sift(&buffer.filled()[start..]);
+            this.tables.note_received(&this.sifted);
+            buffer.set_filled(start);
         }
-        if this.is_after_turn {
-            ready!(this.client.backlog.poll_empty(context));
-            this.is_after_turn = false;
-        }
-        if this.frames.is_at_headers {
-            ready!(this.poll_turn(context));
-            this.frames.is_at_headers = false;
-        }
-        let start = buffer.filled().len();
-        if this.held_back.is_empty() {
-            this.held_back = Bytes::new();
-            ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
-            let end = start + this.frames.pass(&buffer.filled()[start..]);
-            this.held_back = Bytes::copy_from_slice(&buffer.filled()[end..]);
-            buffer.set_filled(end);
-        } else {
-            let fitting = &this.held_back[..this.held_back.len().min(buffer.remaining())];
-            let passed = this.frames.pass(fitting);
-            buffer.put_slice(&fitting[..passed]);
-            this.held_back.advance(passed);
-        }
-        this.tables.note_received(&buffer.filled()[start..]);
+        let rest = this.sifted.split_off(this.sifted.len().min(buffer.remaining()));
+        buffer.put_slice(&std::mem::replace(&mut this.sifted, rest));
         Poll::Ready(Ok(()))
     }
 }
@@ -188,7 +224,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Intake<Stream> {
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(context, bytes);
         if let Poll::Ready(Ok(count)) = written {
-            self.tables.note_sent(&bytes[..count]);
+            self.note_sent(&bytes[..count]);
         }
         self.note_write(context, written)
     }
@@ -202,7 +238,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Intake<Stream> {
         if let Poll::Ready(Ok(mut left)) = written {
             for piece in pieces {
                 let count = left.min(piece.len());
-                self.tables.note_sent(&piece[..count]);
+                self.note_sent(&piece[..count]);
                 left -= count;
             }
         }

@@ -5,7 +5,9 @@
 
 mod backlog;
 mod connection;
+mod door;
 mod forward;
+mod frames;
 mod intake;
 mod memory;
 mod tables;

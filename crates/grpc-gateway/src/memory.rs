@@ -63,15 +63,15 @@ impl Account {
         }
     }
 
-    /// Whether its tables have grown when tables alone filled the memory.
+    /// Whether its tables have grown when tables alone filled the memory. It then opens no stream.
     pub(crate) fn is_overgrown(&self) -> bool {
         self.is_overgrown.load(Relaxed)
     }
 
-    /// Whether it is charged for tables, and all those have begun to crowd the calls out.
+    /// Whether it is overgrown, or is charged for tables and those have begun to crowd calls out.
     pub(crate) fn should_give_up_tables(&self) -> bool {
-        self.table_bytes.load(Relaxed) > 0
-            && self.memory.table_bytes.load(Relaxed) > self.memory.limit_bytes / 4
+        let is_crowded = self.memory.table_bytes.load(Relaxed) > self.memory.limit_bytes / 4;
+        self.is_overgrown() || is_crowded && self.table_bytes.load(Relaxed) > 0
     }
 
     fn add(&self, bytes: usize, limit_bytes: usize) -> bool {

@@ -3,10 +3,8 @@
 //! HTTP/2 copies the value of any other field. That of `:path` or `:authority` stays in the buffer
 //! that it was read into, so an entry of 38 bytes can keep kilobytes.
 
-use super::Head;
+use crate::frames::{CONTINUATION, HEADERS, Head};
 
-const HEADERS: u8 = 1;
-const CONTINUATION: u8 = 9;
 const PADDED: u8 = 0x08;
 const PRIORITY: u8 = 0x20;
 const PRIORITY_BYTES: usize = 5;

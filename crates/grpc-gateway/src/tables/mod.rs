@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use self::hpack::Hpack;
 use crate::connection::STREAMS_MAX;
+use crate::frames::Cutter;
 
 /// About what a stream takes in the tables, and how many are free: those of a large page.
 const STREAM_BYTES: usize = 640;
@@ -23,7 +24,6 @@ const BUFFERS_FREE: usize = 24;
 const RESETS_MAX: usize = 2 * STREAMS_MAX as usize;
 const RESET_TIME: Duration = Duration::from_secs(5);
 
-const HEAD_BYTES: usize = 9;
 const RESET: u8 = 3;
 
 pub(crate) struct Tables {
@@ -37,7 +37,7 @@ pub(crate) struct Tables {
 
 impl Tables {
     pub(crate) fn new(preface_bytes: usize) -> Self {
-        let received = Cutter { bytes_left: preface_bytes, ..Cutter::default() };
+        let received = Cutter::after(preface_bytes);
         let (sent, hpack, resets) = Default::default();
         Self { received, sent, hpack, resets, resets_from: Instant::now() }
     }
@@ -64,47 +64,6 @@ impl Tables {
         let streams = calls.min(STREAMS_MAX as usize) + RESETS_MAX.min(self.resets.iter().sum());
         streams.saturating_sub(STREAMS_FREE) * STREAM_BYTES
             + self.hpack.buffers().saturating_sub(BUFFERS_FREE) * BUFFER_BYTES
-    }
-}
-
-#[derive(Clone, Copy, Default)]
-struct Head {
-    length: usize,
-    kind: u8,
-    flags: u8,
-    stream: u32,
-}
-
-/// Cuts one direction of a connection into frames.
-#[derive(Default)]
-struct Cutter {
-    next: [u8; HEAD_BYTES],
-    next_bytes: usize,
-    head: Head,
-    bytes_left: usize,
-}
-
-impl Cutter {
-    /// Gives `hear` an empty piece as each frame begins, and then the pieces of its payload.
-    fn cut(&mut self, mut bytes: &[u8], mut hear: impl FnMut(Head, &[u8])) {
-        while let [byte, rest @ ..] = bytes {
-            if self.bytes_left > 0 {
-                let piece;
-                (piece, bytes) = bytes.split_at(self.bytes_left.min(bytes.len()));
-                self.bytes_left -= piece.len();
-                hear(self.head, piece);
-                continue;
-            }
-            (self.next[self.next_bytes], bytes) = (*byte, rest);
-            self.next_bytes = (self.next_bytes + 1) % HEAD_BYTES;
-            if self.next_bytes == 0 {
-                let [high, middle, low, kind, flags, stream @ ..] = self.next;
-                let length = u32::from_be_bytes([0, high, middle, low]) as usize;
-                self.head = Head { length, kind, flags, stream: u32::from_be_bytes(stream) };
-                self.bytes_left = length;
-                hear(self.head, &[]);
-            }
-        }
     }
 }
 

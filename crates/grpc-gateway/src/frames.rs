@@ -1,0 +1,61 @@
+//! Where HTTP/2's frames begin, and what their heads say.
+
+pub(crate) const HEAD_BYTES: usize = 9;
+pub(crate) const KIND_AT: usize = 3;
+
+pub(crate) const DATA: u8 = 0;
+pub(crate) const HEADERS: u8 = 1;
+pub(crate) const PING: u8 = 6;
+pub(crate) const GO_AWAY: u8 = 7;
+pub(crate) const CONTINUATION: u8 = 9;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Head {
+    pub(crate) length: usize,
+    pub(crate) kind: u8,
+    pub(crate) flags: u8,
+    pub(crate) stream: u32,
+}
+
+impl From<[u8; HEAD_BYTES]> for Head {
+    fn from([high, middle, low, kind, flags, stream @ ..]: [u8; HEAD_BYTES]) -> Self {
+        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+        // A stream's highest bit has no meaning.
+        Self { length, kind, flags, stream: u32::from_be_bytes(stream) & u32::MAX >> 1 }
+    }
+}
+
+/// Cuts one direction of a connection into frames.
+#[derive(Default)]
+pub(crate) struct Cutter {
+    next: [u8; HEAD_BYTES],
+    next_bytes: usize,
+    head: Head,
+    bytes_left: usize,
+}
+
+impl Cutter {
+    pub(crate) fn after(preface_bytes: usize) -> Self {
+        Self { bytes_left: preface_bytes, ..Self::default() }
+    }
+
+    /// Gives `hear` an empty piece as each frame begins, and then the pieces of its payload.
+    pub(crate) fn cut(&mut self, mut bytes: &[u8], mut hear: impl FnMut(Head, &[u8])) {
+        while let [byte, rest @ ..] = bytes {
+            if self.bytes_left > 0 {
+                let piece;
+                (piece, bytes) = bytes.split_at(self.bytes_left.min(bytes.len()));
+                self.bytes_left -= piece.len();
+                hear(self.head, piece);
+                continue;
+            }
+            (self.next[self.next_bytes], bytes) = (*byte, rest);
+            self.next_bytes = (self.next_bytes + 1) % HEAD_BYTES;
+            if self.next_bytes == 0 {
+                self.head = Head::from(self.next);
+                self.bytes_left = self.head.length;
+                hear(self.head, &[]);
+            }
+        }
+    }
+}
