@@ -1,11 +1,15 @@
 # Restored images pass once they have forgotten where they forked
 
 **How it showed.** In the simulation, two machines are restored from images of their memory, and are not told so. Their third was already away, or far behind, when the images were taken. They write more than 32,768 entries.
-A client whose last position is among the first 1,024 entries that they lost is then answered. That is so if no client with a lost position has called meanwhile, and until their leader's clock jumps or is set forward.
+A client whose last position is among the first 1,024 entries that they lost is then answered. That is so unless a sign came within about 16,384 entries of it: a client with a lost position, a pause of the leader, or a step forward of its wall clock.
+A later sign is of no help, and nor is one whose leader loses the lead for good before it has ended its span.
 Later positions of the span pass too after 33 million entries, and so do pinned ones whose room later pins have taken.
 So does a token that its session gives up for a later one of the same span, as it does once sixteen are waiting to be checked.
 Versions [repeat](versions-repeat-when-the-log-goes-back.md) until the span ends, which matters to a client that holds one without its position.
 So does the lesser of two answers that one session gets at once, from the pair and from a third that is cut off.
+
+A third that has only the first of the lost entries sets its log aside and follows, in two cases. One of the pair is away or suspect when they meet, so that the other cannot know all the offers.
+Or the images were taken in the midst of its catch-up, so that they have the offer, and later pins have taken the room of those that its loss made.
 
 **Who found it.** Not recorded.
 
@@ -13,6 +17,10 @@ So does the lesser of two answers that one session gets at once, from the pair a
 
 **Fix.** None can be whole: [the promises](../../docs/promises.md#what-no-replica-can-tell) have the argument. Three attempts stay, and cover all but this:
 [fingerprints](restored-images-pass-within-their-span.md), [offers](a-third-follows-images-that-forgot-their-fork.md) and [doubts](restored-images-ignore-the-signs-of-a-restore.md).
+
+A fourth was made in `332d70d`, and [taken back](a-clock-step-refuses-sound-clients.md): after a step of the wall clock, refusing what was written without a follower and can no longer be checked.
+It closed the case of clocks that are put right late. But one dead server and a step of two seconds then gave sound clients errors until they were restarted, which is worse than a bug that takes two untold images.
+
 These were weighed, and not made:
 - Refusing whatever cannot be checked. That is every sound token and idle session after 32,768 writes, which is under a second of a busy shard.
 - The same, but only for what was written while a follower was away. One dead server would then cost every session that was idle for that second its shard.
@@ -21,6 +29,7 @@ These were weighed, and not made:
 
 A host that its hypervisor tells of the restore exits, and none of this arises.
 
-**Test.** `restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten`, expected to fail.
+**Test.** All are expected to fail. For a client, `restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten` and `restored_images_whose_clocks_are_put_right_answer_no_position_that_they_cannot_check`.
+For the third, `a_restored_image_whose_fellow_is_dead_is_not_followed` and `restored_images_from_the_midst_of_a_catch_up_are_not_followed`.
 
 **Cost.** None.

@@ -11,9 +11,7 @@
 //! | the hash at the entry itself | 16 | the entry | [`PLACES_KEPT`] entries, or while pinned |
 //!
 //! No memory could hold something of every entry for good. So those are *pinned* at which a fork
-//! is likely to be asked about: the last that an absent replica can have had. Where a fork is
-//! suspected and too much would have to be pinned, the span is *doubted*, and its name is not
-//! enough.
+//! is likely to be asked about: the last that an absent replica can have had.
 
 mod trail;
 
@@ -73,7 +71,6 @@ pub enum Holds {
 struct Span {
     first_index: u64,
     name: u32,
-    is_doubted: bool,
 }
 
 /// The latest spans of a log, oldest first. A copy shares them.
@@ -116,12 +113,6 @@ impl History {
         self.entries.pin(first_index);
     }
 
-    /// Doubts the spans that began after `index` and have ended.
-    pub(crate) fn doubt_after(&mut self, index: u64) {
-        let ended = Arc::make_mut(&mut self.spans.0).iter_mut().rev().skip(1);
-        ended.take_while(|span| span.first_index > index).for_each(|span| span.is_doubted = true);
-    }
-
     /// Of the last entry, or zero.
     #[inline]
     pub(crate) fn fingerprint(&self) -> u64 {
@@ -137,9 +128,6 @@ impl History {
             holds if name == 0 => holds,
             _ if differs(self.strides.get(index / STRIDE), stride) => Holds::Never,
             _ if differs(self.entries.get(index), entry) => Holds::Never,
-            Holds::Yes if self.spans.doubts(index, name) && !self.remembers_entry(index) => {
-                Holds::Forgotten
-            }
             holds => holds,
         }
     }
@@ -177,8 +165,7 @@ impl Spans {
             name = name.wrapping_add(1);
         }
         let kept = &self.0[(self.0.len() + 1).saturating_sub(SPANS_MAX)..];
-        self.0 =
-            kept.iter().copied().chain([Span { first_index, name, is_doubted: false }]).collect();
+        self.0 = kept.iter().copied().chain([Span { first_index, name }]).collect();
     }
 
     /// The name of the last, or zero.
@@ -197,21 +184,11 @@ impl Spans {
             let has_ended = self.0.iter().any(|span| span.name == name);
             return if has_ended { Holds::Never } else { Holds::NotYet };
         }
-        match self.at(index) {
+        match self.0[..self.0.partition_point(|span| span.first_index <= index)].last() {
             Some(span) if span.name == name => Holds::Yes,
             None if self.0.len() == SPANS_MAX => Holds::Forgotten,
             _ => Holds::Never,
         }
-    }
-
-    /// Whether the span of this `name`, which it has at `index`, is doubted.
-    #[inline]
-    fn doubts(&self, index: u64, name: u32) -> bool {
-        name != self.last() && self.at(index).is_some_and(|span| span.is_doubted)
-    }
-
-    fn at(&self, index: u64) -> Option<&Span> {
-        self.0[..self.0.partition_point(|span| span.first_index <= index)].last()
     }
 }
 

@@ -141,8 +141,6 @@ pub struct Replica {
     last_span: Option<spans::Opened>,
     /// The last one in which a client has seen what this log lacks.
     doubted_span: u32,
-    /// Where the log ended when this process started.
-    first_index_of_life: u64,
     /// An entry that is not in the `Log` yet, and the hash of the log up to it.
     last_hashed: Option<(LogEnd, u64)>,
     saving: saving::Saving,
@@ -165,7 +163,6 @@ impl Replica {
         let admitted = promises.admitted(&state, settings.rank).filter(|_| is_member);
         assert!(settings.rank < settings.replicas && settings.replicas <= REPLICAS_MAX);
         Self {
-            first_index_of_life: log.last(),
             node: start_library(&settings, log),
             serving: serving::Serving::new(state.summary.time_ms, now),
             settings,
@@ -244,7 +241,6 @@ impl Replica {
             self.lead();
             self.prepare_move_if_due();
             self.tick_if_due();
-            self.end_span_in_grave_doubt();
         } else {
             self.look_through_log();
         }

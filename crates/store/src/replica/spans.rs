@@ -25,7 +25,7 @@ use crate::{REPLICAS_MAX, Time};
 /// within the hashes that are kept for it.
 pub(crate) const ENTRIES_APART: u64 = HASHES_KEPT_MAX / 4;
 /// A span pins no more than this, so that it leaves room for what the others have pinned.
-pub(super) const PINNED_MAX: u64 = PLACES_KEPT / 2;
+const PINNED_MAX: u64 = PLACES_KEPT / 2;
 /// Only so many spans are remembered, so followers that come and go end none that is both younger
 /// than this and shorter than [`ENTRIES_APART`].
 const AGE_MIN: Duration = Duration::from_secs(10);
@@ -63,18 +63,11 @@ impl Replica {
         self.own_span().is_some_and(|last| last.followers != [Follower::InStep; REPLICAS_MAX])
     }
 
-    pub(super) fn add_doubt(&mut self, new: Doubt) {
+    /// As leader, takes a sign that it may have been restored at entry `from` or since.
+    pub(super) fn add_doubt(&mut self, from: u64) {
+        let to = self.log_end().index;
         if let Some(last) = &mut self.last_span {
-            let old = last.doubt.unwrap_or(new);
-            let (from, is_grave) = (old.from.min(new.from), old.is_grave || new.is_grave);
-            last.doubt = Some(Doubt { from, is_grave });
-        }
-    }
-
-    /// Reads are believed until that is done, so it does not wait for a write.
-    pub(super) fn end_span_in_grave_doubt(&mut self) {
-        if self.leads() && self.last_span.and_then(|it| it.doubt).is_some_and(|it| it.is_grave) {
-            self.open_span_if_due();
+            last.doubt = Some(Doubt { from: last.doubt.map_or(from, |it| it.from.min(from)), to });
         }
     }
 
@@ -99,9 +92,7 @@ impl Replica {
         }
         let nonce = xxh3_64_with_seed(&at.as_nanos().to_le_bytes(), self.life.incarnation.start_id);
         let (epoch_number, pins_from) = (self.promises.epoch.number, self.first_to_pin(followers));
-        let doubt = self.last_span.and_then(|last| last.doubt);
-        let doubts_after = doubt.filter(|it| it.is_grave).map(|it| it.from);
-        if self.propose_in_span(Action::Open { nonce, epoch_number, pins_from, doubts_after }) {
+        if self.propose_in_span(Action::Open { nonce, epoch_number, pins_from }) {
             self.last_span = Some(Opened { term, index, at, followers, doubt: None });
             // It is saved with that entry.
             self.promises.led_term = term;
@@ -120,7 +111,9 @@ impl Replica {
             return earliest;
         }
         let marks = self.peer_ranks().map(|rank| self.flushed_by(rank));
-        let doubted = self.last_span.and_then(|last| Some(last.doubt?.from.max(earliest)));
+        // One that is left from an earlier term may be long past, and would only displace old pins.
+        let doubt = self.last_span.and_then(|last| last.doubt).filter(|it| it.to >= earliest);
+        let doubted = doubt.map(|it| it.from.max(earliest));
         marks.filter(|&mark| mark >= earliest).chain(doubted).fold(index, u64::min)
     }
 }

@@ -70,8 +70,6 @@ pub(crate) enum Action {
         epoch_number: u16,
         /// The first of the entries before it that are to be pinned; see `history`.
         pins_from: u64,
-        /// The spans that began after this entry may have forked; see `replica::doubts`.
-        doubts_after: Option<u64>,
     },
 }
 
@@ -247,10 +245,9 @@ impl State {
                     self.summary.admission_terms[rank] = entry.term;
                 }
             }
-            Action::Open { nonce, epoch_number, pins_from, doubts_after } => {
+            Action::Open { nonce, epoch_number, pins_from } => {
                 self.skip_versions(nonce, epoch_number);
                 self.summary.history.pin(pins_from);
-                doubts_after.into_iter().for_each(|index| self.summary.history.doubt_after(index));
             }
             Action::Invite(roster) => self.summary.invited = roster,
             Action::Seat(roster, seated) => {

@@ -208,7 +208,7 @@ fn a_snapshot_keeps_keys_and_results_and_notices_a_missing_chunk() {
 }
 
 fn version_after_a_span(state: &mut State, nonce: u64, epoch_number: u16) -> u64 {
-    apply(state, 0, Action::Open { nonce, epoch_number, pins_from: 0, doubts_after: None });
+    apply(state, 0, Action::Open { nonce, epoch_number, pins_from: 0 });
     state.summary.last_cas
 }
 

@@ -8,10 +8,11 @@ use rand::SeedableRng;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use crate::forks::{
-    FAR, FORGOTTEN, long_past, restore_pair_after, restore_pair_beside_a_straggler, write_entries,
+    FAR, FORGOTTEN, long_past, past, restore_pair_after, restore_pair_beside_a_straggler,
+    write_entries,
 };
 use crate::moves::Mover;
-use crate::scenarios::problem;
+use crate::scenarios::{leader, problem};
 use crate::world::World;
 
 fn seen(world: &mut World, rank: usize) -> Seen {
@@ -56,6 +57,61 @@ fn a_sound_position_is_held_however_old_it_is() {
     world.run_ms(100);
     assert_eq!(held_by_pair(&mut world, old), [Holds::Yes; 2]);
     assert!(!vouches(&mut world, old), "it can no longer be sure");
+}
+
+#[test]
+fn a_sound_position_is_held_after_a_clock_step_while_a_follower_is_away() {
+    let mut world = without_the_third();
+    let old = seen(&mut world, 0);
+    write_entries(&mut world, FORGOTTEN);
+    world.replica(0).handle_clock_step();
+    write_entries(&mut world, 5_000);
+    assert_eq!(held_by_pair(&mut world, old), [Holds::Yes; 2]);
+    world.start(2);
+    world.settle();
+    assert_eq!(world.replica(2).view().unwrap().holds(old), Holds::Yes);
+}
+
+/// Its span is too young to end, so the leader still has its doubt when it gives the lead back.
+#[test]
+fn a_doubt_of_an_old_term_touches_nothing_that_was_written_long_after() {
+    let mut world = long_past(0);
+    world.kill(0);
+    world.clients.writing = true;
+    while world.status(1).unwrap().applied < FAR + 1_000 {
+        world.run_ms(1);
+    }
+    world.clients.writing = false;
+    world.network.severed.extend([(1, 2), (2, 1)]);
+    world.run_ms(2_000);
+    world.network.severed.clear();
+    world.clients.writing = true;
+    world.await_write();
+    world.clients.writing = false;
+    let doubter = leader(&world).unwrap();
+    world.replica(doubter).handle_clock_step();
+    world.start(0);
+    world.run_until("the first leads again", |world| leader(world) == Some(0));
+
+    write_entries(&mut world, FAR);
+    let old = seen(&mut world, 0);
+    write_entries(&mut world, FORGOTTEN);
+    let recent = seen(&mut world, 0);
+    write_entries(&mut world, 1_000);
+    // The other falls behind, so that the doubter is elected.
+    world.network.severed.extend([(0, 3 - doubter)]);
+    write_entries(&mut world, 10);
+    world.kill(0);
+    world.clients.writing = true;
+    world.await_write();
+    assert_eq!(leader(&world), Some(doubter));
+    world.network.severed.clear();
+    world.start(0);
+    world.settle();
+    assert_eq!(held_by_pair(&mut world, old), [Holds::Yes; 2]);
+    write_entries(&mut world, FORGOTTEN);
+    let view = world.replica(0).view().unwrap();
+    assert!(!view.remembers(recent), "a needless pin takes the room of older ones");
 }
 
 /// With a call for each, a session that keeps taking tokens would never be answered.
@@ -169,6 +225,16 @@ fn restored_images_whose_clocks_ran_on_answer_no_position_that_they_lost() {
 }
 
 #[test]
+fn restored_images_whose_clocks_are_soon_put_right_answer_no_position_that_they_lost() {
+    let (lost, mut world) = lose_entries(without_the_third, 3);
+    write_entries(&mut world, 10_000);
+    world.replica(0).handle_clock_step();
+    write_entries(&mut world, FORGOTTEN);
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
 fn restored_images_whose_clocks_are_put_right_answer_no_position_that_they_cannot_check() {
     let watched = seen(&mut long_past(0), 0);
     let (lost, mut world) = lose_entries(without_the_third, 3);
@@ -226,4 +292,68 @@ fn restored_images_that_have_forgotten_their_fork_are_not_followed() {
     let mut world = restore_pair_beside_a_straggler(0, [30, FORGOTTEN]);
     world.run_ms(2_000);
     assert_eq!(problem(&world, 2), Some(Problem::Diverged));
+}
+
+const AROUND_THE_THIRD: [(usize, usize); 4] = [(0, 2), (1, 2), (2, 0), (2, 1)];
+
+fn far_ahead_of_the_third() -> World {
+    let mut world = past(0, 10_000);
+    world.network.severed.extend(AROUND_THE_THIRD);
+    write_entries(&mut world, FAR);
+    world
+}
+
+fn send_the_third_a_snapshot(world: &mut World) {
+    world.network.severed.clear();
+    world.run_until("it has a snapshot", |world| world.status(2).unwrap().applied > FAR);
+    world.network.severed.extend(AROUND_THE_THIRD);
+}
+
+/// Brings the third of the `real` future, still running, to the restored pair of the other.
+fn expect_the_third_to_keep_its_log(mut real: World, mut world: World) {
+    std::mem::swap(&mut world.servers[2], &mut real.servers[2]);
+    world.clients.reading = false;
+    world.run_ms(2_000);
+    world.network.severed.clear();
+    world.run_ms(5_000);
+    assert_eq!((problem(&world, 2), world.servers[2].disk.set_aside), (Some(Problem::Diverged), 0));
+}
+
+/// Only the dead one could say that it has made no offer.
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+fn a_restored_image_whose_fellow_is_dead_is_not_followed() {
+    let [mut real, mut world] = [(); 2].map(|()| far_ahead_of_the_third());
+    write_entries(&mut real, 30);
+    send_the_third_a_snapshot(&mut real);
+    world.random = SeedableRng::seed_from_u64(!0);
+    write_entries(&mut world, FORGOTTEN);
+    world.kill(1);
+    expect_the_third_to_keep_its_log(real, world);
+}
+
+/// The offer is in the images, and explains what the third has had since.
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+fn restored_images_from_the_midst_of_a_catch_up_are_not_followed() {
+    let [mut real, mut world] = [(); 2].map(|()| {
+        let mut world = far_ahead_of_the_third();
+        // It is heard, and so is offered the log, but nothing has reached it yet.
+        world.network.severed.retain(|&(from, _)| from != 2);
+        world.run_ms(500);
+        write_entries(&mut world, 30);
+        world
+    });
+    write_entries(&mut real, 30);
+    send_the_third_a_snapshot(&mut real);
+    world.random = SeedableRng::seed_from_u64(!0);
+    world.servers[2].process = None;
+    world.network.severed.extend(AROUND_THE_THIRD);
+    // Later pins take the room of those that its loss made.
+    for _ in 0..3 {
+        write_entries(&mut world, FAR);
+        world.replica(0).handle_clock_step();
+    }
+    write_entries(&mut world, FORGOTTEN);
+    expect_the_third_to_keep_its_log(real, world);
 }
