@@ -38,7 +38,9 @@ impl Scheduler {
     /// that are not lent need no such care.
     #[inline]
     pub(crate) fn is_long(&self, claim: &Claim) -> bool {
-        Duration::from_nanos(2 * claim.cost_ns) > self.wait_max && self.lending == Lending::Lent
+        let is_long = Duration::from_nanos(2 * claim.cost_ns) > self.wait_max
+            || self.costs[claim.target.method].has_turned_slow();
+        is_long && self.lending == Lending::Lent
     }
 
     /// The queue for work that would run best on the core of `lane`.

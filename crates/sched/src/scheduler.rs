@@ -87,7 +87,7 @@ pub struct Scheduler {
     pub(crate) is_short: AtomicBool,
     names: Vec<&'static str>,
     directory: Directory,
-    costs: Vec<CachePadded<Cost>>,
+    pub(crate) costs: Vec<CachePadded<Cost>>,
     /// For each service, how many processes have taken it over.
     versions: Vec<Option<Arc<AtomicU64>>>,
 }
@@ -163,7 +163,9 @@ impl Scheduler {
     pub fn settle(&self, claim: Claim, took: Duration) {
         let took_ns = took.as_nanos() as u64;
         let used_before_ns = self.ledger.add_used(claim.lane, claim.target.service, took_ns);
-        self.costs[claim.target.method].learn(took_ns, used_before_ns, claim.lane);
+        let cost = &self.costs[claim.target.method];
+        cost.learn(took_ns, used_before_ns);
+        cost.note_run(took > self.wait_max / 2);
         self.release(claim);
     }
 

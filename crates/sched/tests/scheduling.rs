@@ -126,9 +126,47 @@ fn a_cheap_method_that_turns_slow_is_soon_known_to_be_long() {
             let claim = scheduler.claim(0, big, Commitment::Committed);
             scheduler.settle(claim, Duration::from_micros(run_us));
         }
-        let cost = scheduler.cost(big);
-        assert!(cost.as_micros() > 500, "{cost:?}, from {cheap_us} µs to {slow_us}");
+        assert!(is_held_back(&scheduler, big), "from {cheap_us} µs to {slow_us}");
     }
+}
+
+/// Whether its next request goes to its service's long queue, and not to a lane's.
+fn is_held_back(scheduler: &Scheduler, target: Target) -> bool {
+    let claim = scheduler.claim(0, target, Commitment::Committed);
+    let queue = scheduler.queue_for(Time::ZERO, &claim, 0, 8);
+    scheduler.release(claim);
+    queue >= 8
+}
+
+/// A page of 200 calls of 2 µs has 20 ms, and is refused if its forecast is over that.
+#[test]
+fn a_short_run_of_slow_calls_does_not_make_the_next_cheap_page_look_hopeless() {
+    for slow_us in [3001, 5003, 10_007] {
+        let (scheduler, [big, _]) = untrained(Lending::Lent);
+        let run = |run_us| {
+            let claim = scheduler.claim(0, big, Commitment::Committed);
+            scheduler.settle(claim, Duration::from_micros(run_us));
+        };
+        [vec![2; 1001], vec![slow_us; 20]].concat().into_iter().for_each(run);
+        queue(&scheduler, big, Commitment::Deferred, 200);
+        let forecast = scheduler.start_in(big, Commitment::Deferred);
+        assert!(forecast < Duration::from_millis(10), "{forecast:?} after runs of {slow_us} µs");
+        run(2);
+        assert!(!is_held_back(&scheduler, big));
+    }
+}
+
+#[test]
+#[ignore = "known bug: cheap-calls-are-refused-after-slow-ones"]
+fn a_long_run_of_slow_calls_is_soon_forgotten_once_cheap_ones_run_again() {
+    let (scheduler, [big, _]) = untrained(Lending::Lent);
+    for run_us in [vec![2; 1001], vec![10_007; 200], vec![2; 20]].concat() {
+        let claim = scheduler.claim(0, big, Commitment::Committed);
+        scheduler.settle(claim, Duration::from_micros(run_us));
+    }
+    queue(&scheduler, big, Commitment::Deferred, 200);
+    let forecast = scheduler.start_in(big, Commitment::Deferred);
+    assert!(forecast < Duration::from_millis(20), "{forecast:?}");
 }
 
 #[test]
