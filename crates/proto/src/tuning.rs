@@ -80,6 +80,10 @@ pub(crate) const OVERLOAD_BACKOFF: u32 = 8;
 /// it has served refuses them at once. With fewer, a line may still outlast what keeps it waiting.
 pub(crate) const TOP_RANK_LOSS_MAX: f32 = 0.125;
 
+/// A call with over this many times the timeout of those that were lost may outlast their flood,
+/// so it still waits.
+pub(crate) const PATIENT_TIMEOUTS: f32 = 2.0;
+
 /// The cutoff that a page's later round is expected to meet is the mean of about this many.
 pub(crate) const MEAN_ROUNDS: f32 = 8.0;
 

@@ -80,16 +80,14 @@ impl Server {
         {
             overload.note_miss(now, announce.timeout);
             self.link.note_danger(now, target, announce.method.service);
+            overload.note_loss(now, announce.priority, announce.timeout);
             Reason::Busy
-        } else if is_new && self.would_be_passed(now, target) {
+        } else if is_new && self.would_be_passed(now, target, announce.timeout) {
             // This does not prolong the overload, or callers that try again at once would keep it.
             Reason::Busy
         } else {
             return false;
         };
-        if reason == Reason::Busy {
-            overload.note_refusal(announce.priority);
-        }
         self.discard(key, reason);
         self.tell(now, key);
         self.set_timer(key, self.latest_start(key).min(now + TEND_EVERY));
@@ -98,8 +96,8 @@ impl Server {
 
     /// Whether prompt requests would pass a deferred one until its time was up. That takes a queue
     /// for the cores: after a stall they may have nothing else to do.
-    fn would_be_passed(&self, now: Time, target: Target) -> bool {
-        self.link.service(target).overload.is_past_shedding(now)
+    fn would_be_passed(&self, now: Time, target: Target, timeout: Duration) -> bool {
+        self.link.service(target).overload.is_past_shedding(now, timeout)
             && self.workers.start_in(target, Commitment::Granted) > self.settings.queue_target()
     }
 

@@ -165,6 +165,46 @@ fn callers_of_the_top_rank_that_wait_for_their_answers_are_all_served_again_afte
     assert!((calls - 1000..calls).all(|call| world.is_answered(call)));
 }
 
+/// Each call that is lost renews the overload's hold, and a busy host loses one now and then.
+#[test]
+fn a_few_lost_calls_do_not_keep_callers_of_the_top_rank_refused_after_a_flood() {
+    let mut world = world();
+    flood_at_the_top_rank(&mut world, 200);
+    let (mut open, mut last) = (Vec::new(), Vec::new());
+    for step in 0..45_000 {
+        open.retain(|&call: &usize| world.records[call].ending.is_none());
+        while open.len() < 20 {
+            open.push(world.call(1, READ, (50, 8)));
+            last.extend(open.last().filter(|_| step >= 40_000));
+        }
+        if step % 2000 == 0 {
+            let deadline = world.now + micros(300);
+            world.call_with(2, WRITE, (50, 8), |call| Call { deadline, ..call });
+        }
+        world.run_for(micros(100));
+    }
+    world.assert_drains();
+    let refused = last.iter().filter(|&&call| !world.is_answered(call)).count();
+    assert_eq!(refused, 0, "of {}", last.len());
+}
+
+#[test]
+fn patient_calls_of_the_top_rank_outlast_a_flood_of_that_rank() {
+    let mut world = world();
+    let call = |_| {
+        flood_at_the_top_rank(&mut world, 10);
+        let deadline = world.now + micros(5_000_000);
+        let calls =
+            [(); 2].map(|()| world.call_with(1, WRITE, (50, 8), |call| Call { deadline, ..call }));
+        world.run_for(micros(COST_US / 2));
+        calls
+    };
+    let calls: Vec<_> = (0..50).flat_map(call).collect();
+    world.run_for(micros(5_000_000));
+    world.assert_drains();
+    assert_eq!(calls.iter().filter(|&&call| !world.is_answered(call)).count(), 0);
+}
+
 #[test]
 fn a_burst_of_the_top_rank_that_has_time_waits_for_its_turn_in_an_overload() {
     let mut world = world();
