@@ -8,7 +8,7 @@ With every call at the top rank, 706 of 892 refusals took over 100 µs and 282 o
 **Cause.** Refusing at once was left to the callers' cutoffs, which never shed the top rank, so those calls were deferred as in a burst. Prompt ones then passed them until their time was up.
 
 **Fix.** A service whose overload costs it more than one call of the top rank for every eight that it serves is [past shedding](../../docs/control.md#cutoffs), and says `Busy` where it would defer.
-It takes calls that are already being lost to begin that, so a load that is served whole never meets it. It holds only while the cores have a queue, and it does not prolong the overload, so callers that try again at once cannot keep it up.
+It takes calls that are already being lost to begin that, so a load that is served whole never meets it. It holds only while the cores have a queue, and it does not prolong the overload. Callers that tried again at once [could still keep it up](retries-kept-a-service-past-shedding.md), until it was given a hold of its own. The costs below are from before that.
 The refusals of brief requests still wait for spare time, which is what ended [the collapse](../collapse.md#only-answers-may-cost-answers).
 
 We first began it at the first lost call, whenever the top rank came faster than it was served. That tripled the refusals of bursts at 80% of the core.

@@ -8,12 +8,12 @@ both of its cores, though its cache is guaranteed one. The method had by then ru
 **Cause.** A cost is learned from one run in each 200 µs of work, going by the old mean. So a method of 2 µs is learned from once in a hundred runs, however long those have become, and it takes some 15 of them to
 reach the half millisecond at which [long turns](../cores-and-lanes.md#long-handlers) are counted. Runs near a multiple of 200 µs can also miss the sample many times in a row.
 
-**Fix.** A run that is far longer than the mean is always learned from if its lane's last run was too. One alone is still taken for a stall.
+**Fix.** After four long runs in a row a method's turns count as long, whatever its mean, until one is short. We first raised the mean itself, which [had cheap calls refused](slow-calls-raised-the-forecast-of-cheap-ones.md).
 
 **The test was wrong too.** With the fix that host catches up in time. But two hosts still have such a handler until 3.3 s, and 7 calls between 2.7 and 2.9 s went unanswered, which the swarm took for long after the last fault.
 A fault is now over when its last slowed handler ends, rounded down to a tenth of a second. If that is after 1.2 s, the seed runs again with the same faults and a longer load, and has the same 1.5 s to recover. Every other seed runs as before.
 
 **Test.** `a_cheap_method_that_turns_slow_is_soon_known_to_be_long` for the cost, and `a_seed_with_three_slowdowns_at_once` for the swarm.
 
-**Cost.** One more load for each run, from the cache line of the mean; not measured. A cheap method that is stalled twice in a row on one lane has its cost raised by 15 µs, or by a fifth, for a while.
-Until a method is known to be long, which takes up to 17 runs on one lane, it can still hold every core.
+**Cost.** One more load for each run and each look at whether a turn is long, from the cache line of the mean; not measured. Until a method is known to be long it can still hold every core.
+If short runs come between the long ones, that is still left to the mean.

@@ -1,0 +1,15 @@
+# Cheap calls are refused after many slow ones of the same method
+
+This is open.
+
+**How it showed.** One method on two cores had 20 pages a second of 200 calls of 2 µs, and once a second 40 calls of 10 ms. In some runs most of a cheap page was `Busy` though the last slow call had ended, up to about 200 ms before.
+`28299fc` does it too. On a busy machine 20 calls of 3 ms can be enough.
+
+**Who found it.** A tester, along with [a fix that made it far likelier](slow-calls-raised-the-forecast-of-cheap-ones.md), which is mended.
+
+**Cause.** By reading, and not traced: a method has one mean cost, which falls by a 32nd for each run. The next cheap page is forecast at the slow calls' cost, and the load, which those calls and that forecast have raised, has the forecast believed.
+
+**Fix.** None has been tried. A mean that fell after a few cheap runs would be far too low for a method that mixes both kinds all the time. Nor would it save a page that is refused as it comes, before any of it has run.
+Give slow calls a method of their own.
+
+**Test.** `a_long_run_of_slow_calls_is_soon_forgotten_once_cheap_ones_run_again` shows the forecast, and not the refusals.
