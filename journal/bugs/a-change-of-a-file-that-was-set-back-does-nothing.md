@@ -11,3 +11,5 @@
 **Test.** `no_command_changes_a_file_that_was_set_back_behind_its_servers` and `a_file_that_was_set_back_is_not_edited_by_one_who_has_read_a_later_version`.
 
 **Cost.** With the map in a file, those commands take up to 0.4 s longer if a server is silent. They go ahead if none answers, and with a warning if they lack the secret. `found` and `shard trust` keep their own checks.
+
+A second tester found that `use-etcd` did not make the check, and that the error advised a version that the servers would still pass over. Both are mended.

@@ -360,7 +360,8 @@ fn no_command_changes_a_file_that_was_set_back_behind_its_servers() {
         wait_until("it has the change", || last().is_ok_and(|it| it == latest));
     }
     let add = format!("add {} --no-wait", entry(&cluster, 3));
-    for command in ["repair --after-seconds 777", "remove s9", &add] {
+    for command in ["repair --after-seconds 777", "remove s9", &add, "use-etcd http://127.0.0.1:1"]
+    {
         // A command goes ahead if no server answers it in time, as on a machine that stalls.
         wait_until("it is refused", || {
             old.save(path).unwrap();

@@ -29,8 +29,9 @@ pub(super) fn check_reaches(in_file: &ShardMap, seen_version: u64) -> Result<(),
     Err(invalid(format!(
         "the map's file has version {}, and a server has read version {seen_version} and takes \
          only a higher one; put back the latest `last.toml` from the servers' data folders, and \
-         raise its version to {seen_version} if it is lower",
-        in_file.version
+         give it version {}",
+        in_file.version,
+        seen_version + 1
     )))
 }
 

@@ -141,3 +141,16 @@ async fn a_write_that_has_run_never_passes_unavailable_on_from_another_transport
         assert_eq!(notes.get(note("")).await.unwrap_err().code(), Code::Unavailable);
     }
 }
+
+/// tonic's client makes such a status of the trailers that follow a message.
+#[tokio::test]
+#[ignore = "known bug: unavailable-after-a-nested-message-is-passed-on"]
+async fn a_write_that_has_run_passes_no_unavailable_on_from_another_transports_trailers() {
+    let middle = serve(|_| async {
+        let trailers = [(Status::GRPC_STATUS, http::HeaderValue::from_static("14"))];
+        Err(Status::from_header_map(&trailers.into_iter().collect()).unwrap())
+    });
+    let caller = caller();
+    let status = connect(&caller, &middle).put(note("")).await.unwrap_err();
+    assert_eq!(status.code(), Code::Internal);
+}

@@ -55,6 +55,20 @@ pub(super) fn log_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok([files(folder, "rewrite")?, files(folder, "raftlog")?].concat())
 }
 
+impl ShardLog {
+    /// A copy of what is there already ends nothing, since a crash may have cut its purge short.
+    fn add(&mut self, index: u64, entry: Entry, is_copy: bool) {
+        if !is_copy || self.entries.get(&index) != Some(&entry) {
+            while self.entries.last_key_value().is_some_and(|(&last, _)| last > index) {
+                self.entries.pop_last();
+            }
+            self.entries.insert(index, entry);
+            self.last_copy =
+                if is_copy { index } else { self.last_copy.min(index.saturating_sub(1)) };
+        }
+    }
+}
+
 impl Salvage {
     /// All of the log in `folder`, which may be missing.
     pub(super) fn of_log(folder: &Path) -> io::Result<Self> {
@@ -116,13 +130,10 @@ impl Salvage {
                 (ENTRIES, 0) => {}
                 (ENTRIES, count) => {
                     let first = number(index)?;
-                    shard.entries.split_off(&first);
-                    let earlier_copy = shard.last_copy.min(first.saturating_sub(1));
-                    shard.last_copy = if is_copy { first + count - 1 } else { earlier_copy };
                     for position in first..first + count {
                         let end = number(index)? as usize;
                         let entry = Entry::parse_from_bytes(batch.entries.get(start..end)?).ok()?;
-                        shard.entries.insert(position, entry);
+                        shard.add(position, entry, is_copy);
                         start = end;
                     }
                 }

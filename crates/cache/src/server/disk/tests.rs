@@ -310,6 +310,24 @@ fn copies_do_not_come_back_to_a_log_that_was_emptied() {
 }
 
 #[test]
+fn a_purge_of_copies_that_a_crash_cut_short_hides_none_from_an_export() {
+    let folder = Folder::new();
+    let (disk, mut large) = (folder.open(), save(1, 1..=9, 9));
+    large.entries.iter_mut().for_each(|entry| entry.data = vec![1; 400_000].into());
+    flush(&disk, &[large]);
+    purge_all(&disk);
+    let [old, new] = [1, 2].map(|file| folder.path(&format!("log/{file:016}.rewrite")));
+    let first_copies = fs::read(&old).unwrap();
+    disk.log.purge_copies().unwrap();
+    drop(disk);
+    let (bytes, mut lengths) = (fs::read(&new).unwrap(), Vec::new());
+    let end = batches::walk(&bytes, 2, |batch| lengths.push(batch.len()));
+    fs::write(new, &bytes[..end - lengths[2..].iter().sum::<usize>()]).unwrap();
+    fs::write(old, &first_copies[..batches::sound_bytes(&first_copies, 1)]).unwrap();
+    assert_eq!(found_in(&folder).len(), 9);
+}
+
+#[test]
 fn an_export_says_that_a_file_of_the_log_is_missing_empty_or_zeroed() {
     let harms: [fn(&Path); 3] = [
         |path| fs::remove_file(path).unwrap(),

@@ -59,6 +59,9 @@ pub(super) fn run(arguments: Arguments) -> Result<String> {
         insecure: arguments.insecure,
     };
     let path = arguments.map.path();
+    if oncue_cache::ShardMap::load(path)?.etcd.is_none() {
+        super::open_to_change(&arguments.map)?;
+    }
     MapSource::move_to_etcd(path, entry)?.edit(|map| {
         map.repair_after_seconds.get_or_insert(REPAIR_AFTER_SECONDS);
         Ok(())
