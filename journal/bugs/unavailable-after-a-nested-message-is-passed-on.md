@@ -6,7 +6,7 @@
 
 **Cause.** A remote's status is known by its response's headers. One that comes in trailers has neither those nor a source, and is the same in every way as a handler's own.
 
-**Fix.** **It is open.** No sign is left to tell the two by. The one fix is to turn every `UNAVAILABLE` of a write but `busy()` into `INTERNAL`, a handler's own too, which the documents now let through. That is untried.
+**Fix.** **It is open.** No sign is left to tell the two by. The one fix is to turn every `UNAVAILABLE` of a write but `busy()` into `INTERNAL`, a handler's own too, and so break the promise that a service's statuses pass unchanged. That is untried.
 
 **Test.** `a_write_that_has_run_passes_no_unavailable_on_from_another_transports_trailers`, which is expected to fail.
 
