@@ -111,3 +111,17 @@ The first three runs have no flush times, and one run with six shards does not s
 
 A handover does hold up its shard's writes, while the new leader and its voter each save. With 1 ms added to each flush, the lone writes around it took up to 22 ms. Two more met a wait for a CPU, and one of those failed.
 With 3 ms, which is near the limit, a few failed there, and a few at other times.
+
+## Six tests of the cache that a slow moment failed
+
+`oncue-cache`'s `cluster` tests failed once in CI, and its log did not keep which. On 16 crowded CPUs four of them failed within six runs. Each asked for more than is promised, as did two of their kin.
+Someone who did not write the changes checked them, and had the first made stricter.
+
+| test | it took for a failure | it now |
+|---|---|---|
+| `at_the_memory_limit_*` | a `Timeout`, which a write gets if one attempt was slow and the next is refused | allows three before the same `Busy` |
+| `a_page_reads_and_writes_*` | a `Busy`, as in an election | repeats the page, and takes no `Timeout` for an error |
+| `writes_are_busy_while_snapshots_are_behind_*` | a write of over 500 ms, while the disk catches up | gives that one write the usual patience |
+| three that count a session's places | the place that an election adds | allow one for each election that there was |
+
+`cargo xtask test` now flushes the disks between its steps, since a build leaves gigabytes to write, and ends by repeating each failed test's panic.
