@@ -11,9 +11,12 @@ reach the half millisecond at which [long turns](../cores-and-lanes.md#long-hand
 **Fix.** After four long runs in a row a method's turns count as long, whatever its mean, until one is short. We first raised the mean itself, which [had cheap calls refused](slow-calls-raised-the-forecast-of-cheap-ones.md).
 
 **The test was wrong too.** With the fix that host catches up in time. But two hosts still have such a handler until 3.3 s, and 7 calls between 2.7 and 2.9 s went unanswered, which the swarm took for long after the last fault.
-A fault is now over when its last slowed handler ends, rounded down to a tenth of a second. If that is after 1.2 s, the seed runs again with the same faults and a longer load, and has the same 1.5 s to recover. Every other seed runs as before.
+Its first replacement, `0db1a21`, put off every check until 1.5 s after the last slowed handler. The review of that commit found it less strict: it excused every host and service, and passed this seed without the fix.
 
-**Test.** `a_cheap_method_that_turns_slow_is_soon_known_to_be_long` for the cost, and `a_seed_with_three_slowdowns_at_once` for the swarm.
+Now every host must have caught up at 2.7 s, as at first, and every call from then on must be answered. The one excuse is for a slowed service's own calls, until the last of its handlers ends that ran at the healing.
+If that is after 2.7 s, the seed runs again with the same faults, and a load that lasts at least 0.2 s beyond that handler. Credit is demanded back after that load. Every other seed runs as it did at first.
+
+**Test.** `a_cheap_method_that_turns_slow_is_soon_known_to_be_long` and `a_seed_with_three_slowdowns_at_once`, which without the fix says "host 0 has not caught up".
 
 **Cost.** One more load for each run and each look at whether a turn is long, from the cache line of the mean; not measured. Until a method is known to be long it can still hold every core.
 If short runs come between the long ones, that is still left to the mean.

@@ -10,6 +10,8 @@ use crate::world::World;
 pub(crate) struct Books {
     pub(crate) tally: Tally,
     pub(crate) pulse: Pulse,
+    /// For each service, when the latest call was due that was not answered rightly and in time.
+    pub(crate) last_missed_ns: Vec<Option<u64>>,
     /// From a request's arrival until its handler began, for reads and compute calls.
     pub(crate) handler_waits: Latencies,
     /// Every write to a cache, and the reads that are sampled.
@@ -24,11 +26,15 @@ impl Books {
     pub(crate) fn new(world: &World) -> Self {
         let (pulse, handler_waits, history, write_calls, write_calls_run) = Default::default();
         let tally = Tally::new(&world.plan, world.options.slo);
-        Self { tally, pulse, handler_waits, history, write_calls, write_calls_run }
+        let last_missed_ns = vec![None; world.plan.workload.services.len()];
+        Self { tally, pulse, last_missed_ns, handler_waits, history, write_calls, write_calls_run }
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
         self.tally.merge(&other.tally);
+        for (ours, &theirs) in self.last_missed_ns.iter_mut().zip(&other.last_missed_ns) {
+            *ours = theirs.max(*ours);
+        }
         self.handler_waits.merge(&other.handler_waits);
         self.history.extend(&other.history);
         self.write_calls.extend(&other.write_calls);

@@ -9,7 +9,8 @@ fn a_seed_that_once_failed() {
     oncue_sim::swarm::run_seed(8203, |_| {}).unwrap();
 }
 
-/// Its handlers take 2.7 s, and so outlast their slowdowns by more than the time for recovery.
+/// A method that had turned slow still passed for short, and held both cores of a host for 2.7 s.
+/// Such handlers outlast the time for recovery, which excuses their own service and nothing else.
 #[test]
 fn a_seed_with_three_slowdowns_at_once() {
     run_seed(8_211_747, |_| {}).unwrap();

@@ -1,6 +1,6 @@
 //! The calls and pages in flight, and the counting of how they end.
 
-use oncue_bench::measure::{Ending as Verdict, Offer};
+use oncue_bench::measure::{Class, Ending as Verdict, Offer};
 use oncue_bench::payload::Pattern;
 use oncue_bench::plan::{Key, OUTCOME_LIMIT_NS, Plan};
 use oncue_history::{Event, Record};
@@ -83,13 +83,23 @@ impl Builder {
     }
 
     pub(super) fn close(&mut self, pending: usize, verdict: Verdict, context: &mut Context) {
-        let Pending { offer, page, .. } = self.pending.remove(pending);
+        let Pending { offer, page, expected, .. } = self.pending.remove(pending);
         self.rereads.remove(&pending);
         let Some(offer) = offer else { return };
         let (now_ns, is_right, books) =
             (context.plan_ns(), verdict == Verdict::Right, &mut *context.books);
         books.pulse.calls += 1;
-        books.pulse.calls_within_slo += u64::from(books.tally.end(offer, verdict, now_ns));
+        let is_within_slo = books.tally.end(offer, verdict, now_ns);
+        books.pulse.calls_within_slo += u64::from(is_within_slo);
+        let service = match (offer.class, expected) {
+            (Class::Service(service), _) => Some(service),
+            (_, Expected::Saved { key, .. }) => Some(key.service()),
+            _ => None,
+        };
+        if !is_within_slo && let Some(service) = service {
+            let last_ns = &mut books.last_missed_ns[service];
+            *last_ns = Some(offer.intended_ns).max(*last_ns);
+        }
         let Some(key) = page else { return };
         let page = &mut self.pages[key];
         page.calls_left -= 1;

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::lanes::Lane;
-use super::turns::Core;
+use super::turns::{Core, Step};
 use super::watch::Post;
 use super::{Figures, Host, Process, Surroundings};
 use crate::builder::Builder;
@@ -157,10 +157,15 @@ impl Host {
             && self.server.as_ref().is_none_or(|server| server.is_ready(now))
     }
 
-    /// When the last of the handlers that are running ends.
-    pub(crate) fn handlers_end_ns(&self) -> Option<u64> {
-        let cores = self.process.cores.iter().zip(&self.process.posts);
-        cores.filter(|(core, _)| core.is_serving).filter_map(|(_, post)| post.busy_until_ns).max()
+    /// The service of each handler that is running, and when it ends.
+    pub(crate) fn handlers(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.process.cores.iter().zip(&self.process.posts).filter_map(|(core, post)| {
+            let service = core.agenda.iter().find_map(|step| match step {
+                Step::Settle { claim, .. } => Some(claim.target.service),
+                _ => None,
+            });
+            service.zip(post.busy_until_ns)
+        })
     }
 
     /// The hosts that have held its credit for `time`, on lanes that are not behind with their

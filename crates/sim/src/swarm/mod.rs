@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use oncue_bench::measure::Report;
 use oncue_bench::plan::OUTCOME_LIMIT_NS;
+use oncue_bench::workload::Effect;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -30,8 +31,11 @@ const TROUBLE_NS: u64 = 1_200 * MILLISECOND_NS;
 /// A report counts calls for each tenth of a second.
 const TENTH_NS: u64 = 100 * MILLISECOND_NS;
 
-/// The time after the last fault is over in which the cluster must recover. The load goes on.
+/// The time after the faults in which the cluster must recover. The load goes on.
 const RECOVERY_NS: u64 = 1_500 * MILLISECOND_NS;
+
+/// From here on every host has caught up, and only a slowed handler that still runs is an excuse.
+const RECOVERED_NS: u64 = TROUBLE_NS + RECOVERY_NS;
 
 /// The last part of the load, all of which must be answered.
 const CALM_NS: u64 = 200 * MILLISECOND_NS;
@@ -82,7 +86,7 @@ impl std::iter::Sum for Coverage {
 pub fn run_seed(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
     let runs: &[bool] = if seed.is_multiple_of(BURSTS_EVERY) { &[false, true] } else { &[false] };
     let run = |&has_bursts| {
-        catch_unwind(|| run(seed, (has_bursts, TROUBLE_NS), narrate))
+        catch_unwind(|| run(seed, (has_bursts, RECOVERED_NS), narrate))
             .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
     };
     runs.iter().map(run).chain(once_with(|| run_lasting(seed, narrate))).sum()
@@ -94,16 +98,17 @@ pub fn run_lasting(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Covera
         .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
 }
 
-/// The faults are taken to be over at `over_ns`. If not, it begins again with a longer load.
+/// The calm begins at `calm_ns`. If a slowed handler outlasts that, the run begins again with a
+/// longer load.
 fn run(
     seed: u64,
-    (has_bursts, over_ns): (bool, u64),
+    (has_bursts, calm_ns): (bool, u64),
     narrate: fn(std::fmt::Arguments),
 ) -> Result<Coverage> {
     let mut random = SmallRng::seed_from_u64(seed);
     let scenario = Scenario::draw(seed, &mut random);
     let scenario = if has_bursts { scenario.with_bursts() } else { scenario };
-    let Scenario { workload, options } = scenario.lengthened(over_ns - TROUBLE_NS);
+    let Scenario { workload, options } = scenario.calm_from(calm_ns);
     narrate(format_args!("{workload:?}\n{options:?}"));
     let mut simulation = Simulation::start(&workload, &options)?;
     let mut nemesis = Nemesis::new(random, narrate);
@@ -113,16 +118,16 @@ fn run(
         demand_credit_from_the_dead(&simulation, &nemesis)?;
     }
     let coverage = nemesis.heal_all(&mut simulation);
-    if let Some(end_ns) = slowed_handlers_end_ns(&simulation).filter(|&end_ns| end_ns > over_ns) {
-        narrate(format_args!("{end_ns:>10} ns: the last slowed handler ends"));
-        return run(seed, (has_bursts, end_ns), narrate);
-    }
+    let excused_ns = excused_until_ns(&simulation);
 
-    simulation.run_until(over_ns + RECOVERY_NS);
-    let fleet = &simulation.fleet;
-    let behind = fleet.hosts().position(|host| !host.is_ready(fleet.now_ns));
-    behind.map_or(Ok(()), |host| Err(anyhow!("host {host} has not caught up")))?;
+    demand_caught_up(&mut simulation, RECOVERED_NS)?;
+    if let Some(&end_ns) = excused_ns.iter().max().filter(|&&end_ns| end_ns > calm_ns) {
+        narrate(format_args!("{end_ns:>10} ns: the last slowed handler ends"));
+        return run(seed, (has_bursts, end_ns.next_multiple_of(TENTH_NS)), narrate);
+    }
+    demand_caught_up(&mut simulation, calm_ns)?;
     demand_credit_back(&mut simulation)?;
+    demand_answers(&simulation, &excused_ns)?;
 
     let report = simulation.finish();
     narrate(format_args!("{report}"));
@@ -136,12 +141,36 @@ fn run(
     })
 }
 
-/// Nothing can take a core back from a handler, so a slowdown lasts until its last one ends. This
-/// is rounded down to a tenth, which gives the cluster less time and never more.
-fn slowed_handlers_end_ns(simulation: &Simulation) -> Option<u64> {
+/// For each service, the time from which its calls must be answered. Nothing can take a core back
+/// from a handler, so a service that was slowed is excused until the last one ends that was running
+/// at the healing.
+fn excused_until_ns(simulation: &Simulation) -> Vec<u64> {
+    let (fleet, workload) = (&simulation.fleet, &simulation.plan().workload);
+    let mut until_ns = vec![RECOVERED_NS; workload.services.len()];
+    for (running, end_ns) in fleet.hosts().flat_map(|host| host.handlers()) {
+        let mut effects = workload.events.iter().map(|event| &event.effect);
+        if effects.any(|it| matches!(*it, Effect::Slow { service, .. } if service == running)) {
+            until_ns[running] = until_ns[running].max(end_ns.saturating_sub(fleet.world.epoch_ns));
+        }
+    }
+    until_ns
+}
+
+fn demand_caught_up(simulation: &mut Simulation, at_ns: u64) -> Result<()> {
+    simulation.run_until(at_ns);
     let fleet = &simulation.fleet;
-    let end_ns = fleet.hosts().filter_map(|host| host.handlers_end_ns()).max()?;
-    Some((end_ns - fleet.world.epoch_ns) / TENTH_NS * TENTH_NS)
+    let behind = fleet.hosts().position(|host| !host.is_ready(fleet.now_ns));
+    behind.map_or(Ok(()), |host| Err(anyhow!("host {host} has not caught up")))
+}
+
+fn demand_answers(simulation: &Simulation, excused_ns: &[u64]) -> Result<()> {
+    for (service, &until_ns) in excused_ns.iter().enumerate() {
+        let missed = simulation.fleet.books().filter_map(|books| books.last_missed_ns[service]);
+        if let Some(due_ns) = missed.max().filter(|&due_ns| due_ns >= until_ns) {
+            bail!("service {service} missed a call at {due_ns} ns, with no excuse from {until_ns}");
+        }
+    }
+    Ok(())
 }
 
 fn demand_credit_from_the_dead(simulation: &Simulation, nemesis: &Nemesis) -> Result<()> {

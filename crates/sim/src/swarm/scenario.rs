@@ -80,9 +80,9 @@ impl Scenario {
         Self { workload, options }
     }
 
-    /// The load goes on for this much longer, and the events keep their times.
-    pub(super) fn lengthened(mut self, more_ns: u64) -> Self {
-        self.workload.seconds = (TROUBLE_NS + more_ns + RECOVERY_NS + CALM_NS) as f64 / 1e9;
+    /// The load goes on until a calm that begins at this time is over. The events keep their times.
+    pub(super) fn calm_from(mut self, calm_ns: u64) -> Self {
+        self.workload.seconds = (calm_ns + CALM_NS) as f64 / 1e9;
         let scale = SECONDS / self.workload.seconds;
         self.workload.events.iter_mut().for_each(|event| event.at *= scale);
         self
