@@ -13,3 +13,4 @@
 **Cost.** With the map in a file, those commands take up to 0.4 s longer if a server is silent. They go ahead if none answers, and with a warning if they lack the secret. `found` and `shard trust` keep their own checks.
 
 A second tester found that `use-etcd` did not make the check, and that the error advised a version that the servers would still pass over. Both are mended.
+A third found that `use-etcd` then refused a sound copy once any server followed etcd. It now leaves those servers out, which `servers_follow_the_map_through_tls_*` shows.

@@ -6,7 +6,7 @@
 
 **Cause.** An heir got only what the old server still held, and nothing fills an active server.
 
-**Fix.** When the old server leaves the map, its heir is filled as an added one is.
+**Fix.** When the old server leaves the map, its heir is filled as an added one is. A second tester found that this missed `oncue cluster remove`, which now does the same.
 
 **Test.** `the_heir_of_a_server_that_repair_has_emptied_gets_its_share`.
 

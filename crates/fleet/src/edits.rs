@@ -34,7 +34,18 @@ pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), E
 pub fn remove(map: &mut ShardMap, name: &str) -> Result<(), Error> {
     let Ok(index) = map.server_index(name) else { return Ok(()) };
     let held = || invalid(format!("{name} still has shards; run `oncue cluster drain {name}`"));
-    map.remove_server(index).map(drop).ok_or_else(held)
+    take_out(map, index).map(drop).ok_or_else(held)
+}
+
+/// Removes a server unless it holds something. Its heir is then filled, since a repair may have
+/// taken some or all of what that was to get.
+pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> {
+    let removed = map.remove_server(index)?;
+    if let ServerState::ReplacedBy(heir) = &removed.state {
+        let is_heir = |it: &&mut ServerEntry| it.name == *heir && it.state == ServerState::Active;
+        map.servers.iter_mut().filter(is_heir).for_each(|it| it.state = ServerState::Filling);
+    }
+    Some(removed)
 }
 
 fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {

@@ -86,9 +86,9 @@ fn apply(write: &Write, number: u8, shard: &mut Shard) -> Save {
     shard.entries.extend(entries.iter().cloned());
     let compact_before = shard.entries.last().filter(|_| write.compact).map(|entry| entry.index);
     shard.entries.retain(|entry| entry.index >= compact_before.unwrap_or(0));
-    // Their first byte is the term.
+    // Their first byte is the term. The fifth is where the log ends, as a replica always says.
     let mut promises = encode(&Promises::default());
-    promises[0] = number;
+    (promises[0], promises[4]) = (number, shard.entries.last().map_or(0, |it| it.index as u8));
     let promises = *shard.promises.insert(decode(&promises).unwrap());
     Save {
         number: number.into(),

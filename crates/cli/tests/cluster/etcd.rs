@@ -34,6 +34,8 @@ fn servers_follow_the_map_through_tls_and_a_login_and_no_secret_is_stored() {
     let folder = tempfile::tempdir().unwrap();
     let mut cluster = Cluster::start(folder.path(), &[]);
     cluster.stop(SIGTERM);
+    let copy = folder.path().join("copy.toml").display().to_string();
+    fs::copy(&cluster.map, &copy).unwrap();
     printed(
         etcd.oncue(&format!("cluster use-etcd {} {BY_PASSWORD} --map {}", etcd.url, cluster.map)),
     );
@@ -53,6 +55,8 @@ fn servers_follow_the_map_through_tls_and_a_login_and_no_secret_is_stored() {
     let stored = printed(etcd.administer("get /oncue/map"));
     assert!(stored.contains("777") && !stored.contains("etcd") && !stored.contains("password"));
     assert!(!fs::read_to_string(&cluster.map).unwrap().contains(PASSWORD));
+    // Another machine's copy from before can still be pointed there.
+    printed(etcd.oncue(&format!("cluster use-etcd {} {BY_PASSWORD} --map {copy}", etcd.url)));
 }
 
 #[test]

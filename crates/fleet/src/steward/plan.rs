@@ -35,15 +35,9 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
     notice_absence(map, survey, ages, &mut deeds);
     placing::start_moves(map, survey, ages, &mut deeds);
     for index in (0..map.servers.len()).rev() {
-        if let ServerState::ReplacedBy(heir) = map.servers[index].state.clone()
-            && let Some(removed) = map.remove_server(index)
-        {
-            deeds.push(Deed::Routine(format!("{} is replaced", removed.name)));
-            // A repair may have taken some or all of what the heir was to get.
-            let heir = map.servers.iter_mut().find(|server| server.name == heir);
-            if let Some(heir) = heir.filter(|heir| heir.state == ServerState::Active) {
-                heir.state = ServerState::Filling;
-            }
+        if matches!(map.servers[index].state, ServerState::ReplacedBy(_)) {
+            let removed = crate::edits::take_out(map, index);
+            deeds.extend(removed.map(|it| Deed::Routine(format!("{} is replaced", it.name))));
         }
     }
     deeds

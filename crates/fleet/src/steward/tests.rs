@@ -198,14 +198,19 @@ fn a_replacement_is_waited_for_and_gets_exactly_the_old_servers_shards() {
 
 #[test]
 fn the_heir_of_a_server_that_repair_has_emptied_gets_its_share() {
-    let mut fleet = Fleet::new(4, 3);
-    fleet.down.insert("s2".into());
-    fleet.run(REPAIR_SECONDS + 60);
-    assert_eq!(fleet.held_by("s2"), 0);
-    edits::replace(&mut fleet.map, "s2", &server(5, 3)).unwrap();
-    fleet.run(60);
-    // That also checks each shard's domains.
-    assert!(fleet.spread().0 > 0 && *fleet.state("s5") == ServerState::Active);
+    for is_removed_by_hand in [false, true] {
+        let mut fleet = Fleet::new(4, 3);
+        fleet.down.insert("s2".into());
+        fleet.run(REPAIR_SECONDS + 60);
+        assert_eq!(fleet.held_by("s2"), 0);
+        edits::replace(&mut fleet.map, "s2", &server(5, 3)).unwrap();
+        if is_removed_by_hand {
+            edits::remove(&mut fleet.map, "s2").unwrap();
+        }
+        fleet.run(60);
+        // That also checks each shard's domains.
+        assert!(fleet.spread().0 > 0 && *fleet.state("s5") == ServerState::Active);
+    }
 }
 
 #[test]

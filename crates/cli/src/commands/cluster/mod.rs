@@ -11,7 +11,7 @@ use std::net::ToSocketAddrs;
 
 use anyhow::{Context, Result};
 use oncue::Config;
-use oncue_cache::{ServerEntry, ShardMap};
+use oncue_cache::{MapSeen, ServerEntry, ShardMap};
 use oncue_fleet::steward::Survey;
 use oncue_fleet::{MapSource, edits};
 
@@ -134,11 +134,20 @@ pub(crate) fn run(command: Command) -> Result<()> {
 
 /// Fails if the servers that answer would pass over a change of this file.
 fn open_to_change(flag: &MapFlag) -> Result<MapSource> {
+    open_to_change_for(flag, |_| true)
+}
+
+/// The same, for only some of the servers.
+fn open_to_change_for(flag: &MapFlag, counts: fn(&MapSeen) -> bool) -> Result<MapSource> {
     let source = flag.open(None)?;
     let map = source.latest();
     if map.etcd.is_none() {
         match flag.secret().and_then(|secret| node::calling_host(&map, secret, Config::new)) {
-            Ok(host) => check_not_set_back(&source, &Survey::take(&host.client(), &map))?,
+            Ok(host) => {
+                let mut survey = Survey::take(&host.client(), &map);
+                survey.maps.retain(|_, seen| counts(seen));
+                check_not_set_back(&source, &survey)?;
+            }
             Err(error) => eprintln!("warning: cannot ask the servers for a later map: {error}"),
         }
     }

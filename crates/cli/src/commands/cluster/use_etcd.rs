@@ -60,7 +60,8 @@ pub(super) fn run(arguments: Arguments) -> Result<String> {
     };
     let path = arguments.map.path();
     if oncue_cache::ShardMap::load(path)?.etcd.is_none() {
-        super::open_to_change(&arguments.map)?;
+        // Those that follow etcd already have their version from there, which the file then takes.
+        super::open_to_change_for(&arguments.map, |seen| seen.file.is_some())?;
     }
     MapSource::move_to_etcd(path, entry)?.edit(|map| {
         map.repair_after_seconds.get_or_insert(REPAIR_AFTER_SECONDS);
