@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use oncue::TIMEOUT_MAX;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -70,8 +71,15 @@ async fn speak(
     };
     let intake = Intake::new(&preface, &mut stream, Arc::clone(&client));
     serve(gateway, intake, client, leaving).await?;
-    // To close while the client still sends would reset the connection, and lose what is unsent.
-    timeout(patience, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await??;
+    timeout(3 * patience, linger(stream, patience)).await?
+}
+
+/// To close while the client still sends would reset the connection, and lose what is unsent.
+async fn linger(mut stream: impl AsyncRead + AsyncWrite + Unpin, patience: Duration) -> Ending {
+    // HTTP/2 has done this already, unless it was cut off.
+    let _ = stream.shutdown().await;
+    let mut ignored = vec![0; 8 << 10];
+    while timeout(patience, stream.read(&mut ignored)).await?? > 0 {}
     Ok(())
 }
 
@@ -102,7 +110,7 @@ async fn serve(
     let (mut drained_at, mut is_stopping) = (None::<Instant>, false);
     let mut idleness = Idleness::new(gateway);
     let reason = loop {
-        let look_at = Instant::now() + moment;
+        let (look_at, mut only_hoards) = (Instant::now() + moment, false);
         let leave_within = tokio::select! {
             ending = &mut connection => return Ok(ending?),
             _ = leaving.changed(), if !is_stopping => {
@@ -110,9 +118,16 @@ async fn serve(
                 Some(drain)
             }
             () = sleep_until(drained_at.map_or(look_at, |at| look_at.min(at))) => {
+                // The GOAWAY may wait behind more than the client can read before the process
+                // ends, and so would the outcomes of further calls.
+                if is_stopping {
+                    client.takes_no_streams.store(true, Relaxed);
+                }
                 let makes_way = idleness.should_make_way(gateway, client.calls_if_idle());
                 // One that has done nothing wrong may finish even its longest calls.
                 let for_tables = client.account.should_give_up_tables().then(|| drain + TIMEOUT_MAX);
+                let is_idle = idleness.since.elapsed() >= moment && client.account.charges() == 0;
+                only_hoards = for_tables.is_some() && drained_at.is_some() && is_idle;
                 makes_way.then_some(drain).or(for_tables)
             }
         };
@@ -126,11 +141,23 @@ async fn serve(
             break "it does not take its responses";
         } else if drained_at.is_some_and(|at| at <= Instant::now()) {
             break "it was asked to leave, and has not";
+        } else if only_hoards {
+            break "it has no call open, and its tables crowd others out";
         }
     };
+    tracing::debug!(client = ?client.address, reason, "a connection is cut off");
     client.answer_all();
     connection.as_mut().graceful_shutdown();
-    Ok(timeout(moment, connection).await.map_err(|_| reason)??)
+    // Those answers need no window, but a slow reader's socket may have no room for them yet.
+    // The kernel ends the connection sooner if the client takes nothing at all.
+    for _ in 0..3 * MOMENTS {
+        if let Ok(ending) = timeout(moment, &mut connection).await {
+            return Ok(ending?);
+        } else if !client.is_write_blocked.load(Relaxed) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// A client's library answers pings for ever. It may keep its place until another wants that.

@@ -4,8 +4,8 @@ use std::error::Error;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ const CALLS_MAX: usize = 2 * STREAMS_MAX as usize;
 /// What the calls of one connection share.
 pub(crate) struct Client {
     channel: Channel,
-    address: HeaderValue,
+    pub(crate) address: HeaderValue,
     pub(crate) account: Arc<Account>,
     pub(crate) backlog: Arc<Backlog>,
     waits: Arc<Waits>,
@@ -49,6 +49,10 @@ pub(crate) struct Client {
     calls_made: AtomicU64,
     pub(crate) unsent: Arc<Unsent>,
     is_closing: watch::Sender<bool>,
+    /// Its further streams are to be kept from HTTP/2.
+    pub(crate) takes_no_streams: AtomicBool,
+    /// Its socket had no room for what HTTP/2 last wrote.
+    pub(crate) is_write_blocked: AtomicBool,
 }
 
 impl Client {
@@ -64,6 +68,8 @@ impl Client {
             calls_made: AtomicU64::new(0),
             unsent: Arc::default(),
             is_closing: watch::Sender::new(false),
+            takes_no_streams: AtomicBool::new(false),
+            is_write_blocked: AtomicBool::new(false),
         }
     }
 

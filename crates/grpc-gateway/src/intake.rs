@@ -7,6 +7,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
@@ -46,7 +47,6 @@ pub(crate) struct Intake<Stream> {
     has_paused: bool,
     /// The calls have yet to take what the last turn brought.
     is_after_turn: bool,
-    is_write_blocked: bool,
 }
 
 /// Finds the frames that may open a stream.
@@ -98,7 +98,6 @@ impl<Stream> Intake<Stream> {
             strays: 0,
             has_paused: false,
             is_after_turn: false,
-            is_write_blocked: false,
         }
     }
 
@@ -116,7 +115,7 @@ impl<Stream> Intake<Stream> {
                 return Poll::Pending;
             }
             // It was no call, so HTTP/2 has an answer of its own, which nothing charges for.
-            if self.is_write_blocked {
+            if self.client.is_write_blocked.load(Relaxed) {
                 return Poll::Pending;
             }
         }
@@ -126,7 +125,7 @@ impl<Stream> Intake<Stream> {
         }
         let account = &self.client.account;
         account.note_tables(self.tables.bytes(account.charges()));
-        if account.is_overgrown() {
+        if account.is_overgrown() || self.client.takes_no_streams.load(Relaxed) {
             self.door.shut();
             return Poll::Ready(());
         }
@@ -142,10 +141,10 @@ impl<Stream> Intake<Stream> {
     }
 
     fn note_write<T>(&mut self, context: &Context<'_>, written: Poll<T>) -> Poll<T> {
-        if self.is_write_blocked && written.is_ready() && self.frames.is_at_headers {
+        let was_blocked = self.client.is_write_blocked.swap(written.is_pending(), Relaxed);
+        if was_blocked && written.is_ready() && self.frames.is_at_headers {
             context.waker().wake_by_ref();
         }
-        self.is_write_blocked = written.is_pending();
         written
     }
 }
