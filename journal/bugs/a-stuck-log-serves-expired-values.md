@@ -10,7 +10,8 @@
 Other keys are read as before: a batch leaves an overdue key out, and it is asked for alone.
 
 A second tester broke the first fix in two ways. An overdue key failed its whole batch. And with flushes of 1.5 s, each commit forgave all lateness, while log time lost two seconds in three.
-So one leader's log time now keeps up with its clock whenever something is waiting to expire, and a replica carries the lateness from one entry to the next, less a sixteenth for drift.
+So one leader's log time now keeps up with its clock whenever something is waiting to expire, and a replica carries the lateness from one entry to the next, less a thousandth for drift.
+It was a sixteenth at first, and a tester found values 3 s late after a minute of such flushes. Now each further minute of them can add 60 ms, up to the time of one commit.
 A third tester found that writes to such slow disks were then all refused as expired, since the refusal gave the applied time. It now gives a recent one.
 That tester also found [a case that is still open](a-new-leader-forgives-a-stall.md).
 

@@ -6,7 +6,7 @@
 
 **Cause.** The export took the first of the new copies to replace all that followed it.
 
-**Fix.** A copy that is the same as the entry that is there ends nothing.
+**Fix.** A copy that is the same as the entry that is there ends nothing. A second tester found that the export still failed for the torn end of the last file of copies. That is now passed over, as a start does.
 
 **Test.** `a_purge_of_copies_that_a_crash_cut_short_hides_none_from_an_export`.
 

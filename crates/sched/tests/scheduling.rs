@@ -130,6 +130,18 @@ fn a_cheap_method_that_turns_slow_is_soon_known_to_be_long() {
     }
 }
 
+/// Each call has a short turn before its `await`, and a long one after it.
+#[test]
+#[ignore = "known bug: an-async-method-that-turns-slow-takes-every-core"]
+fn a_cheap_method_that_awaits_and_turns_slow_is_soon_known_to_be_long() {
+    let (scheduler, [big, _]) = untrained(Lending::Lent);
+    for run_us in [vec![1; 1001], [1, 20_000].repeat(17)].concat() {
+        let claim = scheduler.claim(0, big, Commitment::Committed);
+        scheduler.settle(claim, Duration::from_micros(run_us));
+    }
+    assert!(is_held_back(&scheduler, big));
+}
+
 /// Whether its next request goes to its service's long queue, and not to a lane's.
 fn is_held_back(scheduler: &Scheduler, target: Target) -> bool {
     let claim = scheduler.claim(0, target, Commitment::Committed);

@@ -272,8 +272,8 @@ impl Replica {
     fn note_log_time(&mut self) {
         let (term, time_ms) = (self.state.summary.term, self.state.summary.time_ms);
         let before = self.serving.timed.filter(|&(its_term, ..)| its_term == term);
-        // The sixteenth allows for clocks that drift.
-        let at = before.map(|(_, ms, at)| at + Duration::from_millis(time_ms - ms) * 17 / 16);
+        // A thousandth more allows for clocks that drift.
+        let at = before.map(|(_, ms, at)| at + Duration::from_micros(time_ms - ms) * 1001);
         let at = at.map_or(self.now, |at| at.min(self.now));
         self.serving.timed = self.state.next_due_ms().map(|_| (term, time_ms, at));
     }

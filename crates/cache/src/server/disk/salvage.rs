@@ -77,7 +77,8 @@ impl Salvage {
 
     pub(super) fn read(paths: &[PathBuf]) -> io::Result<Self> {
         let mut salvage = Self::default();
-        paths.iter().try_for_each(|path| salvage.read_file(path))?;
+        let last_copy = paths.iter().rfind(|path| path.extension() == Some("rewrite".as_ref()));
+        paths.iter().try_for_each(|path| salvage.read_file(path, Some(path) == last_copy))?;
         let digest = salvage.shards.values().fold(0, |digest, log| digest ^ log.promises_hash);
         salvage.has_a_gap |= digest != salvage.digest;
         for log in salvage.shards.values_mut() {
@@ -87,11 +88,16 @@ impl Salvage {
         Ok(salvage)
     }
 
-    fn read_file(&mut self, path: &Path) -> io::Result<()> {
+    fn read_file(&mut self, path: &Path, is_last_copy: bool) -> io::Result<()> {
         let (bytes, number) = (fs::read(path)?, batches::file_number(path));
         let has_tallies = path.extension() == Some("raftlog".as_ref());
         let mut at = batches::walk(&bytes, number, |batch| self.take(&batch, !has_tallies));
-        if bytes[at..].iter().all(|&byte| byte == 0) {
+        // A purge deletes nothing until its copies are flushed. If it is rot after all, then some
+        // shard's entries or promises are found missing.
+        let is_sound_at = |at| Batch::at(&bytes[at..], number as u32).is_some();
+        if bytes[at..].iter().all(|&byte| byte == 0)
+            || is_last_copy && !(at..bytes.len()).any(is_sound_at)
+        {
             return Ok(());
         }
         self.may_be_torn = self.damaged.is_empty();

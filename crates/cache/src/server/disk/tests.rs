@@ -322,8 +322,9 @@ fn a_purge_of_copies_that_a_crash_cut_short_hides_none_from_an_export() {
     drop(disk);
     let (bytes, mut lengths) = (fs::read(&new).unwrap(), Vec::new());
     let end = batches::walk(&bytes, 2, |batch| lengths.push(batch.len()));
-    fs::write(new, &bytes[..end - lengths[2..].iter().sum::<usize>()]).unwrap();
+    fs::write(new, &bytes[..end - lengths[2..].iter().sum::<usize>() + 5000]).unwrap();
     fs::write(old, &first_copies[..batches::sound_bytes(&first_copies, 1)]).unwrap();
+    assert!(salvage::Salvage::of_log(&folder.path("log")).unwrap().damaged.is_empty());
     assert_eq!(found_in(&folder).len(), 9);
 }
 
