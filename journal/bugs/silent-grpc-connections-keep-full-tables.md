@@ -11,3 +11,6 @@
 **Test.** `a_silent_client_with_no_call_open_soon_loses_its_tables`. Two checks that `c143eef` had dropped are back, as `a_client_that_keeps_its_tables_and_a_call_open_is_cut_off_in_the_end` and `the_tables_of_a_silent_client_do_not_wait_for_its_call_to_end`.
 
 **Cost.** If an idle client needs over a second to hear the GOAWAY, a call that it makes meanwhile can end as `UNAVAILABLE`. That call has not run.
+
+A tester found that such a connection can have outcomes to lose after all: they may lie in its socket. With a link that stalled for 30 s, 599 of 600 writes that had run ended as `UNAVAILABLE`.
+So a connection that has ended now waits 40 s for a silent client, as an open one does, where it waited 20, and keeps its place for that long. `a_connection_that_has_ended_outlasts_a_stall_of_its_link` shows it.

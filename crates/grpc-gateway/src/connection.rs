@@ -79,7 +79,8 @@ async fn linger(mut stream: impl AsyncRead + AsyncWrite + Unpin, patience: Durat
     // HTTP/2 has done this already, unless it was cut off.
     let _ = stream.shutdown().await;
     let mut ignored = vec![0; 8 << 10];
-    while timeout(patience, stream.read(&mut ignored)).await?? > 0 {}
+    // What is in the socket has as long to get through a stalled link as it had before.
+    while timeout(2 * patience, stream.read(&mut ignored)).await?? > 0 {}
     Ok(())
 }
 
@@ -182,5 +183,18 @@ impl Idleness {
         let is_wanted = next.turned_away != self.turned_away;
         *self = next;
         is_wanted && self.since.elapsed() >= gateway.limits.patience
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_has_ended_outlasts_a_stall_of_its_link() {
+        let ((own, _client), patience) = (tokio::io::duplex(64), Duration::from_secs(20));
+        let started = Instant::now();
+        assert!(linger(own, patience).await.is_err());
+        assert_eq!(started.elapsed(), 2 * patience);
     }
 }

@@ -193,6 +193,19 @@ fn a_map_that_simply_puts_a_shard_elsewhere_is_refused_by_its_servers_and_can_be
 }
 
 #[test]
+fn a_folder_whose_log_is_damaged_still_refuses_another_server() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.stop_all();
+    cluster.empty(1);
+    fs::rename(cluster.folder(0), cluster.folder(1)).unwrap();
+    let path = cluster.folder(1).join("log/0000000000000001.raftlog");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[..64].iter_mut().for_each(|byte| *byte ^= 0x55);
+    fs::write(path, bytes).unwrap();
+    assert!(cluster.try_start(1).unwrap_err().to_string().contains("belongs to the server s0"));
+}
+
+#[test]
 fn the_disk_stays_bounded_under_endless_writes() {
     let mut cluster = Cluster::new(1, 2);
     let session = cluster.session();

@@ -130,3 +130,15 @@ fn servers_are_restarted_one_by_one_for_a_new_cache_and_then_it_is_founded() {
     assert_eq!(cluster.found().unwrap().shards, 1);
     wait_until("it is ready", || cluster.server(0).status().iter().all(|it| it.ready));
 }
+
+#[test]
+#[ignore = "known bug, at times: a-power-cut-just-after-a-founding-stops-a-shard"]
+fn a_power_cut_just_after_a_founding_stops_no_shard() {
+    for _ in 0..10 {
+        let mut cluster = Cluster::stopped(3, 1, |_| {});
+        cluster.start_stopped();
+        cluster.found().unwrap();
+        cluster.stop_all();
+        cluster.start_all();
+    }
+}

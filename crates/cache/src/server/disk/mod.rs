@@ -119,6 +119,9 @@ impl Disk {
         let opened = if findings.has_a_gap { Err(Error::at(&log_folder)(gap())) } else { open() };
         let (log, was_set_aside) = match opened {
             Err(Error::File { cause, .. }) if is_corruption(&cause) => {
+                // The new log will not say whose folder this is.
+                let salvage = Salvage::of_log(&log_folder).map_err(Error::at(&log_folder))?;
+                identity::check_owner(salvage.identity.as_deref(), config)?;
                 set_aside(&folder, &log_folder, &cause)?;
                 (open()?, true)
             }
