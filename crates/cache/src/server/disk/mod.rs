@@ -114,14 +114,16 @@ impl Disk {
         let (stamp, stamped) = Stamp::open(&folder)?;
         let findings = rescue::keep_damaged_log(&folder, stamped)?;
         let log_folder = folder.join("log");
+        if findings.is_damaged() {
+            // What is left once the log is open may not say whose folder this is.
+            let salvage = Salvage::of_log(&log_folder).map_err(Error::at(&log_folder))?;
+            identity::check_owner(salvage.identity.as_deref(), config)?;
+        }
         let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
         let gap = || io::Error::new(io::ErrorKind::InvalidData, "a file has lost its end");
         let opened = if findings.has_a_gap { Err(Error::at(&log_folder)(gap())) } else { open() };
         let (log, was_set_aside) = match opened {
             Err(Error::File { cause, .. }) if is_corruption(&cause) => {
-                // The new log will not say whose folder this is.
-                let salvage = Salvage::of_log(&log_folder).map_err(Error::at(&log_folder))?;
-                identity::check_owner(salvage.identity.as_deref(), config)?;
                 set_aside(&folder, &log_folder, &cause)?;
                 (open()?, true)
             }

@@ -26,6 +26,12 @@ pub(super) struct Findings {
     to_keep: Vec<PathBuf>,
 }
 
+impl Findings {
+    pub(super) fn is_damaged(&self) -> bool {
+        self.has_a_gap || !self.to_keep.is_empty()
+    }
+}
+
 /// Puts the first damaged file of `folder`'s log, and all the later ones, in a new folder inside
 /// `damaged/`. It comes before the log is opened, and changes nothing in the log.
 pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<u64>) -> Result<Findings, Error> {
