@@ -446,3 +446,17 @@ What they did find is in [the page on overload](collapse.md#a-second-attack).
 
 One run of `run.py times --seed 2`, on `26e917e`, failed: every shard's writes stopped for 80 ms while reads went on, and seven timed out. No election was logged. A build had written to the same disk
 half a minute before, so we suspect a slow flush, but that is not proved. The same seed was clean on the next commit, which does not touch the store.
+
+## The audit of `6182965`
+
+Someone who did not write the code ran all eleven profiles with three new seeds: 33 runs, 9,108,267 requests and 377 faults. **No saved write was lost, none ran twice, and no answer was wrong.**
+Eight runs failed a check of time or of overload, on a machine that had 1 to 14% of its CPUs' time stolen. [The README](../README.md#known-issues) has each as a known issue.
+
+| check | runs | the worst |
+|---|---|---|
+| every request ends within 50 ms | 5, of which 2 had no flood | 12 of 71,630, and 69 ms. A repeat had one of 85 ms. |
+| at most 4 in 1,000 writes of a flood time out | 4 | 1.6% |
+| a flood leaves 80% of the writes that could be saved | 4 | 56% |
+
+The same audit had been as clean of lost writes at `28299fc`. Testers who read the code then found two ways to lose them there:
+[overwritten entries that come back](bugs/overwritten-entries-come-back.md), and [workers that share a name](bugs/forked-workers-share-a-name.md).
