@@ -2,6 +2,7 @@
 
 **How it showed.** A move had been agreed, a replica that was to stay died, and the newcomer's machine rebooted. The test trusted the best replica for as long as the shard was stopped.
 The newcomer set its data aside once, and the other replica four times in three seconds. The shard then did not go on within two minutes.
+Of ten more runs with that seed, side by side, eight passed and two were still at that step when they were cut off after 100 s.
 
 **Who found it.** A fault test that failed once, with `ONCUE_SEED=2170678359`.
 
