@@ -1,5 +1,7 @@
 # Calls waited in a lasting overload
 
+Part of this [is open](#what-is-still-open).
+
 **How it showed.** The review of `98c567c` had a test [put back as it first was](../strict-tests.md). One core is offered twice what it can do, and the second 100 ms are judged.
 With every call at the top rank, 706 of 892 refusals took over 100 µs and 282 of 1,108 answers over 1 ms, up to 17.5 ms. It was the same after a second. No call timed out.
 
@@ -30,3 +32,13 @@ We first began it at the first lost call, whenever the top rank came faster than
 | 200%, in bursts | 20,157 | 18,610 | 92% | 97% |
 
 Other ranks are as they were. Their refusals are prompt, but the cutoff swings about the capacity: in the test's second 100 ms, 128 of 915 answers take over 1 ms, and the core could give 1,000.
+
+## What is still open
+
+The promise is `Busy` at once in a lasting overload, for every rank. A review of the limits that the promises had gained found that the fix keeps only part of it. These are on one simulated core, and both tests are expected to fail.
+
+- The top rank is refused at once only past shedding. Calls that come evenly at 110% never get there, and all 1,086 refusals of the second second took over 1 ms. At 200% the hold lapses about every 3 s, and 505 of 50,000 did.
+  Beginning sooner tripled the refusals of bursts that could be served, and a hold that renews itself [outlasted its flood](retries-kept-a-service-past-shedding.md).
+  `the_top_rank_is_refused_at_once_however_mild_or_long_its_overload_is`
+- Other ranks wait while the cutoff swings: with four callers, 70 of 930 answers took over 1 ms. Nothing has been tried for that.
+  `after_100_ms_of_overload_by_all_ranks_every_answer_is_prompt`

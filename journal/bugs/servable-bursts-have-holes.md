@@ -36,4 +36,7 @@ A later attempt went at the worst kind, by ordering the link's work and the core
 
 Changes that should not matter move the count by as much, so neither is shipped.
 
-**Test.** `every_burst_that_could_be_served_is_whole`.
+**A full table makes holes too.** A lane takes 16,384 unfinished calls to one service. That was for each caller, and is for each machine since [a hung service failed its neighbours](hung-service-fails-its-neighbours.md).
+Two callers on one machine each sent 10,000 calls to one lane, which needed 2 s of their 15, and 3,556 were not answered. On different lanes all were. A caller would have to hold back what its server has no record for, which has not been tried.
+
+**Test.** `every_burst_that_could_be_served_is_whole` and `the_patient_bursts_of_two_callers_on_one_machine_are_served`.

@@ -142,6 +142,18 @@ fn a_cheap_method_that_awaits_and_turns_slow_is_soon_known_to_be_long() {
     assert!(is_held_back(&scheduler, big));
 }
 
+/// Until it is, its calls may take every core.
+#[test]
+#[ignore = "known bug: method-that-turns-slow-takes-every-core"]
+fn a_cheap_method_that_turns_slow_is_held_back_after_its_first_long_run() {
+    let (scheduler, [big, _]) = untrained(Lending::Lent);
+    for run_us in [vec![2; 1001], vec![20_000]].concat() {
+        let claim = scheduler.claim(0, big, Commitment::Committed);
+        scheduler.settle(claim, Duration::from_micros(run_us));
+    }
+    assert!(is_held_back(&scheduler, big));
+}
+
 /// Whether its next request goes to its service's long queue, and not to a lane's.
 fn is_held_back(scheduler: &Scheduler, target: Target) -> bool {
     let claim = scheduler.claim(0, target, Commitment::Committed);

@@ -139,6 +139,37 @@ fn after_100_ms_of_overload_every_answer_and_every_refusal_is_prompt() {
     assert!(refused.iter().all(|&call| world.latency(call) < micros(100)));
 }
 
+#[test]
+#[ignore = "known bug: calls-wait-in-a-lasting-overload"]
+fn after_100_ms_of_overload_by_all_ranks_every_answer_is_prompt() {
+    let mut world = world();
+    offer(&mut world, 200, 100);
+    let calls = offer(&mut world, 200, 100);
+    world.run_for(micros(100_000));
+    let answered = Vec::from_iter(calls.iter().filter(|it| world.is_answered(it.0)));
+    let late = answered.iter().filter(|it| world.latency(it.0) >= micros(1000)).count();
+    assert_eq!(late, 0, "of {} answers", answered.len());
+}
+
+/// The first is too mild to put the service past shedding, and the second outlasts that hold.
+#[test]
+#[ignore = "known bug: calls-wait-in-a-lasting-overload"]
+fn the_top_rank_is_refused_at_once_however_mild_or_long_its_overload_is() {
+    let counts = [(110, 2), (200, 10)].map(|(percent, seconds)| {
+        let mut world = world();
+        let offer = |_| {
+            world.run_for(micros(COST_US * 100 / percent));
+            world.call(0, WRITE, (50, 8))
+        };
+        let calls = Vec::from_iter((0..seconds * 10_000 * percent / COST_US).map(offer));
+        world.run_for(micros(100_000));
+        let refused = calls[calls.len() / 2..].iter().filter(|&&call| world.is_refused(call));
+        let late = refused.clone().filter(|&&call| world.latency(call) >= micros(1000));
+        (late.count(), refused.count())
+    });
+    assert!(counts.iter().all(|&(late, all)| late == 0 && all > 0), "late, and all: {counts:?}");
+}
+
 /// Offers twice what the core can do, all of it at the top rank.
 fn flood_at_the_top_rank(world: &mut World, millis: u64) {
     for _ in 0..2 * millis * 1000 / COST_US {

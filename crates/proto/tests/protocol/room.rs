@@ -160,6 +160,22 @@ fn a_caller_that_is_restarted_is_not_kept_out_by_the_records_of_its_last_life() 
     assert!(world.is_answered(call), "{:?}", world.records[call].ending);
 }
 
+/// Each has fewer calls than one caller may have, and the core needs 2 s for those of both.
+#[test]
+#[ignore = "known bug: servable-bursts-have-holes"]
+fn the_patient_bursts_of_two_callers_on_one_machine_are_served() {
+    // The first and the third use the same lane, and all have one address.
+    let mut world = World::new(1, Settings::default(), 3);
+    world.warm_up();
+    world.host.workers.set_cost_us(100);
+    let mut calls = Vec::new();
+    for client in [0, 2].repeat(10_000) {
+        calls.push(world.call_with(client, WRITE, (8, 8), within(&world, LONG_TIMEOUT)));
+    }
+    world.run_for(LONG_TIMEOUT);
+    assert_eq!(calls.iter().filter(|&&call| !world.is_answered(call)).count(), 0);
+}
+
 #[test]
 fn responses_are_freed_as_they_arrive_although_an_older_call_is_open() {
     let mut world = world();

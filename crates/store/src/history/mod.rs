@@ -237,6 +237,16 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known bug: a-long-idle-session-is-refused"]
+    fn a_sound_position_is_held_however_many_spans_have_followed() {
+        let (mut history, end) = (History::default(), SPANS_MAX as u64 + 1);
+        history.push(1, 1 << 32, true);
+        let fingerprint = history.fingerprint();
+        (2..=end).for_each(|index| history.push(index, index << 32, true));
+        assert_eq!(history.holds(end, 1, fingerprint), Holds::Yes);
+    }
+
+    #[test]
     fn a_new_span_whose_hash_is_an_old_ones_is_not_taken_for_it() {
         let mut behind = Spans::default();
         [(1, 11), (10, 21)].into_iter().for_each(|(at, name)| behind.open(at, name));
