@@ -41,6 +41,8 @@ const LOOK_EVERY: Duration = Duration::from_micros(100);
 struct Loan {
     visit: Arc<Visit>,
     due_at: Time,
+    /// When the turn began. Its handler may have been waiting, and not running, until then.
+    began_at: Time,
     /// Since when its worker has not answered. `None` if that has paused.
     silent_since: Option<Time>,
 }
@@ -69,24 +71,25 @@ impl Loans {
     pub(super) fn lend(&mut self, visit: &Arc<Visit>, write: impl FnOnce(&mut Vec<u8>)) {
         self.messages.clear();
         write(&mut self.messages);
-        let (warden, ends_at) = (&visit.tenancy().house.warden, now() + TURN);
+        let (warden, began_at) = (&visit.tenancy().house.warden, now());
+        let ends_at = began_at + TURN;
         warden.set_alarm(self.core, ends_at);
         self.hand_over(visit.tenancy(), ends_at, Some(BACKSTOP));
         warden.clear_alarm(self.core);
-        self.collect(visit, None);
+        self.collect(visit, began_at, None);
     }
 
     /// Gives one unfinished loan that is due another turn, or looks whether its worker is back.
     pub(super) fn carry_on(&mut self) {
         let now = now();
         let Some(position) = self.unfinished.iter().position(|it| it.due_at <= now) else { return };
-        let Loan { visit, silent_since, .. } = self.unfinished.remove(position);
+        let Loan { visit, began_at, silent_since, .. } = self.unfinished.remove(position);
         let tenancy = visit.tenancy();
         let hang_limit = tenancy.house.hang_limit;
         match silent_since {
             _ if tenancy.is_over() => return,
             Some(_) => {}
-            None if now - visit.deadline > hang_limit => {
+            None if now - visit.deadline.max(began_at) > hang_limit => {
                 return tenancy.evict("a handler is still running long after its deadline");
             }
             None => {
@@ -94,7 +97,7 @@ impl Loans {
                 self.hand_over(tenancy, now + EXTRA_TURN, None);
             }
         }
-        self.collect(&visit, silent_since);
+        self.collect(&visit, began_at, silent_since);
     }
 
     fn seat<'a>(&self, tenancy: &'a Tenancy) -> (Seat<'a>, u32) {
@@ -126,7 +129,7 @@ impl Loans {
     }
 
     /// Takes whatever the worker has left in the seat.
-    fn collect(&mut self, visit: &Arc<Visit>, silent_since: Option<Time>) {
+    fn collect(&mut self, visit: &Arc<Visit>, began_at: Time, silent_since: Option<Time>) {
         let tenancy = visit.tenancy();
         let (due_at, silent_since) = match self.read(visit) {
             Ok(Seen::Ended) => return,
@@ -138,7 +141,7 @@ impl Loans {
         if silent_since.is_some_and(|since| now() - since > tenancy.house.hang_limit) {
             return tenancy.evict("a worker does not answer, as if its process were stopped");
         }
-        self.unfinished.push(Loan { visit: Arc::clone(visit), due_at, silent_since });
+        self.unfinished.push(Loan { visit: Arc::clone(visit), due_at, began_at, silent_since });
     }
 
     fn read(&mut self, visit: &Arc<Visit>) -> Result<Seen, Garbled> {

@@ -28,11 +28,15 @@ struct Site {
 
 impl Site {
     fn new(config: Config) -> Self {
+        Self::with_hang_limit(config, PATIENCE)
+    }
+
+    fn with_hang_limit(config: Config, hang_limit: Duration) -> Self {
         let folder = TempDir::new().unwrap();
         let stranger = Attachable { users: vec!["54321".into()], ..Attachable::new("theirs") };
         let attachments =
             AttachConfig::new(folder.path().join("socket"), [Attachable::new("test"), stranger]);
-        let attachments = AttachConfig { hang_limit: PATIENCE, ..attachments };
+        let attachments = AttachConfig { hang_limit, ..attachments };
         let far = Service::new("far")
             .handle(FAR_ECHO, |_, request| Ok(request))
             .handle(FAR_ASK, |context, ()| Ok(describe(context)));
@@ -97,6 +101,35 @@ async fn its_handlers_use_tokio() {
     let site = Site::new(config());
     let _serving = site.attach(Service::new("test").handle_async(ASK, crate::waiting::use_tokio));
     assert_eq!(site.ask().await, said("oncue-tokio"));
+}
+
+#[tokio::test]
+async fn a_handler_that_wakes_long_after_its_deadline_does_not_have_it_detached() {
+    const HANG_LIMIT: Duration = Duration::from_secs(5);
+    static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
+    static HAS_ENDED: AtomicBool = AtomicBool::new(false);
+    let site = Site::with_hang_limit(config(), HANG_LIMIT);
+    let (attachment, thread) = site.attach(echo().handle_async(ASK, |context, ()| async move {
+        HAS_BEGUN.store(true, SeqCst);
+        let left = context.deadline() - oncue::now();
+        tokio::time::sleep(left + HANG_LIMIT + Duration::from_millis(100)).await;
+        // For longer than a turn, and then until its next.
+        let woke_at = oncue::now();
+        while oncue::now() - woke_at < Duration::from_millis(20) {}
+        context.yield_now().await;
+        HAS_ENDED.store(true, SeqCst);
+        Ok(String::new())
+    }));
+    let Pair { client, shard, .. } = &site.pair;
+    while !HAS_BEGUN.load(SeqCst) {
+        _ = client.with_timeout(Duration::from_millis(200)).call(shard, ASK, ()).await;
+    }
+    wait_until("it has ended", || {
+        assert!(attachment.is_attached());
+        HAS_ENDED.load(SeqCst)
+    });
+    attachment.stop();
+    thread.join().unwrap().unwrap();
 }
 
 #[tokio::test]
