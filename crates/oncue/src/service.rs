@@ -86,7 +86,7 @@ impl Context {
     }
 
     /// Gives a client that was made elsewhere this call's deadline, page and trace context. An
-    /// earlier deadline of its own still holds.
+    /// earlier deadline of its own still holds, and so does a timeout that was chosen for it.
     pub fn adopt(&self, client: &Client) -> Client {
         client.nested(self.deadline, self.priority, self.trace.clone())
     }

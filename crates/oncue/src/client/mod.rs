@@ -73,7 +73,7 @@ impl Client {
 
     pub(crate) fn nested(&self, deadline: Time, priority: u8, trace: Option<Arc<Trace>>) -> Self {
         Self {
-            timeout: Some(TIMEOUT_MAX),
+            timeout: self.timeout.or(Some(TIMEOUT_MAX)),
             deadline: deadline.min(self.deadline),
             priority: Some(priority),
             trace,

@@ -107,6 +107,19 @@ async fn a_handler_that_spares_some_time_answers_in_part() {
     assert_eq!(answer.into_result().unwrap(), "all but one leaf");
 }
 
+#[tokio::test]
+async fn a_client_that_a_handler_adopts_keeps_its_timeout() {
+    const TIMEOUT: Duration = Duration::from_millis(50);
+    let other = Pair::new(echo());
+    let client = other.client.with_timeout(TIMEOUT);
+    let pair = Pair::new(
+        Service::new("test")
+            .handle(ASK, move |context, ()| Ok(format!("{:?}", context.adopt(&client).timeout()))),
+    );
+    let answer = pair.client.call(&pair.shard, ASK, ()).await;
+    assert_eq!(answer.into_result().unwrap(), format!("{TIMEOUT:?}"));
+}
+
 /// Writes to a handler that calls a leaf which fails so, and treats that so. Returns the outcome,
 /// and how often that handler ran.
 async fn write_through(
