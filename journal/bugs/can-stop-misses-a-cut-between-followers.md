@@ -6,7 +6,7 @@
 
 **Cause.** It asked whether the others were ready, and two followers are ready without ever hearing each other.
 
-**Fix.** When all else passes, one of the two servers that each shard would be left with is asked to call the other. If that fails, the other is asked to call back. If neither call gets through, it fails and names the link.
+**Fix.** When all else passes, one of the two servers that each shard would be left with is asked to call the other. If that fails, the other is asked to call back. If neither call gets through, it fails and names the link. [Both must get through](can-stop-misses-a-cut-in-one-direction.md) now.
 
 **Test.** `a_leader_cannot_stop_while_its_followers_do_not_reach_each_other`.
 

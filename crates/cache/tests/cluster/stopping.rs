@@ -28,13 +28,23 @@ fn one_who_is_told_no_does_not_undo_the_yes_that_another_was_told() {
     });
 }
 
-/// Each of the two is given a wrong address for the other, so only their own link is cut.
 #[test]
 fn a_leader_cannot_stop_while_its_followers_do_not_reach_each_other() {
+    cannot_stop_with_cuts(&[(1, 2), (2, 1)]);
+}
+
+#[test]
+fn a_leader_cannot_stop_while_only_one_follower_can_call_the_other() {
+    cannot_stop_with_cuts(&[(1, 2)]);
+    cannot_stop_with_cuts(&[(2, 1)]);
+}
+
+/// Each server is given a wrong address for its peer, so only their own link is cut.
+fn cannot_stop_with_cuts(cuts: &[(usize, usize)]) {
     let mut cluster = Cluster::new(3, 1);
     let hole = UdpSocket::bind("127.0.0.1:0").unwrap();
     cluster.map.version += 1;
-    for (server, peer) in [(1, 2), (2, 1)] {
+    for &(server, peer) in cuts {
         let mut map = cluster.map.clone();
         map.servers[peer].address = hole.local_addr().unwrap();
         cluster.server(server).follow(&map).unwrap();
