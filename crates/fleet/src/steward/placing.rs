@@ -230,6 +230,7 @@ impl<'a> Placer<'a> {
                 None if wanted.is_empty()
                     && self.incoming[server] == 0
                     && !self.is_shedding(server)
+                    && !self.could_part_a_moving_shard(server)
                     && self.can_receive_now(server) =>
                 {
                     return self.map.servers[server].state = ServerState::Active;
@@ -237,6 +238,19 @@ impl<'a> Placer<'a> {
                 _ => return,
             }
         }
+    }
+
+    /// Whether it would be wanted, were another server's move to be called off. Only a server that
+    /// is being filled parts replicas.
+    fn could_part_a_moving_shard(&self, server: usize) -> bool {
+        let moving = |(cache, entry): (usize, &CacheEntry)| {
+            entry.moves.iter().any(|(&shard, &MoveEntry { rank, .. })| {
+                let (seat, leaver) = (Seat { cache, shard, rank }, entry.shards[shard][rank]);
+                !self.servers(seat).contains(&server)
+                    && self.clashes(seat, server) < self.clashes(seat, leaver)
+            })
+        };
+        self.map.caches.iter().enumerate().any(moving)
     }
 
     fn start(&mut self, seat: Seat, to: usize) {

@@ -486,6 +486,19 @@ fn a_server_that_comes_while_replicas_are_leaving_its_domain_is_filled() {
 }
 
 #[test]
+fn a_new_domain_parts_every_shard_although_one_of_its_servers_dies_as_it_is_filled() {
+    let mut fleet = Fleet::new(4, 2);
+    for number in [5, 8] {
+        edits::add(&mut fleet.map, &server(number, 3)).unwrap();
+    }
+    fleet.run(1);
+    fleet.down.insert("s8".into());
+    fleet.run(MOVE_PATIENCE.as_secs() as u32 + 2 * REPAIR_SECONDS);
+    assert_eq!(fleet.state("s5"), &ServerState::Active);
+    fleet.spread();
+}
+
+#[test]
 fn a_repair_gets_past_newcomers_that_answer_and_cannot_be_filled() {
     let mut fleet = Fleet::new(12, 12);
     // With nothing on them, they are the lightest.
