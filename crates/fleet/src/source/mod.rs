@@ -182,6 +182,9 @@ impl MapSource {
             self.learn(file::swap(&self.0.path, |before| {
                 check_kin(before, &seen)?;
                 file::check_reaches(before, seen.version)?;
+                if before.etcd.is_some() {
+                    return Err(invalid("the map has moved to etcd; restart this process".into()));
+                }
                 changed(before, &mut change)
             })?)?;
         }

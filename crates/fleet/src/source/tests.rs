@@ -112,3 +112,14 @@ fn a_file_that_was_set_back_is_not_edited_by_one_who_has_read_a_later_version() 
     assert!(source.edit(count).unwrap_err().to_string().contains("last.toml"));
     assert_eq!(ShardMap::load(&path).unwrap(), founded(1));
 }
+
+#[test]
+fn a_file_is_not_edited_once_its_map_has_moved_to_etcd() {
+    let (_folder, path) = saved();
+    let source = MapSource::open(&path, None).unwrap();
+    let text = ShardMap { version: 2, ..founded(1) }.to_toml().unwrap()
+        + "[etcd]\nkey = 'k'\nendpoints = ['http://[::1]']\n";
+    fs::write(&path, &text).unwrap();
+    assert!(source.edit(count).unwrap_err().to_string().contains("has moved to etcd"));
+    assert_eq!(fs::read_to_string(&path).unwrap(), text);
+}
