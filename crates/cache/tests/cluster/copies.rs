@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use oncue_cache::{Cache, Export, Write};
+use oncue_cache::{Cache, Change, Edit, Export, Write};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
@@ -99,6 +99,7 @@ fn a_stopped_servers_folder_and_its_damaged_files_can_be_exported() {
     }
     cluster.start_stopped();
     cluster.stop(0);
+    assert!(!export(&folder, "test").1, "the start has hidden the damage");
     let mut found = BTreeMap::new();
     for copy in files(folder.join("damaged"), "") {
         let (keys, is_whole) = export(&copy, "test");
@@ -119,4 +120,17 @@ fn a_lone_snapshot_is_exported_as_a_caches_only_if_a_map_says_so() {
     fs::remove_file(cluster.folder(0).join("last.toml")).unwrap();
     assert_eq!(export(&snapshot, "other"), (BTreeMap::new(), false));
     assert!(Export::read(&snapshot, None).unwrap().into_values().any(|(key, _)| key == b"k0"));
+}
+
+#[test]
+fn an_export_makes_no_valid_value_of_a_stale_one_or_a_lease() {
+    let mut cluster = Cluster::new(1, 1);
+    let session = cluster.session();
+    _ = ["stale", "fresh"].map(|key| write(&session, Write::set(key, "value")));
+    for (key, edit) in [("stale", Edit::Invalidate { touch: None }), ("lease", Edit::Lease(None))] {
+        write(&session, Write::new(key, Change::edit(None, edit)));
+    }
+    cluster.stop(0);
+    let expected = [("fresh".into(), "value".into())].into();
+    assert_eq!(export(&cluster.folder(0), "test"), (expected, true));
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use raft::eraftpb::Entry;
 
-use super::{Promises, Recovery, Settings};
+use super::marks::is_divergent;
+use super::{Disk, Promises, Recovery, Settings};
 use crate::table::NEVER_MS;
 use crate::{Epoch, Seen, Snapshot, Value};
 
@@ -45,6 +46,19 @@ impl Recovery {
         (recovery, is_whole)
     }
 
+    /// Whether its replica knew that it lacked writes. Its files are sound all the same, since a
+    /// start puts damaged ones away. A log that only differs from another has lost nothing.
+    pub fn had_lost_data(&self) -> bool {
+        let (promises, summary) = (&self.promises, &self.state.summary);
+        let has_diverged = promises.has_forked
+            || is_divergent(&promises.marks, summary.index, summary.admitted.replaced_at);
+        match promises.disk {
+            Disk::Whole => false,
+            Disk::Damaged => !has_diverged,
+            Disk::Empty => promises.heard_epoch.max(promises.epoch).number > 0,
+        }
+    }
+
     /// Its epoch, and what a client would have seen that had read all of it.
     pub fn end(&self) -> (Epoch, Seen) {
         let (epoch, summary) = (self.promises.epoch, &self.state.summary);
@@ -53,10 +67,13 @@ impl Recovery {
     }
 
     /// Every key that is still there, with the time that it has left to live. A delayed flush may
-    /// end that.
+    /// end that. A [`Value`] has no marks, so stale ones and leases are left out.
     pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
         let (time_ms, flush_ms) = (self.state.summary.time_ms, self.state.summary.flush_ms);
-        let items = self.state.table.items();
+        let items = self.state.table.items().filter(|item| {
+            let marks = item.header().marks;
+            !(marks.is_stale || marks.is_claimed && item.as_ref().value.is_empty())
+        });
         items.filter(move |item| item.header().expires_ms > time_ms).map(move |item| {
             let (header, bytes) = (item.header(), item.as_ref().value.to_vec());
             let ends_ms = header.expires_ms.min(flush_ms);

@@ -55,6 +55,13 @@ pub(super) fn has_admissions(replaced_at: [u64; REPLICAS_MAX], marks: &Marks) ->
     marks.iter().zip(replaced_at).all(|(mark, at)| mark.replaced_at <= at)
 }
 
+/// Whether a replica has applied something else where the shard has an admission. It then ran as
+/// one of a replaced pair. Raft cannot take back what is applied, so only an operator mends that.
+pub(super) fn is_divergent(marks: &Marks, applied: u64, replaced_at: [u64; REPLICAS_MAX]) -> bool {
+    let mut pairs = marks.iter().zip(replaced_at);
+    pairs.any(|(mark, at)| at < mark.replaced_at && mark.replaced_at <= applied)
+}
+
 /// Has `log` keep what it needs to judge the other replicas when they are back.
 pub(super) fn keep_hashes(log: &mut Log, marks: &Marks, settings: &Settings) {
     for rank in (0..settings.replicas).filter(|&rank| rank != settings.rank) {
@@ -117,7 +124,7 @@ impl Replica {
     /// Whether the sender is of this epoch, and is not known to have run as a second shard.
     pub(super) fn shares_log_with(&self, sender: &Standing) -> bool {
         sender.epoch == self.promises.epoch
-            && !self.is_divergent(sender.applied, sender.replaced_at)
+            && !is_divergent(&self.promises.marks, sender.applied, sender.replaced_at)
     }
 
     pub(super) fn stop_if_old(&mut self) {
@@ -157,15 +164,8 @@ impl Replica {
 
     pub(super) fn has_diverged(&self) -> bool {
         let summary = &self.state.summary;
-        self.promises.has_forked || self.is_divergent(summary.index, summary.admitted.replaced_at)
-    }
-
-    /// Whether a replica has applied something else where the shard has an admission. It then ran
-    /// as one of a replaced pair. Raft cannot take back what is applied, so only an operator can
-    /// mend that.
-    fn is_divergent(&self, applied: u64, replaced_at: [u64; REPLICAS_MAX]) -> bool {
-        let mut pairs = self.promises.marks.iter().zip(replaced_at);
-        pairs.any(|(mark, at)| at < mark.replaced_at && mark.replaced_at <= applied)
+        self.promises.has_forked
+            || is_divergent(&self.promises.marks, summary.index, summary.admitted.replaced_at)
     }
 
     /// Whether the sender still acts on a disk that has been replaced.

@@ -71,6 +71,13 @@ impl Export {
                 export.replay(shard.0, shard.1, shard.2);
             }
         }
+        let lost = export.shards.iter().filter(|shard| shard.had_lost_data()).count();
+        if lost > 0 {
+            export.gaps.push(format!(
+                "{lost} of its replicas had an empty, damaged or old disk, and had not caught up; \
+                 export the other servers too, and what is in damaged/ and set-aside/"
+            ));
+        }
         Ok(export)
     }
 
