@@ -28,7 +28,7 @@ pub(crate) fn run(input: &[u8]) {
     };
     let mut now = Time::ZERO;
     let mut replica = Replica::new(Recovery::new(settings, None, None), 1, now);
-    replica.begin_epoch(oncue_store::NewEpoch::FIRST, now).unwrap();
+    assert_eq!(replica.begin_epoch(oncue_store::NewEpoch::FIRST, now), Ok(()).into());
     while replica.view().is_none() {
         step(&mut replica, &mut now);
     }

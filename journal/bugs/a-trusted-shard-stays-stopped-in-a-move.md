@@ -1,15 +1,15 @@
-# A shard that stopped in a move can stay stopped after it is trusted
+# A shard that is trusted for as long as it is stopped never goes on
 
-**How it showed.** A move had been agreed, a replica that was to stay died, and the newcomer's machine rebooted. The test trusted the best replica for as long as the shard was stopped.
-The newcomer set its data aside once, and the other replica four times in three seconds. The shard then did not go on within two minutes.
-Of ten more runs with that seed, side by side, eight passed and two were still at that step when they were cut off after 100 s.
+**How it showed.** A move had been agreed, a replica that was to stay died, and the newcomer's machine rebooted. A test trusted the best replica for as long as the shard was stopped, and it did not go on within two minutes.
+On crowded CPUs one shard was given 92 epochs in a row.
 
 **Who found it.** A fault test that failed once, with `ONCUE_SEED=2170678359`.
 
-**Cause.** It is not known, since the test does not print the replicas' states. [The roster that `trust` records](trust-cancels-a-move-by-an-older-roster.md) and [the offers](restored-images-pass-once-their-fork-is-forgotten.md) had both just changed.
+**Cause.** Until its election was over, the chosen replica still said that it needed an operator, and to trust a replica. So `trust` was accepted again, and each new epoch emptied the other replica and began the election anew.
+For a moment after the order, its server also showed the status from before it.
 
-**Fix.** **It is open.** Nothing has been tried.
+**Fix.** A chosen replica says that it was chosen, so `trust` declines while that one runs. Its status is published before the order is answered.
 
-**Test.** `a_stayer_that_dies_as_the_newcomer_reboots_stops_the_shard_and_loses_nothing`, which is unchanged, and is expected to fail at times.
+**Test.** `a_replica_that_was_chosen_asks_for_no_other_choice_while_the_shard_forms_again`. `a_stayer_that_dies_as_the_newcomer_reboots_stops_the_shard_and_loses_nothing` is unchanged, and runs in CI again. It also showed [a leaver that held up the choice](a-leaver-that-is-ahead-holds-up-trust.md).
 
-**Cost.** While it is marked, that test does not run in CI.
+**Cost.** To choose again before the shard has formed, an operator must restart the chosen server.

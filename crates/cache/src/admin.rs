@@ -256,14 +256,16 @@ pub async fn release(
 
 /// Makes a server's replica the start of a new epoch of its shard, so **writes that only the other
 /// replicas had are lost to the shard**. The epoch must have been taken from the map first, as
-/// `oncue_fleet::epochs` does.
+/// `oncue_fleet::epochs` does. Returns whether it has begun. If not, it is writing a snapshot, so
+/// repeat the call.
 pub async fn begin_epoch(
     client: &Client,
     server: SocketAddr,
     shard_id: u64,
     order: NewEpoch,
-) -> Outcome<()> {
-    call(client, server, BEGIN_EPOCH, &encode(&(shard_id, order, true))).await.and_then(|_| Ok(()))
+) -> Outcome<bool> {
+    let outcome = call(client, server, BEGIN_EPOCH, &encode(&(shard_id, order, true))).await;
+    outcome.and_then(|response| Ok(matches!(decode(&response), Ok(true))))
 }
 
 /// Stops a server's replica until it can join a new epoch, which another replica is about to begin.

@@ -11,7 +11,7 @@ use futures_lite::future::block_on;
 use futures_util::future::join_all;
 use oncue::{Client, Outcome};
 use oncue_cache::{
-    CacheEntry, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
+    CacheEntry, Disk, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
 };
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
@@ -149,8 +149,7 @@ pub fn choose(
     if can_go_on && !chosen.has_diverged {
         return decline("can go on by itself; wait, and look at its status again".into());
     }
-    // A replica that has joined an epoch, and was never filled, is ahead of none that has data.
-    let merit = |it: &ReplicaStatus| (it.log_end.1 > 0, it.last_entry());
+    let merit = |it: &ReplicaStatus| merit(it, all.clone());
     // Of two logs that differ, each has writes that the other lacks.
     let is_rival = |it: &ReplicaStatus| {
         (it.has_diverged || chosen.has_diverged) && it.epoch == chosen.epoch && merit(chosen).0
@@ -158,8 +157,20 @@ pub fn choose(
     if let Some(better) = heard.iter().find(|it| merit(it) > merit(chosen) && !is_rival(it)) {
         return decline(format!("has a more advanced log on {}; trust that one", better.server));
     }
+    // A leaver is sent entries as early as the members, so on sound disks too it may be ahead. If a
+    // majority of those have lost nothing, what none of them has was never saved.
+    let is_only_early = |other: &ReplicaStatus| {
+        let is_sound = |it: &ReplicaStatus| {
+            it.epoch == other.epoch && it.disk != Disk::Damaged && it.log_end.1 > 0
+        };
+        let mut recorded = cache.shards[shard].iter().map(|&index| &map.servers[index].name);
+        recorded.any(|name| *name == other.server)
+            && heard.iter().filter(|it| is_sound(it)).count() > replicas / 2
+            && other.applied <= chosen.log_end.1
+    };
     // One that is moving in or out has no vote, but it may have the last copy of a write.
-    let mut others = all.clone().filter(|it| heard.iter().all(|member| member.server != it.server));
+    let others = all.clone().filter(|it| heard.iter().all(|member| member.server != it.server));
+    let mut others = others.filter(|it| !is_only_early(it));
     if let Some(ReplicaStatus { server: other, .. }) = others.find(|it| merit(it) > merit(chosen)) {
         return decline(format!(
             "has a more advanced log on {other}, which it is moving to or from; stop {other}, save \
@@ -174,6 +185,17 @@ pub fn choose(
     }
     Choice::new(chosen, &heard, silent, in_map, roster)
         .map_or_else(|| decline("has used up its epochs".into()), Ok)
+}
+
+/// The greatest marks the most advanced log. A later epoch's log begins with an earlier one's, so a
+/// replica that has only a part of it does not come first for its epoch alone.
+fn merit<'a>(
+    replica: &ReplicaStatus,
+    all: impl Iterator<Item = &'a ReplicaStatus>,
+) -> (bool, Epoch, (u64, u64)) {
+    let longer = all.filter(|it| replica.disk != Disk::Whole && it.log_end > replica.log_end);
+    let epoch = longer.map(|it| it.epoch).fold(replica.epoch, Epoch::min);
+    (replica.log_end.1 > 0, epoch, replica.log_end)
 }
 
 impl Choice {
@@ -241,9 +263,7 @@ impl Choice {
         let shard_id = map.shard_id(cache, *shard);
         let why = loop {
             let outcome = match *server == self.replica.server {
-                true => admin::begin_epoch(client, address, shard_id, order)
-                    .await
-                    .and_then(|()| Ok(true)),
+                true => admin::begin_epoch(client, address, shard_id, order).await,
                 false => admin::await_epoch(client, address, shard_id, order).await,
             };
             match outcome {
@@ -252,7 +272,9 @@ impl Choice {
                 // After a timeout it may have begun the epoch, and even lost its disk since.
                 Outcome::Busy(_) | Outcome::Response(Ok(false))
                     if started.elapsed() < ORDER_TIME => {}
-                Outcome::Response(Ok(false)) => break "its disk is slow".into(),
+                Outcome::Response(Ok(false)) => {
+                    break "its disk is slow, or is busy with a snapshot".into();
+                }
                 Outcome::Busy(_) | Outcome::Timeout => break "it did not answer".into(),
             }
         };
@@ -276,7 +298,7 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
 
 #[cfg(test)]
 mod tests {
-    use oncue_cache::{Disk, ServerEntry};
+    use oncue_cache::ServerEntry;
 
     use super::*;
 
@@ -332,6 +354,25 @@ mod tests {
         assert_eq!(accepted, [false, false, true]);
     }
 
+    /// The same, but s1 had some of the log by then, or all of it and more.
+    #[test]
+    fn a_half_filled_replica_of_a_later_epoch_is_not_trusted_over_an_intact_one() {
+        let map = map();
+        for (disk, index, best) in [
+            (Disk::Empty, 20, "s2"),
+            (Disk::Damaged, 20, "s2"),
+            (Disk::Empty, 51, "s1"),
+            (Disk::Whole, 20, "s1"),
+        ] {
+            let mut survey = survey(&map, &[(2, 0), (2, index), (1, 50)]);
+            survey.servers.insert("s3".into(), Vec::new());
+            survey.servers.get_mut("s1").unwrap()[0].disk = disk;
+            for server in ["s0", "s1", "s2"] {
+                assert_eq!(choose(&map, &survey, ("a", 0), server).is_ok(), server == best);
+            }
+        }
+    }
+
     /// s0 and s1 lost their disks while s3, which was filled, waited for s2.
     #[test]
     fn a_replica_is_not_trusted_over_a_newcomer_that_has_more() {
@@ -342,6 +383,28 @@ mod tests {
         };
         assert!(trust(51).unwrap_err().contains("more advanced log on s3"));
         assert_eq!(trust(50), Ok(()));
+    }
+
+    /// s2 has moved to s3, and s0 died when only s2 had its last entries.
+    #[test]
+    fn a_leaver_that_is_ahead_holds_up_a_choice_only_if_a_member_has_lost_something() {
+        let mut map = map();
+        let entry = oncue_cache::MoveEntry { rank: 2, to: 3, is_called_off: false };
+        map.caches[0].moves.insert(0, entry);
+        let trust = |applied, newcomer: (Disk, u64)| {
+            let mut survey = survey(&map, &[(1, 55), (1, 51), (1, 55), (1, newcomer.1)]);
+            survey.servers.remove("s0");
+            for it in survey.servers.values_mut().flatten() {
+                it.roster.members[2] = map.wish(&map.caches[0], 0).unwrap().to;
+                (it.roster.version, it.applied) = (1, it.applied.min(applied));
+            }
+            survey.servers.get_mut("s3").unwrap()[0].disk = newcomer.0;
+            choose(&map, &survey, ("a", 0), "s1").map(drop).map_err(|error| error.to_string())
+        };
+        assert_eq!(trust(51, (Disk::Empty, 50)), Ok(()));
+        for lost in [(52, (Disk::Whole, 50)), (51, (Disk::Damaged, 50)), (51, (Disk::Empty, 0))] {
+            assert!(trust(lost.0, lost.1).unwrap_err().contains("more advanced log on s2"));
+        }
     }
 
     #[test]

@@ -57,7 +57,7 @@ pub struct Founded {
 /// founded before and are empty now are an error.
 pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founded, Error> {
     let (mut done, mut give_up_at) = (Founded::default(), Instant::now() + terms.wait);
-    let (mut told, mut failure) = (BTreeSet::new(), None);
+    let (mut told, mut begun_again, mut failure) = (BTreeSet::new(), BTreeSet::new(), None);
     loop {
         let map = source.refresh()?;
         let survey = Survey::take(client, &map);
@@ -83,12 +83,18 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             if !lossy.is_empty() {
                 done.given_up = Some(begin_again(source, client, &lossy, terms.force)?);
                 done.shards += lossy.len();
+                begun_again.extend(lossy.iter().map(|choice| choice.replica.shard_id));
                 continue;
             }
             let client = client.with_timeout(ORDER_TIME);
             let results = block_on(join_all(new.iter().map(|it| it.tell_all(&map, &client))));
             failure = results.into_iter().find_map(Result::err).or(failure);
-            let pending = stages.iter().filter(|(_, stage)| matches!(stage, Stage::Forming));
+            // A shard that was begun again has its epoch in the map before it has formed.
+            let pending = stages.iter().filter(|(shard @ (cache, at), stage)| {
+                let is_begun_again = begun_again.contains(&map.shard_id(cache, *at));
+                matches!(stage, Stage::Forming)
+                    || is_begun_again && !all_have_logs(&map, &survey, *shard, cache.epoch(*at))
+            });
             forming.extend(pending.map(|((cache, shard), _)| format!("{}/{shard}", cache.name)));
             if forming.is_empty() {
                 done.shards += record(source, &stages)?;
@@ -131,11 +137,16 @@ fn stage(map: &ShardMap, survey: &Survey, (cache, shard): Shard) -> Stage {
         return Stage::Founded;
     }
     let latest = all.map(|it| it.latest_epoch).max().unwrap_or_default();
-    let has_log = |&server: &usize| {
+    let has_formed = all_have_logs(map, survey, (cache, shard), latest);
+    if has_formed { Stage::Formed(latest) } else { Stage::Forming }
+}
+
+/// Until then a replica's disk counts as lost, so a power cut would stop the shard.
+fn all_have_logs(map: &ShardMap, survey: &Survey, (cache, shard): Shard, epoch: Epoch) -> bool {
+    cache.shards[shard].iter().all(|&server| {
         let replica = survey.replica(&map.servers[server].name, &cache.name, shard);
-        replica.is_some_and(|it| it.epoch == latest && it.log_end.1 > 0)
-    };
-    if cache.shards[shard].iter().all(has_log) { Stage::Formed(latest) } else { Stage::Forming }
+        replica.is_some_and(|it| it.epoch == epoch && it.log_end.1 > 0)
+    })
 }
 
 /// Such a shard is neither founded here, nor can be.

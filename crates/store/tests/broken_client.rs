@@ -15,7 +15,7 @@ impl Shard {
         let member = roster.members[0];
         let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
         let mut replica = Replica::new(Recovery::new(settings, None, None), 1, Time::ZERO);
-        replica.begin_epoch(oncue_store::NewEpoch::FIRST, Time::ZERO).unwrap();
+        assert_eq!(replica.begin_epoch(oncue_store::NewEpoch::FIRST, Time::ZERO), Ok(()).into());
         let mut shard = Self { replica, now: Time::ZERO };
         shard.run_for_ms(2000);
         shard

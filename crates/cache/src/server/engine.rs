@@ -206,9 +206,14 @@ impl Engine {
                 });
             }
             Input::NewEpoch { slot, order, is_chosen, answer } => {
-                self.replicas.with_replica(slot, |replica| match is_chosen {
-                    true => answer.send(replica.begin_epoch(order, now).into()),
-                    false => answer.send(replica.await_epoch(order)),
+                self.replicas.with_replica(slot, |replica| {
+                    let result = match is_chosen {
+                        true => replica.begin_epoch(order, now),
+                        false => replica.await_epoch(order),
+                    };
+                    // The operator looks next, and would act on a status from before the order.
+                    self.shared.slots[slot].status.store(Some(Arc::new(replica.status(now))));
+                    answer.send(result)
                 });
             }
         }

@@ -19,6 +19,9 @@ pub(super) const OTHER_FOUNDING: &str = "the data folder and the map are of diff
 const UNFOUNDED_MAP: &str = "this server's map is a copy from before the founding; give it the \
     file that `oncue cluster found` changed, or run that again if it failed";
 
+const CHOSEN: &str = "it was chosen to begin an epoch, and waits for the other replicas to follow; \
+    start them, and see what they wait for. To choose again, restart this server";
+
 const DISK_FULL: &str =
     "a disk is full or does not respond; delete keys, or free space on the shard's servers";
 
@@ -93,8 +96,8 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         epoch: status.epoch,
         latest_epoch: status.latest_epoch,
         is_map_founded: slot.in_map.load().epoch.number > 0,
-        needs_operator: status.problem.as_ref().is_some_and(Problem::needs_operator),
-        has_diverged: status.problem == Some(Problem::Diverged),
+        needs_operator: status.problem_besides_disk.as_ref().is_some_and(Problem::needs_operator),
+        has_diverged: status.problem_besides_disk == Some(Problem::Diverged),
         log_end: (status.last_term, status.last_index),
         applied: status.applied,
         lag: status.lag,
@@ -143,6 +146,7 @@ fn explain(
         }
         Problem::ForeignMap => OTHER_FOUNDING.into(),
         Problem::CatchingUp => "it is catching up".into(),
+        Problem::Chosen => CHOSEN.into(),
         // No operator's command works without etcd either.
         _ if shared.is_map_in_doubt.load(Ordering::Relaxed)
             && (problem.needs_operator() || *problem == Problem::WaitingForMap) =>

@@ -117,11 +117,11 @@ fn two_empty_disks_wait_for_an_operator() {
         let begin = |server: usize, epoch| {
             let order = NewEpoch { epoch, roster: None, seen: replica.last_entry() };
             let address = cluster.map.servers[server].address;
-            block_on(admin::begin_epoch(&client, address, shard_id, order)).into_result().is_ok()
+            block_on(admin::begin_epoch(&client, address, shard_id, order)).into_result().ok()
         };
-        assert!(!begin(2, replica.epoch), "an epoch was begun twice");
-        assert!(!begin(0, epoch), "an empty replica passed for the one that was chosen");
-        wait_until("it is trusted", || begin(2, epoch));
+        assert!(begin(2, replica.epoch).is_none(), "an epoch was begun twice");
+        assert!(begin(0, epoch).is_none(), "an empty replica passed for the one that was chosen");
+        wait_until("it is trusted", || begin(2, epoch) == Some(true));
     }
     cluster.await_ready();
     check_round(&cluster, &session, 1);

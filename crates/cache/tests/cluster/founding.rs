@@ -30,7 +30,7 @@ fn begin(cluster: &Cluster) {
     let tell = || {
         admin::begin_epoch(&client, map.servers[0].address, map.shard_id(&map.caches[0], 0), order)
     };
-    wait_until("it has begun", || block_on(tell()).into_result().is_ok());
+    wait_until("it has begun", || block_on(tell()).into_result() == Ok(true));
 }
 
 fn finish(mut cluster: Cluster) {
@@ -132,12 +132,17 @@ fn servers_are_restarted_one_by_one_for_a_new_cache_and_then_it_is_founded() {
 }
 
 #[test]
-#[ignore = "known bug, at times: a-power-cut-just-after-a-founding-stops-a-shard"]
 fn a_power_cut_just_after_a_founding_stops_no_shard() {
-    for _ in 0..10 {
+    for is_forced in [false, true].repeat(5) {
         let mut cluster = Cluster::stopped(3, 1, |_| {});
         cluster.start_stopped();
         cluster.found().unwrap();
+        if is_forced {
+            let map = cluster.map.clone();
+            begin_again(&mut cluster, &map);
+        }
+        let mut replicas = (0..3).flat_map(|server| cluster.server(server).status());
+        assert!(replicas.all(|it| it.log_end.1 > 0), "it has not formed");
         cluster.stop_all();
         cluster.start_all();
     }

@@ -89,7 +89,6 @@ fn a_client_whose_map_names_no_founding_keeps_to_the_one_that_answered_it() {
     (0..3).for_each(|server| cluster.empty(server));
     cluster.start_stopped();
     cluster.found_on(Terms { force: true, ..Terms::default() }).unwrap();
-    cluster.await_ready();
     write(&cluster.session(), Write::set("key", "former"));
     cluster.stop_all();
     (0..3).for_each(|it| fs::rename(cluster.folder(it), cluster.folder(it + 10)).unwrap());

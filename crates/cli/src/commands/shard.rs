@@ -33,7 +33,8 @@ pub(crate) enum Command {
         /// The shard, as `status` names it.
         #[arg(value_name = "CACHE/NUMBER", value_parser = parse_shard)]
         shard: (String, usize),
-        /// The server to trust: the one whose log ends at the highest epoch, term and index.
+        /// The server to trust: the one whose log ends at the highest epoch, term and index. The
+        /// epoch does not count for one that was being filled. If another is better, it says so.
         #[arg(long, value_name = "NAME")]
         server: String,
         /// Accepts the loss.

@@ -100,7 +100,8 @@ impl Engine {
                 let (start_id, now) = (context.random.random::<u128>() as u64, context.store_now());
                 let mut replica = Replica::new(files.recover(settings), start_id, now);
                 if is_founding && rank == 0 {
-                    replica.begin_epoch(oncue_store::NewEpoch::FIRST, now).expect("it is new");
+                    let outcome = replica.begin_epoch(oncue_store::NewEpoch::FIRST, now);
+                    assert_eq!(outcome, Ok(()).into(), "it is new");
                 }
                 let shard_id = world.shard_id(Key::new(service, shard, 0));
                 engine.join(members.len(), (shard_id.into(), rank), replica);

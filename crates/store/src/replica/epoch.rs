@@ -10,7 +10,7 @@
 //! only the founding in each epoch tells the two apart. All that a replica knows is of one
 //! founding, and it takes no word from another.
 
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
@@ -144,20 +144,23 @@ impl Replica {
     }
 
     /// Makes this replica's log the start of an epoch. **Writes that it lacks are lost.**
-    pub fn begin_epoch(&mut self, order: NewEpoch, now: Time) -> Result<(), ReplicaChanged> {
+    ///
+    /// The result may be pending while a snapshot is written. Repeat the order then.
+    pub fn begin_epoch(&mut self, order: NewEpoch, now: Time) -> Poll<Result<(), ReplicaChanged>> {
         let NewEpoch { epoch, roster, seen } = order;
         self.now = now;
         if epoch == self.promises.epoch && self.is_half_founded() {
             self.recovery_election.forced_quorum = Some(self.settings.replicas);
             self.confirmation.is_given = true;
-            return Ok(());
+            return Poll::Ready(Ok(()));
         }
         let is_new = epoch > self.promises.epoch && self.could_be_latest(epoch);
         // The order may be late, and from a map that has since been replaced by a backup.
         let is_as_seen = self.promises.epoch == seen.0 && self.status(now).log_end() >= seen;
         if !is_new || !is_as_seen || !self.is_member() {
-            return Err(ReplicaChanged);
+            return Poll::Ready(Err(ReplicaChanged));
         }
+        ready!(self.prepare_snapshot_for_epoch());
         roster.into_iter().for_each(|roster| self.adopt(roster));
         self.become_suspect();
         let (from, index) = self.promises.inherited.unwrap_or((self.promises.epoch, u64::MAX));
@@ -165,7 +168,7 @@ impl Replica {
         let (disk, marks) = (Disk::Whole, Default::default());
         (self.promises.voted_out, self.promises.has_forked) = Default::default();
         self.promises = Promises { epoch, inherited, disk, marks, ..self.promises };
-        // The one on disk may be a leader's that came too late to be installed, and so is void now.
+        // So that the disk soon needs nothing that it has inherited.
         if self.log_end().index > 0 {
             self.save_snapshot_soon();
         }
@@ -178,7 +181,7 @@ impl Replica {
         self.confirmation.is_given = true;
         self.peers = Default::default();
         self.save_epoch();
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 
     /// Whether it began a shard, and has restarted before that formed. No client is served until

@@ -1,6 +1,7 @@
 //! Flushes, what waits for them, and compaction.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 use std::time::Duration;
 
 use raft::eraftpb::{Entry, MessageType};
@@ -63,6 +64,8 @@ pub(super) struct Saving {
     pub(super) bytes_since_snapshot: u64,
     pub(super) snapshot_job: Option<SnapshotJob>,
     snapshot_after: Time,
+    /// The index of the snapshot on disk if that is a leader's, which may not have been installed.
+    received_index: u64,
     /// The host has asked for a snapshot, or the last one failed.
     is_snapshot_wanted: bool,
 }
@@ -111,6 +114,10 @@ impl Replica {
         match self.saving.snapshot_job.take().expect("a snapshot was asked for") {
             SnapshotJob::Void => {}
             SnapshotJob::Received(snapshot) => {
+                if saved {
+                    self.promises.inherited = None;
+                    self.saving.received_index = snapshot.state.summary.index;
+                }
                 // In case it is not installed.
                 self.let_go(snapshot.state.table.clone());
                 self.install(saved.then_some(*snapshot));
@@ -122,6 +129,7 @@ impl Replica {
             SnapshotJob::Own { index, log_bytes, epoch } => {
                 self.promises.inherited = (epoch < self.promises.epoch).then_some((epoch, index));
                 self.saving.bytes_since_snapshot -= log_bytes;
+                self.saving.received_index = 0;
                 self.saving.compact_before = Some(index + 1);
                 self.saving.needed = true;
             }
@@ -299,16 +307,34 @@ impl Replica {
             self.settings.limits.log_on_disk_bytes.max(self.state.table.memory_bytes() / 2);
         // The replicas of a shard take turns, so that a majority's disks are seldom busy at once.
         let due = log_bytes > limit_bytes + limit_bytes / 8 * self.settings.rank as u64;
-        if (due || self.saving.is_snapshot_wanted)
-            && (self.life.trusted || self.is_learner())
-            && self.saving.snapshot_job.is_none()
-            && self.now >= self.saving.snapshot_after
-        {
+        if (due || self.saving.is_snapshot_wanted) && (self.life.trusted || self.is_learner()) {
+            self.start_snapshot();
+        }
+    }
+
+    fn start_snapshot(&mut self) {
+        if self.saving.snapshot_job.is_none() && self.now >= self.saving.snapshot_after {
             self.saving.is_snapshot_wanted = false;
             let (index, epoch) = (self.state.summary.index, self.promises.epoch);
+            let log_bytes = self.saving.bytes_since_snapshot;
             self.saving.snapshot_job = Some(SnapshotJob::Own { index, log_bytes, epoch });
             self.outputs.push_back(Output::SaveSnapshot(Box::new(self.snapshot())));
         }
+    }
+
+    /// A new epoch inherits one epoch's snapshots, up to what is applied, and voids any other. So
+    /// it must wait while the disk has, or is about to have, another in their place.
+    pub(super) fn prepare_snapshot_for_epoch(&mut self) -> Poll<()> {
+        let is_ahead = self.saving.received_index > self.state.summary.index;
+        if is_ahead {
+            self.start_snapshot();
+        }
+        let is_another_coming = match self.saving.snapshot_job {
+            Some(SnapshotJob::Own { .. }) => self.promises.inherited.is_some(),
+            Some(SnapshotJob::Received(_) | SnapshotJob::Void) => true,
+            None => false,
+        };
+        if is_ahead || is_another_coming { Poll::Pending } else { Poll::Ready(()) }
     }
 
     pub(super) fn snapshot(&self) -> Snapshot {

@@ -217,16 +217,6 @@ impl Replica {
         self.state.results.len() >= self.settings.limits.clients / 2
     }
 
-    /// A write needs the memory of every replica.
-    pub(super) fn has_memory_room(&self) -> bool {
-        self.room.memory
-            && self
-                .peers
-                .iter()
-                .filter_map(|peer| peer.present(self.now))
-                .all(|peer| peer.room.memory)
-    }
-
     /// Appends to the log as leader, at once. Returns whether it was appended.
     pub(super) fn propose(&mut self, action: Action) -> bool {
         self.open_span_if_due();

@@ -39,6 +39,8 @@ pub struct Status {
     pub is_filling: bool,
     /// What keeps it from reads or writes.
     pub problem: Option<Problem>,
+    /// The same, were its disk not full. Room alone would not end that one.
+    pub problem_besides_disk: Option<Problem>,
 }
 
 impl Status {
@@ -63,6 +65,8 @@ pub enum Problem {
     ForeignMap,
     /// It has what it needs, and will soon be ready.
     CatchingUp,
+    /// An operator has begun an epoch with it, and it waits for the others to follow.
+    Chosen,
     /// It cannot go on without the replicas of these ranks: too few of the rest are trusted.
     WaitingFor(Vec<usize>),
     /// Too few are trusted, and a move may have gone further than they know. Its newcomer, on this
@@ -106,6 +110,9 @@ impl Replica {
     pub fn status(&self, now: Time) -> Status {
         let ready = now < self.readable_until();
         let is_unheard = |&rank: &usize| self.leads() && self.peers[rank].present(now).is_none();
+        let problem_besides_disk = self.problem(ready);
+        let is_full = !self.own_room().disk && !self.are_snapshots_behind();
+        let is_in_shard = !self.has_foreign_map() && self.is_member();
         Status {
             ready,
             leads: self.leads(),
@@ -122,7 +129,11 @@ impl Replica {
             roster: self.roster(),
             unheard: self.peer_ranks().filter(is_unheard).collect(),
             is_filling: self.is_filling(),
-            problem: self.problem(ready),
+            problem: match is_full && is_in_shard {
+                true => Some(Problem::DiskFull),
+                false => problem_besides_disk.clone(),
+            },
+            problem_besides_disk,
         }
     }
 
@@ -143,14 +154,15 @@ impl Replica {
             Some(Problem::RuledOut)
         } else if !self.is_member() {
             Some(Problem::Joining)
-        } else if !self.own_room().disk && !self.are_snapshots_behind() {
-            Some(Problem::DiskFull)
         } else if is_map_behind && self.log_end().index > 0 {
             Some(Problem::MapLacksEpoch)
         } else if !self.is_in_current_epoch() {
             Some(Problem::WaitingForEpoch)
         } else if self.has_diverged() {
             Some(Problem::Diverged)
+        } else if !healthy && self.recovery_election.forced_quorum.is_some() {
+            // If it asked for an operator again, each new choice would undo the last.
+            Some(Problem::Chosen)
         } else if !healthy && self.has_lost_majority(&attendance) {
             Some(Problem::DisksLost(self.lost_disks(&attendance)))
         } else if !healthy && attendance.len() < self.settings.replicas {

@@ -43,7 +43,7 @@ impl Server {
         let mut replica =
             Replica::new(Recovery::new(settings, None, None), rank as u64, Time::ZERO);
         if rank == 0 {
-            replica.begin_epoch(NewEpoch::FIRST, Time::ZERO).unwrap();
+            assert_eq!(replica.begin_epoch(NewEpoch::FIRST, Time::ZERO), Ok(()).into());
         }
         let (inbox, busy_until, unflushed, flushing) = Default::default();
         Self { replica, costs, inbox, busy_until, unflushed, flushing }

@@ -1,6 +1,7 @@
 //! Founding, and an operator's choices.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use oncue_store::{Epoch, NewEpoch, Problem, ReplicaChanged};
 
@@ -98,7 +99,7 @@ fn a_replica_that_was_emptied_after_it_was_chosen_declines() {
     let (clock, epoch) = (world.clock(0), Epoch::FIRST.next(0).unwrap());
     assert_eq!(
         world.replica(0).begin_epoch(NewEpoch { epoch, roster: None, seen }, clock),
-        Err(ReplicaChanged)
+        Poll::Ready(Err(ReplicaChanged))
     );
 }
 
@@ -177,5 +178,79 @@ fn a_snapshot_of_given_up_writes_is_void_from_the_moment_of_the_choice() {
             world.settle();
             assert_eq!(value(&world), chosen, "seed {seed}");
         }
+    }
+}
+
+/// An operator who is asked for another choice makes one, and that would undo the first.
+#[test]
+fn a_replica_that_was_chosen_asks_for_no_other_choice_while_the_shard_forms_again() {
+    for empties_both in [false, true] {
+        let mut world = World::new(1, 3);
+        empty(&mut world, 1);
+        if empties_both {
+            empty(&mut world, 2)
+        } else {
+            world.crash(2)
+        }
+        world.run_ms(1_000);
+        let asks = |world: &World| problem(world, 0).is_some_and(|it| it.needs_operator());
+        assert!(asks(&world));
+        world.force(0);
+        while !world.status(1).unwrap().ready {
+            assert!(!asks(&world), "{:?}", problem(&world, 0));
+            world.run_ms(1);
+        }
+    }
+}
+
+/// Kills a server in the instant after its disk has taken the snapshot that it is writing, if any.
+fn expect_whole_after_a_kill(world: &mut World, rank: usize) {
+    let (before, last_index) =
+        (world.servers[rank].disk.snapshot.clone(), world.status(rank).unwrap().last_index);
+    world.run_ms(100);
+    world.servers[rank].finish_snapshot_unnoticed();
+    world.kill(rank);
+    world.start(rank);
+    let status = world.status(rank).unwrap();
+    assert!(before.is_some(), "its log is not compacted");
+    assert!(
+        status.disk == oncue_store::Disk::Whole && status.last_index >= last_index,
+        "{status:?}"
+    );
+}
+
+#[test]
+fn a_replica_that_is_chosen_again_does_not_void_the_snapshot_that_it_is_writing() {
+    let mut world = World::new(1, 3);
+    world.run_ms(4_000);
+    world.crash(2);
+    world.servers[0].snapshot_save_time = Duration::from_secs(10);
+    empty(&mut world, 1);
+    world.clients.writing = false;
+    world.run_ms(11_000);
+    world.force(0);
+    world.run_until("it goes on", |world| world.status(1).unwrap().ready);
+    world.crash(1);
+    world.force(0);
+    expect_whole_after_a_kill(&mut world, 0);
+}
+
+/// Replica 2 is being sent a snapshot, and its sender dies. It is chosen while it writes that, or
+/// once it has written it.
+#[test]
+fn a_chosen_replica_does_not_depend_on_a_leaders_snapshot_that_it_has_voided() {
+    for wait_ms in [0, 130_000] {
+        let mut world = World::new(1, 3);
+        world.run_ms(4_000);
+        world.kill(2);
+        world.run_ms(30_000);
+        world.servers[2].snapshot_save_time = Duration::from_secs(120);
+        world.start(2);
+        world.run_until("it writes one", |world| world.servers[2].snapshot_saved_at > world.now);
+        (0..2).for_each(|rank| world.crash(rank));
+        world.clients.writing = false;
+        world.run_ms(wait_ms);
+        world.force(2);
+        expect_whole_after_a_kill(&mut world, 2);
     }
 }

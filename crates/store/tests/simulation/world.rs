@@ -93,7 +93,13 @@ impl World {
         let map = (wish.map_or(recorded, |wish| status.roster.cancelling(wish, epoch)), None);
         let (clock, seen) = (self.clock(index), status.log_end());
         let order = NewEpoch { epoch, roster: Some(map.0), seen };
-        self.replica(index).begin_epoch(order, clock).unwrap();
+        let outcome = self.replica(index).begin_epoch(order, clock);
+        if outcome.is_pending() {
+            // An operator gives the order again.
+            self.run_ms(100);
+            return self.force(index);
+        }
+        assert_eq!(outcome, Ok(()).into());
         self.roster = map.0;
         for server in &mut self.servers {
             server.epoch = epoch;

@@ -229,7 +229,6 @@ fn a_stayer_that_dies_once_a_move_is_agreed_stops_no_shard() {
 /// Like any reboot beside a dead replica, this needs an operator. No saved write is lost, but no
 /// replica can know that.
 #[test]
-#[ignore = "known bug, at times: a-trusted-shard-stays-stopped-in-a-move"]
 fn a_stayer_that_dies_as_the_newcomer_reboots_stops_the_shard_and_loses_nothing() {
     with_and_without_proofs(|bring_back| {
         let Some(mut trial) = Trial::start_fleet(Home::Etcd, false) else { return };
