@@ -6,8 +6,13 @@
 
 **Cause.** A remote's status is known by its response's headers. One that comes in trailers has neither those nor a source, and is the same in every way as a handler's own.
 
-**Fix.** **It is open.** No sign is left to tell the two by. The one fix is to turn every `UNAVAILABLE` of a write but `busy()` into `INTERNAL`, a handler's own too, and so break the promise that a service's statuses pass unchanged. That is untried.
+**Fix.** The write no longer runs again by gRPC's retries. A write's `UNAVAILABLE` that is not `busy()` now follows the response's headers, where it took their place, and a client or a proxy never retries a call whose headers have come.
+The status itself is unchanged. In the first case, unary or streaming, the write now runs once. `grpc-retry-pushback-ms` would add to the handler's metadata, so it was not used.
 
-**Test.** `a_write_that_has_run_passes_no_unavailable_on_from_another_transports_trailers`, which is expected to fail.
+**The code is open**, and [no fix can reach it](../../docs/promises.md#where-unavailable-cannot-be-helped) while a handler's own statuses pass unchanged.
+One sign was tried on real processes: the metadata of a status from trailers has spare room, where `grpc-status` and `grpc-message` were. It had room for 2 fields and held none, and a plain `Status::unavailable` has room for none.
+But a handler's own had room for 6 once a field had been put in and taken out, or it can reserve 2. With one more trailer the remote's had room for 3 and held one, much like any status with metadata. So the sign would change some handlers' own codes, and miss some remotes'.
 
-**Cost.** None yet.
+**Test.** `a_write_that_has_run_is_unavailable_only_after_its_headers`. For the code, `a_write_that_has_run_passes_no_unavailable_on_from_another_transports_trailers`, which is expected to fail.
+
+**Cost.** A handler's or an interceptor's own `UNAVAILABLE` for a write is not retried either, even if it has changed nothing. It can return `busy()`. Such a response is one frame longer.

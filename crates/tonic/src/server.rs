@@ -109,6 +109,9 @@ async fn handle(
     for fields in [&mut response.headers, &mut response.trailers] {
         status::own_up(fields, kind == Kind::Write);
     }
+    if kind == Kind::Write {
+        status::forbid_retry(&mut response);
+    }
     Ok(response.encode())
 }
 

@@ -12,6 +12,8 @@ use http::{HeaderMap, HeaderName, HeaderValue};
 use oncue::{ErrorKind, Unanswered};
 use tonic::{Code, Status};
 
+use crate::envelope::Envelope;
+
 /// A channel puts this in the metadata of a service's `UNAVAILABLE`. tonic keeps it through a `?`,
 /// so a server can tell that status from one that its own handler has made.
 pub const PASSED_ON_KEY: HeaderName = HeaderName::from_static("oncue-passed-on");
@@ -43,8 +45,12 @@ pub(crate) fn is_busy(status: &Status) -> bool {
     status.source().is_some_and(|source| source.is::<Unchanged>())
 }
 
+fn is_unavailable(fields: &HeaderMap) -> bool {
+    fields.get(Status::GRPC_STATUS).is_some_and(|code| code == "14")
+}
+
 pub(crate) fn mark_if_unavailable(fields: &mut HeaderMap) {
-    if fields.get(Status::GRPC_STATUS).is_some_and(|code| code == "14") {
+    if is_unavailable(fields) {
         fields.insert(PASSED_ON_KEY, HeaderValue::from_static("1"));
     }
 }
@@ -76,6 +82,18 @@ pub(crate) fn own_up(fields: &mut HeaderMap, is_write: bool) {
             status.message()
         );
         let _ = Status::internal(message).add_header(fields);
+    }
+}
+
+/// A write's `UNAVAILABLE` that looks like its handler's own may yet be from a nested call's
+/// trailers. gRPC never retries a call whose headers have come, so the status follows them.
+pub(crate) fn forbid_retry(response: &mut Envelope) {
+    if is_unavailable(&response.headers) && response.trailers.is_empty() && response.body.is_empty()
+    {
+        std::mem::swap(&mut response.headers, &mut response.trailers);
+        response
+            .headers
+            .extend(response.trailers.remove(CONTENT_TYPE).map(|it| (CONTENT_TYPE, it)));
     }
 }
 

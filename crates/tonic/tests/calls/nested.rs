@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 use std::time::Duration;
 
-use oncue::Context;
-use oncue_tonic::{busy, page, unchanged};
+use bytes::Bytes;
+use oncue::{Context, Host};
+use oncue_tonic::{WholeBody, busy, page, unchanged};
 use oncue_tonic_fixture::Note;
 use oncue_tonic_fixture::notes_client::NotesClient;
 use tonic::{Code, Request, Response, Status};
@@ -94,22 +95,23 @@ async fn a_write_that_has_run_never_passes_unavailable_on_and_a_read_does() {
             let mut leaf = leaf.clone();
             async move { tokio::spawn(async move { leaf.put(note("")).await }).await.unwrap() }
         });
-        let mut notes = connect(&caller, &middle);
-        let status = notes.put(note("")).await.unwrap_err();
-        assert!(
-            status.code() == Code::Internal && status.message().contains("has run"),
-            "{status}"
-        );
-        assert_eq!(notes.get(note("")).await.unwrap_err().code(), Code::Unavailable);
+        check_that_only_a_read_is_unavailable(&caller, &middle).await;
     }
 }
 
-/// Gives every call the same response with no body, as a server or a proxy does over HTTP/2.
+async fn check_that_only_a_read_is_unavailable(caller: &Host, middle: &Host) {
+    let mut notes = connect(caller, middle);
+    assert_eq!(notes.get(note("")).await.unwrap_err().code(), Code::Unavailable);
+    let status = notes.put(note("")).await.unwrap_err();
+    assert!(status.code() == Code::Internal && status.message().contains("has run"), "{status}");
+}
+
+/// Gives every call the same response, as a server or a proxy does over HTTP/2.
 #[derive(Clone)]
-struct Remote(http::Response<()>);
+struct Remote(fn() -> http::Response<WholeBody>);
 
 impl tower_service::Service<http::Request<tonic::body::Body>> for Remote {
-    type Response = http::Response<tonic::body::Body>;
+    type Response = http::Response<WholeBody>;
     type Error = Status;
     type Future = Ready<Result<Self::Response, Status>>;
 
@@ -118,39 +120,34 @@ impl tower_service::Service<http::Request<tonic::body::Body>> for Remote {
     }
 
     fn call(&mut self, _: http::Request<tonic::body::Body>) -> Self::Future {
-        ready(Ok(self.0.clone().map(|()| tonic::body::Body::empty())))
+        ready(Ok(self.0()))
     }
+}
+
+/// Its handler calls `remote` with tonic's client, and returns what that gives.
+fn in_front_of(remote: Remote) -> Host {
+    serve(move |_| {
+        let mut leaf = NotesClient::new(remote.clone());
+        async move { leaf.get(note("")).await }
+    })
 }
 
 #[tokio::test]
 async fn a_write_that_has_run_never_passes_unavailable_on_from_another_transport() {
-    let of_proxy = http::Response::builder().status(503).body(()).unwrap();
-    for response in [Status::unavailable("down").into_http(), of_proxy] {
-        let leaf = NotesClient::new(Remote(response));
-        let middle = serve(move |_| {
-            let mut leaf = leaf.clone();
-            async move { leaf.get(note("")).await }
-        });
-        let caller = caller();
-        let mut notes = connect(&caller, &middle);
-        let status = notes.put(note("")).await.unwrap_err();
-        assert!(
-            status.code() == Code::Internal && status.message().contains("has run"),
-            "{status}"
-        );
-        assert_eq!(notes.get(note("")).await.unwrap_err().code(), Code::Unavailable);
+    let proxy =
+        Remote(|| http::Response::builder().status(503).body(WholeBody::default()).unwrap());
+    for remote in [Remote(|| Status::unavailable("down").into_http()), proxy] {
+        check_that_only_a_read_is_unavailable(&caller(), &in_front_of(remote)).await;
     }
 }
 
-/// tonic's client makes such a status of the trailers that follow a message.
 #[tokio::test]
 #[ignore = "known bug: unavailable-after-a-nested-message-is-passed-on"]
 async fn a_write_that_has_run_passes_no_unavailable_on_from_another_transports_trailers() {
-    let middle = serve(|_| async {
-        let trailers = [(Status::GRPC_STATUS, http::HeaderValue::from_static("14"))];
-        Err(Status::from_header_map(&trailers.into_iter().collect()).unwrap())
-    });
-    let caller = caller();
-    let status = connect(&caller, &middle).put(note("")).await.unwrap_err();
-    assert_eq!(status.code(), Code::Internal);
+    let middle = in_front_of(Remote(|| {
+        let mut body = WholeBody { data: Bytes::from_static(&[0; 5]), ..WholeBody::default() };
+        Status::unavailable("down").add_header(&mut body.trailers).unwrap();
+        http::Response::new(body)
+    }));
+    check_that_only_a_read_is_unavailable(&caller(), &middle).await;
 }

@@ -55,11 +55,14 @@ async fn a_status_keeps_its_message_details_and_metadata() {
         metadata.insert("retry", "never".parse().unwrap());
         Err(Status::with_details_and_metadata(Code::Unavailable, "☂\n", "why".into(), metadata))
     });
-    let status = connect(&caller(), &server).get(note("")).await.unwrap_err();
-    assert_eq!((status.code(), status.message()), (Code::Unavailable, "☂\n"));
-    assert_eq!(status.details(), b"why");
-    assert_eq!(status.metadata().get("retry").unwrap(), "never");
-    assert!(status.source().is_none(), "only a call that oncue itself ended has a source");
+    let caller = caller();
+    let mut notes = connect(&caller, &server);
+    for status in [notes.get(note("")).await, notes.put(note("")).await].map(Result::unwrap_err) {
+        assert_eq!((status.code(), status.message()), (Code::Unavailable, "☂\n"));
+        assert_eq!(status.details(), b"why");
+        assert_eq!(status.metadata().get("retry").unwrap(), "never");
+        assert!(status.source().is_none(), "only a call that oncue itself ended has a source");
+    }
 }
 
 #[tokio::test]
