@@ -8,9 +8,15 @@ A running gateway does the same to a response that still has no window when its 
 **Cause.** A response that has begun cannot be replaced by a status, and a client's library calls the end of a connection `UNAVAILABLE`.
 At a stop the process ends after 22 s. The client's next frame then resets the connection, and the kernel drops the outcomes that it holds.
 
-**Fix.** **It is open.** Later calls no longer run, and a running gateway waits for a slow reader. A response that waits for its window could be ended with RST_STREAM, but hyper gives no way to send one once it has the whole body.
-To write it past hyper is untried. Nothing can overtake bytes that are already in the socket, so a process that must end cannot save those outcomes.
+**Fix.** The gateway follows which streams neither side has ended. When hyper is done with a connection, for any reason, each of those gets an RST_STREAM that is written past it, and that clients give as `INTERNAL`.
+If the socket filled in the midst of a frame, hyper first hands over the rest of that. A gateway that stops no longer ends after 22 s, but when its connections have, each by its own limits.
+On real processes, writes that had run and were `UNAVAILABLE` fell from 3 to 0 in the first case, from 20 to 0 behind four responses of 3 MB, from 2 to 0 at a stop with TLS, and from 1 to 0 at a stop with a small window.
 
-**Test.** `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, which is expected to fail.
+**What is open.** A client that has been cut off has 60 s for room in its socket, as long again for the resets, and then 60 s to read on, or 40 s if it sends nothing. One that is slower still loses its outcomes, and so does one whose gateway is killed first.
+So does one that has sent nothing for 80 s, since the gateway's ping waits behind its responses. [No bounded wait serves every reader](../../docs/promises.md#where-unavailable-cannot-be-helped).
 
-**Cost.** None yet.
+**Test.** `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
+For what is open, `a_write_has_an_outcome_however_long_its_client_takes_to_read`, which is expected to fail.
+
+**Cost.** A stop takes about 60 s if a client is frozen or gone, and up to 200 s if one reads slowly, where it took 22. A slow reader that is cut off can keep its place, and one frame's memory, for 60 s more.
+A call that is reset has no message that says why, and may have been one that the gateway had refused.

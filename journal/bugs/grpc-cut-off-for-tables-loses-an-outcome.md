@@ -11,5 +11,5 @@ It is asked to leave as the others are, and the last GOAWAY says that those stre
 
 **Test.** `a_client_whose_tables_outgrow_the_memory_opens_no_more_calls_and_learns_its_outcomes`, which takes the place of the test that asked for the cut-off, and `nothing_of_a_late_stream_passes_before_the_last_go_away`.
 
-**Cost.** Such a connection may keep its tables for 80 s and not 2, [if it has a call open](silent-grpc-connections-keep-full-tables.md), and the gateway refuses calls for as long as tables fill it. Its new calls wait up to a second for the GOAWAY.
+**Cost.** Such a connection may keep its tables for 80 s and not 2, [if it has a call open](silent-grpc-connections-keep-full-tables.md), and the gateway refuses calls for as long as tables fill it. [That is now 5 s](open-grpc-calls-keep-full-tables.md). Its new calls wait up to a second for the GOAWAY.
 Their bodies use up the connection's window meanwhile, so an earlier request that is still being sent may wait for its deadline. It has then not run.

@@ -10,7 +10,7 @@ h2 0.4.21 ignores a later stream's other frames, but takes that one as an error 
 
 **Fix.** From that answer on, `Door` gives the frames of later streams a kind that has no meaning, so HTTP/2 skips them. Only their DATA passes, so that the connection's window is given back. Such streams no longer count as malformed.
 
-**What is left.** A response that has begun, and is still unfinished when a connection's time to leave is over, ends with the connection. The client's library calls that `UNAVAILABLE`. [That is open](a-begun-grpc-response-is-lost-with-its-connection.md).
+**What was left.** A response that had begun, and was still unfinished when a connection's time to leave was over, ended with the connection, as `UNAVAILABLE`. [It is now reset](a-begun-grpc-response-is-lost-with-its-connection.md).
 
 **Test.** `calls_that_cross_the_last_go_away_cost_no_other_its_outcome`, `streams_are_let_in_until_the_last_ping_is_answered_however_the_bytes_are_cut`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Every connection that was asked to leave for its tables had 80 s, even one that had no outcome to lose.
 
-**Fix.** Such a connection is cut off a second after it was asked, or later, once it has for a second had no call open and no response unsent. One that [keeps a call open](open-grpc-calls-keep-full-tables.md) still has 80 s.
+**Fix.** Such a connection is cut off a second after it was asked, or later, once it has for a second had no call open and no response unsent. One that [keeps a call open](open-grpc-calls-keep-full-tables.md) had 80 s until a later fix.
 
 **Test.** `a_silent_client_with_no_call_open_soon_loses_its_tables`. Two checks that `c143eef` had dropped are back, as `a_client_that_keeps_its_tables_and_a_call_open_is_cut_off_in_the_end` and `the_tables_of_a_silent_client_do_not_wait_for_its_call_to_end`.
 

@@ -1,7 +1,7 @@
 # The gRPC gateway cut off a client that read slowly, and small writes that had run were `UNAVAILABLE`
 
 **How it showed.** Stock grpcio read steadily at 100 KB/s, and made a small write each second. Behind two responses of 4 MB, 18 and 21 of 29 writes had run and ended as `UNAVAILABLE`. Now none does.
-Behind one of 3 MB, with a SIGTERM after 2 s, it was 22, of which 20 were taken after the signal. Now it is the large one and two small ones, which [is still open](a-begun-grpc-response-is-lost-with-its-connection.md).
+Behind one of 3 MB, with a SIGTERM after 2 s, it was 22, of which 20 were taken after the signal. That left the large one and two small ones, which [a later fix saves](a-begun-grpc-response-is-lost-with-its-connection.md).
 
 **Found by** a tester of `c143eef`. It is older than that.
 

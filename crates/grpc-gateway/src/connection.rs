@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::Gateway;
 use crate::forward::Client;
 use crate::intake::Intake;
+use crate::memory::Charge;
 
 /// Enough for several pages at once on one connection.
 pub(crate) const STREAMS_MAX: u32 = 1024;
@@ -69,8 +70,18 @@ async fn speak(
         read = timeout(patience, stream.read_exact(&mut preface)) => read??,
         _ = leaving.changed() => return Ok(()),
     };
-    let intake = Intake::new(&preface, &mut stream, Arc::clone(&client));
-    serve(gateway, intake, client, leaving).await?;
+    let mut intake = Intake::new(&preface, &mut stream, Arc::clone(&client));
+    let ending = serve(gateway, &mut intake, Arc::clone(&client), leaving).await;
+    let last_words = intake.last_words();
+    if last_words.is_empty() {
+        ending?;
+    } else {
+        // They take the place of a response that was charged for, so they cannot be refused.
+        let charge = Charge::new(&client.account);
+        charge.add_to_response(last_words.len());
+        timeout(3 * patience, stream.write_all(&last_words)).await??;
+    }
+    drop(last_words);
     timeout(3 * patience, linger(stream, patience)).await?
 }
 
@@ -108,7 +119,7 @@ async fn serve(
             .serve_connection(TokioIo::new(stream), forward)
     );
     let (moment, drain) = (patience / MOMENTS, gateway.limits.drain);
-    let (mut drained_at, mut is_stopping) = (None::<Instant>, false);
+    let (mut drained_at, mut is_stopping, mut shuts_all_out) = (None::<Instant>, false, false);
     let mut idleness = Idleness::new(gateway);
     let reason = loop {
         let (look_at, mut only_hoards) = (Instant::now() + moment, false);
@@ -125,8 +136,10 @@ async fn serve(
                     client.takes_no_streams.store(true, Relaxed);
                 }
                 let makes_way = idleness.should_make_way(gateway, client.calls_if_idle());
-                // One that has done nothing wrong may finish even its longest calls.
-                let for_tables = client.account.should_give_up_tables().then(|| drain + TIMEOUT_MAX);
+                // It may finish even its longest calls, unless nobody can make one meanwhile.
+                shuts_all_out |= client.account.shuts_all_out();
+                let time = if shuts_all_out { patience / 4 } else { drain + TIMEOUT_MAX };
+                let for_tables = client.account.should_give_up_tables().then_some(time);
                 let is_idle = idleness.since.elapsed() >= moment && client.account.charges() == 0;
                 only_hoards = for_tables.is_some() && drained_at.is_some() && is_idle;
                 makes_way.then_some(drain).or(for_tables)
@@ -149,15 +162,26 @@ async fn serve(
     tracing::debug!(client = ?client.address, reason, "a connection is cut off");
     client.answer_all();
     connection.as_mut().graceful_shutdown();
-    // Those answers need no window, but a slow reader's socket may have no room for them yet.
-    // The kernel ends the connection sooner if the client takes nothing at all.
-    for _ in 0..3 * MOMENTS {
+    finish(connection, &client, moment, if shuts_all_out { 1 } else { 3 * MOMENTS }).await
+}
+
+/// The last answers need no window, but a slow reader's socket may have no room for them yet.
+/// The kernel ends the connection sooner if the client takes nothing at all.
+async fn finish(
+    mut connection: impl Future<Output = hyper::Result<()>> + Unpin,
+    client: &Client,
+    moment: Duration,
+    moments: u32,
+) -> Ending {
+    for _ in 0..moments {
         if let Ok(ending) = timeout(moment, &mut connection).await {
             return Ok(ending?);
         } else if !client.is_write_blocked.load(Relaxed) {
-            break;
+            return Ok(());
         }
     }
+    client.takes_no_frames.store(true, Relaxed);
+    let _ = timeout(moment, connection).await;
     Ok(())
 }
 

@@ -105,8 +105,8 @@ impl Door {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::frames::RESET;
 
-    const RESET: u8 = 3;
     const WINDOW_UPDATE: u8 = 8;
 
     fn frame(kind: u8, flags: u8, stream: u8) -> [u8; 11] {

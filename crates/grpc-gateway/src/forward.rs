@@ -53,6 +53,8 @@ pub(crate) struct Client {
     pub(crate) takes_no_streams: AtomicBool,
     /// Its socket had no room for what HTTP/2 last wrote.
     pub(crate) is_write_blocked: AtomicBool,
+    /// HTTP/2 is to finish the frame that it is writing, and start no other.
+    pub(crate) takes_no_frames: AtomicBool,
 }
 
 impl Client {
@@ -70,6 +72,7 @@ impl Client {
             is_closing: watch::Sender::new(false),
             takes_no_streams: AtomicBool::new(false),
             is_write_blocked: AtomicBool::new(false),
+            takes_no_frames: AtomicBool::new(false),
         }
     }
 

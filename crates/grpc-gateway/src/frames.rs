@@ -5,6 +5,7 @@ pub(crate) const KIND_AT: usize = 3;
 
 pub(crate) const DATA: u8 = 0;
 pub(crate) const HEADERS: u8 = 1;
+pub(crate) const RESET: u8 = 3;
 pub(crate) const PING: u8 = 6;
 pub(crate) const GO_AWAY: u8 = 7;
 pub(crate) const CONTINUATION: u8 = 9;
@@ -37,6 +38,15 @@ pub(crate) struct Cutter {
 impl Cutter {
     pub(crate) fn after(preface_bytes: usize) -> Self {
         Self { bytes_left: preface_bytes, ..Self::default() }
+    }
+
+    /// Of the payload that is passing.
+    pub(crate) fn bytes_left(&self) -> usize {
+        self.bytes_left
+    }
+
+    pub(crate) fn is_between_frames(&self) -> bool {
+        self.bytes_left == 0 && self.next_bytes == 0
     }
 
     /// Gives `hear` an empty piece as each frame begins, and then the pieces of its payload.

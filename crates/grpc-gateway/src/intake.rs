@@ -17,6 +17,7 @@ use crate::door::Door;
 use crate::forward::Client;
 use crate::frames::HEADERS;
 use crate::tables::Tables;
+use crate::unfinished::Unfinished;
 
 /// A frame begins with three bytes of length and one of kind. Its flags and its stream follow.
 const FRONT_BYTES: usize = 4;
@@ -35,6 +36,7 @@ pub(crate) struct Intake<Stream> {
     client: Arc<Client>,
     frames: Frames,
     tables: Tables,
+    unfinished: Unfinished,
     /// What has been read from the stream, and not yet let in.
     held_back: Bytes,
     door: Door,
@@ -91,6 +93,7 @@ impl<Stream> Intake<Stream> {
             client,
             frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
             tables: Tables::new(preface.len()),
+            unfinished: Unfinished::new(preface.len()),
             held_back: Bytes::copy_from_slice(preface),
             door: Door::new(preface.len()),
             sifted: Vec::new(),
@@ -99,6 +102,11 @@ impl<Stream> Intake<Stream> {
             has_paused: false,
             is_after_turn: false,
         }
+    }
+
+    /// What gives an outcome to the calls that HTTP/2 has left with none.
+    pub(crate) fn last_words(mut self) -> Vec<u8> {
+        std::mem::take(&mut self.unfinished).last_words()
     }
 
     /// Waits until the last stream is charged for within the limit, or its answer has left.
@@ -138,6 +146,7 @@ impl<Stream> Intake<Stream> {
     fn note_sent(&mut self, bytes: &[u8]) {
         self.tables.note_sent(bytes);
         self.door.note_sent(bytes);
+        self.unfinished.note_sent(bytes);
     }
 
     fn note_write<T>(&mut self, context: &Context<'_>, written: Poll<T>) -> Poll<T> {
@@ -207,6 +216,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
             }
             this.sifted = this.door.sift(&buffer.filled()[start..]);
             this.tables.note_received(&this.sifted);
+            this.unfinished.note_received(&this.sifted);
             buffer.set_filled(start);
         }
         let rest = this.sifted.split_off(this.sifted.len().min(buffer.remaining()));
@@ -221,6 +231,9 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Intake<Stream> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if self.client.takes_no_frames.load(Relaxed) {
+            return Poll::Ready(self.unfinished.keep_rest_of_frame(bytes));
+        }
         let written = Pin::new(&mut self.stream).poll_write(context, bytes);
         if let Poll::Ready(Ok(count)) = written {
             self.note_sent(&bytes[..count]);
@@ -233,6 +246,10 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Intake<Stream> {
         context: &mut Context<'_>,
         pieces: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.client.takes_no_frames.load(Relaxed) {
+            let first = pieces.iter().find(|piece| !piece.is_empty());
+            return self.poll_write(context, first.map_or(&[], |piece| piece));
+        }
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, pieces);
         if let Poll::Ready(Ok(mut left)) = written {
             for piece in pieces {
@@ -254,6 +271,10 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Intake<Stream> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        // The last words are yet to be written.
+        if !self.unfinished.is_empty() || self.client.takes_no_frames.load(Relaxed) {
+            return Poll::Ready(Ok(()));
+        }
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

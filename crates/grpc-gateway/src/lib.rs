@@ -12,6 +12,7 @@ mod intake;
 mod memory;
 mod tables;
 mod tls;
+mod unfinished;
 mod unread;
 mod unsent;
 
@@ -68,7 +69,7 @@ struct Gateway {
 }
 
 /// Forwards the calls of `listener`'s clients through `channel`. Once `stop` comes it tells them to
-/// go elsewhere, and returns when their calls have ended.
+/// go elsewhere, and returns when their calls have ended and they have had time to read of that.
 ///
 /// Clients can call whatever `channel` can locate.
 pub async fn serve(
@@ -108,7 +109,6 @@ pub async fn serve(
         }
     }
     drop((listener, leave));
-    // Each connection has a moment to answer its last calls, and its client one to read that.
-    let limit = limits.drain + 2 * limits.patience / connection::MOMENTS;
-    let _ = tokio::time::timeout(limit, connections.join_all()).await;
+    // Each has its own limits. To end sooner would lose the outcomes that are in their sockets.
+    connections.join_all().await;
 }

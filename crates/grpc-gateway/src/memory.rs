@@ -74,6 +74,12 @@ impl Account {
         self.is_overgrown() || is_crowded && self.table_bytes.load(Relaxed) > 0
     }
 
+    /// Whether it is charged for tables, and those alone leave room for no call of anybody's.
+    pub(crate) fn shuts_all_out(&self) -> bool {
+        let is_full = self.memory.table_bytes.load(Relaxed) > self.memory.limit_bytes;
+        is_full && self.table_bytes.load(Relaxed) > 0
+    }
+
     fn add(&self, bytes: usize, limit_bytes: usize) -> bool {
         let held_bytes = self.held_bytes.fetch_add(bytes, Relaxed) + bytes;
         let used_bytes = self.memory.used_bytes.fetch_add(bytes, Relaxed) + bytes;

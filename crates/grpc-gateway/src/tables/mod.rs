@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use self::hpack::Hpack;
 use crate::connection::STREAMS_MAX;
-use crate::frames::Cutter;
+use crate::frames::{Cutter, RESET};
 
 /// About what a stream takes in the tables, and how many are free: those of a large page.
 const STREAM_BYTES: usize = 640;
@@ -23,8 +23,6 @@ const BUFFERS_FREE: usize = 24;
 /// HTTP/2 remembers this many of the streams that it has reset, for this long.
 const RESETS_MAX: usize = 2 * STREAMS_MAX as usize;
 const RESET_TIME: Duration = Duration::from_secs(5);
-
-const RESET: u8 = 3;
 
 pub(crate) struct Tables {
     received: Cutter,
