@@ -21,7 +21,7 @@ If that is after 2.7 s, the seed runs again with the same faults, and a load tha
 **Test.** `a_cheap_method_that_turns_slow_is_soon_known_to_be_long` and `a_seed_with_three_slowdowns_at_once`, which without the fix says "host 0 has not caught up".
 
 **Cost.** One more load for each run and each look at whether a turn is long, from the cache line of the mean; not measured. Until a method is known to be long it can still hold every core.
-If short runs come between the long ones, that is still left to the mean.
+If short calls come between the long ones, that is still left to the mean. [A long call's own short turns](an-async-method-that-turns-slow-takes-every-core.md) no longer count as such.
 
 ## What is still open
 

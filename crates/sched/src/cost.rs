@@ -2,10 +2,30 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use crate::tuning::{
     FIRST_COST, HALF_WAIT, LONG_RUNS_IN_A_ROW, MEAN_OF_RUNS, OUTLIER_FACTOR, REVIEW_EVERY,
 };
+
+/// Where a turn stands in its call. The default is for a call that has only the one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Course {
+    /// How many turns came before it.
+    pub earlier_turns: u32,
+    /// How long those took together.
+    pub earlier_time: Duration,
+    /// Whether the handler now waits, and will have another.
+    pub goes_on: bool,
+}
+
+impl Course {
+    /// That of the next turn, if this one `took` so long.
+    pub fn after(self, took: Duration) -> Self {
+        let earlier_turns = self.earlier_turns.saturating_add(1);
+        Self { earlier_turns, earlier_time: self.earlier_time + took, goes_on: false }
+    }
+}
 
 /// A moving mean, which all cores share. It starts as the plain mean of the first runs. After
 /// those, one run is learned from in each review's worth of work, so that a cheap method's mean
@@ -13,7 +33,7 @@ use crate::tuning::{
 pub(crate) struct Cost {
     mean_ns: AtomicU64,
     first_runs: AtomicU32,
-    /// How many of the latest runs were long, without a short one between them.
+    /// How many long runs there have been since a call ended whose turns were short on average.
     long_runs: AtomicU32,
 }
 
@@ -36,10 +56,18 @@ impl Cost {
         self.long_runs.load(Relaxed) >= LONG_RUNS_IN_A_ROW
     }
 
-    /// Takes every run, but writes only if that changes something.
-    pub(crate) fn note_run(&self, is_long: bool) {
+    /// Takes every run, but writes only if that changes something. A slow handler that awaits has
+    /// short turns too, so only a whole call can show that its method is cheap again. And one that
+    /// has had many short turns is not slow for having met a stall.
+    pub(crate) fn note_run(&self, took: Duration, course: Course, short_max: Duration) {
+        let so_far = course.after(took);
+        let is_long_call = so_far.earlier_time > short_max.saturating_mul(so_far.earlier_turns);
         let before = self.long_runs.load(Relaxed);
-        let after = if is_long { (before + 1).min(LONG_RUNS_IN_A_ROW) } else { 0 };
+        let after = match is_long_call {
+            true if took > short_max => (before + 1).min(LONG_RUNS_IN_A_ROW),
+            false if !course.goes_on => 0,
+            _ => before,
+        };
         if after != before {
             self.long_runs.store(after, Relaxed);
         }

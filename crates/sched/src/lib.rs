@@ -24,6 +24,7 @@ pub mod tuning;
 mod visit;
 
 pub use capacity::Reviewer;
+pub use cost::Course;
 pub use directory::{Describe, list_methods};
 pub use overhead::Overhead;
 pub use picker::Picker;

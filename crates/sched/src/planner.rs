@@ -7,7 +7,7 @@ use oncue_proto::{Claim, Job, Time, Workers};
 use crate::picker::Picker;
 use crate::queue::too_late_at;
 use crate::tuning::{BUSY_TAKE_OVER_AFTER, IDLE_SCAN_EVERY, MERGE_WINDOW, TAKE_OVER_AFTER};
-use crate::{Choice, Lanes, Presence, Scheduler, Work};
+use crate::{Choice, Course, Lanes, Presence, Scheduler, Work};
 
 /// One pass over the other lanes, to find those that need help.
 pub struct Scan {
@@ -234,12 +234,12 @@ impl Planner {
         self.last_service.replace(service).is_some_and(|last| last != service)
     }
 
-    /// Ends that turn. If the handler did not run, nothing is learned of its cost.
+    /// Ends that turn. It has no course if the handler did not run, and then nothing is learned.
     #[inline]
     pub fn end_turn(
         &mut self,
         claim: Claim,
-        (took, has_run): (Duration, bool),
+        (took, course): (Duration, Option<Course>),
         scheduler: &Scheduler,
         presence: &Presence,
     ) {
@@ -249,7 +249,10 @@ impl Planner {
         }
         self.picker.charge(claim.target.service, took);
         self.was_away = took > MERGE_WINDOW;
-        if has_run { scheduler.settle(claim, took) } else { scheduler.release(claim) }
+        match course {
+            Some(course) => scheduler.settle_turn(claim, took, course),
+            None => scheduler.release(claim),
+        }
     }
 
     /// Records time that `service` had without a claim: the rest of a turn that was cut short.

@@ -9,7 +9,7 @@ use crossbeam_utils::CachePadded;
 use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
 
 use crate::Lending;
-use crate::cost::Cost;
+use crate::cost::{Cost, Course};
 use crate::directory::{Describe, Directory};
 use crate::ledger::{COMMITMENTS, Ledger};
 use crate::long_turns::LongTurns;
@@ -159,13 +159,18 @@ impl Scheduler {
         cores.cycle().nth(spread % self.pools.len()).expect("every service has a core")
     }
 
-    /// Releases a claim whose turn on a core took `took`, and learns from that.
+    /// The same as [`Self::settle_turn`], for a call that had only one.
     pub fn settle(&self, claim: Claim, took: Duration) {
+        self.settle_turn(claim, took, Course::default());
+    }
+
+    /// Releases a claim whose turn on a core took `took`, and learns from that.
+    pub fn settle_turn(&self, claim: Claim, took: Duration, course: Course) {
         let took_ns = took.as_nanos() as u64;
         let used_before_ns = self.ledger.add_used(claim.lane, claim.target.service, took_ns);
         let cost = &self.costs[claim.target.method];
         cost.learn(took_ns, used_before_ns);
-        cost.note_run(took > self.wait_max / 2);
+        cost.note_run(took, course, self.wait_max / 2);
         self.release(claim);
     }
 

@@ -48,8 +48,8 @@ pub const MEAN_OF_RUNS: u32 = 32;
 /// longer one is more likely a stalled core. A cost of 5 ms is still learned in three runs.
 pub const OUTLIER_FACTOR: u64 = 8;
 
-/// After this many long runs in a row a method's turns count as long, whatever its mean, until one
-/// is short. Fewer are more likely a stall.
+/// After this many long runs in a row a method's turns count as long, whatever its mean, until a
+/// whole call's are short. Fewer are more likely a stall.
 pub const LONG_RUNS_IN_A_ROW: u32 = 4;
 
 // The rest follow from those, and from the promise.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use oncue_proto::{Commitment, MethodId, Target, Time, Workers};
 use oncue_sched::{
-    Lending, MethodSpec, Picker, Presence, Queue, Reviewer, Scheduler, ServiceSpec, Work,
+    Course, Lending, MethodSpec, Picker, Presence, Queue, Reviewer, Scheduler, ServiceSpec, Work,
 };
 
 const COST: Duration = Duration::from_micros(100);
@@ -130,16 +130,40 @@ fn a_cheap_method_that_turns_slow_is_soon_known_to_be_long() {
     }
 }
 
-/// Each call has a short turn before its `await`, and a long one after it.
+/// Runs one call in these turns. Returns whether the method was held back after each.
+fn run_call(scheduler: &Scheduler, target: Target, turns_us: &[u64]) -> Vec<bool> {
+    let mut course = Course::default();
+    let turn = |(number, &took_us)| {
+        let (took, goes_on) = (Duration::from_micros(took_us), number + 1 < turns_us.len());
+        let claim = scheduler.claim(0, target, Commitment::Committed);
+        scheduler.settle_turn(claim, took, Course { goes_on, ..course });
+        course = course.after(took);
+        is_held_back(scheduler, target)
+    };
+    turns_us.iter().enumerate().map(turn).collect()
+}
+
+/// Each call has short turns as well as its long one, and those must not let the long one go.
 #[test]
-#[ignore = "known bug: an-async-method-that-turns-slow-takes-every-core"]
 fn a_cheap_method_that_awaits_and_turns_slow_is_soon_known_to_be_long() {
-    let (scheduler, [big, _]) = untrained(Lending::Lent);
-    for run_us in [vec![1; 1001], [1, 20_000].repeat(17)].concat() {
-        let claim = scheduler.claim(0, big, Commitment::Committed);
-        scheduler.settle(claim, Duration::from_micros(run_us));
+    for turns_us in [&[1, 20_000][..], &[20_000, 1], &[1, 1, 20_000, 1]] {
+        let (scheduler, [big, _]) = untrained(Lending::Lent);
+        (0..1001).for_each(|_| drop(run_call(&scheduler, big, &[1])));
+        (0..4).for_each(|_| drop(run_call(&scheduler, big, turns_us)));
+        for _ in 4..17 {
+            assert!(!run_call(&scheduler, big, turns_us).contains(&false), "{turns_us:?}");
+        }
+        assert_eq!(run_call(&scheduler, big, &[1, 1]), [true, false], "it is cheap again");
     }
-    assert!(is_held_back(&scheduler, big));
+}
+
+#[test]
+fn a_handler_that_yields_often_is_not_held_back_for_the_stalls_that_it_meets() {
+    let (scheduler, [big, _]) = scheduler(Lending::Lent);
+    let turns_us = [vec![100; 50], vec![5000]].concat().repeat(10);
+    for _ in 0..5 {
+        assert!(!run_call(&scheduler, big, &turns_us).contains(&true));
+    }
 }
 
 /// Until it is, its calls may take every core.

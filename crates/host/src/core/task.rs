@@ -1,6 +1,7 @@
 //! Handlers that wait. Between their turns they hold no core, only a place in a bounded count.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,7 +9,8 @@ use std::sync::{Arc, Weak};
 
 use async_task::Runnable;
 use futures_lite::FutureExt;
-use oncue_proto::{Answer, Commitment, RequestHandle, Target, Workers};
+use oncue_proto::{Answer, Commitment, RequestHandle, Target, Time, Workers};
+use oncue_sched::Course;
 
 use super::Shared;
 use crate::lane::Work;
@@ -47,6 +49,8 @@ impl Shared {
 thread_local! {
     /// Where a task that has just finished leaves its answer, for the core that is running it.
     static FINISHED: Cell<Option<Finished>> = const { Cell::new(None) };
+    /// Where a task tells that core of its earlier turns.
+    static COURSE: Cell<Option<Course>> = const { Cell::new(None) };
 }
 
 /// A handler's answer, and the request that it is for.
@@ -57,16 +61,16 @@ pub(super) struct Finished {
 }
 
 /// Gives a task one turn.
-pub(super) fn run(task: Runnable) -> Option<Finished> {
+pub(super) fn run(task: Runnable) -> (Option<Finished>, Course) {
     task.run();
-    FINISHED.take()
+    (FINISHED.take(), COURSE.take().unwrap_or_default())
 }
 
-/// Makes a task of a handler's `future`, ready for its first turn.
+/// Makes a task of a handler's `future`, ready for its first turn, which began at `started_at`.
 pub(super) fn spawn(
     shared: &Arc<Shared>,
     (lane, handle): (usize, RequestHandle),
-    target: Target,
+    (target, started_at): (Target, Time),
     future: Pin<Box<dyn Future<Output = Answer> + Send>>,
 ) -> Runnable {
     shared.tasks[target.service].fetch_add(1, Relaxed);
@@ -74,7 +78,7 @@ pub(super) fn spawn(
     let place = Place { shared: Arc::downgrade(shared), service, unanswered };
     let finish = async move {
         let mut place = place;
-        let result = AssertUnwindSafe(future).catch_unwind().await;
+        let result = with_course(AssertUnwindSafe(future).catch_unwind(), started_at).await;
         let answer = result.unwrap_or_else(|panic| panicked(&*panic));
         place.unanswered.take();
         FINISHED.set(Some(Finished { lane, handle, answer }));
@@ -83,6 +87,23 @@ pub(super) fn spawn(
     let (task, join) = async_task::spawn(finish, move |task| resume(&shared, lane, target, task));
     join.detach();
     task
+}
+
+/// Times the turns of `future`, and leaves word of them for the core after each.
+fn with_course<F: Future + Unpin>(
+    mut future: F,
+    started_at: Time,
+) -> impl Future<Output = F::Output> {
+    let (mut course, mut first_at) = (Course::default(), Some(started_at));
+    poll_fn(move |context| {
+        let began_at = first_at.take().unwrap_or_else(crate::now);
+        let poll = future.poll(context);
+        COURSE.set(Some(Course { goes_on: poll.is_pending(), ..course }));
+        if poll.is_pending() {
+            course = course.after(crate::now() - began_at);
+        }
+        poll
+    })
 }
 
 /// A woken task queues behind its service's other work, and counts toward its predicted start.
@@ -96,4 +117,33 @@ fn resume(shared: &Weak<Shared>, lane: usize, target: Target, task: Runnable) {
         work = back;
     }
     shared.dialer.sleep.wake_one();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures_lite::future::yield_now;
+
+    use super::*;
+
+    #[test]
+    fn each_turn_tells_of_those_before_it_and_whether_more_follow() {
+        const WORK: Duration = Duration::from_millis(2);
+        let handler = Box::pin(async {
+            for _ in 0..2 {
+                std::thread::sleep(WORK);
+                yield_now().await;
+            }
+        });
+        let (queue, woken) = std::sync::mpsc::channel();
+        let schedule = move |task| queue.send(task).unwrap();
+        let (task, _join) = async_task::spawn(with_course(handler, crate::now()), schedule);
+        task.schedule();
+        for (turn, goes_on) in [(0, true), (1, true), (2, false)] {
+            let (_, course) = run(woken.try_recv().unwrap());
+            assert_eq!((course.earlier_turns, course.goes_on), (turn, goes_on));
+            assert!(course.earlier_time >= turn * WORK);
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Target, Workers};
+use oncue_sched::Course;
 
 use super::guests::Pick;
 use super::meter::Spent;
@@ -62,16 +63,17 @@ impl Core<'_> {
             self.figures.core_moves.add(1);
         }
         self.restore.exit_if_restored();
-        let (claim, ran) = match work {
+        let (claim, course) = match work {
             Work::Start { lane, job } => self.start(lane, job),
             Work::Resume { task, claim } => {
-                self.end_turn(claim.target.service, task::run(task));
-                (claim, true)
+                let (finished, course) = task::run(task);
+                self.end_turn(claim.target.service, finished);
+                (claim, Some(course))
             }
         };
         // Sending the answer keeps the next request waiting too, so it is part of the cost.
         let took = self.meter.lap(Spent::Transport) - started_at;
-        self.planner.end_turn(claim, (took, ran), scheduler, presence);
+        self.planner.end_turn(claim, (took, course), scheduler, presence);
         true
     }
 
@@ -79,8 +81,8 @@ impl Core<'_> {
         self.planner.pick(self.meter.now(), &self.shared.scheduler, &mut &**self.shared, may_run)
     }
 
-    /// Runs a request's handler, unless it has waited too long. Says whether it ran.
-    fn start(&mut self, lane: usize, job: Job) -> (Claim, bool) {
+    /// Runs a request's handler, unless it has waited too long. Only a turn that ran has a course.
+    fn start(&mut self, lane: usize, job: Job) -> (Claim, Option<Course>) {
         let start_by = self.planner.start_by(self.meter.now(), &job, &self.shared.scheduler);
         let Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority } = job;
         let (shared, now) = (self.shared, self.meter.now());
@@ -93,7 +95,7 @@ impl Core<'_> {
                 handle,
                 if start_by.is_none() { Answer::Busy } else { Answer::Declined },
             );
-            return (claim, false);
+            return (claim, None);
         };
         let Target { service, is_write, .. } = claim.target;
         let request = Request { payload, is_traced, arrived_at, deadline, priority };
@@ -107,20 +109,18 @@ impl Core<'_> {
             catch_unwind(AssertUnwindSafe(|| handler(request)))
                 .unwrap_or_else(|panic| Started::Done(panicked(&*panic)))
         };
-        self.end_turn(
-            service,
-            match started {
-                Started::Done(answer) => Some(Finished { lane, handle, answer }),
-                Started::Later(future) => {
-                    task::run(task::spawn(shared, (lane, handle), claim.target, future))
-                }
-            },
-        );
+        let (finished, course) = match started {
+            Started::Done(answer) => (Some(Finished { lane, handle, answer }), Course::default()),
+            Started::Later(future) => {
+                task::run(task::spawn(shared, (lane, handle), (claim.target, now), future))
+            }
+        };
+        self.end_turn(service, finished);
         let longest_ns = &self.figures.core_wait_max_ns;
         longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
         shared.waits[self.index][claim.target.service].record(waited.as_nanos() as u64);
         shared.presences[self.index].calls.add(1);
-        (claim, true)
+        (claim, Some(course))
     }
 
     pub(super) fn end_turn(&mut self, service: usize, finished: Option<Finished>) {

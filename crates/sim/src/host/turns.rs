@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use oncue_proto::{Answer, Call, Claim, Direction, Time};
 use oncue_sched::tuning::{REVIEW_EVERY, WAIT};
-use oncue_sched::{Overhead, Planner, Presence, Scheduler, Visit};
+use oncue_sched::{Course, Overhead, Planner, Presence, Scheduler, Visit};
 
 use super::work::{Ticket, Work};
 use super::{Host, Surroundings, Token};
@@ -40,7 +40,7 @@ pub(super) enum Step {
     Settle {
         claim: Claim,
         started_at: Time,
-        has_run: bool,
+        course: Option<Course>,
     },
 }
 
@@ -188,9 +188,9 @@ impl Host {
             Step::Pick => self.pick(core),
             Step::Start(work) => return self.start(core, work, surroundings),
             Step::Answer(ticket, answer) => self.answer(core, ticket, answer),
-            Step::Settle { claim, started_at, has_run } => {
+            Step::Settle { claim, started_at, course } => {
                 let (state, now) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
-                let (scheduler, turn) = (&self.process.scheduler, (now - started_at, has_run));
+                let (scheduler, turn) = (&self.process.scheduler, (now - started_at, course));
                 state.planner.end_turn(claim, turn, scheduler, &state.presence);
                 state.is_serving = false;
                 state.agenda.extend((now < state.serving_until).then_some(Step::Pick));

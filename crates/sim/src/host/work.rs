@@ -1,7 +1,7 @@
 //! A core's steps at the handlers: queue, pick, run, answer.
 
 use oncue_proto::{Answer, Commitment, RequestHandle, Target, Time, Workers};
-use oncue_sched::Lanes;
+use oncue_sched::{Course, Lanes};
 
 use super::turns::{Spent, Step};
 use super::{Host, Surroundings};
@@ -94,7 +94,9 @@ impl Host {
             }
         };
         let agenda = &mut self.process.cores[core].agenda;
-        agenda.push(Step::Settle { claim, started_at: now, has_run });
+        // Only the store's writes wait here. Their earlier turn is brief, and is not passed on.
+        let course = has_run.then_some(Course { goes_on: answer.is_none(), ..Course::default() });
+        agenda.push(Step::Settle { claim, started_at: now, course });
         agenda.extend(answer.map(|answer| Step::Answer(ticket, answer)));
         Spent::Handler(work_ns)
     }
