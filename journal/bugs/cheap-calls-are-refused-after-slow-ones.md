@@ -9,7 +9,15 @@ This is open.
 
 **Cause.** By reading, and not traced: a method has one mean cost, which falls by a 32nd for each run. The next cheap page is forecast at the slow calls' cost, and the load, which those calls and that forecast have raised, has the forecast believed.
 
-**Fix.** None has been tried. A mean that fell after a few cheap runs would be far too low for a method that mixes both kinds all the time. Nor would it save a page that is refused as it comes, before any of it has run.
+**Fix.** None has been found. We tried learning the cost afresh after 16 runs in a row of under an eighth of the mean. That passes the test, and does not mend the bug, so it was taken out. Eight runs each of the case above, in turn, on real processes:
+
+| | as it ships | with that |
+|---|---|---|
+| cheap calls not answered, of 12,000, most of them beside slow ones | 1,005 to 1,588 | 983 to 1,548 |
+| runs with a `Busy` on an idle host | 2 | 3 |
+| such refusals in all | 118 | 641 |
+
+Nearly all of those were of the first page after the slow calls. By reading, that is forecast before any of it has run, and its calls keep the cost that they came with. So a fix must go to the forecast of calls that already wait, and the test is not enough to judge it by.
 Give slow calls a method of their own.
 
 **Test.** `a_long_run_of_slow_calls_is_soon_forgotten_once_cheap_ones_run_again` shows the forecast, and not the refusals.
