@@ -125,3 +125,8 @@ Someone who did not write the changes checked them, and had the first made stric
 | three that count a session's places | the place that an election adds | allow one for each election that there was |
 
 `cargo xtask test` now flushes the disks between its steps, since a build leaves gigabytes to write, and ends by repeating each failed test's panic.
+
+## A write that met a stall at its first contact
+
+`a_write_moves_off_a_busy_replica` failed in 14 of 1,500 runs, 40 at a time on four CPUs. A write is taken off a replica that is late with its first word to a lane, since none of it has been sent. The other replica then declined, so the write was refused, as is promised.
+Its caller now has one lane, and reads from the well replica first. The 20 writes and their checks are the same. It then passed 8,000 such runs.

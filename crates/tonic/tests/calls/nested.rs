@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use oncue::{Context, Host};
+use oncue::{Config, Context, Cores, Host};
 use oncue_tonic::{WholeBody, busy, page, unchanged};
 use oncue_tonic_fixture::Note;
 use oncue_tonic_fixture::notes_client::NotesClient;
@@ -73,8 +73,13 @@ async fn a_nested_refusal_is_a_refusal_only_where_the_handler_says_so() {
 
 #[tokio::test]
 async fn a_write_moves_off_a_busy_replica() {
-    let (busy, well, caller) = (serve(|_| async { Answer::Err(busy()) }), serve(echo), caller());
+    let (busy, well) = (serve(|_| async { Answer::Err(busy()) }), serve(echo));
+    let caller = Config { cores: Cores::Floating(1), ..crate::config() };
+    let caller = Host::bind(caller).unwrap().start().unwrap();
     let mut notes = NotesClient::new(channel(&caller, &schema(), &[&busy, &well]));
+    // A write is refused rather than left with a replica that is late with its first word to a
+    // lane. So there is one lane, and it has had that word.
+    connect(&caller, &well).get(note("")).await.unwrap();
     for number in 0..20 {
         assert_eq!(notes.put(note([number])).await.unwrap().into_inner(), note([number]));
     }
