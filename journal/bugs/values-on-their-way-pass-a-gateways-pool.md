@@ -18,3 +18,5 @@ The same hoarders now take 46 to 71 MiB, in 19 runs on a loaded machine, where t
 
 **Cost.** One `get` can bring half of the pool at most. While over a quarter of the pool is lent, reads of over 8 KiB take a second round trip. So does a value that has grown by over a 16th between the two calls, once more.
 Each call changes the pool's count once more. The time was not measured.
+
+`--buffers-mib` must be 4 or more, so that half of the pool holds the largest value. `a_gateway_refuses_a_pool_that_is_too_small_for_the_largest_value` shows that 3 is refused.

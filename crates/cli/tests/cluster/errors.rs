@@ -12,6 +12,14 @@ pub(crate) fn assert_advises(command_line: &str, advice: &str) {
     assert!(!output.status.success() && message.contains(advice), "{command_line}: {message}");
 }
 
+/// A connection gets half of the pool, which must hold the largest value.
+#[test]
+fn a_gateway_refuses_a_pool_that_is_too_small_for_the_largest_value() {
+    let gateway = "gateway --map /nonexistent/map.toml --buffers-mib";
+    assert_advises(&format!("{gateway} 3"), "3 is not in 4..");
+    assert_advises(&format!("{gateway} 4"), "point --map at");
+}
+
 #[test]
 fn bad_flags_and_taken_ports_and_folders() {
     let folder = Scratch::new().unwrap();
