@@ -18,3 +18,6 @@ That tester also found [a case that is still open](a-new-leader-forgives-a-stall
 **Test.** `a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue`, `a_value_is_not_read_past_its_time_while_no_disk_takes_the_tick`, `disks_that_take_seconds_do_not_have_a_value_read_past_its_time`, `a_write_that_goes_by_the_time_in_a_refusal_is_not_refused_as_expired_after_a_stall`.
 
 **Cost.** In a shard that has values which expire, each read looks at the clock once more, and looks its key up twice if the view is over 100 ms old. Once a shard can save again under the same leader, its values expire by the time that has really passed.
+
+In one of the tester's runs with flushes of 1.5 s, all three replicas stayed "not ready" for 55 s. That ends with the fault. Eight more runs had 80 s of such flushes, six of them with a pause or a kill too.
+In seven none was ready at the end, and reads failed. All were ready, and saved a write, within 1.4 s of the disks being quick again. So nothing was changed.
