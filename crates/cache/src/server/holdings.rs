@@ -147,7 +147,11 @@ impl Keeper {
         drop(done);
         // Nothing is ever sent: this waits until every sender is dropped.
         let _ = all_done.recv();
-        self.disk.keep_map(map, true)?;
+        // A copy that the start had no room for holds nothing up. The error brings another try.
+        let kept = self.disk.keep_map(map, true);
+        if kept.is_err() && !self.disk.has_carried_out(&change) {
+            return kept;
+        }
         self.disk.carry_out(change)?;
         for holding in coming {
             self.order(load(&self.disk, &shared.slots[holding.slot], holding)?);
@@ -155,7 +159,7 @@ impl Keeper {
         }
         shared.needs_restart.store(lacks_a_cache(map, &config.name, &shared), Ordering::Release);
         self.order(Order::EndDoubt);
-        Ok(())
+        kept
     }
 
     /// Starts each replica that has panicked again from the disk. To its shard that is a process

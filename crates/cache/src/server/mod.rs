@@ -117,7 +117,7 @@ impl Server {
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &shared.slots, &held)?;
         let had_kept_map = disk.has_last_map_from_etcd();
-        disk.keep_map(&config.map, had_kept_map)?;
+        disk.keep_map_if_room(&config.map, had_kept_map, &change)?;
         disk.carry_out(change)?;
         disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();

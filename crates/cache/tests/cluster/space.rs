@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures_lite::future::block_on;
-use oncue_cache::{Cache, Session, Write};
+use oncue_cache::{Cache, Server, Session, ShardMap, Write};
 use oncue_testing::{Need, require, wait_until};
 
 use crate::disks::Mount;
@@ -113,4 +113,46 @@ fn deletes_lead_out_of_disks_that_are_full_to_the_last_byte() {
     assert!(get(&session, "k0").is_none(), "full disks took a write");
     write(&session, large(0));
     assert!(get(&session, "k1").is_some());
+}
+
+/// A neighbour has the spare file's room too. Only the room that the log takes ahead is left.
+#[test]
+fn a_server_that_has_no_room_for_its_copy_of_a_new_map_starts_and_keeps_it_later() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let mut cluster = Cluster::stopped(1, 1, |config| config.disk_reserve_bytes = 0);
+    let mount = Mount::new(cluster.folder(0), 16);
+    let text = cluster.map.to_toml().unwrap() + "[etcd]\nkey = 'k'\nendpoints = ['http://[::1]']\n";
+    cluster.start_all();
+    write(&cluster.session(), Write::set("key", "value"));
+    cluster.map.etcd = ShardMap::parse(&text, "a test").unwrap().etcd;
+    cluster.publish();
+    let neighbour = File::options().append(true).create(true).open(mount.0.join("neighbour"));
+    let neighbour = neighbour.unwrap();
+    let stop_and_fill = |cluster: &mut Cluster| {
+        cluster.stop_process(0);
+        while (&neighbour).write_all(&[1; 4096]).is_ok() {}
+        neighbour.set_len(neighbour.metadata().unwrap().len() - 2 * MIB).unwrap();
+    };
+
+    stop_and_fill(&mut cluster);
+    cluster.publish();
+    cluster.start_stopped();
+    let kept = || ShardMap::load(&Server::kept_map(&mount.0)).unwrap();
+    assert_eq!(kept().version + 1, cluster.map.version);
+    assert!(cluster.server(0).follow(&cluster.map).is_err(), "it would not be called again");
+    assert_eq!(get(&cluster.session(), "key").unwrap(), b"value");
+    write(&cluster.session(), Write::delete("key"));
+
+    // Its older copy is no longer the last map that it used, so only etcd can end its doubt.
+    stop_and_fill(&mut cluster);
+    cluster.start_stopped();
+    assert!(cluster.server(0).may_lack_replicas());
+    assert!(cluster.server(0).follow(&cluster.map).is_err());
+    wait_until("its doubt ends", || !cluster.server(0).may_lack_replicas());
+    neighbour.set_len(0).unwrap();
+    cluster.server(0).follow(&cluster.map).unwrap();
+    assert_eq!(kept(), cluster.map);
+    cluster.await_ready();
 }

@@ -217,6 +217,36 @@ impl Disk {
         Ok(())
     }
 
+    /// As [`Disk::keep_map`], but a server that has no room for the copy goes without for now.
+    /// `change` is then one write, after which an older map is refused.
+    pub(super) fn keep_map_if_room(
+        &self,
+        map: &ShardMap,
+        is_confirmed: bool,
+        change: &Change,
+    ) -> Result<(), Error> {
+        use io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
+        match self.keep_map(map, is_confirmed) {
+            Err(Error::File { path, cause })
+                if matches!(cause.kind(), StorageFull | QuotaExceeded)
+                    && change.departures.is_empty() =>
+            {
+                tracing::warn!("cannot write {}, and goes on without: {cause}", path.display());
+                // The copy that stays is no longer the last map that this server used.
+                let mark = self.folder.join(CONFIRMED_FILE);
+                match fs::remove_file(&mark) {
+                    Err(error) if error.kind() == NotFound => Ok(()),
+                    removed => removed.map_err(Error::at(&mark)),
+                }
+            }
+            kept => kept,
+        }
+    }
+
+    pub(super) fn has_carried_out(&self, change: &Change) -> bool {
+        self.log.identity() == Some(change.identity.to_bytes())
+    }
+
     /// No departing replica may be running. A crash between two steps leaves the rest for the next
     /// start.
     pub(super) fn carry_out(&self, change: Change) -> Result<(), Error> {
