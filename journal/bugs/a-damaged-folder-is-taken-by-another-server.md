@@ -6,7 +6,7 @@
 
 **Cause.** The folder's owner was read from the log once that was open, and a log that is begun anew names none.
 
-**Fix.** It is read from what is sound in the damaged log before that is opened. A refused start may still trim the zeros at a log's end, or leave a copy in `damaged/`.
+**Fix.** It is read from what is sound in the damaged log before that is opened. [Every start now does so](a-refused-log-is-set-aside-by-another-server.md).
 
 **Test.** `a_folder_whose_log_is_damaged_still_refuses_another_server`.
 

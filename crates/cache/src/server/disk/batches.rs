@@ -44,18 +44,35 @@ pub(super) fn sound_bytes(file: &[u8], file_number: u64) -> usize {
 }
 
 /// The same, and hands over each of those batches.
-pub(super) fn walk<'a>(file: &'a [u8], file_number: u64, mut take: impl FnMut(Batch<'a>)) -> usize {
+pub(super) fn walk<'a>(file: &'a [u8], file_number: u64, take: impl FnMut(Batch<'a>)) -> usize {
     let version = file.get(VERSION).filter(|_| file.starts_with(MAGIC)).and_then(word);
-    let (mut end, signature) = match (version, file.get(ALIGNMENT).and_then(word)) {
-        (Some(1), _) => (VERSION.end, 0),
-        (Some(2), Some(0)) => (ALIGNMENT.end, file_number as u32),
-        _ => return 0,
-    };
-    while let Some(batch) = Batch::at(&file[end..], signature) {
+    match (version, file.get(ALIGNMENT).and_then(word)) {
+        (Some(1), _) => walk_from(file, VERSION.end, 0, take),
+        (Some(2), Some(0)) => walk_from(file, ALIGNMENT.end, file_number as u32, take),
+        _ => 0,
+    }
+}
+
+/// Hands over the sound batches that follow one another from `end`, and returns where they stop.
+pub(super) fn walk_from<'a>(
+    file: &'a [u8],
+    mut end: usize,
+    signature: u32,
+    mut take: impl FnMut(Batch<'a>),
+) -> usize {
+    while let Some(batch) = file.get(end..).and_then(|rest| Batch::at(rest, signature)) {
         end += batch.len();
         take(batch);
     }
     end
+}
+
+/// Whether the last file of copies, which is sound up to `end`, may just have been torn there.
+///
+/// A purge deletes nothing until its copies are flushed. If it is rot after all, then some shard's
+/// entries or promises are found missing.
+pub(super) fn is_torn_copy(file: &[u8], file_number: u64, end: usize) -> bool {
+    !(end..file.len()).any(|at| Batch::at(&file[at..], file_number as u32).is_some())
 }
 
 fn passes(part: &[u8], signature: u32) -> bool {

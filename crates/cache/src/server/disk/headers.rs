@@ -10,7 +10,7 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 pub(super) const VERSION: Range<usize> = 53..61;
 /// What batches are padded to. Only the second version has it, and ours are not padded.
 pub(super) const ALIGNMENT: Range<usize> = 61..69;
-const HEADER_BYTES: usize = ALIGNMENT.end;
+pub(super) const HEADER_BYTES: usize = ALIGNMENT.end;
 
 pub(super) fn prepare(folder: &Path) -> io::Result<()> {
     if !folder.exists() {

@@ -54,7 +54,6 @@ pub(super) use self::log::LOG_FILE_BYTES;
 pub use self::log::Log;
 use self::proof::Proof;
 pub(super) use self::purge::COPIES;
-use self::salvage::Salvage;
 use self::stamp::Stamp;
 use super::ServerConfig;
 use super::holdings::Holding;
@@ -104,21 +103,14 @@ impl Disk {
             )),
             _ => Error::at(&folder)(error),
         })?;
+        // Before anything is changed. The log of another release would look damaged, and what is
+        // left of a damaged log once it is open may not say whose it was.
+        let log_folder = folder.join("log");
+        let owner = salvage::find_identity(&log_folder).map_err(Error::at(&log_folder))?;
+        identity::check_owner(owner.as_deref(), config)?;
         room::give_up_spare_if_needed(&folder, room::free_bytes(&lock), config.disk_reserve_bytes);
-        if stamp::read(&folder)?.is_none() {
-            // To this release, the log of another would look damaged.
-            let log = folder.join("log");
-            let salvage = Salvage::of_log(&log).map_err(Error::at(&log))?;
-            identity::check_format(salvage.identity.as_deref(), &folder)?;
-        }
         let (stamp, stamped) = Stamp::open(&folder)?;
         let findings = rescue::keep_damaged_log(&folder, stamped)?;
-        let log_folder = folder.join("log");
-        if findings.is_damaged() {
-            // What is left once the log is open may not say whose folder this is.
-            let salvage = Salvage::of_log(&log_folder).map_err(Error::at(&log_folder))?;
-            identity::check_owner(salvage.identity.as_deref(), config)?;
-        }
         let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
         let gap = || io::Error::new(io::ErrorKind::InvalidData, "a file has lost its end");
         let opened = if findings.has_a_gap { Err(Error::at(&log_folder)(gap())) } else { open() };
@@ -129,6 +121,7 @@ impl Disk {
             }
             log => (log?, false),
         };
+        // The library also reads the pairs of a batch whose entries have rotted.
         identity::check_owner(log.identity().as_deref(), config)?;
         let flushes = stamped.map(|stamped| stamped.max(findings.flushes_min));
         let (has_lost, is_proved) =

@@ -8,11 +8,10 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use super::batches::{self, Batch};
-use super::dated;
 use super::headers::drop_from_page_cache;
 use super::scrub::files;
 use super::tally::Tally;
+use super::{batches, dated};
 use crate::Error;
 
 /// What a log's files show of themselves.
@@ -24,12 +23,6 @@ pub(super) struct Findings {
     pub(super) has_a_gap: bool,
     /// The first damaged file, and all the later ones.
     to_keep: Vec<PathBuf>,
-}
-
-impl Findings {
-    pub(super) fn is_damaged(&self) -> bool {
-        self.has_a_gap || !self.to_keep.is_empty()
-    }
 }
 
 /// Puts the first damaged file of `folder`'s log, and all the later ones, in a new folder inside
@@ -65,11 +58,9 @@ fn examine(log: &Path, stamped: Option<u64>) -> io::Result<Findings> {
         let (bytes, number, mut tallies) = (read(path)?, batches::file_number(path), Vec::new());
         let end = batches::walk(&bytes, number, |it| tallies.extend(Tally::find_all(it.index)));
         let is_damaged = is_written(&bytes[end..]);
-        // A purge deletes nothing until its copies are flushed. If it is rot after all, the replica
-        // finds its log's start missing, and sets the rest aside.
-        let is_sound_at = |at| Batch::at(&bytes[at..], number as u32).is_some();
-        let mut is_torn =
-            is_damaged && Some(path) == last_copy.as_ref() && !(end..bytes.len()).any(is_sound_at);
+        let mut is_torn = is_damaged
+            && Some(path) == last_copy.as_ref()
+            && batches::is_torn_copy(&bytes, number, end);
         if path.extension() == Some("raftlog".as_ref()) {
             let is_joined = next_file == Some(number);
             let seam = last.filter(|_| is_joined).zip(tallies.first());

@@ -12,6 +12,7 @@ use protobuf::Message;
 
 use super::batches::{self, Batch};
 use super::floor::{self, FLOOR};
+use super::headers::HEADER_BYTES;
 use super::log::{FLUSHES, IDENTITY, PROMISES, hash_of_promises};
 use super::scrub::files;
 use super::tally::Tally;
@@ -37,7 +38,10 @@ pub(super) struct ShardLog {
 #[derive(Default)]
 pub(super) struct Salvage {
     pub(super) shards: BTreeMap<u64, ShardLog>,
+    /// Never from a batch that could be a client's value.
     pub(super) identity: Option<Vec<u8>>,
+    /// The same holds for this.
+    log_id: Option<u64>,
     pub(super) first_tally: Option<Tally>,
     pub(super) last_tally: Option<Tally>,
     /// The files in which something had to be passed over.
@@ -53,6 +57,20 @@ pub(super) struct Salvage {
 /// The files of the log in `folder`, the oldest first.
 pub(super) fn log_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok([files(folder, "rewrite")?, files(folder, "raftlog")?].concat())
+}
+
+/// One of the identities in the log in `folder`, which may be missing. They all have the same
+/// format and owner, so it seldom takes more than one file.
+pub(super) fn find_identity(folder: &Path) -> io::Result<Option<Vec<u8>>> {
+    let mut salvage = Salvage::default();
+    for path in if folder.exists() { log_files(folder)? } else { Vec::new() } {
+        salvage.read_file(&path, false)?;
+        salvage.shards.clear();
+        if salvage.identity.is_some() {
+            break;
+        }
+    }
+    Ok(salvage.identity)
 }
 
 impl ShardLog {
@@ -91,19 +109,21 @@ impl Salvage {
     fn read_file(&mut self, path: &Path, is_last_copy: bool) -> io::Result<()> {
         let (bytes, number) = (fs::read(path)?, batches::file_number(path));
         let has_tallies = path.extension() == Some("raftlog".as_ref());
-        let mut at = batches::walk(&bytes, number, |batch| self.take(&batch, !has_tallies));
-        // A purge deletes nothing until its copies are flushed. If it is rot after all, then some
-        // shard's entries or promises are found missing.
-        let is_sound_at = |at| Batch::at(&bytes[at..], number as u32).is_some();
+        let mut at = batches::walk(&bytes, number, |batch| self.take_framed(&batch, !has_tallies));
         if bytes[at..].iter().all(|&byte| byte == 0)
-            || is_last_copy && !(at..bytes.len()).any(is_sound_at)
+            || is_last_copy && batches::is_torn_copy(&bytes, number, at)
         {
             return Ok(());
         }
         self.may_be_torn = self.damaged.is_empty();
         self.damaged.push(path.into());
+        if at == 0 {
+            // A damaged header has not moved the first batch.
+            let take = |batch| self.take_framed(&batch, !has_tallies);
+            at = batches::walk_from(&bytes, HEADER_BYTES, number as u32, take);
+        }
         // A value may look like a batch, but it cannot have this log's tally.
-        let log_id = self.last_tally.filter(|_| has_tallies).map(|tally| tally.log_id);
+        let (log_id, identity) = (self.log_id.filter(|_| has_tallies), self.identity.clone());
         let is_ours = |batch: &Batch| {
             log_id.is_none_or(|id| Tally::find_all(batch.index).any(|tally| tally.log_id == id))
         };
@@ -113,13 +133,23 @@ impl Salvage {
                 .inspect(|batch| self.take(batch, !has_tallies))
                 .map_or(1, |batch| batch.len());
         }
+        if log_id.is_none() {
+            self.identity = identity;
+        }
         Ok(())
+    }
+
+    /// For a batch that was found by its place in the file, where no value can be.
+    fn take_framed(&mut self, batch: &Batch, is_copy: bool) {
+        self.log_id = Tally::find_all(batch.index).last().map(|it| it.log_id).or(self.log_id);
+        self.take(batch, is_copy);
     }
 
     fn take(&mut self, batch: &Batch, is_copy: bool) {
         if let Some(tally) = Tally::find_all(batch.index).last().filter(|_| !is_copy) {
             let before = self.last_tally.replace(tally);
-            self.has_a_gap |= before.is_some_and(|before| tally.flushes > before.flushes + 1);
+            self.has_a_gap |=
+                before.is_some_and(|before| tally.flushes > before.flushes.saturating_add(1));
         }
         self.first_tally = self.first_tally.or(self.last_tally);
         self.may_be_torn = false;
@@ -136,7 +166,7 @@ impl Salvage {
                 (ENTRIES, 0) => {}
                 (ENTRIES, count) => {
                     let first = number(index)?;
-                    for position in first..first + count {
+                    for position in first..first.checked_add(count)? {
                         let end = number(index)? as usize;
                         let entry = Entry::parse_from_bytes(batch.entries.get(start..end)?).ok()?;
                         shard.add(position, entry, is_copy);

@@ -3,6 +3,7 @@
 use oncue_store::{Entry, Epoch, Promises, Save, Table, decode, encode};
 use tempfile::TempDir;
 
+use super::salvage::Salvage;
 use super::tally::Tally;
 use super::*;
 use crate::ServerEntry;
@@ -22,11 +23,13 @@ impl Folder {
 
     /// As after a reboot, with no proof.
     fn open(&self) -> Disk {
-        let server = ServerEntry::new("s0", ([127, 0, 0, 1], 1).into());
-        let map = ShardMap::spread(vec![server], &["test"], 1);
+        self.try_open().unwrap()
+    }
+
+    fn try_open(&self) -> Result<Disk, Error> {
         let memory = tempfile::tempdir_in("/dev/shm").unwrap();
-        let config = ServerConfig::new(map, "s0", self.0.path());
-        Disk::open(&ServerConfig { memory_dir: memory.path().into(), ..config }).unwrap()
+        let config = ServerConfig::new(map(), "s0", self.0.path());
+        Disk::open(&ServerConfig { memory_dir: memory.path().into(), ..config })
     }
 
     fn harm(&self, file: u64, harm: impl FnOnce(&mut Vec<u8>)) {
@@ -35,6 +38,11 @@ impl Folder {
         harm(&mut bytes);
         fs::write(path, bytes).unwrap();
     }
+}
+
+fn map() -> ShardMap {
+    let server = ServerEntry::new("s0", ([127, 0, 0, 1], 1).into());
+    ShardMap { cluster: "ours".into(), ..ShardMap::spread(vec![server], &["test"], 1) }
 }
 
 fn write(disk: &Disk, index: u64, data: &[u8]) {
@@ -227,7 +235,7 @@ fn purge_all(disk: &Disk) {
 /// The terms and indices that a start finds. An export must find the same.
 fn found_in(folder: &Folder) -> Vec<(u64, u64)> {
     let (paths, mut found) = (salvage::log_files(&folder.path("log")).unwrap(), Vec::new());
-    let salvage = salvage::Salvage::read(&paths).unwrap();
+    let salvage = Salvage::read(&paths).unwrap();
     folder.open().log.replay(SHARD, |entry| found.push((entry.term, entry.index))).unwrap();
     let salvaged = salvage.shards[&SHARD].entries.values().map(|entry| (entry.term, entry.index));
     assert!(!salvage.has_a_gap && salvaged.eq(found.iter().copied()), "{found:?}");
@@ -324,7 +332,7 @@ fn a_purge_of_copies_that_a_crash_cut_short_hides_none_from_an_export() {
     let end = batches::walk(&bytes, 2, |batch| lengths.push(batch.len()));
     fs::write(new, &bytes[..end - lengths[2..].iter().sum::<usize>() + 5000]).unwrap();
     fs::write(old, &first_copies[..batches::sound_bytes(&first_copies, 1)]).unwrap();
-    assert!(salvage::Salvage::of_log(&folder.path("log")).unwrap().damaged.is_empty());
+    assert!(Salvage::of_log(&folder.path("log")).unwrap().damaged.is_empty());
     assert_eq!(found_in(&folder).len(), 9);
 }
 
@@ -379,5 +387,67 @@ fn a_log_of_another_format_is_left_alone_though_its_stamp_is_lost() {
             assert!(error.unwrap().to_string().contains("is in disk format 9"));
         }
         assert!(contents() == before && !folder.path("damaged").exists());
+    }
+}
+
+fn identity_of(server: &str) -> Vec<u8> {
+    Identity::new(server, &map(), &[], &[]).to_bytes()
+}
+
+#[test]
+fn another_servers_log_is_left_alone_though_the_library_refuses_it_and_no_batch_is_damaged() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    disk.log.set_identity(identity_of("s9")).unwrap();
+    let mut batch = raft_engine::LogBatch::default();
+    batch.put(SHARD, log::PROMISES.into(), b"unreadable".into()).unwrap();
+    disk.log.engine.load().write(&mut batch, true).unwrap();
+    drop(disk);
+    let error = folder.try_open().err().expect("it took the folder");
+    assert!(error.to_string().contains("belongs to the server s9"), "{error}");
+    assert!(!folder.path("damaged").exists());
+}
+
+/// Only the tally of the batch before the damage vouches for the identity after it.
+#[test]
+fn another_servers_log_is_left_alone_if_its_identity_lies_after_damage() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    write(&disk, 1, b"rotten");
+    disk.log.set_identity(identity_of("s9")).unwrap();
+    drop(disk);
+    folder.harm(1, |log| {
+        let at = find(log, b"rotten");
+        log[at] ^= 1
+    });
+    let error = folder.try_open().err().expect("it took the folder");
+    assert!(error.to_string().contains("belongs to the server s9"), "{error}");
+    assert!(!folder.path("damaged").exists());
+}
+
+/// The value is a whole log of another server. Its checksums hold in any file of its number.
+#[test]
+fn a_value_that_looks_like_a_log_never_says_whose_a_damaged_folder_is() {
+    let other = Folder::new();
+    other.open().log.set_identity(identity_of("s9")).unwrap();
+    let value = fs::read(other.path("log/0000000000000001.raftlog")).unwrap();
+    for kind in ["rewrite", "raftlog"] {
+        let folder = Folder::new();
+        let disk = folder.open();
+        disk.log.set_identity(identity_of("s0")).unwrap();
+        write(&disk, 1, &[b"rotten", &value[..]].concat());
+        if kind == "rewrite" {
+            purge_all(&disk);
+        }
+        drop(disk);
+        let path = folder.path(&format!("log/0000000000000001.{kind}"));
+        let mut bytes = fs::read(&path).unwrap();
+        let at = find(&bytes, b"rotten");
+        // No tally is left before the value.
+        bytes[..=at].fill(1);
+        fs::write(path, bytes).unwrap();
+        let found = Salvage::of_log(&folder.path("log")).unwrap().identity;
+        assert_ne!(found, Some(identity_of("s9")), "{kind}");
+        assert!(folder.open().log_was_damaged);
     }
 }
