@@ -16,6 +16,12 @@ pub(crate) fn run_test(name: &str, (variable, value): (&str, &str)) -> ExitStatu
     child.arg(name).env(variable, value).output().unwrap().status
 }
 
+/// For any other `work` that starts children.
+pub(super) fn alone<T>(work: impl FnOnce() -> T) -> T {
+    let _running = RUNNING.lock();
+    work()
+}
+
 /// Returns once no child holds a file that was closed before this call.
 pub(super) fn wait_for_all() {
     drop(RUNNING.lock());

@@ -302,10 +302,10 @@ impl Log {
         self.engine.load().first_index(shard_id)
     }
 
-    /// Returns once the writes that had begun have ended.
-    pub(super) fn await_writes(&self) {
-        drop(self.written.lock());
-        drop(self.purging.lock());
+    /// Runs `look` once the writes that had begun have ended. The next ones wait for it.
+    pub(super) fn between_writes<T>(&self, look: impl FnOnce() -> T) -> T {
+        let _still = (self.purging.lock(), self.written.lock());
+        look()
     }
 
     /// Copies all that is still needed to a new log in `draft`, and has that and `folder` change

@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
+use raft_engine::internals::LogQueue;
 
 use super::device::{DeviceReader, Pace};
 use super::stamp::Stamp;
@@ -77,12 +78,11 @@ impl Disk {
         }
         let (flushes, open_file) = (self.log.flushes(), *self.log.files().end());
         let seen_flushes = Cell::new(0);
-        for kind in ["raftlog", "rewrite"] {
-            let paths = files(&self.folder.join("log"), kind)?;
-            // On a full disk the library can leave an empty file after the one that it writes to.
-            let open = paths.iter().rposition(|path| path.metadata().is_ok_and(|it| it.len() > 0));
-            for (index, path) in paths.iter().enumerate() {
-                let is_open = Some(index) >= open;
+        for (kind, queue) in [("raftlog", LogQueue::Append), ("rewrite", LogQueue::Rewrite)] {
+            // On a full disk the library can leave a blank file after the one that it writes to.
+            let (_, open) = self.log.engine.load().file_span(queue);
+            for path in &files(&self.folder.join("log"), kind)? {
+                let is_open = batches::file_number(path) >= open;
                 if is_damaged(path, self.check_log_file(path, is_open, &seen_flushes, pace))? {
                     return Ok(true);
                 }
@@ -116,9 +116,10 @@ impl Disk {
             Ok((!is_whole && !has_only_room_left).then_some(end))
         };
         let Some(offset) = first_fault()? else { return Ok(()) };
-        // A batch that was being written is whole by the second look.
-        self.log.await_writes();
-        if first_fault()?.is_none_or(|later| later > offset) {
+        // A batch that was being written is whole by the second look. One that found no room has
+        // been cut off again, and the second look might meet its next try.
+        let length = self.log.between_writes(|| path.metadata())?.len();
+        if is_open && length <= offset as u64 || first_fault()?.is_none_or(|it| it > offset) {
             return Ok(());
         }
         Err(io::Error::new(io::ErrorKind::InvalidData, format!("from byte {offset}")))

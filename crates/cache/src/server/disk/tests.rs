@@ -1,12 +1,16 @@
 //! What a start makes of a folder, after each way for its log to end.
 
+use std::process::Command;
+
 use oncue_store::{Entry, Epoch, Promises, Save, Table, decode, encode};
+use oncue_testing::{Need, require};
 use tempfile::TempDir;
 
 use super::salvage::Salvage;
 use super::tally::Tally;
 use super::*;
 use crate::ServerEntry;
+use crate::server::children::alone;
 
 const SHARD: u64 = 7;
 
@@ -450,4 +454,86 @@ fn a_value_that_looks_like_a_log_never_says_whose_a_damaged_folder_is() {
         assert_ne!(found, Some(identity_of("s9")), "{kind}");
         assert!(folder.open().log_was_damaged);
     }
+}
+
+/// A file system that copies on write can give a file its length, and then refuse its header.
+#[test]
+fn a_next_file_that_a_full_disk_left_without_a_header_is_no_damage_to_the_scrub() {
+    for (kind, zeros) in [("raftlog", 0), ("raftlog", 69), ("rewrite", 0), ("rewrite", 69)] {
+        let folder = Folder::new();
+        let disk = folder.open();
+        write(&disk, 1, b"copied");
+        purge_all(&disk);
+        let open = scrub::files(&folder.path("log"), kind).unwrap().pop().unwrap();
+        let next = ledger::path(&folder.path("log"), batches::file_number(&open) + 1, kind);
+        fs::write(next, vec![0; zeros]).unwrap();
+        write(&disk, 2, b"rotten");
+        assert!(!disk.scrub_log(&|_| Ok(())).unwrap(), "{kind} {zeros}");
+        folder.harm(2, |log| {
+            let at = find(log, b"rotten");
+            log[at] ^= 1
+        });
+        assert!(disk.scrub_log(&|_| Ok(())).unwrap());
+    }
+}
+
+/// A full disk takes the start of a batch, which the library cuts off before it tries again.
+#[test]
+fn a_write_that_finds_no_room_again_and_again_is_no_damage_to_the_scrub() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    write(&disk, 1, &vec![1; 300_000]);
+    // Each look takes two reads, and the batch is there for the second.
+    let try_again = |read_bytes| {
+        folder.harm(1, |log| {
+            log.truncate(batches::sound_bytes(log, 1));
+            log.extend((read_bytes == 256 << 10).then_some([7; 100]).into_iter().flatten());
+        });
+        Ok(())
+    };
+    try_again(0).unwrap();
+    assert!(!disk.scrub_log(&try_again).unwrap());
+}
+
+fn run(command: &mut Command) -> bool {
+    alone(|| command.spawn()).unwrap().wait().unwrap().success()
+}
+
+/// An ext4 file system that commits only when it is told to. It is unmounted when this is dropped.
+struct Mount<'a>(&'a Path);
+
+impl<'a> Mount<'a> {
+    fn new(image: &Path, point: &'a Path) -> Self {
+        assert!(run(Command::new("mount").args(["-o", "loop,commit=3600"]).args([image, point])));
+        Self(point)
+    }
+}
+
+impl Drop for Mount<'_> {
+    fn drop(&mut self) {
+        run(Command::new("umount").arg("--lazy").arg(self.0));
+    }
+}
+
+/// The log's next flush goes to blocks that it has zeroed, so it commits no deletion along with it.
+#[test]
+fn a_leavers_snapshot_does_not_come_back_after_a_power_cut() {
+    if !alone(|| require(Need::LoopDevice)) {
+        return;
+    }
+    let (images, folder, after_cut) = (Folder::new(), Folder::new(), Folder::new());
+    let [image, copy] = ["image", "copy"].map(|name| images.path(name));
+    File::create(&image).unwrap().set_len(16 << 20).unwrap();
+    assert!(run(Command::new("mkfs.ext4").arg("-q").arg(&image)));
+    let _mount = Mount::new(&image, folder.0.path());
+    let (disk, snapshot) = (folder.open(), Snapshot::first(Table::new(0), Epoch::FIRST));
+    snapshots::write(&disk.snapshot_path(SHARD), SHARD, snapshot, || false).unwrap();
+    let identity = Identity::new("s0", &map(), &[], &[]);
+    disk.carry_out(Change { identity, departures: vec![SHARD] }).unwrap();
+    fs::copy(image, &copy).unwrap();
+    let _mount = Mount::new(&copy, after_cut.0.path());
+    let disk = after_cut.open();
+    assert_eq!(disk.log.identity(), Some(identity_of("s0")));
+    assert!(!disk.snapshot_path(SHARD).exists());
+    assert_eq!(disk.copies_of_leavers().len(), 1);
 }
