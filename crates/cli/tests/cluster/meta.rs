@@ -126,6 +126,12 @@ fn random_commands_get_the_replies_that_memcached_gives() {
 }
 
 #[test]
+fn a_version_of_zero_is_no_older_version() {
+    let requests = "ms k 1 I C0\r\na|ms k 1\r\nb|ms k 1 I C0\r\nc|ms k 1 MR C0 I\r\nd|mg k v";
+    compare(requests.split('|').map(String::from));
+}
+
+#[test]
 fn bad_meta_commands_get_the_errors_that_memcached_gives() {
     let (key, opaque) = ("k".repeat(251), "7".repeat(32));
     let requests = format!(

@@ -175,7 +175,8 @@ pub(super) fn set(
         (b'E', _) => Verb::Add,
         (b'A', cas) => Verb::Append(cas.filter(|&cas| cas != 0)),
         (b'P', cas) => Verb::Prepend(cas.filter(|&cas| cas != 0)),
-        (b'S' | b'R', Some(cas)) if invalidates => Verb::Refill(cas),
+        // No value ever had the version zero, so that is not an older one.
+        (b'S' | b'R', Some(cas)) if invalidates && cas != 0 => Verb::Refill(cas),
         (b'S' | b'R', Some(cas)) => Verb::Cas(cas),
         (b'S', None) => Verb::Set,
         (b'R', None) => Verb::Replace,
