@@ -12,4 +12,4 @@ until it is read, unless it ends its stream. One that comes for a body which has
 
 **Test.** `a_client_whose_calls_are_refused_before_their_bodies_come_keeps_its_connection`. The first case then kept its connection through 50,000 refusals.
 
-**Cost.** A task for each such call. They are outside the memory for calls, so there are 4,096 at most. Beyond that a frame counts as it did, so clients that keep all of those waiting bring the fault back for others. Not measured.
+**Cost.** A task for each such call. They are outside the memory for calls, so there are 4,096 at most. Beyond that a frame counts as it did, and so did every frame after the first. [A later fix](unread-frames-cost-a-grpc-connection.md) keeps those from closing the connection.

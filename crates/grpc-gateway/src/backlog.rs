@@ -20,6 +20,7 @@ struct Behind {
     /// Those that may have frames to take.
     bodies: usize,
     reader: Option<Waker>,
+    frames_read: u64,
 }
 
 impl Backlog {
@@ -31,6 +32,11 @@ impl Backlog {
         }
         behind.reader = Some(context.waker().clone());
         Poll::Pending
+    }
+
+    /// How many frames with some part of a body the calls have ever taken.
+    pub(crate) fn frames_read(&self) -> u64 {
+        self.0.lock().frames_read
     }
 
     pub(crate) fn watch<Source>(self: &Arc<Self>, body: Source) -> Watched<Source> {
@@ -102,6 +108,11 @@ impl<Source: Body<Data = Bytes> + Unpin> Watched<Source> {
         }
         let waker = Waker::from(Arc::clone(&self.bell));
         let frame = Pin::new(&mut self.body).poll_frame(&mut Context::from_waker(&waker));
+        if let Poll::Ready(Some(Ok(frame))) = &frame
+            && frame.data_ref().is_some_and(|data| !data.is_empty())
+        {
+            self.bell.backlog.0.lock().frames_read += 1;
+        }
         let (state, _) = &mut *self.bell.state.lock();
         if frame.is_pending() && *state == State::Taking {
             self.bell.set(state, State::Empty);
@@ -134,6 +145,16 @@ mod tests {
         ) -> Poll<Option<Result<Frame<Bytes>, ()>>> {
             self.0.poll_recv(context).map(|data| data.map(Frame::data).map(Ok))
         }
+    }
+
+    #[test]
+    fn each_frame_that_is_read_is_counted_unless_it_is_empty() {
+        let (backlog, context) = (Arc::<Backlog>::default(), Context::from_waker(Waker::noop()));
+        let (sender, frames) = unbounded_channel();
+        let mut body = backlog.watch(Frames(frames));
+        ["one", "", "two"].into_iter().for_each(|it| sender.send(it.into()).unwrap());
+        while body.poll_frame(&context).is_ready() {}
+        assert_eq!(backlog.frames_read(), 2);
     }
 
     #[test]

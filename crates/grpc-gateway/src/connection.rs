@@ -22,6 +22,7 @@ use crate::Gateway;
 use crate::forward::Client;
 use crate::intake::Intake;
 use crate::memory::Charge;
+use crate::wear::{ERRORS_MAX, WINDOW_BYTES};
 
 /// Enough for several pages at once on one connection.
 pub(crate) const STREAMS_MAX: u32 = 1024;
@@ -113,6 +114,8 @@ async fn serve(
             .max_concurrent_streams(STREAMS_MAX)
             // All of an honest client's calls can reach their deadlines before any is accepted.
             .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+            .max_local_error_reset_streams(ERRORS_MAX)
+            .initial_connection_window_size(WINDOW_BYTES)
             .max_header_list_size(METADATA_BYTES_MAX)
             .keep_alive_interval(3 * patience)
             .keep_alive_timeout(patience)
@@ -129,6 +132,7 @@ async fn serve(
                 is_stopping = true;
                 Some(drain)
             }
+            () = client.worn_out.notified(), if drained_at.is_none() => Some(drain + TIMEOUT_MAX),
             () = sleep_until(drained_at.map_or(look_at, |at| look_at.min(at))) => {
                 // The GOAWAY may wait behind more than the client can read before the process
                 // ends, and so would the outcomes of further calls.

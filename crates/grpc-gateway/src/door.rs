@@ -9,6 +9,7 @@ use crate::frames::{
 };
 
 const ACK: u8 = 1;
+const END_OF_STREAM: u8 = 1;
 /// A frame of a kind that has no meaning is skipped.
 const NO_KIND: u8 = 0xff;
 
@@ -95,6 +96,8 @@ impl Door {
             // HPACK's table is out of step once any fields are skipped. gRPC's requests have no
             // trailers, so no call that was let in needs it again.
             HEADERS | CONTINUATION => !self.is_shut,
+            // It says nothing, and HTTP/2 ends a connection that has ever had a hundred such.
+            DATA if head.length == 0 && head.flags & END_OF_STREAM == 0 => false,
             // HTTP/2 now ignores it, and gives its part of the connection's window back.
             DATA if self.farewell == Farewell::Settled => true,
             _ => !self.is_shut || head.stream <= self.last_stream,

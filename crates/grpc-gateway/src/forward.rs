@@ -16,7 +16,7 @@ use http_body::{Body, Frame};
 use hyper::body::Incoming;
 use oncue::Unanswered;
 use oncue_tonic::{Channel, PASSED_ON_KEY, WholeBody};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
 use tower_service::Service;
@@ -49,6 +49,8 @@ pub(crate) struct Client {
     calls_made: AtomicU64,
     pub(crate) unsent: Arc<Unsent>,
     is_closing: watch::Sender<bool>,
+    /// It is near a limit that HTTP/2 sets for its whole life.
+    pub(crate) worn_out: Notify,
     /// Its further streams are to be kept from HTTP/2.
     pub(crate) takes_no_streams: AtomicBool,
     /// Its socket had no room for what HTTP/2 last wrote.
@@ -70,6 +72,7 @@ impl Client {
             calls_made: AtomicU64::new(0),
             unsent: Arc::default(),
             is_closing: watch::Sender::new(false),
+            worn_out: Notify::new(),
             takes_no_streams: AtomicBool::new(false),
             is_write_blocked: AtomicBool::new(false),
             takes_no_frames: AtomicBool::new(false),

@@ -18,6 +18,7 @@ use crate::forward::Client;
 use crate::frames::HEADERS;
 use crate::tables::Tables;
 use crate::unfinished::Unfinished;
+use crate::wear::Wear;
 
 /// A frame begins with three bytes of length and one of kind. Its flags and its stream follow.
 const FRONT_BYTES: usize = 4;
@@ -37,6 +38,7 @@ pub(crate) struct Intake<Stream> {
     frames: Frames,
     tables: Tables,
     unfinished: Unfinished,
+    wear: Wear,
     /// What has been read from the stream, and not yet let in.
     held_back: Bytes,
     door: Door,
@@ -94,6 +96,7 @@ impl<Stream> Intake<Stream> {
             frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
             tables: Tables::new(preface.len()),
             unfinished: Unfinished::new(preface.len()),
+            wear: Wear::new(preface.len()),
             held_back: Bytes::copy_from_slice(preface),
             door: Door::new(preface.len()),
             sifted: Vec::new(),
@@ -133,7 +136,8 @@ impl<Stream> Intake<Stream> {
         }
         let account = &self.client.account;
         account.note_tables(self.tables.bytes(account.charges()));
-        if account.is_overgrown() || self.client.takes_no_streams.load(Relaxed) {
+        let is_spent = account.is_overgrown() || self.wear.can_take_no_stream();
+        if is_spent || self.client.takes_no_streams.load(Relaxed) {
             self.door.shut();
             return Poll::Ready(());
         }
@@ -147,6 +151,14 @@ impl<Stream> Intake<Stream> {
         self.tables.note_sent(bytes);
         self.door.note_sent(bytes);
         self.unfinished.note_sent(bytes);
+        self.wear.note_sent(bytes);
+        self.look_at_wear();
+    }
+
+    fn look_at_wear(&self) {
+        if self.wear.should_leave(self.client.backlog.frames_read()) {
+            self.client.worn_out.notify_one();
+        }
     }
 
     fn note_write<T>(&mut self, context: &Context<'_>, written: Poll<T>) -> Poll<T> {
@@ -217,6 +229,8 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
             this.sifted = this.door.sift(&buffer.filled()[start..]);
             this.tables.note_received(&this.sifted);
             this.unfinished.note_received(&this.sifted);
+            this.wear.note_received(&this.sifted);
+            this.look_at_wear();
             buffer.set_filled(start);
         }
         let rest = this.sifted.split_off(this.sifted.len().min(buffer.remaining()));

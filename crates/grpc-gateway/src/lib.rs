@@ -15,6 +15,7 @@ mod tls;
 mod unfinished;
 mod unread;
 mod unsent;
+mod wear;
 
 use std::pin::pin;
 use std::sync::Arc;
