@@ -10,4 +10,4 @@
 
 **Test.** `crates/store/tests/simulation/expiry.rs`. If a snapshot sets no clock, a key that was saved for 5 s goes after 4.5. The standstill has no test that fails without it.
 
-**Cost.** Each change of leader can make values expire up to half a second later than before. Not measured.
+**Cost.** Each change of leader could make values expire up to half a second later than before, until [leaders passed their clock on](a-new-leader-forgives-a-stall.md).

@@ -70,6 +70,7 @@ impl Replica {
                 self.handle_chunk_taken(from, transfer, next, wants)
             }
         }
+        self.hear_clock(&sender);
         self.offer_log_to(rank, &sender, verdict);
     }
 
@@ -305,6 +306,7 @@ impl Replica {
             stopping: self.stopping,
             term: self.term(),
             log_end: self.log_end(),
+            time: self.suiting_time(),
             commit: self.node.raft.raft_log.committed,
             applied: self.state.summary.index,
             tip: self.tip(),

@@ -298,7 +298,6 @@ impl Replica {
             *self.node.mut_store() = log;
             (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
             self.set_clock();
-            self.serving.forget_lateness();
             self.notice_admission();
         }
         self.drain_library();

@@ -90,6 +90,8 @@ pub(super) struct Standing {
     pub(super) stopping: bool,
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
+    /// That log or a longer one, and the log time now by a clock that suits it; see `clock`.
+    pub(super) time: Option<(LogEnd, u64)>,
     pub(super) commit: u64,
     pub(super) applied: u64,
     pub(super) tip: Tip,

@@ -16,7 +16,8 @@
 //! | `learner` | filling the newcomer before that |
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
 //! | `leading` | heartbeats, elections and handing over the lead |
-//! | `serving` | writes, read barriers, log time and applying |
+//! | `serving` | writes, read barriers, ticks and applying |
+//! | `clock` | log time, and carrying it from one leader to the next |
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
 //! | `spans` | naming each leader's stretch of the log |
 //! | `doubts` | ending one at a sign that the leader is a restored image |
@@ -29,6 +30,7 @@
 
 mod admission;
 mod catch_up;
+mod clock;
 mod confirmation;
 mod doubts;
 mod epoch;
@@ -137,6 +139,7 @@ pub struct Replica {
     moving: moving::Moving,
     leading: leading::Leading,
     serving: serving::Serving,
+    clock: clock::Clock,
     rounds: rounds::Rounds,
     last_span: Option<spans::Opened>,
     /// The last one in which a client has seen what this log lacks.
@@ -164,7 +167,8 @@ impl Replica {
         assert!(settings.rank < settings.replicas && settings.replicas <= REPLICAS_MAX);
         Self {
             node: start_library(&settings, log),
-            serving: serving::Serving::new(state.summary.time_ms, now),
+            serving: serving::Serving::default(),
+            clock: clock::Clock::new(state.summary.time_ms, now),
             settings,
             state,
             promises,
@@ -234,6 +238,7 @@ impl Replica {
         self.tend_rounds();
         self.drain_library();
         self.refresh();
+        self.keep_clock();
     }
 
     fn beat(&mut self) {

@@ -1,11 +1,11 @@
-//! Writes, read barriers, log time, and applying what is committed.
+//! Writes, read barriers, ticks, and applying what is committed.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use raft::ReadState;
 use raft::eraftpb::Entry;
 
+use super::clock::IDLE_ADVANCE_MAX_MS;
 use super::recovery::applied_end;
 use super::rounds::Queued;
 use super::settings::PRESENCE;
@@ -18,9 +18,6 @@ use crate::{
     Answer, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Write, WriteRequest, decode, encode,
 };
 
-/// Log time stands still when it is this far past the last entry, so a client's idea of it stays
-/// good while idle. It does not while something is waiting to expire.
-const IDLE_ADVANCE_MAX_MS: u64 = 1_000;
 /// While something is waiting to expire, entries come at least this often, so that log time keeps
 /// up with real time.
 const TICK_INTERVAL_MS: u64 = 500;
@@ -31,13 +28,9 @@ const _: () = assert!(IDLE_ADVANCE_MAX_MS + REQUEST_LIFE_MIN_MS < REQUEST_LIFE_M
 /// A client, and the sequence number of its request.
 pub(super) type RequestId = (u128, u64);
 
-/// The writes and barriers that wait for an answer, and the clock that log time follows.
+/// The writes and barriers that wait for an answer.
+#[derive(Default)]
 pub(super) struct Serving {
-    /// A log time, and our clock's reading at that time.
-    anchor: (u64, Time),
-    /// While something is waiting to expire: the applied term and log time, and by when, on our
-    /// clock, the leader's must have shown that time.
-    timed: Option<(u64, u64, Time)>,
     readable_until: Time,
     /// The tickets of the attempts at each request that this leader has taken, and the request's
     /// size.
@@ -49,26 +42,8 @@ pub(super) struct Serving {
 }
 
 impl Serving {
-    pub(super) fn new(time_ms: u64, now: Time) -> Self {
-        Self {
-            anchor: (time_ms, now),
-            timed: None,
-            readable_until: Time::ZERO,
-            writes: BTreeMap::new(),
-            write_tickets: 0,
-            write_bytes: 0,
-            barriers: BTreeMap::new(),
-            last_barrier: 0,
-        }
-    }
-
     pub(super) fn allow_reads_until(&mut self, until: Time) {
         self.readable_until = self.readable_until.max(until);
-    }
-
-    /// For a state that came in a snapshot.
-    pub(super) fn forget_lateness(&mut self) {
-        self.timed = None;
     }
 
     pub(super) fn stop_reads(&mut self) {
@@ -233,46 +208,6 @@ impl Replica {
         encode(&Command { time_ms: self.log_time_ms(), action })
     }
 
-    /// The log time now: it runs at the rate of the leader's monotonic clock.
-    fn log_time_ms(&mut self) -> u64 {
-        let (anchor_ms, anchored_at) = self.serving.anchor;
-        let running_ms = anchor_ms + self.now.saturating_sub(anchored_at).as_millis() as u64;
-        let applied_ms = self.state.summary.time_ms;
-        // A new leader's clock may be ahead of the one that timed the entries it has yet to apply.
-        let is_settled = self.state.summary.term == self.term();
-        let latest_ms = match (is_settled, self.state.next_due_ms()) {
-            (false, _) => applied_ms,
-            (true, None) => applied_ms + IDLE_ADVANCE_MAX_MS,
-            (true, Some(_)) => u64::MAX,
-        };
-        let time_ms = running_ms.clamp(applied_ms, latest_ms);
-        if time_ms != running_ms {
-            self.serving.anchor = (time_ms, self.now);
-        }
-        time_ms
-    }
-
-    /// Has log time go on from what is applied, which another replica's clock has timed.
-    pub(super) fn set_clock(&mut self) {
-        self.serving.anchor = (self.state.summary.time_ms, self.now);
-    }
-
-    /// An entry that was slow to commit is late already when it is applied. One leader's log time
-    /// keeps up with its clock, so the entries before show by how much.
-    fn note_log_time(&mut self) {
-        let (term, time_ms) = (self.state.summary.term, self.state.summary.time_ms);
-        let before = self.serving.timed.filter(|&(its_term, ..)| its_term == term);
-        // A thousandth more allows for clocks that drift.
-        let at = before.map(|(_, ms, at)| at + Duration::from_micros(time_ms - ms) * 1001);
-        let at = at.map_or(self.now, |at| at.min(self.now));
-        self.serving.timed = self.state.next_due_ms().map(|_| (term, time_ms, at));
-    }
-
-    /// By when, on our clock, log time was where the state has it.
-    pub(super) fn timed_at(&self) -> Time {
-        self.serving.timed.map_or(self.now, |(.., at)| at)
-    }
-
     /// As leader, moves log time on when something depends on it and no write has.
     pub(super) fn tick_if_due(&mut self) {
         let crowded = self.is_crowded();
@@ -295,7 +230,6 @@ impl Replica {
             self.node.mut_store().applied = applied_end(&self.state);
             self.count_applied(entry);
             self.notice_admission();
-            self.note_log_time();
             if is_timed_elsewhere {
                 self.set_clock();
             }
