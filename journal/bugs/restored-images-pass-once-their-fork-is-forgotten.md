@@ -29,7 +29,13 @@ These were weighed, and not made:
 
 A host that its hypervisor tells of the restore exits, and none of this arises.
 
-**Test.** All are expected to fail. For a client, `restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten` and `restored_images_whose_clocks_are_put_right_answer_no_position_that_they_cannot_check`.
-For the third, `a_restored_image_whose_fellow_is_dead_is_not_followed` and `restored_images_from_the_midst_of_a_catch_up_are_not_followed`.
+**Test.** All four are expected to fail.
+- `restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten`. No fix can succeed. With no sign, the pair takes the very steps of a sound one, and a state of bounded size cannot tell every old position of its log from every other.
+- `restored_images_whose_clocks_are_put_right_answer_no_position_that_they_cannot_check`. `332d70d` passed it, and was taken back. No other attempt can do better: the step comes after the hashes are gone, and a sound pair whose clocks are set is then in the same state. Whatever refuses this client refuses that pair's.
+- `a_restored_image_whose_fellow_is_dead_is_not_followed`. Letting a leader judge without its fellow's word failed: the model in `tests/restart_model/offers.rs` shows a sound third accused, and the survivor here no longer leads.
+  Then we let a replica judge alone if the third's term is one that it led itself. That passed this test and the other scenarios of forks, but was not kept. It would stop a shard on the word of one disk that has not heard from the other replica, and the model does not cover that, so it is not shown to be safe.
+  Nor can it help if the dead one led. A sound third that the dead one had just filled looks the same to the survivor, so stopping or waiting would cost a sound shard its service for one dead server.
+- `restored_images_from_the_midst_of_a_catch_up_are_not_followed`. Keeping the oldest pins, in place of the newest, passed this test, but was not kept. Ordinary faults would fill the room for good, and no later sign would pin anything.
+  This case is not shown to be beyond a fix. Room of its own for the 16,384 entries after each rank's last offer might close it, for 32 KiB a rank. That is untried: offers are not in the log, so it needs a new kind of entry and a new disk format.
 
 **Cost.** None.
