@@ -8,11 +8,12 @@ Each ordinary change of leader could also add half a second to every time to liv
 
 **Cause.** A new leader went on from the log time of its last entry. That is from the start of a stall, and up to half a second old on an idle shard.
 
-**Fix.** Every message between replicas now has the sender's log time, and the log that this time is safe for (`store/src/replica/clock.rs`). That needs no disk, and a message's delay only sets it back.
+**Fix.** While a value is waiting to expire, every message between replicas now has the sender's log time, and the log that this time is safe for (`store/src/replica/clock.rs`). That needs no disk, and a message's delay only sets it back.
 A replica keeps it running, and goes on from it if it is elected with that log or a start of it. So it need not hold its first writes back, and failover takes no longer. A leader that restarts gets the time back from its followers.
 The same clock tells which values are overdue, in place of the lateness that was carried from entry to entry.
 
 A first version passed a time on only for the sender's own log. A leader that restarted in a stall, with an entry that the others had not taken, then still forgave it.
+It also sent the time in every shard. Those bytes were enough to fail one seed of the simulator's `a_hot_key_hurts_no_other_service`, with 99.86% of calls in time where 99.9% must be.
 
 What is left is an outage after which no running replica has heard of the log's last entry, as when all three restart. Log time then goes on from that entry, so a stall just before counts as part of the outage.
 Only a wall clock could say how old the entry is, and expiry must not depend on one. The time of a shorter log will not do: we tried that, and a value went early.
@@ -21,5 +22,5 @@ Only a wall clock could say how old the entry is, and expiry must not depend on 
 `a_leader_that_restarts_in_a_stall_learns_the_time_from_its_followers` and `a_leader_that_restarts_with_the_longest_log_reads_no_value_that_was_overdue`.
 That nothing goes early: `a_leader_that_restarts_takes_no_clock_from_a_replica_that_lacks_its_last_write`, and the search `random_faults_have_no_value_go_early`.
 
-**Cost.** Wire version 10: three more numbers on each message between replicas, 4 to about 15 bytes. Speed was not measured.
+**Cost.** Wire version 10: three more numbers on each message between the replicas of a shard that has values which expire, about 10 bytes. Other shards send nothing more. Speed was not measured.
 In a shard that has values which expire, log time now runs through an outage that a replica outlives. So a write whose first attempt went unanswered before an outage of seconds ends as `Timeout`, where a very long timeout would have let it be tried again.

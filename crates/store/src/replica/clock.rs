@@ -4,9 +4,10 @@
 //! a log if it has gained on none of those that timed the log's entries. A leader's does, since it
 //! runs at the real rate or stands still. And one that suits a log suits every start of that log.
 //!
-//! Each standing has such a clock for its sender's log, if the sender has one. It needs no disk,
-//! and its delay only sets it back. A replica keeps it running, goes on from it if it is elected,
-//! and tells by it which values are overdue. One that has none goes on from its last entry.
+//! While something is waiting to expire, each envelope has such a clock, if its sender has one. It
+//! needs no disk, and its delay only sets it back. A replica keeps it running, goes on from it if
+//! it is elected, and tells by it which values are overdue. One that has none goes on from its last
+//! entry.
 
 use std::time::Duration;
 
@@ -89,10 +90,10 @@ impl Replica {
     /// Takes a peer's clock if that suits our log, and a longer one than ours does or is further
     /// on. A suspect's terms are not believed. It counts from now, since a time of arrival may rest
     /// on the wall clock.
-    pub(super) fn hear_clock(&mut self, sender: &Standing) {
-        if let Some((end, time_ms)) = sender.time.filter(|_| sender.trusted && !self.leads())
+    pub(super) fn hear_clock(&mut self, sender: &Standing, time: Option<(LogEnd, u64)>) {
+        if let Some((end, time_ms)) = time.filter(|_| sender.trusted && !self.leads())
             && is_start_of(self.log_end(), end)
-            && sender.time > self.suiting_time()
+            && time > self.suiting_time()
         {
             self.clock.known = Some((end, Anchor { time_ms, at: self.now }));
         }

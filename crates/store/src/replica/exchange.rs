@@ -25,7 +25,7 @@ impl Replica {
     pub fn handle_envelope(
         &mut self,
         from: usize,
-        Envelope { sender, addressee, body }: Envelope,
+        Envelope { sender, addressee, body, time }: Envelope,
         arrived_at: Time,
         now: Time,
     ) {
@@ -70,7 +70,7 @@ impl Replica {
                 self.handle_chunk_taken(from, transfer, next, wants)
             }
         }
-        self.hear_clock(&sender);
+        self.hear_clock(&sender, time);
         self.offer_log_to(rank, &sender, verdict);
     }
 
@@ -254,8 +254,9 @@ impl Replica {
     pub(super) fn post_to(&mut self, to: Member, addressee: Option<Addressee>, body: Body) {
         if self.is_epoch_saved {
             self.envelopes_sent += 1;
-            self.outputs
-                .push_back(Output::Send(to, Envelope { sender: self.standing(), addressee, body }));
+            let time = self.state.next_due_ms().and_then(|_| self.suiting_time());
+            let envelope = Envelope { sender: self.standing(), addressee, body, time };
+            self.outputs.push_back(Output::Send(to, envelope));
         }
     }
 
@@ -306,7 +307,6 @@ impl Replica {
             stopping: self.stopping,
             term: self.term(),
             log_end: self.log_end(),
-            time: self.suiting_time(),
             commit: self.node.raft.raft_log.committed,
             applied: self.state.summary.index,
             tip: self.tip(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::admission::Incarnation;
 use super::forks::{Tip, Verdict};
@@ -21,6 +21,14 @@ pub struct Envelope {
     /// The incarnation that the body is meant for. Any other ignores it.
     pub(super) addressee: Option<Addressee>,
     pub(super) body: Body,
+    /// A log, and the log time now by a clock that suits it; see `clock`. It comes last, so that it
+    /// takes no byte in a shard where nothing expires.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "none_at_the_end")]
+    pub(super) time: Option<(LogEnd, u64)>,
+}
+
+fn none_at_the_end<'a, D: Deserializer<'a>>(rest: D) -> Result<Option<(LogEnd, u64)>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 /// The receiver, as the sender last heard of it.
@@ -90,8 +98,6 @@ pub(super) struct Standing {
     pub(super) stopping: bool,
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
-    /// That log or a longer one, and the log time now by a clock that suits it; see `clock`.
-    pub(super) time: Option<(LogEnd, u64)>,
     pub(super) commit: u64,
     pub(super) applied: u64,
     pub(super) tip: Tip,
