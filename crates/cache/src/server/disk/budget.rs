@@ -1,8 +1,8 @@
 //! How much disk a server may use, and what it must do to stay within that.
 //!
-//! `docs/store.md` allows two and a half times the data, and 300 MiB. The snapshots take the data
-//! once, and the largest shard once more while it is being replaced. The rest is for *waste*: the
-//! log, and what the snapshots hold beyond their shards' present size.
+//! `docs/store.md` allows two and a half times the data, 300 MiB, and 1 MiB for each replica. The
+//! snapshots take the data once, and the largest shard once more while it is being replaced. The
+//! rest is for *waste*: the log, and what the snapshots hold beyond their shards' present size.
 
 use oncue_store::Intake;
 
@@ -10,10 +10,13 @@ use oncue_store::Intake;
 const WASTE_BYTES_MIN: u64 = 200 << 20;
 /// Writes are refused this far short of the bound, so that only a lone laggard reaches it.
 const MARGIN_BYTES: u64 = 48 << 20;
+/// What a snapshot keeps of its log's past, with the hashes for two replicas that are away.
+const HISTORY_BYTES_MAX: u64 = 1 << 20;
 /// A snapshot that is too large by less than this is not worth replacing.
 const STALE_BYTES_MIN: u64 = 64 << 10;
 
-/// One replica's size in memory, which its next snapshot will not exceed, and its last snapshot's.
+/// One replica's size in memory, which the keys in its next snapshot will not exceed, and its last
+/// snapshot's.
 #[derive(Clone, Copy)]
 pub(in crate::server) struct Sizes {
     pub(in crate::server) data_bytes: u64,
@@ -57,6 +60,9 @@ impl Usage<'_> {
         let sum = |part: fn(&Sizes) -> u64| self.replicas.iter().map(part).sum::<u64>();
         let largest = self.replicas.iter().map(|it| it.data_bytes).max().unwrap_or(0);
         let waste = self.log_bytes + sum(|it| it.snapshot_bytes.saturating_sub(it.data_bytes));
+        // No write may wait for what a new snapshot would not shed.
+        let needless = self.log_bytes
+            + sum(|it| it.snapshot_bytes.saturating_sub(it.data_bytes + HISTORY_BYTES_MAX));
         let waste_max = sum(|it| it.data_bytes) * 3 / 2 - largest + WASTE_BYTES_MIN;
         // Only snapshots let the log go, so there must always be room for one of every shard.
         let held_back = sum(|it| it.data_bytes.saturating_sub(it.snapshot_bytes))
@@ -64,9 +70,9 @@ impl Usage<'_> {
         let has_room = self.free_bytes >= held_back + self.reserve_bytes;
         let intake = if self.free_bytes < held_back + self.reserve_bytes / 2 {
             Intake::Needed
-        } else if waste > waste_max {
+        } else if needless > waste_max {
             Intake::Nothing
-        } else if waste + MARGIN_BYTES > waste_max {
+        } else if needless + MARGIN_BYTES > waste_max {
             Intake::Sparing
         } else {
             Intake::All
@@ -103,6 +109,15 @@ mod tests {
             };
             assert!((0..).map(|mib| mib * MIB).take_while(is_taken).count() > 200);
         }
+    }
+
+    #[test]
+    fn the_history_in_the_snapshots_of_many_small_shards_refuses_no_write() {
+        let intake = |snapshot_bytes| {
+            let replicas = [Sizes { data_bytes: 10 << 10, snapshot_bytes }; 1000];
+            judge(&replicas, 16 * MIB, 0, 10_000 * MIB).intake
+        };
+        assert_eq!([300 << 10, 2 * MIB].map(intake), [Intake::All, Intake::Nothing]);
     }
 
     #[test]
