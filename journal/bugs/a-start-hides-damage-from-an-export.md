@@ -7,7 +7,8 @@
 **Cause.** A start puts damaged files away and leaves sound ones. The replica knows that it has lost data, but the export did not ask.
 
 **Fix.** A replica whose disk is empty, damaged or old is a gap, so the export says so and fails. A log that only differs from another is not.
+A tester who attacked that found that an old copy was missed. A replica now saves the mark that shows it to be old, and the export reads that.
 
-**Test.** `a_stopped_servers_folder_and_its_damaged_files_can_be_exported`, which has one more check.
+**Test.** `a_stopped_servers_folder_and_its_damaged_files_can_be_exported`, which has one more check, and `an_export_of_a_disk_that_its_server_found_to_be_old_says_so`.
 
 **Cost.** An export also fails for a newcomer that is not yet admitted. Its keys are printed all the same.

@@ -6,8 +6,9 @@
 
 **Cause.** A write needed memory on every replica that was present. That one was present, but took no entries, so no delete reached it.
 
-**Fix.** A replica that takes no entries for its disk's sake is left out, like one that is away.
+**Fix.** A replica that takes no entries for its disk's sake is left out, like one that is away: if its disk is full, or one flush has lasted 5 s.
+At first 150 ms were enough. A tester who attacked that had a slow disk take its server from 16 to 235 MiB, since it does take entries between its flushes.
 
-**Test.** `a_follower_that_its_disk_keeps_at_its_memory_limit_refuses_no_write`.
+**Test.** `a_follower_that_its_disk_keeps_at_its_memory_limit_refuses_no_write`, `a_follower_whose_disk_is_only_slow_still_refuses_writes_at_its_memory_limit`.
 
 **Cost.** Such a replica may pass its limit as it catches up, as one that was away may.

@@ -6,8 +6,9 @@
 
 **Cause.** Any entry of a later epoch outranked every log of an earlier one, although it may be only the start of that very log.
 
-**Fix.** The epoch of a replica whose disk is not whole does not count against a log that ends at a later term and index.
+**Fix.** The epoch of a replica that was still being filled does not count against a longer log of no earlier term.
+At first that held for a damaged disk too, and by term alone. A tester who attacked it then lost 1,900 writes of the later epoch to a disk that had been given up, since the terms of two epochs can overlap.
 
 **Test.** `a_half_filled_replica_of_a_later_epoch_is_not_trusted_over_an_intact_one`.
 
-**Cost.** If disks had been lost before the first choice too, the terms of the two epochs can overlap, and the earlier log may be preferred to one with a few later writes. That one is set aside, and kept.
+**Cost.** If the terms do overlap, a longer log of the earlier epoch is preferred to a half-filled one that has some later writes. And a log that damage has cut back to before its epoch still comes first. Either way the other is set aside, and kept.

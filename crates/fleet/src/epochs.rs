@@ -188,12 +188,14 @@ pub fn choose(
 }
 
 /// The greatest marks the most advanced log. A later epoch's log begins with an earlier one's, so a
-/// replica that has only a part of it does not come first for its epoch alone.
+/// replica that was being filled, and may have only that, does not come first for its epoch alone.
 fn merit<'a>(
     replica: &ReplicaStatus,
     all: impl Iterator<Item = &'a ReplicaStatus>,
 ) -> (bool, Epoch, (u64, u64)) {
-    let longer = all.filter(|it| replica.disk != Disk::Whole && it.log_end > replica.log_end);
+    let (term, index) = replica.log_end;
+    let longer = all.filter(|it| it.log_end.0 >= term && it.log_end.1 > index);
+    let longer = longer.filter(|_| replica.disk == Disk::Empty);
     let epoch = longer.map(|it| it.epoch).fold(replica.epoch, Epoch::min);
     (replica.log_end.1 > 0, epoch, replica.log_end)
 }
@@ -360,13 +362,15 @@ mod tests {
         let map = map();
         for (disk, index, best) in [
             (Disk::Empty, 20, "s2"),
-            (Disk::Damaged, 20, "s2"),
+            (Disk::Damaged, 20, "s1"),
             (Disk::Empty, 51, "s1"),
             (Disk::Whole, 20, "s1"),
         ] {
             let mut survey = survey(&map, &[(2, 0), (2, index), (1, 50)]);
             survey.servers.insert("s3".into(), Vec::new());
             survey.servers.get_mut("s1").unwrap()[0].disk = disk;
+            // The terms of two epochs may overlap.
+            survey.servers.get_mut("s2").unwrap()[0].log_end.0 = 7;
             for server in ["s0", "s1", "s2"] {
                 assert_eq!(choose(&map, &survey, ("a", 0), server).is_ok(), server == best);
             }

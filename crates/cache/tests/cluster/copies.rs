@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use oncue_cache::{Cache, Change, Edit, Export, Write};
@@ -133,4 +134,27 @@ fn an_export_makes_no_valid_value_of_a_stale_one_or_a_lease() {
     cluster.stop(0);
     let expected = [("fresh".into(), "value".into())].into();
     assert_eq!(export(&cluster.folder(0), "test"), (expected, true));
+}
+
+#[test]
+fn an_export_of_a_disk_that_its_server_found_to_be_old_says_so() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.stop_all();
+    for server in 0..2 {
+        let (from, to) = (cluster.folder(server), cluster.folder(server + 10));
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    }
+    cluster.start_all();
+    (0..3).for_each(|_| _ = write(&cluster.session(), Write::set("key", "new")));
+    cluster.stop_all();
+    for server in 0..2 {
+        cluster.empty(server);
+        fs::rename(cluster.folder(server + 10), cluster.folder(server)).unwrap();
+    }
+    wait_until("it says so", || {
+        cluster.start_stopped();
+        std::thread::sleep(Duration::from_millis(300));
+        cluster.stop(0);
+        !export(&cluster.folder(0), "test").1
+    });
 }

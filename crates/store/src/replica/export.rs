@@ -48,12 +48,15 @@ impl Recovery {
 
     /// Whether its replica knew that it lacked writes. Its files are sound all the same, since a
     /// start puts damaged ones away. A log that only differs from another has lost nothing.
-    pub fn had_lost_data(&self) -> bool {
+    /// An old disk shows only by the mark of its `rank`.
+    pub fn had_lost_data(&self, rank: Option<usize>) -> bool {
         let (promises, summary) = (&self.promises, &self.state.summary);
         let has_diverged = promises.has_forked
             || is_divergent(&promises.marks, summary.index, summary.admitted.replaced_at);
         match promises.disk {
-            Disk::Whole => false,
+            Disk::Whole => rank
+                .and_then(|it| promises.marks.get(it))
+                .is_some_and(|it| summary.index < it.flushed),
             Disk::Damaged => !has_diverged,
             Disk::Empty => promises.heard_epoch.max(promises.epoch).number > 0,
         }
@@ -71,8 +74,8 @@ impl Recovery {
     pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
         let (time_ms, flush_ms) = (self.state.summary.time_ms, self.state.summary.flush_ms);
         let items = self.state.table.items().filter(|item| {
-            let marks = item.header().marks;
-            !(marks.is_stale || marks.is_claimed && item.as_ref().value.is_empty())
+            let (marks, flags) = (item.header().marks, item.header().flags);
+            !(marks.is_stale || marks.is_claimed && flags == 0 && item.as_ref().value.is_empty())
         });
         items.filter(move |item| item.header().expires_ms > time_ms).map(move |item| {
             let (header, bytes) = (item.header(), item.as_ref().value.to_vec());

@@ -19,7 +19,7 @@ use crate::REPLICAS_MAX;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Mark {
     /// The highest committed entry that it has flushed.
-    flushed: u64,
+    pub(super) flushed: u64,
     /// The entry that admitted its latest disk. Two replaced disks that run by themselves for a
     /// moment can outgrow `flushed`, but not this.
     replaced_at: u64,
@@ -115,6 +115,10 @@ impl Replica {
                     theirs[third].flushed = theirs[third].flushed.min(sender.applied);
                 }
             }
+        }
+        // An export of this disk then knows that it is old.
+        if (self.flushed_by(own_rank)..theirs[own_rank].flushed).contains(&self.log_end().index) {
+            self.save_promises();
         }
         let marks = self.promises.marks.iter_mut().zip(theirs);
         marks.for_each(|(own, theirs)| own.raise(theirs));

@@ -16,6 +16,8 @@ use crate::{Epoch, Snapshot, Time};
 /// Once a flush has taken this long, no more entries are accepted, which bounds what waits for the
 /// disk.
 const FLUSH_BACKLOG_MAX: Duration = Duration::from_secs(1);
+/// A disk that is only slow takes entries between its flushes, which are shorter than this.
+const FLUSH_HANG: Duration = Duration::from_secs(5);
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(1);
 /// The paths to this many entries' keys fit in a core's cache together.
 const APPLIED_TOGETHER_MAX: usize = 32;
@@ -287,8 +289,10 @@ impl Replica {
         self.flush_wait() < FLUSH_BACKLOG_MAX
     }
 
+    /// With a disk that hangs it takes no entries, not even deletes, so its memory is no bar.
     pub(super) fn own_room(&self) -> Room {
-        Room { disk: self.space().has_room(), ..self.room }
+        let memory = self.room.memory || self.flush_wait() >= FLUSH_HANG;
+        Room { disk: self.space().has_room(), memory }
     }
 
     pub(super) fn is_disk_stalled(&self) -> bool {

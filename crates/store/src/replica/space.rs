@@ -97,13 +97,11 @@ impl Replica {
             && self.majority_has(Space::has_room)
     }
 
-    /// A write needs the memory of every replica that will take it. One whose disk hangs or is full
-    /// is as good as away: it does not grow, and no delete could give it room.
+    /// A write needs the memory of every replica that will take it. One that is sent nothing, since
+    /// its disk is full, is as good as away: it does not grow, and no delete could give it room.
     pub(super) fn has_memory_room(&self) -> bool {
-        let is_left_out = |peer: &Standing| {
-            peer.space.is_stalled
-                || peer.space.intake == Intake::Needed && !self.may_send_log_to(peer)
-        };
+        let is_left_out =
+            |peer: &Standing| peer.space.intake == Intake::Needed && !self.may_send_log_to(peer);
         let mut peers = self.peers.iter().filter_map(|peer| peer.present(self.now));
         self.room.memory && peers.all(|peer| peer.room.memory || is_left_out(peer))
     }

@@ -113,7 +113,6 @@ impl Server {
         self.take_map(self.map);
     }
 
-    /// A power cut. Some of what was written may have reached the disk unannounced.
     /// The file is in place, and the replica has yet to hear of that. A crash must follow.
     pub(crate) fn finish_snapshot_unnoticed(&mut self) {
         if let Some(snapshot) = self.process.as_mut().and_then(|it| it.unsaved_snapshot.take()) {
@@ -121,6 +120,7 @@ impl Server {
         }
     }
 
+    /// A power cut. Some of what was written may have reached the disk unannounced.
     pub(crate) fn crash(&mut self, random: &mut StdRng) {
         let Some(process) = self.process.take() else { return };
         let reached = random.random_range(0..=process.unflushed.len());

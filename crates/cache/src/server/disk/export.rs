@@ -27,6 +27,9 @@ pub struct Export {
     /// Only the log's history is wanted, so most of a snapshot need not be read.
     skips_keys: bool,
     caches: BTreeMap<u64, String>,
+    ranks: BTreeMap<u64, usize>,
+    /// How many of the replicas knew that they lacked writes.
+    lost: usize,
 }
 
 impl Export {
@@ -71,8 +74,7 @@ impl Export {
                 export.replay(shard.0, shard.1, shard.2);
             }
         }
-        let lost = export.shards.iter().filter(|shard| shard.had_lost_data()).count();
-        if lost > 0 {
+        if let lost @ 1.. = export.lost {
             export.gaps.push(format!(
                 "{lost} of its replicas had an empty, damaged or old disk, and had not caught up; \
                  export the other servers too, and what is in damaged/ and set-aside/"
@@ -149,7 +151,7 @@ impl Export {
         if salvage.has_a_gap {
             self.gaps.push("a file of the log is missing, or has lost its end".into());
         }
-        self.caches = salvage.identity.map(|saved| identity::caches(&saved)).unwrap_or_default();
+        (self.caches, self.ranks) = identity::replicas(&salvage.identity.unwrap_or_default());
         let is_used = |log: &ShardLog| log.promises.is_some() || !log.entries.is_empty();
         salvage.shards.retain(|&id, log| id != SERVER_GROUP && is_used(log));
         salvage.shards
@@ -174,6 +176,7 @@ impl Export {
         if !is_whole {
             self.gaps.push(format!("some of the log of the shard {shard_id:016x} is missing"));
         }
+        self.lost += usize::from(recovery.had_lost_data(self.ranks.get(&shard_id).copied()));
         self.shards.push(recovery);
     }
 }

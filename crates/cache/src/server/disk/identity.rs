@@ -40,10 +40,10 @@ pub(super) fn check_owner(saved: Option<&[u8]>, config: &ServerConfig) -> Result
     Err(Error::Invalid(format!("{} {problem}", folder.display())))
 }
 
-/// The cache of each shard that a folder was last used for, by the shard's id.
-pub(super) fn caches(saved: &[u8]) -> BTreeMap<u64, String> {
+/// The cache and the rank of each replica that a folder was last used for, by its shard's id.
+pub(super) fn replicas(saved: &[u8]) -> (BTreeMap<u64, String>, BTreeMap<u64, usize>) {
     let replicas = decode::<Identity>(saved).into_iter().flat_map(|identity| identity.replicas);
-    replicas.map(|replica| (replica.shard_id, replica.cache)).collect()
+    replicas.map(|it| ((it.shard_id, it.cache), (it.shard_id, it.rank))).unzip()
 }
 
 /// The server and the replicas that a folder was last used for. It is kept in the log.
