@@ -1,7 +1,7 @@
 //! Hears the start of a request's body, even if its call has been refused before that came.
 //!
-//! HTTP/2 takes a short frame that nobody reads for an attack, and never forgets it. A client that has
-//! sent too many must connect again, which a full gateway's refusals alone should not bring about.
+//! HTTP/2 takes a short frame that nobody reads for an attack, and never forgets it. A client that
+//! has sent too many must connect again, which a full gateway's refusals alone should not cause.
 
 use std::future::poll_fn;
 use std::sync::Arc;
