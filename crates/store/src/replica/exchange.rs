@@ -58,7 +58,10 @@ impl Replica {
         self.doubt_span(sender.span_in_doubt);
         match body {
             Body::Hello => {}
-            Body::Raft(message) => self.handle_raft(from, message, &sender, arrived_at),
+            Body::Raft(message) => {
+                let latest_date = self.send_times.latest_date(echo.unwrap_or(0));
+                self.handle_raft(from, message, &sender, arrived_at, latest_date)
+            }
             Body::RecoveryVoteRequest { is_forced: false, .. } if self.doubts_roster() => {}
             Body::RecoveryVoteRequest { term, log_end, formers, .. } => {
                 self.handle_recovery_vote_request(from, term, log_end, formers)
@@ -113,6 +116,7 @@ impl Replica {
         message: RaftMessage,
         sender: &Standing,
         arrived_at: Time,
+        latest_date: Time,
     ) {
         let (kind, term) = (message.kind, message.term);
         let idle = message.is_idle_heartbeat(sender.log_end.index);
@@ -158,7 +162,7 @@ impl Replica {
         }
         match kind {
             Kind::Heartbeat | Kind::Append if !self.leads() => {
-                self.hear_leader(sender.commit, arrived_at);
+                self.hear_leader(sender.commit, arrived_at.min(latest_date));
                 self.promises.log_kept_after = sender.handing.log_kept_after;
                 if kind == Kind::Append {
                     self.drop_needless_acknowledgement(from, committed_before);
@@ -171,8 +175,10 @@ impl Replica {
                 }
             }
             Kind::AppendResponse | Kind::HeartbeatResponse if self.leads() => {
-                self.peers[from].followed_at = Some(self.now);
-                self.peers[from].answer_arrived_at = arrived_at;
+                let peer = &mut self.peers[from];
+                (peer.followed_at, peer.answer_arrived_at) = (Some(self.now), arrived_at);
+                // An answer that waited for a flush has an older echo than those that passed it.
+                peer.answers_hold_until = peer.answers_hold_until.max(latest_date);
                 // A reordered rejection can pull this below what is matched (raft-rs 557, fixed
                 // after 0.7.0).
                 let progress = self.progress_of(from);
@@ -254,6 +260,7 @@ impl Replica {
     pub(super) fn post_to(&mut self, to: Member, addressee: Option<Addressee>, body: Body) {
         if self.is_epoch_saved {
             self.envelopes_sent += 1;
+            self.send_times.note(self.envelopes_sent, self.now);
             let time = self.state.next_due_ms().and_then(|_| self.suiting_time());
             let envelope = Envelope { sender: self.standing(), addressee, body, time };
             self.outputs.push_back(Output::Send(to, envelope));

@@ -33,8 +33,8 @@ pub(super) struct Leading {
     /// The term that this replica leads, and since when.
     tenure: Option<(u64, Time)>,
     handover_at: Time,
-    /// A commit index of the leader's, and when it was heard. Applying it shows that we were up to
-    /// date then.
+    /// A commit index of the leader's, and when it was heard, or earlier if its echo was old.
+    /// Applying it shows that we were up to date then.
     target: Option<(u64, Time)>,
 }
 
@@ -62,13 +62,13 @@ impl Replica {
         index.filter(|&index| index != LEARNER && self.is_led_within(LOYALTY))
     }
 
-    pub(super) fn hear_leader(&mut self, commit: u64, arrived_at: Time) {
+    pub(super) fn hear_leader(&mut self, commit: u64, date: Time) {
         self.leading.leader_heard_at = Some(self.now);
         self.leading.elections_lost = 0;
         self.recovery_election.forced_quorum = None;
         self.postpone_election();
         if self.leading.target.is_none_or(|(_, heard_at)| heard_at + FRESHNESS < self.now) {
-            self.leading.target = Some((commit, arrived_at));
+            self.leading.target = Some((commit, date));
         }
     }
 
@@ -227,13 +227,23 @@ impl Replica {
                 .take_if(|(commit, _)| *commit <= applied.index)
                 .map(|(_, heard_at)| heard_at)
         } else {
-            let followed = self.majority_with(|peer| {
-                peer.followed_at.is_some() && self.now <= peer.answer_arrived_at + PRESENCE
-            });
-            followed.then_some(self.now)
+            self.last_sure_of_lead()
         };
         if let Some(current_at) = current_at.filter(|_| self.life.caught_up) {
             self.serving.allow_reads_until(current_at + FRESHNESS);
         }
+    }
+
+    /// As leader, if a majority has just answered: now, or earlier if their echoes were old.
+    fn last_sure_of_lead(&self) -> Option<Time> {
+        let is_followed_at = |&at: &Time| {
+            self.majority_with(|peer| {
+                peer.followed_at.is_some()
+                    && self.now <= peer.answer_arrived_at + PRESENCE
+                    && at <= peer.answers_hold_until
+            })
+        };
+        let earlier = self.peers.iter().map(|peer| peer.answers_hold_until.min(self.now));
+        Some(self.now).filter(is_followed_at).or_else(|| earlier.filter(is_followed_at).max())
     }
 }

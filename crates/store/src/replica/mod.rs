@@ -16,6 +16,7 @@
 //! | `learner` | filling the newcomer before that |
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
 //! | `leading` | heartbeats, elections and handing over the lead |
+//! | `echoes` | how old a heartbeat or its answer can be |
 //! | `serving` | writes, read barriers, ticks and applying |
 //! | `clock` | log time, and carrying it from one leader to the next |
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
@@ -33,6 +34,7 @@ mod catch_up;
 mod clock;
 mod confirmation;
 mod doubts;
+mod echoes;
 mod epoch;
 mod exchange;
 mod export;
@@ -128,6 +130,7 @@ pub struct Replica {
     /// By rank, and then the learner. Our own slot stays empty.
     peers: [Peer; REPLICAS_MAX + 1],
     envelopes_sent: u64,
+    send_times: echoes::SendTimes,
     life: Life,
     confirmation: confirmation::Confirmation,
     /// Exact while it leads. Otherwise it is as of the last beat.
@@ -181,6 +184,7 @@ impl Replica {
             next_beat: now,
             peers: Default::default(),
             envelopes_sent: 0,
+            send_times: echoes::SendTimes::default(),
             life: Life::new(Incarnation { disk_id, start_id }, admitted),
             confirmation: confirmation::Confirmation::default(),
             logged_admissions: Admitted::default(),

@@ -27,6 +27,8 @@ pub(super) struct Peer {
     pub(super) followed_at: Option<Time>,
     /// When that answer reached this machine, which may be long before it was read.
     pub(super) answer_arrived_at: Time,
+    /// Until when its answers may be taken to show that we lead; see `echoes`.
+    pub(super) answers_hold_until: Time,
     /// The last append of its that we accepted: its term, and how far our log then matched.
     pub(super) acknowledged: Option<LogEnd>,
     /// Our last request for its vote, with the term.

@@ -23,9 +23,11 @@ pub(super) const PRESENCE: Duration = Duration::from_millis(220);
 pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// A leader that no majority has answered for this long steps down.
 pub(super) const ABDICATION: Duration = Duration::from_millis(400);
-/// How long after it was last known to be up to date a replica answers reads. No promise depends on
-/// it.
+/// How long after it last seemed to be up to date a replica answers reads.
 pub(super) const FRESHNESS: Duration = Duration::from_millis(500);
+/// The same, from when it is sure to have been, however late its news came. Under a second is
+/// promised.
+pub(super) const STALENESS_MAX: Duration = Duration::from_millis(900);
 /// A flush that takes longer counts as a disk without room.
 pub(super) const FLUSH_STALL: Duration = Duration::from_millis(150);
 

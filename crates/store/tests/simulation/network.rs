@@ -52,6 +52,8 @@ pub(crate) struct Network {
     /// Pairs of servers, whatever their ranks, between which envelopes are lost. The sender is
     /// first.
     pub(crate) severed: BTreeSet<(usize, usize)>,
+    /// How long packets wait in a standing queue, by sender and then receiver.
+    pub(crate) queues: [[Duration; 4]; 4],
     pub(crate) sent: u64,
     in_flight: BTreeMap<(Time, u64), (usize, Packet)>,
 }
@@ -89,7 +91,8 @@ impl Network {
                 false => 100,
             };
             self.sent += 1;
-            let arrival = now + Duration::from_micros(random.random_range(1..delay_us_max));
+            let delay = Duration::from_micros(random.random_range(1..delay_us_max));
+            let arrival = now + self.queues[from][to] + delay;
             self.in_flight.insert((arrival, self.sent), (to, packet.clone()));
         }
     }
