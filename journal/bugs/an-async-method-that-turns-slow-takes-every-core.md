@@ -8,6 +8,7 @@
 
 **Fix.** A task times its own turns, and the count goes by whole calls. It starts again only when a call ends whose turns were short on average. A long turn adds to it only if its call's turns are long on average so far,
 so a handler that yields often is not held back for the stalls that it meets. A call of one turn counts as it did, and the mean and the forecasts are untouched.
+A call with two long turns in a row is long too. Without that, a tester who attacked the fix had a handler await 100 times and then work for 20 turns of 2 ms, and its neighbour lost four times as many calls as before.
 
 Raising the mean at once mended it too, and [had an idle host refuse cheap calls](slow-calls-raised-the-forecast-of-cheap-ones.md). A count that a short turn only lowers was not built: calls that start together have their short turns together, and would empty it.
 
@@ -22,7 +23,7 @@ The tester's case and two more, three runs each in turn, on a machine that lost 
 What is left is lost in the first second, as with [any method that turns slow](method-that-turns-slow-takes-every-core.md#what-is-still-open).
 
 **Test.** `a_cheap_method_that_awaits_and_turns_slow_is_soon_known_to_be_long`, which now says which turns make a call, and looks after every turn from the fifth call on. `a_handler_that_yields_often_is_not_held_back_for_the_stalls_that_it_meets`
-and `each_turn_tells_of_those_before_it_and_whether_more_follow`.
+`a_handler_that_awaits_often_and_then_works_in_long_turns_is_held_back` and `each_turn_tells_of_those_before_it_and_whether_more_follow`.
 
 **Cost.** The method that has turned slow answers fewer calls in its overload, as the table shows. It no longer has its neighbour's core, and until its mean has risen it takes calls that then time out.
 A method that four stalls have held back stays so until one of its calls ends. Each `await` that waits reads the clock twice more, which was not measured.

@@ -15,6 +15,10 @@ pub struct Course {
     pub earlier_turns: u32,
     /// How long those took together.
     pub earlier_time: Duration,
+    /// How long the last of those took.
+    pub last_turn: Duration,
+    /// The longest that two of them in a row have each taken.
+    pub longest_twice: Duration,
     /// Whether the handler now waits, and will have another.
     pub goes_on: bool,
 }
@@ -22,8 +26,13 @@ pub struct Course {
 impl Course {
     /// That of the next turn, if this one `took` so long.
     pub fn after(self, took: Duration) -> Self {
-        let earlier_turns = self.earlier_turns.saturating_add(1);
-        Self { earlier_turns, earlier_time: self.earlier_time + took, goes_on: false }
+        Self {
+            earlier_turns: self.earlier_turns.saturating_add(1),
+            earlier_time: self.earlier_time + took,
+            last_turn: took,
+            longest_twice: self.longest_twice.max(self.last_turn.min(took)),
+            goes_on: false,
+        }
     }
 }
 
@@ -33,7 +42,7 @@ impl Course {
 pub(crate) struct Cost {
     mean_ns: AtomicU64,
     first_runs: AtomicU32,
-    /// How many long runs there have been since a call ended whose turns were short on average.
+    /// How many long runs there have been since a call ended that was not long itself.
     long_runs: AtomicU32,
 }
 
@@ -58,10 +67,12 @@ impl Cost {
 
     /// Takes every run, but writes only if that changes something. A slow handler that awaits has
     /// short turns too, so only a whole call can show that its method is cheap again. And one that
-    /// has had many short turns is not slow for having met a stall.
+    /// has had many short turns is not slow for having met a stall, but is if two in a row were
+    /// long.
     pub(crate) fn note_run(&self, took: Duration, course: Course, short_max: Duration) {
         let so_far = course.after(took);
-        let is_long_call = so_far.earlier_time > short_max.saturating_mul(so_far.earlier_turns);
+        let is_long_call = so_far.earlier_time > short_max.saturating_mul(so_far.earlier_turns)
+            || so_far.longest_twice > short_max;
         let before = self.long_runs.load(Relaxed);
         let after = match is_long_call {
             true if took > short_max => (before + 1).min(LONG_RUNS_IN_A_ROW),

@@ -158,6 +158,14 @@ fn a_cheap_method_that_awaits_and_turns_slow_is_soon_known_to_be_long() {
 }
 
 #[test]
+fn a_handler_that_awaits_often_and_then_works_in_long_turns_is_held_back() {
+    let (scheduler, [big, _]) = untrained(Lending::Lent);
+    (0..1001).for_each(|_| drop(run_call(&scheduler, big, &[1])));
+    let turns_us = [vec![1; 100], vec![2000; 20], vec![1]].concat();
+    assert!(!run_call(&scheduler, big, &turns_us)[104..].contains(&false));
+}
+
+#[test]
 fn a_handler_that_yields_often_is_not_held_back_for_the_stalls_that_it_meets() {
     let (scheduler, [big, _]) = scheduler(Lending::Lent);
     let turns_us = [vec![100; 50], vec![5000]].concat().repeat(10);
