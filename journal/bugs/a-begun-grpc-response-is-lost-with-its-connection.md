@@ -3,7 +3,7 @@
 **How it showed.** Stock grpcio read a response of 3 MB at 100 KB/s, and the gateway had a SIGTERM after 2 s. That write, and the small ones that were taken until a second after the signal, had run and ended as `UNAVAILABLE`. A client that tries again runs them twice.
 A running gateway does the same to a response that still has no window when its connection is cut off, or that is still unread after [the time that a slow reader has](slow-grpc-reader-loses-its-outcomes.md).
 
-**Found by** the author of `c143eef`, and on real processes by a tester of it.
+**Who found it.** The author of `c143eef`, and on real processes by a tester of it.
 
 **Cause.** A response that has begun cannot be replaced by a status, and a client's library calls the end of a connection `UNAVAILABLE`.
 At a stop the process ends after 22 s. The client's next frame then resets the connection, and the kernel drops the outcomes that it holds.
@@ -11,11 +11,12 @@ At a stop the process ends after 22 s. The client's next frame then resets the c
 **Fix.** The gateway follows which streams neither side has ended. When hyper is done with a connection, for any reason, each of those gets an RST_STREAM that is written past it, and that clients give as `INTERNAL`.
 If the socket filled in the midst of a frame, hyper first hands over the rest of that. A gateway that stops no longer ends after 22 s, but when its connections have, each by its own limits.
 On real processes, writes that had run and were `UNAVAILABLE` fell from 3 to 0 in the first case, from 20 to 0 behind four responses of 3 MB, from 2 to 0 at a stop with TLS, and from 1 to 0 at a stop with a small window.
+A tester who attacked that lost 20 outcomes when the keep-alive ended a connection whose ping waited behind them. The gateway now lingers then too, if it has written an outcome in the last 60 s.
 
 **What is open.** A client that has been cut off has 60 s for room in its socket, as long again for the resets, and then 60 s to read on, or 40 s if it sends nothing. One that is slower still loses its outcomes, and so does one whose gateway is killed first.
-So does one that has sent nothing for 80 s, since the gateway's ping waits behind its responses. [No bounded wait serves every reader](../../docs/promises.md#where-unavailable-cannot-be-helped).
+So does one whose responses have been in its socket for over 60 s when the gateway's ping, which waits behind them, is given up. [No bounded wait serves every reader](../../docs/promises.md#where-unavailable-cannot-be-helped).
 
-**Test.** `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
+**Test.** `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_client_whose_ping_waits_behind_an_outcome_is_not_reset`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
 For what is open, `a_write_has_an_outcome_however_long_its_client_takes_to_read`, which is expected to fail.
 
 **Cost.** A stop takes about 60 s if a client is frozen or gone, and up to 200 s if one reads slowly, where it took 22. A slow reader that is cut off can keep its place, and one frame's memory, for 60 s more.

@@ -73,8 +73,10 @@ async fn speak(
     };
     let mut intake = Intake::new(&preface, &mut stream, Arc::clone(&client));
     let ending = serve(gateway, &mut intake, Arc::clone(&client), leaving).await;
+    // The keep-alive also gives up on a client whose ping only waits behind its outcomes.
+    let may_be_reading = intake.answered_at.is_some_and(|at| at.elapsed() < 3 * patience);
     let last_words = intake.last_words();
-    if last_words.is_empty() {
+    if last_words.is_empty() && !may_be_reading {
         ending?;
     } else {
         // They take the place of a response that was charged for, so they cannot be refused.

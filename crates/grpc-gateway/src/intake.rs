@@ -12,6 +12,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
 
 use crate::door::Door;
 use crate::forward::Client;
@@ -38,6 +39,8 @@ pub(crate) struct Intake<Stream> {
     frames: Frames,
     tables: Tables,
     unfinished: Unfinished,
+    /// When a call's outcome last went into the socket.
+    pub(crate) answered_at: Option<Instant>,
     wear: Wear,
     /// What has been read from the stream, and not yet let in.
     held_back: Bytes,
@@ -96,6 +99,7 @@ impl<Stream> Intake<Stream> {
             frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
             tables: Tables::new(preface.len()),
             unfinished: Unfinished::new(preface.len()),
+            answered_at: None,
             wear: Wear::new(preface.len()),
             held_back: Bytes::copy_from_slice(preface),
             door: Door::new(preface.len()),
@@ -150,7 +154,11 @@ impl<Stream> Intake<Stream> {
     fn note_sent(&mut self, bytes: &[u8]) {
         self.tables.note_sent(bytes);
         self.door.note_sent(bytes);
+        let open = self.unfinished.len();
         self.unfinished.note_sent(bytes);
+        if self.unfinished.len() < open {
+            self.answered_at = Some(Instant::now());
+        }
         self.wear.note_sent(bytes);
         self.look_at_wear();
     }

@@ -74,9 +74,12 @@ impl Account {
         self.is_overgrown() || is_crowded && self.table_bytes.load(Relaxed) > 0
     }
 
-    /// Whether it is charged for tables, and those alone leave room for no call of anybody's.
+    /// Whether it is charged for tables, and the memory is as good as full, mostly with those. The
+    /// calls that keep their connections open may have taken the rest.
     pub(crate) fn shuts_all_out(&self) -> bool {
-        let is_full = self.memory.table_bytes.load(Relaxed) > self.memory.limit_bytes;
+        let Memory { limit_bytes, used_bytes, table_bytes } = &*self.memory;
+        let is_full = used_bytes.load(Relaxed) > limit_bytes - limit_bytes / 256
+            && table_bytes.load(Relaxed) > limit_bytes / 4 * 3;
         is_full && self.table_bytes.load(Relaxed) > 0
     }
 
@@ -116,5 +119,21 @@ impl Drop for Charge {
         self.account.charges.fetch_sub(1, Relaxed);
         self.account.held_bytes.fetch_sub(bytes, Relaxed);
         self.account.memory.used_bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tables_that_stay_just_under_the_limit_shut_others_out_too() {
+        let shuts_out = |(table_bytes, call_bytes)| {
+            let account = Account::new(&Arc::new(Memory::new(1000)));
+            account.note_tables(table_bytes);
+            account.add(call_bytes, usize::MAX);
+            account.shuts_all_out()
+        };
+        assert_eq!([(500, 499), (990, 0), (990, 9)].map(shuts_out), [false, false, true]);
     }
 }

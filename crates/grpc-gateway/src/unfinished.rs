@@ -34,6 +34,10 @@ impl Unfinished {
         Self { received: Cutter::after(preface_bytes), ..Self::default() }
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.streams.len()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.streams.is_empty()
     }
