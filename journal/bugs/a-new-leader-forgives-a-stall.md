@@ -18,6 +18,9 @@ It also sent the time in every shard. Those bytes were enough to fail one seed o
 What is left is an outage after which no running replica has heard of the log's last entry, as when all three restart. Log time then goes on from that entry, so a stall just before counts as part of the outage.
 Only a wall clock could say how old the entry is, and expiry must not depend on one. The time of a shorter log will not do: we tried that, and a value went early.
 
+A tester who attacked that found that the append of a shard's only expiring value had no time, so a leader's death within 40 ms forgave it a whole outage. The time is now sent from when such a write is taken:
+`a_shards_only_expiring_value_is_not_forgiven_an_outage_that_begins_as_it_is_saved`.
+
 **Test.** In `store/tests/simulation/expiry.rs`: `a_value_that_was_overdue_in_a_stall_is_not_read_again_under_the_next_leader`, `no_replica_reads_an_overdue_value_while_the_next_leader_settles`, `changes_of_leader_under_load_do_not_lengthen_a_time_to_live`,
 `a_leader_that_restarts_in_a_stall_learns_the_time_from_its_followers` and `a_leader_that_restarts_with_the_longest_log_reads_no_value_that_was_overdue`.
 That nothing goes early: `a_leader_that_restarts_takes_no_clock_from_a_replica_that_lacks_its_last_write`, and the search `random_faults_have_no_value_go_early`.

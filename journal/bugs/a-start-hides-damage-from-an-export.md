@@ -8,6 +8,7 @@
 
 **Fix.** A replica whose disk is empty, damaged or old is a gap, so the export says so and fails. A log that only differs from another is not.
 A tester who attacked that found that an old copy was missed. A replica now saves the mark that shows it to be old, and the export reads that.
+Another found that 4 in 100 sound leavers' copies failed too, since a leaver that heard its successor's marks took its own disk for an old one. It no longer does: `a_leaver_that_hears_late_of_its_successor_does_not_take_its_own_disk_for_damaged`.
 
 **Test.** `a_stopped_servers_folder_and_its_damaged_files_can_be_exported`, which has one more check, and `an_export_of_a_disk_that_its_server_found_to_be_old_says_so`.
 

@@ -21,5 +21,5 @@ Its open calls are then [reset](a-begun-grpc-response-is-lost-with-its-connectio
 **Test.** `messages_for_a_call_that_was_refused_do_not_cost_its_connection`, `calls_with_too_much_metadata_do_not_cost_their_connection`, `empty_frames_do_not_cost_their_connection`,
 `a_client_is_asked_to_leave_after_a_million_frames_that_nobody_read` and `a_client_is_asked_to_leave_before_its_malformed_calls_cost_its_connection`.
 
-**Cost.** Such a client connects again now and then. A connection's uploads in flight are bounded by its sockets and by 1 MiB for each call, where all its calls shared 1 MiB. So on a slow link a small call may wait behind more of them, which was not measured.
+**Cost.** Such a client connects again now and then. A connection's uploads in flight are bounded by its sockets and by 1 MiB for each call, where all its calls shared 1 MiB. So on a slow link a small call may wait behind more of them: beside 100 refused uploads of 1 MB, at 10 ms each way, 136 small writes were made in 20 s, where it was 310 (one run each).
 On loopback, three clients made 12,506 calls of 1 MB in 20 s, and 12,165 before, in one run each.

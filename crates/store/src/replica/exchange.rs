@@ -261,7 +261,8 @@ impl Replica {
         if self.is_epoch_saved {
             self.envelopes_sent += 1;
             self.send_times.note(self.envelopes_sent, self.now);
-            let time = self.state.next_due_ms().and_then(|_| self.suiting_time());
+            let is_timed = self.state.next_due_ms().is_some() || self.serving.awaits_expiring();
+            let time = is_timed.then(|| self.suiting_time()).flatten();
             let envelope = Envelope { sender: self.standing(), addressee, body, time };
             self.outputs.push_back(Output::Send(to, envelope));
         }

@@ -122,7 +122,10 @@ impl Replica {
         }
         let marks = self.promises.marks.iter_mut().zip(theirs);
         marks.for_each(|(own, theirs)| own.raise(theirs));
-        self.stop_if_old();
+        // A leaver stops anyway, and its rank's marks are its successor's now.
+        if !sender.roster.rules_out(self.settings.member) {
+            self.stop_if_old();
+        }
     }
 
     /// Whether the sender is of this epoch, and is not known to have run as a second shard.

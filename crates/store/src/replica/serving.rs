@@ -37,6 +37,8 @@ pub(super) struct Serving {
     writes: BTreeMap<RequestId, (Vec<u64>, usize)>,
     write_tickets: usize,
     write_bytes: usize,
+    /// Some write that may expire has been taken since none was waiting.
+    has_taken_expiring: bool,
     barriers: BTreeMap<u64, u64>,
     last_barrier: u64,
 }
@@ -44,6 +46,11 @@ pub(super) struct Serving {
 impl Serving {
     pub(super) fn allow_reads_until(&mut self, until: Time) {
         self.readable_until = self.readable_until.max(until);
+    }
+
+    /// Whether a write that is not yet applied may leave something waiting to expire.
+    pub(super) fn awaits_expiring(&self) -> bool {
+        self.has_taken_expiring && !self.writes.is_empty()
     }
 
     pub(super) fn stop_reads(&mut self) {
@@ -106,6 +113,8 @@ impl Replica {
             return self.answer(ticket, Err(refusal));
         } else {
             let writes = request.writes.len();
+            self.serving.has_taken_expiring =
+                self.serving.awaits_expiring() || request.writes.iter().any(Write::may_expire);
             let data = self.encode_entry(Action::Write(request));
             self.serving.write_bytes += data.len();
             self.serving.writes.insert(id, (vec![ticket], data.len()));

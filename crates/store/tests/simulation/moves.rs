@@ -326,3 +326,18 @@ fn a_shard_goes_on_by_itself_if_a_stayer_dies_at_any_moment_of_a_move() {
         lose_stayer(cast, delay_ms, |_, _| true);
     }
 }
+
+#[test]
+fn a_leaver_that_hears_late_of_its_successor_does_not_take_its_own_disk_for_damaged() {
+    let mut world = World::new(1, 3);
+    let mut mover = Mover::new(&world);
+    let newcomer = mover.begin(&mut world, 2);
+    world.network.severed.extend([0, 1, newcomer].map(|other| (other, 2)));
+    mover.tell_all(&mut world);
+    world.run_until("it has moved", |world| world.status(newcomer).unwrap().ready);
+    world.run_ms(500);
+    world.network.severed.clear();
+    world
+        .run_until("it knows", |world| world.status(2).unwrap().problem == Some(Problem::RuledOut));
+    assert_eq!(world.status(2).unwrap().disk, oncue_store::Disk::Whole);
+}
