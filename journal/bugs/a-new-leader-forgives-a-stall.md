@@ -26,4 +26,5 @@ A tester who attacked that found that the append of a shard's only expiring valu
 That nothing goes early: `a_leader_that_restarts_takes_no_clock_from_a_replica_that_lacks_its_last_write`, and the search `random_faults_have_no_value_go_early`.
 
 **Cost.** Wire version 10: three more numbers on each message between the replicas of a shard that has values which expire, about 10 bytes. Other shards send nothing more. Speed was not measured.
+A replica whose own clock runs fast carries that through an outage: at 2%, a value went 0.18 s early after 10 s.
 In a shard that has values which expire, log time now runs through an outage that a replica outlives. So a write whose first attempt went unanswered before an outage of seconds ends as `Timeout`, where a very long timeout would have let it be tried again.
