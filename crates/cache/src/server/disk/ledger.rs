@@ -11,16 +11,29 @@ use super::zeroing::ZeroingFileSystem;
 
 /// The least length of each file.
 pub(super) struct Ledger {
-    folder: PathBuf,
+    pub(super) folder: PathBuf,
     lengths: BTreeMap<PathBuf, u64>,
     /// The files that were being written when it last looked, by their numbers.
     open: [u64; 2],
+    /// Zeros pass for room in the open file of copies, and it has no tally to tell its end by.
+    copies_end: CopiesEnd,
+}
+
+/// The number of the open file of copies, and how many of its bytes are sound.
+pub(super) type CopiesEnd = (u64, usize);
+
+/// It reads the file, so the ledger should not be locked meanwhile. No purge may be under way.
+pub(super) fn find_copies_end(folder: &Path, engine: &Engine<ZeroingFileSystem>) -> CopiesEnd {
+    let (_, open) = engine.file_span(LogQueue::Rewrite);
+    let bytes = std::fs::read(path(folder, open, "rewrite")).unwrap_or_default();
+    (open, super::batches::sound_bytes(&bytes, open))
 }
 
 impl Ledger {
     pub(super) fn new(folder: &Path, engine: &Engine<ZeroingFileSystem>) -> Self {
-        let mut ledger = Self { folder: folder.into(), lengths: BTreeMap::new(), open: [0; 2] };
-        ledger.note_purge(engine);
+        let lengths = BTreeMap::new();
+        let mut ledger = Self { folder: folder.into(), lengths, open: [0; 2], copies_end: (0, 0) };
+        ledger.note_purge(engine, find_copies_end(folder, engine));
         ledger
     }
 
@@ -36,7 +49,9 @@ impl Ledger {
         }
     }
 
-    pub(super) fn note_purge(&mut self, engine: &Engine<ZeroingFileSystem>) {
+    pub(super) fn note_purge(&mut self, engine: &Engine<ZeroingFileSystem>, copies_end: CopiesEnd) {
+        // The file only grows, so an earlier end would be that of damage.
+        self.copies_end = self.copies_end.max(copies_end);
         self.note_flush(engine);
         let (first_appended, _) = engine.file_span(LogQueue::Append);
         let (first, open) = engine.file_span(LogQueue::Rewrite);
@@ -52,6 +67,12 @@ impl Ledger {
     fn measure(&mut self, path: PathBuf) {
         let length = path.metadata().map_or(0, |file| file.len());
         self.lengths.insert(path, length);
+    }
+
+    /// How much of a file is known to have been sound, if it is the open file of copies.
+    pub(super) fn sound_bytes_min(&self, file: &Path) -> usize {
+        let (number, bytes) = self.copies_end;
+        if file == path(&self.folder, number, "rewrite") { bytes } else { 0 }
     }
 
     /// A file that is gone, or is shorter than it was. No purge may be under way.

@@ -14,6 +14,7 @@ use raft_engine::Engine;
 use raft_engine::internals::LogQueue;
 
 use super::Log;
+use super::ledger::find_copies_end;
 use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::exit;
 
@@ -94,7 +95,9 @@ impl Log {
     fn trying(&self, work: impl FnOnce(&Engine<ZeroingFileSystem>)) -> io::Result<()> {
         let engine = self.engine.load_full();
         let result = catch_unwind(AssertUnwindSafe(|| work(&engine)));
-        self.ledger.lock().note_purge(&engine);
+        let folder = self.ledger.lock().folder.clone();
+        let copies_end = find_copies_end(&folder, &engine);
+        self.ledger.lock().note_purge(&engine, copies_end);
         result.map_err(|panic| {
             let text = panic.downcast::<String>().map_or_else(|_| String::new(), |text| *text);
             if text.contains("sync") {

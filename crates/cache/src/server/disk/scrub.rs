@@ -104,6 +104,8 @@ impl Disk {
         pace: Pace,
     ) -> io::Result<()> {
         let number = batches::file_number(path);
+        // Asked before the file is read, since a purge may add to it meanwhile.
+        let end_min = self.log.ledger.lock().sound_bytes_min(path);
         let first_fault = || -> io::Result<Option<usize>> {
             let mut bytes = Vec::new();
             DeviceReader::open(path, pace)?.read_to_end(&mut bytes)?;
@@ -112,7 +114,8 @@ impl Disk {
                 seen_flushes.set(flushes.fold(seen_flushes.get(), u64::max));
             });
             let is_whole = end > 0 && end == bytes.len();
-            let has_only_room_left = is_open && bytes[end..].iter().all(|&byte| byte == 0);
+            let has_only_room_left =
+                is_open && end >= end_min && bytes[end..].iter().all(|&byte| byte == 0);
             Ok((!is_whole && !has_only_room_left).then_some(end))
         };
         let Some(offset) = first_fault()? else { return Ok(()) };

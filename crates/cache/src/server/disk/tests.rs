@@ -477,6 +477,29 @@ fn a_next_file_that_a_full_disk_left_without_a_header_is_no_damage_to_the_scrub(
     }
 }
 
+/// Such zeros look just like the room that the file has ahead.
+#[test]
+fn the_scrub_finds_zeros_in_place_of_the_last_copies() {
+    for (restarts, zeroes_all) in [(false, false), (false, true), (true, false), (true, true)] {
+        let folder = Folder::new();
+        let (mut disk, path) = (folder.open(), folder.path("log/0000000000000001.rewrite"));
+        write(&disk, 1, b"copied");
+        purge_all(&disk);
+        let first_end = batches::sound_bytes(&fs::read(&path).unwrap(), 1);
+        write(&disk, 2, b"copied later");
+        purge_all(&disk);
+        if restarts {
+            drop(disk);
+            disk = folder.open();
+        }
+        assert!(!disk.scrub_log(&|_| Ok(())).unwrap());
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[if zeroes_all { 0 } else { first_end }..].fill(0);
+        fs::write(path, bytes).unwrap();
+        assert!(disk.scrub_log(&|_| Ok(())).unwrap(), "{restarts} {zeroes_all}");
+    }
+}
+
 /// A full disk takes the start of a batch, which the library cuts off before it tries again.
 #[test]
 fn a_write_that_finds_no_room_again_and_again_is_no_damage_to_the_scrub() {
