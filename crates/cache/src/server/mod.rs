@@ -119,6 +119,7 @@ impl Server {
         let had_kept_map = disk.has_last_map_from_etcd();
         disk.keep_map_if_room(&config.map, had_kept_map, &change)?;
         disk.carry_out(change)?;
+        disk.keep_owner(&config);
         disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();
         thread::scope(|scope| {

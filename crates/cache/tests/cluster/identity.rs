@@ -156,3 +156,22 @@ fn a_stranger_at_a_replicas_address_fails_no_call() {
     let _stranger = (cluster.bind)(entry.address).start().unwrap();
     use_all([session.clone(), cluster.session()]);
 }
+
+#[test]
+fn a_folder_whose_log_no_longer_names_its_owner_is_refused_to_another_server() {
+    let mut cluster = Cluster::new(3, 1);
+    write(&cluster.session(), Write::set("key", "value"));
+    cluster.stop(0);
+    cluster.empty(1);
+    let path = cluster.folder(0).join("log/0000000000000001.raftlog");
+    let mut log = fs::read(&path).unwrap();
+    // In the first batch, so that no tally vouches for the later ones.
+    log[96] ^= 16;
+    fs::write(&path, &log).unwrap();
+    fs::rename(cluster.folder(0), cluster.folder(1)).unwrap();
+    let error = cluster.try_start(1).expect_err("it took the folder");
+    assert!(error.to_string().contains("belongs to the server s0"), "{error}");
+    fs::rename(cluster.folder(1), cluster.folder(0)).unwrap();
+    assert!(fs::read(path).unwrap() == log && !cluster.folder(0).join("damaged").exists());
+    cluster.try_start(0).unwrap();
+}

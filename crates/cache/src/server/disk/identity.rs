@@ -79,6 +79,11 @@ impl Identity {
         Self { format: FORMAT, cluster, server, map_version: map.version, replicas }
     }
 
+    /// Only what no map changes.
+    pub(super) fn of_owner(config: &ServerConfig) -> Self {
+        Self { map_version: 0, ..Self::new(&config.name, &config.map, &[], &[]) }
+    }
+
     pub(super) fn to_bytes(&self) -> Vec<u8> {
         encode(self)
     }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! stamp        the folder's format, and how far the log is known to have come
+//! owner        whose folder it is, for when the log no longer says
 //! log/         one log for all the shards, so that they share its flushes
 //! snapshots/   one file for each shard
 //! spare        holds blocks back, for when the disk has no others
@@ -25,6 +26,7 @@ mod identity;
 mod import;
 mod ledger;
 mod log;
+mod owner;
 mod proof;
 mod purge;
 mod rescue;
@@ -107,7 +109,7 @@ impl Disk {
         // left of a damaged log once it is open may not say whose it was.
         let log_folder = folder.join("log");
         let owner = salvage::find_identity(&log_folder).map_err(Error::at(&log_folder))?;
-        identity::check_owner(owner.as_deref(), config)?;
+        identity::check_owner(owner.or_else(|| owner::read(&folder)).as_deref(), config)?;
         room::give_up_spare_if_needed(&folder, room::free_bytes(&lock), config.disk_reserve_bytes);
         let (stamp, stamped) = Stamp::open(&folder)?;
         let findings = rescue::keep_damaged_log(&folder, stamped)?;

@@ -429,6 +429,27 @@ fn another_servers_log_is_left_alone_if_its_identity_lies_after_damage() {
     assert!(!folder.path("damaged").exists());
 }
 
+#[test]
+fn a_record_of_the_owner_that_is_damaged_or_that_the_log_contradicts_stops_no_start() {
+    let folder = Folder::new();
+    folder.open().keep_owner(&ServerConfig::new(map(), "s9", folder.0.path()));
+    assert!(folder.try_open().is_err());
+    let sound = fs::read(folder.path("owner")).unwrap();
+    let flipped = (0..8 * sound.len()).map(|bit| {
+        let mut bytes = sound.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        bytes
+    });
+    let cut = (0..sound.len()).flat_map(|length| [sound[..length].to_vec(), vec![0; length + 1]]);
+    for bytes in flipped.chain(cut) {
+        fs::write(folder.path("owner"), bytes).unwrap();
+        assert_eq!(owner::read(folder.0.path()), None);
+    }
+    folder.open().log.set_identity(identity_of("s0")).unwrap();
+    fs::write(folder.path("owner"), sound).unwrap();
+    folder.open();
+}
+
 /// The value is a whole log of another server. Its checksums hold in any file of its number.
 #[test]
 fn a_value_that_looks_like_a_log_never_says_whose_a_damaged_folder_is() {
