@@ -113,6 +113,8 @@ pub(super) struct Keeper {
     pub(super) orders: Sender<Order>,
     /// What the engine runs.
     pub(super) held: Vec<Holding>,
+    /// The map in use, while the folder has no copy of it, and whether etcd has confirmed it.
+    pub(super) unkept: Option<(ShardMap, bool)>,
 }
 
 impl Keeper {
@@ -147,11 +149,15 @@ impl Keeper {
         drop(done);
         // Nothing is ever sent: this waits until every sender is dropped.
         let _ = all_done.recv();
-        // A copy that the start had no room for holds nothing up. The error brings another try.
-        let kept = self.disk.keep_map(map, true);
-        if kept.is_err() && !self.disk.has_carried_out(&change) {
-            return kept;
-        }
+        // A copy that the start had no room for holds nothing up.
+        self.unkept = match self.disk.keep_map(map, true) {
+            Ok(()) => None,
+            Err(error) if self.disk.has_carried_out(&change) => {
+                tracing::warn!("cannot keep a copy of the map, and will keep trying: {error}");
+                Some((map.clone(), true))
+            }
+            Err(error) => return Err(error),
+        };
         self.disk.carry_out(change)?;
         for holding in coming {
             self.order(load(&self.disk, &shared.slots[holding.slot], holding)?);
@@ -159,7 +165,12 @@ impl Keeper {
         }
         shared.needs_restart.store(lacks_a_cache(map, &config.name, &shared), Ordering::Release);
         self.order(Order::EndDoubt);
-        kept
+        Ok(())
+    }
+
+    /// It cannot be left to the next [`Keeper::follow`], since none comes while etcd is down.
+    fn retry_copy(&mut self) {
+        self.unkept.take_if(|(map, is_confirmed)| self.disk.keep_map(map, *is_confirmed).is_ok());
     }
 
     /// Starts each replica that has panicked again from the disk. To its shard that is a process
@@ -187,13 +198,14 @@ impl Keeper {
     }
 }
 
-/// The thread that does [`Keeper::revive`]. A server that cannot load a replica would not have
-/// started, so it does not go on either.
+/// The thread that does [`Keeper::revive`] and [`Keeper::retry_copy`]. A server that cannot load a
+/// replica would not have started, so it does not go on either.
 pub(super) fn watch_for_panics(shared: &Shared, keeper: &Mutex<Keeper>) {
     while !shared.is_stopping() {
         if let Err(error) = keeper.lock().revive() {
             exit(&format!("cannot load a replica that has panicked ({error})"));
         }
+        keeper.lock().retry_copy();
         std::thread::park_timeout(REVIVAL_INTERVAL);
     }
 }

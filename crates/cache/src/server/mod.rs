@@ -117,7 +117,8 @@ impl Server {
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &shared.slots, &held)?;
         let had_kept_map = disk.has_last_map_from_etcd();
-        disk.keep_map_if_room(&config.map, had_kept_map, &change)?;
+        let is_kept = disk.keep_map_if_room(&config.map, had_kept_map, &change)?;
+        let unkept = (!is_kept).then(|| (config.map.clone(), had_kept_map));
         disk.carry_out(change)?;
         disk.keep_owner(&config);
         disk.remove_drafts()?;
@@ -150,8 +151,13 @@ impl Server {
         };
         let scrub_interval = config.scrub_interval;
         let (asker, wait) = (Arc::clone(&shared), config.steward_wait);
-        let keeper =
-            Keeper { shared: Arc::clone(&shared), disk: Arc::clone(&disk), orders: order, held };
+        let keeper = Keeper {
+            shared: Arc::clone(&shared),
+            disk: Arc::clone(&disk),
+            orders: order,
+            held,
+            unkept,
+        };
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
         let [flusher, snapshotter, tidier] = [worker.clone(), worker.clone(), worker];
 

@@ -141,7 +141,9 @@ fn a_server_that_has_no_room_for_its_copy_of_a_new_map_starts_and_keeps_it_later
     cluster.start_stopped();
     let kept = || ShardMap::load(&Server::kept_map(&mount.0)).unwrap();
     assert_eq!(kept().version + 1, cluster.map.version);
-    assert!(cluster.server(0).follow(&cluster.map).is_err(), "it would not be called again");
+    // After an error, its follower would not bring the server's own file up to date.
+    cluster.server(0).follow(&cluster.map).unwrap();
+    assert_eq!(kept().version + 1, cluster.map.version);
     assert_eq!(get(&cluster.session(), "key").unwrap(), b"value");
     write(&cluster.session(), Write::delete("key"));
 
@@ -149,10 +151,19 @@ fn a_server_that_has_no_room_for_its_copy_of_a_new_map_starts_and_keeps_it_later
     stop_and_fill(&mut cluster);
     cluster.start_stopped();
     assert!(cluster.server(0).may_lack_replicas());
-    assert!(cluster.server(0).follow(&cluster.map).is_err());
-    wait_until("its doubt ends", || !cluster.server(0).may_lack_replicas());
-    neighbour.set_len(0).unwrap();
     cluster.server(0).follow(&cluster.map).unwrap();
-    assert_eq!(kept(), cluster.map);
+    wait_until("its doubt ends", || !cluster.server(0).may_lack_replicas());
+    assert_eq!(kept().version + 1, cluster.map.version);
+    // Nobody calls it again, as when etcd is down.
+    neighbour.set_len(0).unwrap();
+    wait_until("it has its copy", || kept() == cluster.map);
     cluster.await_ready();
+
+    // Nor need anyone have called it since its start.
+    stop_and_fill(&mut cluster);
+    cluster.publish();
+    cluster.start_stopped();
+    assert_eq!(kept().version + 1, cluster.map.version);
+    neighbour.set_len(0).unwrap();
+    wait_until("it has its next copy", || kept() == cluster.map);
 }

@@ -213,13 +213,13 @@ impl Disk {
     }
 
     /// As [`Disk::keep_map`], but a server that has no room for the copy goes without for now.
-    /// `change` is then one write, after which an older map is refused.
+    /// `change` is then one write, after which an older map is refused. Returns whether it is kept.
     pub(super) fn keep_map_if_room(
         &self,
         map: &ShardMap,
         is_confirmed: bool,
         change: &Change,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         use io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
         match self.keep_map(map, is_confirmed) {
             Err(Error::File { path, cause })
@@ -230,11 +230,11 @@ impl Disk {
                 // The copy that stays is no longer the last map that this server used.
                 let mark = self.folder.join(CONFIRMED_FILE);
                 match fs::remove_file(&mark) {
-                    Err(error) if error.kind() == NotFound => Ok(()),
-                    removed => removed.map_err(Error::at(&mark)),
+                    Err(error) if error.kind() == NotFound => Ok(false),
+                    removed => removed.map(|()| false).map_err(Error::at(&mark)),
                 }
             }
-            kept => kept,
+            kept => kept.map(|()| true),
         }
     }
 
