@@ -92,6 +92,19 @@ mod tests {
     use super::super::Log;
     use super::*;
 
+    #[test]
+    #[ignore = "known bug: values-that-look-like-batches-slow-the-search-after-damage"]
+    fn the_search_after_damage_is_as_quick_on_values_that_look_like_batches() {
+        let time = |header: [u64; 2]| {
+            let file = header.map(u64::to_be_bytes).concat().repeat(1 << 16);
+            let started = std::time::Instant::now();
+            assert!(is_torn_copy(&file, 1, 0));
+            started.elapsed()
+        };
+        let (plain, crafted) = (time([0, 0]), time([500_000 << 8, 16]));
+        assert!(crafted < 10 * plain, "{crafted:?} against {plain:?}");
+    }
+
     /// This also fails if a new release of the library changes its format.
     #[test]
     fn what_the_library_writes_is_sound_until_any_bit_flips() {

@@ -52,6 +52,7 @@ pub(super) struct Salvage {
     pub(super) has_a_gap: bool,
     /// What the last flush made of the hashes of all the shards' promises.
     digest: u64,
+    wants_only_identity: bool,
 }
 
 /// The files of the log in `folder`, the oldest first.
@@ -62,7 +63,7 @@ pub(super) fn log_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
 /// One of the identities in the log in `folder`, which may be missing. They all have the same
 /// format and owner, so it seldom takes more than one file.
 pub(super) fn find_identity(folder: &Path) -> io::Result<Option<Vec<u8>>> {
-    let mut salvage = Salvage::default();
+    let mut salvage = Salvage { wants_only_identity: true, ..Salvage::default() };
     for path in if folder.exists() { log_files(folder)? } else { Vec::new() } {
         salvage.read_file(&path, false)?;
         salvage.shards.clear();
@@ -124,6 +125,10 @@ impl Salvage {
         }
         // A value may look like a batch, but it cannot have this log's tally.
         let (log_id, identity) = (self.log_id.filter(|_| has_tallies), self.identity.clone());
+        // The search is slow on values that look like batches, and every start would wait for it.
+        if self.wants_only_identity && (identity.is_some() || log_id.is_none()) {
+            return Ok(());
+        }
         let is_ours = |batch: &Batch| {
             log_id.is_none_or(|id| Tally::find_all(batch.index).any(|tally| tally.log_id == id))
         };
