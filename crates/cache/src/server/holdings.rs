@@ -98,12 +98,29 @@ fn lacks_a_cache(map: &ShardMap, server: &str, shared: &Shared) -> bool {
 }
 
 /// Reads a replica from the disk, which may have nothing of it.
-pub(super) fn load(disk: &Disk, slot: &Slot, holding: Holding) -> Result<Order, Error> {
+fn load(disk: &Disk, slot: &Slot, holding: Holding) -> Result<Order, Error> {
     let Holding { rank, replicas, member, roster, limits, .. } = holding;
     let initial = Table::new(rand::random());
     let settings = Settings { rank, replicas, member, roster, initial, limits };
     let replica = Replica::new(disk.recover(slot.id, settings)?, unique(), crate::now());
     Ok(Order::Join(holding, Box::new(replica)))
+}
+
+/// Reads all the replicas of a start at once.
+pub(super) fn load_all(
+    disk: &Disk,
+    shared: &Shared,
+    held: &[Holding],
+    order: &Sender<Order>,
+) -> Result<(), Error> {
+    std::thread::scope(|scope| {
+        let load = |holding: Holding| load(disk, &shared.slots[holding.slot], holding);
+        let loading: Vec<_> = held.iter().map(|&it| scope.spawn(move || load(it))).collect();
+        loading.into_iter().try_for_each(|thread| {
+            let loaded = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            loaded.map(|join| drop(order.send(join)))
+        })
+    })
 }
 
 /// Takes a running server from one map to the next.

@@ -72,7 +72,7 @@ pub use scrubber::ScrubStats;
 
 use self::disk::Disk;
 use self::engine::Engine;
-use self::holdings::{Holding, Keeper, holdings, load};
+use self::holdings::{Keeper, holdings, load_all};
 use self::housekeeper::Housekeeper;
 use self::links::Links;
 use self::outlets::Queues;
@@ -123,14 +123,7 @@ impl Server {
         disk.keep_owner(&config);
         disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();
-        thread::scope(|scope| {
-            let load = |holding: Holding| load(&disk, &shared.slots[holding.slot], holding);
-            let loading: Vec<_> = held.iter().map(|&it| scope.spawn(move || load(it))).collect();
-            loading.into_iter().try_for_each(|thread| {
-                let loaded = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-                loaded.map(|join| drop(order.send(join)))
-            })
-        })?;
+        load_all(&disk, &shared, &held, &order)?;
         if !config.allows_huge_pages {
             turn_huge_pages_off();
         }
