@@ -302,9 +302,12 @@ impl Disk {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let path = self.snapshot_path(shard_id);
-        snapshots::write_paced(&path, shard_id, snapshot, is_called_off, is_urgent)?;
-        self.with_snapshots.lock().insert(shard_id);
-        Ok(())
+        let written = snapshots::write_paced(&path, shard_id, snapshot, is_called_off, is_urgent);
+        // If the folder is gone, the scrub must miss this snapshot, or none can ever be written.
+        if written.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound) {
+            self.with_snapshots.lock().insert(shard_id);
+        }
+        written
     }
 
     fn free_bytes(&self) -> u64 {

@@ -498,6 +498,19 @@ fn a_next_file_that_a_full_disk_left_without_a_header_is_no_damage_to_the_scrub(
     }
 }
 
+#[test]
+fn the_scrub_brings_back_a_folder_of_snapshots_that_went_before_the_first_was_saved() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    let first = || Snapshot::first(Table::new(0), Epoch::FIRST);
+    let save = || disk.save_snapshot(SHARD, first(), || false, || false);
+    fs::remove_dir(folder.path("snapshots")).unwrap();
+    assert!(save().is_err());
+    assert!(disk.scrub_snapshot(SHARD, &|_| Ok(())).unwrap());
+    save().unwrap();
+    assert!(!disk.scrub_snapshot(SHARD, &|_| Ok(())).unwrap());
+}
+
 /// Such zeros look just like the room that the file has ahead.
 #[test]
 fn the_scrub_finds_zeros_in_place_of_the_last_copies() {
