@@ -9,5 +9,6 @@
 **Fix.** A snapshot that fails because its folder is gone is expected too.
 
 **Test.** `the_scrub_brings_back_a_folder_of_snapshots_that_went_before_the_first_was_saved`.
+The older test also had a race of its own: its deletion of a folder failed, in 3 of 30 runs under heavy load, when the server had already written a file anew. It now takes the folder away in one step.
 
 **Cost.** None.

@@ -33,18 +33,24 @@ fn cut(path: &Path, length: u64) {
     File::options().write(true).open(path).unwrap().set_len(length).unwrap();
 }
 
+/// File by file, the deletion fails if the scrub writes one of them anew before it has ended.
+fn remove_at_once(folder: &Path) {
+    let doomed = folder.with_extension("doomed");
+    fs::rename(folder, &doomed).and_then(|()| fs::remove_dir_all(doomed)).unwrap();
+}
+
 #[test]
 fn a_scrub_mends_files_that_are_deleted_or_cut_where_no_checksum_shows_it() {
     const HEADER_BYTES: u64 = 69;
     let harms: [fn(PathBuf); 8] = [
-        |folder| fs::remove_dir_all(folder.join("snapshots")).unwrap(),
+        |folder| remove_at_once(&folder.join("snapshots")),
         // After the chunk that names the format.
         |folder| cut(&files(folder.join("snapshots"), "")[0], 12),
         |folder| fs::remove_file(&files(folder.join("log"), "raftlog")[0]).unwrap(),
         |folder| fs::remove_file(&files(folder.join("log"), "raftlog")[1]).unwrap(),
         |folder| cut(&files(folder.join("log"), "raftlog")[0], HEADER_BYTES),
         |folder| cut(&files(folder.join("log"), "raftlog")[1], HEADER_BYTES),
-        |folder| fs::remove_dir_all(folder.join("log")).unwrap(),
+        |folder| remove_at_once(&folder.join("log")),
         |folder| fs::remove_file(folder.join("stamp")).unwrap(),
     ];
     std::thread::scope(|scope| {
