@@ -17,5 +17,6 @@ As it is, nothing changes until an echo is about 400 ms old.
 `sound_replicas_answer_without_a_break_*` guards the other side. On real processes, the last answer now comes 0.4 to 0.6 s after the queue forms, as after a cut.
 
 **Cost.** An echo cannot tell which way was slow. So a follower that hears its leader but is not heard, or only after 0.9 s, refuses reads though it may be up to date.
+On real processes an idle follower refused for 20 to 43% of the time behind a queue of 0.4 s, and always behind one of 0.8 s, since a slow link is sent one frame at a time.
 If such a queue is towards the leader, all three refuse until it is replaced or the queue goes. On real processes it was replaced, since its own calls time out; the replica's logic alone does not see to that.
 After a pause of about a second or more, a follower needs one more heartbeat, 40 ms, before it answers again.

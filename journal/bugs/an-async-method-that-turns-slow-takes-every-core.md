@@ -26,4 +26,4 @@ What is left is lost in the first second, as with [any method that turns slow](m
 `a_handler_that_awaits_often_and_then_works_in_long_turns_is_held_back` and `each_turn_tells_of_those_before_it_and_whether_more_follow`.
 
 **Cost.** The method that has turned slow answers fewer calls in its overload, as the table shows. It no longer has its neighbour's core, and until its mean has risen it takes calls that then time out.
-A method that four stalls have held back stays so until one of its calls ends. Each `await` that waits reads the clock twice more, which was not measured.
+A call with many short turns, whose long ones never come two in a row, is held back only by its mean. A method that four stalls have held back stays so until one of its calls ends. Each `await` that waits reads the clock twice more, which was not measured.

@@ -16,4 +16,4 @@ At first they had to take all of it. A tester who attacked that stayed just unde
 `the_tables_of_a_silent_client_do_not_wait_for_its_call_to_end` had a quarter of the default patience, and so was less strict than the test that `c143eef` took away. It has the default limits again.
 
 **Cost.** An honest client that has had over 320 calls at once, or over 24 methods, is cut off with the rest. Its calls that need over 5 s more then end as `DEADLINE_EXCEEDED` or `INTERNAL`.
-Connections whose tables stay just under three quarters still have 80 s, and can fill what is left with calls, as any clients can.
+Connections whose tables stay just under three quarters still have 80 s, and can fill what is left with calls, as any clients can. Those that leave a few MiB free have 80 s too, and large calls are refused meanwhile: 208 of them kept out one of 3 MB for 55 s.
