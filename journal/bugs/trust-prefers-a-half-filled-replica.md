@@ -8,7 +8,8 @@
 
 **Fix.** The epoch of a replica that was still being filled does not count against a longer log of no earlier term.
 At first that held for a damaged disk too, and by term alone. A tester who attacked it then lost 1,900 writes of the later epoch to a disk that had been given up, since the terms of two epochs can overlap.
+Another then lost 1,478 to a log that rot had cut back to before its epoch. No status tells those two cases apart, so beside a damaged log either it or a longer one may be trusted, and `trust` names any replica that has more keys.
 
 **Test.** `a_half_filled_replica_of_a_later_epoch_is_not_trusted_over_an_intact_one`.
 
-**Cost.** If the terms do overlap, a longer log of the earlier epoch is preferred to a half-filled one that has some later writes. And a log that damage has cut back to before its epoch still comes first. Either way the other is set aside, and kept.
+**Cost.** If the terms do overlap, a longer log of the earlier epoch is preferred to a half-filled one that has some later writes. Beside a damaged log, the operator must choose. Either way the other is set aside, and kept.

@@ -41,7 +41,7 @@ pub struct Choice {
     /// The shard has had an epoch before, so saved writes may be lost.
     pub is_lossy: bool,
     /// The other replicas that answered and have data, as they were seen.
-    others: Vec<ReplicaStatus>,
+    pub others: Vec<ReplicaStatus>,
     /// What the map said of the shard. The choice is void if that changes.
     in_map: (Epoch, Roster),
     /// The latest that anyone knew, whose members were counted. The replica's own may be older.
@@ -154,7 +154,10 @@ pub fn choose(
     let is_rival = |it: &ReplicaStatus| {
         (it.has_diverged || chosen.has_diverged) && it.epoch == chosen.epoch && merit(chosen).0
     };
-    if let Some(better) = heard.iter().find(|it| merit(it) > merit(chosen) && !is_rival(it)) {
+    // Damage may have cut a later epoch's log back to a part of this one, or left it later writes.
+    let may_be_part = |it: &ReplicaStatus| it.disk == Disk::Damaged && is_longer(chosen, it);
+    let is_better = |it: &ReplicaStatus| merit(it) > merit(chosen) && !may_be_part(it);
+    if let Some(better) = heard.iter().find(|it| is_better(it) && !is_rival(it)) {
         return decline(format!("has a more advanced log on {}; trust that one", better.server));
     }
     // A leaver is sent entries as early as the members, so on sound disks too it may be ahead. If a
@@ -193,11 +196,14 @@ fn merit<'a>(
     replica: &ReplicaStatus,
     all: impl Iterator<Item = &'a ReplicaStatus>,
 ) -> (bool, Epoch, (u64, u64)) {
-    let (term, index) = replica.log_end;
-    let longer = all.filter(|it| it.log_end.0 >= term && it.log_end.1 > index);
-    let longer = longer.filter(|_| replica.disk == Disk::Empty);
+    let longer = all.filter(|it| replica.disk == Disk::Empty && is_longer(it, replica));
     let epoch = longer.map(|it| it.epoch).fold(replica.epoch, Epoch::min);
     (replica.log_end.1 > 0, epoch, replica.log_end)
+}
+
+/// Whether, whatever their epochs, the other's log could be a start of this one's.
+fn is_longer(replica: &ReplicaStatus, other: &ReplicaStatus) -> bool {
+    replica.log_end.0 >= other.log_end.0 && replica.log_end.1 > other.log_end.1
 }
 
 impl Choice {
@@ -362,7 +368,8 @@ mod tests {
         let map = map();
         for (disk, index, best) in [
             (Disk::Empty, 20, "s2"),
-            (Disk::Damaged, 20, "s1"),
+            (Disk::Damaged, 20, "s1 or s2"),
+            (Disk::Damaged, 51, "s1"),
             (Disk::Empty, 51, "s1"),
             (Disk::Whole, 20, "s1"),
         ] {
@@ -372,7 +379,7 @@ mod tests {
             // The terms of two epochs may overlap.
             survey.servers.get_mut("s2").unwrap()[0].log_end.0 = 7;
             for server in ["s0", "s1", "s2"] {
-                assert_eq!(choose(&map, &survey, ("a", 0), server).is_ok(), server == best);
+                assert_eq!(choose(&map, &survey, ("a", 0), server).is_ok(), best.contains(server));
             }
         }
     }

@@ -230,8 +230,13 @@ fn status(map: &ShardMap, Findings { mut replicas, missing, failures }: Findings
 fn trust(source: &MapSource, client: &Client, choice: epochs::Choice, force: bool) -> Result<()> {
     let ReplicaStatus { cache, shard, server, keys, log_end: (term, index), .. } = &choice.replica;
     let holders = String::from_iter(choice.silent.iter().map(|name| format!("{name} or on ")));
+    let fuller = choice.others.iter().filter(|other| other.keys > *keys);
+    let warning =
+        String::from_iter(fuller.map(|it| {
+            format!("{} has more keys, {}, and they are set aside. ", it.server, it.keys)
+        }));
     let loss = format!(
-        "{server} has {keys} keys of {cache}/{shard}, and a log that ends at term {term} index \
+        "{warning}{server} has {keys} keys of {cache}/{shard}, and a log that ends at term {term} index \
          {index}. Any write that was saved after that, on {holders}a disk that was lost, is given up"
     );
     ensure!(force, "{loss}. Nothing was changed; add --force to accept that");

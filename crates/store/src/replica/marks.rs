@@ -96,6 +96,10 @@ impl Replica {
         }
         let mut theirs = sender.marks;
         let own_rank = self.settings.rank;
+        // A leaver stops anyway, and its rank's mark is its successor's now.
+        if sender.roster.rules_out(self.settings.member) {
+            theirs[own_rank] = Mark::default();
+        }
         let is_lost = self.promises.disk != Disk::Whole
             || self.log_end().index < self.flushed_by(own_rank).max(theirs[own_rank].flushed);
         match verdict {
@@ -122,10 +126,7 @@ impl Replica {
         }
         let marks = self.promises.marks.iter_mut().zip(theirs);
         marks.for_each(|(own, theirs)| own.raise(theirs));
-        // A leaver stops anyway, and its rank's marks are its successor's now.
-        if !sender.roster.rules_out(self.settings.member) {
-            self.stop_if_old();
-        }
+        self.stop_if_old();
     }
 
     /// Whether the sender is of this epoch, and is not known to have run as a second shard.
