@@ -19,7 +19,8 @@ What is left is an outage after which no running replica has heard of the log's 
 Only a wall clock could say how old the entry is, and expiry must not depend on one. The time of a shorter log will not do: we tried that, and a value went early.
 
 A tester who attacked that found that the append of a shard's only expiring value had no time, so a leader's death within 40 ms forgave it a whole outage. The time is now sent from when such a write is taken:
-`a_shards_only_expiring_value_is_not_forgiven_an_outage_that_begins_as_it_is_saved`.
+`a_shards_only_expiring_value_is_not_forgiven_an_outage_that_begins_as_it_is_saved`. A third found that a new leader still held its clock back until it had applied that value:
+`an_outage_is_not_forgiven_a_value_that_the_next_leader_has_yet_to_apply`.
 
 **Test.** In `store/tests/simulation/expiry.rs`: `a_value_that_was_overdue_in_a_stall_is_not_read_again_under_the_next_leader`, `no_replica_reads_an_overdue_value_while_the_next_leader_settles`, `changes_of_leader_under_load_do_not_lengthen_a_time_to_live`,
 `a_leader_that_restarts_in_a_stall_learns_the_time_from_its_followers` and `a_leader_that_restarts_with_the_longest_log_reads_no_value_that_was_overdue`.

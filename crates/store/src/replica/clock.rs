@@ -35,8 +35,8 @@ impl Anchor {
 pub(super) struct Clock {
     /// What it times entries by, as leader.
     own: Anchor,
-    /// The term that it began with a clock that suits all that it inherited.
-    carried_into: Option<u64>,
+    /// The term that it began with a clock that suits all that it inherited, and where that ended.
+    carried_into: Option<(u64, u64)>,
     /// A clock that it was told of, or had as leader, and the log that this suits.
     known: Option<(LogEnd, Anchor)>,
 }
@@ -66,16 +66,20 @@ impl Replica {
         let applied_ms = self.state.summary.time_ms;
         // A new leader's clock may be ahead of the one that timed the entries it has yet to apply.
         let suits = self.state.summary.term == self.term() || self.has_carried_clock();
-        let latest_ms = match (suits, self.state.next_due_ms()) {
+        // What it has inherited and not applied may be waiting to expire too.
+        let is_unapplied = |(_, index)| self.state.summary.index < index;
+        let may_be_due = self.state.next_due_ms().is_some()
+            || self.has_carried_clock() && self.clock.carried_into.is_some_and(is_unapplied);
+        let latest_ms = match (suits, may_be_due) {
             (false, _) => applied_ms,
-            (true, None) => applied_ms.saturating_add(IDLE_ADVANCE_MAX_MS),
-            (true, Some(_)) => u64::MAX,
+            (true, false) => applied_ms.saturating_add(IDLE_ADVANCE_MAX_MS),
+            (true, true) => u64::MAX,
         };
         self.clock.own.running_ms(self.now).clamp(applied_ms, latest_ms)
     }
 
     fn has_carried_clock(&self) -> bool {
-        self.leads() && self.clock.carried_into == Some(self.term())
+        self.leads() && self.clock.carried_into.is_some_and(|(term, _)| term == self.term())
     }
 
     /// If it has a clock that suits its log: the longest log that this suits, and the time now.
@@ -115,7 +119,7 @@ impl Replica {
         if let Some((end, anchor)) = self.clock.known
             && is_start_of(LogEnd { term, index }, end)
         {
-            (self.clock.own, self.clock.carried_into) = (anchor, Some(self.term()));
+            (self.clock.own, self.clock.carried_into) = (anchor, Some((self.term(), index)));
         }
     }
 
