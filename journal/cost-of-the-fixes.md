@@ -1,6 +1,23 @@
 # What the fixes cost
 
-[Each bug's page](bugs/README.md) has its own cost. This is all of them together, at `430d6d6`, against `98c567c`. Nothing was tuned.
+[Each bug's page](bugs/README.md) has its own cost. This is all of them together, against `98c567c`. Nothing was tuned.
+
+## After the last fix
+
+The two took turns on an AMD EPYC guest of 32 vCPUs that ran nothing else, by the command below, in three runs each, with new seeds. Every run is shown. It was slower than the guest of the next table.
+
+| on a slice | | `98c567c` | `4610934` |
+|---|---|---|---|
+| `peak` | calls within 2 ms | 71.0, 73.3, 73.9% | 67.8, 71.0, 69.9% |
+| | the median write | 2.5, 2.4, 2.4 ms | 4.1, 3.9, 3.7 ms |
+| | writes within 10 ms | 98.24, 99.28, 99.50% | 97.70, 99.04, 98.13% |
+| `writes` | the median write | 2.4, 2.9, 2.5 ms | 4.9, 4.8, 5.2 ms |
+| | writes within 10 ms | 99.98, 97.67, 99.78% | 97.69, 98.60, 96.24% |
+| | the median call | 124, 151, 125 µs | 261, 253, 277 µs |
+
+No answer was wrong. **By the medians, a write takes 1.6 times as long on `peak` and twice as long on `writes`**, where the median call does too. Which fixes cost how much of that was not measured.
+
+## At `430d6d6`
 
 The two took turns on a quiet AMD EPYC guest of 32 vCPUs, in three runs of 8 s each, with new seeds. Every run is shown. That machine is too slow for `peak` and `writes` on either commit, so these
 are figures at and past capacity, and [the README's](../README.md#how-fast) are of another machine.
