@@ -384,6 +384,16 @@ mod tests {
         }
     }
 
+    #[test]
+    #[ignore = "known bug: trust-prefers-a-half-filled-replica"]
+    fn a_log_that_damage_has_cut_back_to_before_its_epoch_is_not_trusted_over_an_intact_one() {
+        let map = map();
+        let mut survey = survey(&map, &[(2, 0), (2, 20), (1, 50)]);
+        survey.servers.insert("s3".into(), Vec::new());
+        survey.servers.get_mut("s1").unwrap()[0].disk = Disk::Damaged;
+        assert!(choose(&map, &survey, ("a", 0), "s1").is_err());
+    }
+
     /// s0 and s1 lost their disks while s3, which was filled, waited for s2.
     #[test]
     fn a_replica_is_not_trusted_over_a_newcomer_that_has_more() {
