@@ -460,3 +460,8 @@ Eight runs failed a check of time or of overload, on a machine that had 1 to 14%
 
 The same audit had been as clean of lost writes at `28299fc`. Testers who read the code then found two ways to lose them there:
 [overwritten entries that come back](bugs/overwritten-entries-come-back.md), and [workers that share a name](bugs/forked-workers-share-a-name.md).
+
+## The last audit, of `4610934`
+
+[It has a page of its own](verdicts.md), with a verdict on every promise. As before, the recorder saw no lost write, and testers who read the code found some: all around `trust`, as in
+[a second trust](bugs/a-second-trust-voids-a-snapshot.md) and [a half-filled replica](bugs/trust-prefers-a-half-filled-replica.md). Most rounds of attacks on a fix found a gap in it, or a bug that it had brought.

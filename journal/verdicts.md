@@ -1,0 +1,193 @@
+# The promises, and their verdicts at `4610934`
+
+These are the promises that the brief and the documents made at `98c567c`, in the words of the list that was made then. A document's limits do not weaken one.
+Someone who did not write the code checked them, with every node as its own process on one machine. **55 of the 142 are broken**, as they are worded there.
+
+**Not all of this was run at `4610934`.** Another checker went through the whole list at `652b176`, 43 commits earlier. The recorder was then run again, and so were some probes of the store and the memcached gateway.
+The column "again" says whether real processes of `4610934` were checked for a promise, if only in part: 72 were. Evidence after "*At `652b176`:*" was not repeated.
+That includes all the probes of plain, attached, named and gRPC calls, though the scheduler, attached services and the gRPC gateway have changed since. The project's own tests were run in neither check.
+
+| verdict | means | promises | again |
+|---|---|---|---|
+| held: recorder | The record was checked for it, and had no breach. That is no proof. | 27 | 27 |
+| held: probe | A script of a checker's tried it on real processes. | 38 | 10 |
+| held: case | The case that first showed it broken was run again on real processes, at `652b176`. Of those, 67 passed. The three of overload passed in 4 runs of 9. | 8 | 0 |
+| held: test only | The project has the test that is named. It exists, and was not run here. | 13 | 0 |
+| **broken** | The bug's page admits it, as an open bug or as the cost of a fix. | 35 | 23 |
+| **broken**: a limit | The documents admit it, most of them in [their limits](../docs/promises.md). Neither check reproduced it. | 19 | 11 |
+| **broken**: no page | Both checks found it, and no bug's page has it. | 1 | 1 |
+| not checked |  | 1 | 0 |
+
+## The record
+
+The recorder ran its eleven profiles on a release build, with the new random seeds 433945, 774447 and 500190: 33 runs, 9,227,597 requests and 387 faults. No run was repeated.
+**No saved write was lost, none ran twice or out of order, and no answer was wrong.** But 12 runs failed a check of time or of refusals.
+Two runs went on side by side, each on eight CPUs of its own, while the machine's other 16 were busy with other work.
+
+| check that failed | runs | how often | at worst | at `652b176` |
+|---|---|---|---|---|
+| No wait is over 50 ms (P1, P12, P69) | 8 | 306 of 4,637,526 requests | 73 ms, beyond the CPUs' stalls | 1,087 of 4,373,860; 173 ms |
+| At most 4 writes in 1,000 time out in a flood (P5, P56) | 4 | 12 of 36 steps | 3.3% | 16 of 36; 4.5% |
+| A flood leaves 80% of the best rate (P25, P56) | 1 | 1 of 36 steps | 71% | 5 of 36; 40% |
+| With no fault, under 1% fail (P70) | 1 | 1 of 3 runs | 1.4% | 4 to 35% |
+
+The earlier check had a more crowded machine, so the better figures do not show that the code is quicker.
+One more check fails, and the recorder tolerates it: of 134,198 requests in long pipelines, 82,156 waited over 50 ms from when they were sent, and the longest 1.05 s.
+
+## What has changed since `652b176`
+
+- **Five known issues were closed.** [A new leader forgave a stall](bugs/a-new-leader-forgives-a-stall.md), which was tried again here (P50). These four were not: [full gRPC tables](bugs/open-grpc-calls-keep-full-tables.md),
+  [a trusted shard that stayed stopped](bugs/a-trusted-shard-stays-stopped-in-a-move.md), [a power cut after a founding](bugs/a-power-cut-just-after-a-founding-stops-a-shard.md) and [an async method that turned slow](bugs/an-async-method-that-turns-slow-takes-every-core.md).
+- **[The bugs](bugs/README.md) have 28 new pages, and 25 of them are of fixed ones.** Two of those had left saved writes only in `set-aside/`: [`trust` preferred a half-filled replica](bugs/trust-prefers-a-half-filled-replica.md) (P64),
+  and [a second `trust` voided a snapshot](bugs/a-second-trust-voids-a-snapshot.md). The second's script no longer meets the moment that it needs, so it shows nothing either way.
+- **Six known issues were opened**, so [the README](../README.md#known-issues) has 18. One is a new find: [values that look like batches](bugs/values-that-look-like-batches-slow-the-search-after-damage.md). Five had been written down as limits:
+  [an idle session](bugs/a-long-idle-session-is-refused.md), [a method that turns slow](bugs/method-that-turns-slow-takes-every-core.md), [a flood's growing neighbour](bugs/growing-neighbour-of-a-flood-loses-calls.md), [a long queue](bugs/callers-that-keep-a-long-queue-are-shed.md) and [a lasting overload](bugs/calls-wait-in-a-lasting-overload.md).
+- **Five verdicts changed.** P52 held this time, with no fix. P113 is now held by the record. P80 is left with its limit, P119 has an open bug, and P126 is broken by the cost of a fix.
+- **Some breaches that were reproduced here are in no known issue** at `4610934`. The worst is P64's: a forced `trust` of a replica that is behind leaves saved keys only in `set-aside/`. The others are those of P50, P91, P109 and P128.
+
+## The list
+
+| | promise | verdict | again | evidence |
+|---|---|---|---|---|
+| P1 | Every request ends with exactly one outcome within 50 ms: a response, an explicit busy refusal, or a timeout error. Nothing stays pending forever. | **broken** | yes | 306 of 4,637,526 timed requests took over 50 ms, 299 of them in a flood. The longest took 73, beyond its CPUs' stalls. None hung. [Bug](bugs/gateways-that-share-cpus-reply-late.md). What waits unread in a long pipeline has no limit, and took up to 1.05 s. |
+| P2 | Each write carries a request ID and executes at most once, even across retries and server restarts. | **broken**: a limit | yes | Not in the record: no second run in 840,769 checks. A restored image of memory that is not told can run a plain write again. |
+| P3 | A write counts as saved only after the client receives an acknowledgement. Saved writes are stored on 2 of 3 replicas and survive the crash of any one replica. | held: recorder | yes | No saved write was missing in 6.1 million checks. |
+| P4 | A client's writes to one key apply in the order it sent them, and a read sees that client's own saved writes. | **broken** | yes | Not in the record. It takes two restored machines. [Bug](bugs/restored-images-pass-once-their-fork-is-forgotten.md). |
+| P5 | Overloaded receivers refuse work instead of queueing it, so no admitted request waits more than 1 ms for a core. | **broken** | yes | In 12 of 36 steps of a flood over 4 writes in 1,000 timed out, and 3.3% at worst. The servers' own figure for the wait held. [Bug](bugs/flood-on-shared-cpus-times-out.md). [Bug](bugs/a-large-request-starts-late-in-an-attached-service.md). |
+| P6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. A node that comes back with an old or empty disk catches up before it votes or answers. | **broken** | yes | Not in the record. It takes two restored machines. [Bug](bugs/restored-images-pass-once-their-fork-is-forgotten.md). |
+| P7 | "average CPU use near 70% and link use near 60%, with 99.9th-percentile shard latency under 2 ms" | **broken**: a limit | no | The README says "close, and not met". Not measured here. |
+| P8 | "Senders transmit only a small unscheduled prefix. After that, each receiver grants bytes to senders, and it ranks them by how soon the destination service's workers can run the request, not by message size." | held: test only | no | `cpu_grants_by_start_and_size_grants_by_size` |
+| P9 | Incast: when "500 senders start toward one shard within 20 µs", their prefixes do not overflow its buffers. | held: test only | no | `an_incast_drops_packets_only_without_grants_or_with_a_full_prefix` |
+| P10 | Stale busyness: senders do not herd onto receivers that "all advertise idle at once". | not checked | no | Only the simulator's workload shows it, and that was not run. |
+| P11 | Lost grants and crashes: when "a receiver dies mid-message", senders neither stall nor "run the same write twice". | held: recorder | yes | Profile `large`: none hung or ran twice. *At `652b176`:* Nor did calls of up to 4 MiB to servers that were killed. |
+| P12 | A call ends exactly once within 50 ms, also if its server dies in mid-message or its own host stops. By default a read has 20 ms, a store write 22 and a gateway's request 40. | **broken** | yes | As P1. [Bug](bugs/gateways-that-share-cpus-reply-late.md). |
+| P13 | A page gives each call one outcome, wakes its task once, and gives its calls up when dropped. | held: probe | no | *At `652b176`:* Each call of pages of 60 was named once under faults. Waking and dropping: `a_page_names_each_call_once_and_misses_no_wake_up` |
+| P14 | Messages of 0 bytes to 4 MiB and 64 KiB arrive whole and unchanged, at MTU 1500 and 9000, on IPv4 and IPv6, through loss, repeats and reordering. | held: probe | yes | Values were whole in the record, through loss, repeats and reordering. *At `652b176`:* Up to the largest size, on IPv4 at MTU 1500 and IPv6 at 9000. |
+| P15 | A method declared a write runs at most once. `Response` means that it ran, and `Busy` that it never will. | **broken**: a limit | no | *At `652b176`:* No probe had a second run, or a run after `Busy`. The exception is P2's. |
+| P16 | A burst that can be served by its deadline is served; what must wait does so at its sender, and prompt calls pass it. | **broken** | no | *At `652b176`:* The probe's three sizes of burst were whole. [Bug](bugs/servable-bursts-have-holes.md). |
+| P17 | A server says `Busy` when a deadline cannot be met, and at once in a lasting overload. | **broken** | no | [Bug](bugs/a-hopeless-call-is-refused-late.md). [Bug](bugs/overload-ends-in-timeouts.md). [Bug](bugs/cheap-calls-are-refused-after-slow-ones.md). [Bug](bugs/calls-wait-in-a-lasting-overload.md). *At `652b176`:* A hopeless burst was refused only after 18 ms of its 20. |
+| P18 | Past capacity the lowest pages are shed and the rest served. A flood sheds no neighbour's call, the top rank is never shed, a silent server gets only pings, and cheating gains nothing. | **broken** | no | *At `652b176`:* Past capacity 23 to 26 large pages a second were whole, where 60 were below it. A flood's neighbour lost none of 8,999 calls. [Bug](bugs/few-large-pages-are-whole-in-an-overload.md). [Bug](bugs/growing-neighbour-of-a-flood-loses-calls.md). |
+| P19 | A hot key delays only its own service. | held: test only | no | `a_hot_key_hurts_no_other_service` |
+| P20 | A stall costs about the calls that arrived in it, and they are answered. Hedges use only spare capacity. | held: probe | no | *At `652b176`:* All 17,991 calls were answered through 20 stalls of 8 ms. Hedges: `a_hedge_runs_on_spare_capacity_and_is_ignored_without_it` |
+| P21 | The defaults work up to a round trip of 2 ms, and a caller's settings need not be its server's. | held: test only | no | `at_a_round_trip_of_2_ms_nothing_is_refused_or_probed`, `a_caller_and_a_server_with_different_settings_lose_nothing`. The kernel could not add a delay. |
+| P22 | Dropping a call frees what it held, and a dead sender's credit expires. | held: probe | no | *At `652b176`:* As P117 and P30. |
+| P23 | Grants go first to what can start soonest, and prefixes shrink as the queue grows. | held: test only | no | `a_grant_waits_until_a_core_is_about_to_be_free`, `the_prefix_shrinks_with_the_queue_and_recovers` |
+| P24 | A deadline longer than the default is honoured, up to a minute. | held: probe | no | *At `652b176`:* Handlers of 3 s were answered under a timeout of a minute. |
+| P25 | Past capacity there is no collapse. | **broken** | yes | In 1 of 36 steps under 80% of the best rate was saved: 71%. [Bug](bugs/flood-on-shared-cpus-times-out.md). [Bug](bugs/few-large-pages-are-whole-in-an-overload.md). |
+| P26 | It needs only UDP sockets and no privilege. The direct path is used only if asked for, puts the same bytes on the wire, never falls back, and is detached however the process ends. | held: probe | no | *At `652b176`:* A cluster ran without privilege. The direct path only by `on_the_direct_path_noise_draws_nothing_*` |
+| P27 | No handler starts over 1 ms after its request arrived. | **broken** | yes | The servers' own figure held. [Bug](bugs/a-large-request-starts-late-in-an-attached-service.md). *At `652b176`:* Of 120 large requests to an attached service 68 started late, by up to 21 ms; linked in, none. |
+| P28 | Each service gets its share of the cores, and idle ones are lent. | held: probe | no | *At `652b176`:* A neighbour of a flood kept its cores. Lending: `idle_cores_are_lent_unless_they_are_fixed` |
+| P29 | Long handlers cannot take the cores that a neighbour is guaranteed. | **broken** | no | The first calls of a method that turns slow still can. [Bug](bugs/method-that-turns-slow-takes-every-core.md). [The fix for async methods](bugs/an-async-method-that-turns-slow-takes-every-core.md) was not tried here. *At `652b176`:* Beside handlers that were always long, the neighbour lost no call. |
+| P30 | A call that is given up leaves the queue. | held: probe | no | *At `652b176`:* Of about 20,000 queued writes that were dropped after 1 ms, 478 ran. |
+| P31 | Any core carries on a stalled one's sockets, queues and timers. No lock is held across a system call or a handler. | **broken**: a limit | no | A core that stalls in a lane's lock holds up that lane's sessions. [Bug](bugs/stalled-lane-holds-up-deadlines.md). |
+| P32 | A waiting handler holds no core, a panic fails only its own call, and an idle host uses under 5% of a core. | held: probe | no | *At `652b176`:* Panics failed only their own calls, and an idle host used 1% of a core. |
+| P33 | An attached service that crashes, hangs, spins or scribbles fails only its own calls, with no wrong answer or second run, and its cores are taken back. | held: probe | no | *At `652b176`:* Killed, frozen and spinning services gave no wrong answer or second run, and a spinner's neighbour lost no call. Scribbling: `an_attached_service_scribbles_over_its_memory` |
+| P34 | Its queue feeds the grants and the 1 ms limit as a linked one's does. | **broken** | no | *At `652b176`:* As P27. [Bug](bugs/a-large-request-starts-late-in-an-attached-service.md). |
+| P35 | Only a permitted user can attach under a name. It sees no other service's messages, and never the secret. | held: probe | no | *At `652b176`:* Another user was refused, and the secret was not in the service's memory. |
+| P36 | A new version takes over with no failed call, the last started has the name, and services attach again when their host restarts. | held: probe | no | *At `652b176`:* 17 new versions failed none of 15,060 calls, and services attached again after 8 restarts of their hosts. |
+| P37 | A hung service is detached after 1 s, and its calls hold a bounded amount of the host's memory. | held: probe | no | [The count of a hang has changed](bugs/a-late-handler-detaches-its-service.md), and was not tried here. *At `652b176`:* A spinning service was detached, and had exited 2.2 s after its caller began. The 1 s itself was not timed. Memory: `a_service_that_calls_and_never_listens_is_cut_off` |
+| P38 | Services and clients can be written in C, as `oncue.h` says. | held: probe | no | *At `652b176`:* 12,000 calls from C to C were right while the service was replaced again and again. |
+| P39 | A write executes at most once across retries, leaders and restarts, and a retry gets the first result. | held: recorder | yes | No second run. A retry's result: see P79. |
+| P40 | An acknowledged write is flushed on two of three. It survives the loss of any one, a power cut of all, and both together. | held: recorder | yes | With power cuts that drop what was not flushed. In all 33 runs, two or more servers each gave every key's last value. |
+| P41 | A client's writes to a key apply in the order sent, also when pipelined. One that timed out applies before its successor, or never. | held: recorder | yes | 1.6 million checks of order. |
+| P42 | A read sees its client's saved writes and never goes backwards, on any replica. | **broken** | yes | Not in the record. It takes two restored machines. [Bug](bugs/restored-images-pass-once-their-fork-is-forgotten.md). A session that has long been idle is refused, which is no wrong answer. [Bug](bugs/a-long-idle-session-is-refused.md). |
+| P43 | A token passes that on to another client. A linearizable read sees every write acknowledged before it began. | **broken** | yes | Not in the record. It takes two restored machines. [Bug](bugs/restored-images-pass-once-their-fork-is-forgotten.md). |
+| P44 | Others' writes are missed only briefly: a replica that is cut off answers for under a second more. | **broken**: a limit | yes | No stale read in 2.3 million checks. A replica that was cut off, or [behind a queue of 5 s](bugs/a-queue-keeps-old-values-readable.md), gave its last answer after 0.5 s. But two replaced or restored servers serve old values until one that knows better speaks. |
+| P45 | `Busy` on a write means that it never runs. | held: recorder | yes | No refused write ran. |
+| P46 | A node with an old, empty or corrupt disk catches up before it votes or answers, and its first answer shows all that was saved before it started. | **broken** | yes | Not in the record. It takes two restored machines. [Bug](bugs/restored-images-pass-once-their-fork-is-forgotten.md). |
+| P47 | Data of another cluster or an earlier epoch is never served and changes nothing. Empty disks become a shard only by `cluster found`. | **broken**: a limit | no | *At `652b176`:* The cases all passed. An overruled pair that never stopped serves its old epoch until it is told. |
+| P48 | Data that is given up is always set aside, for a week, and `shard export` prints it. | **broken** | yes | A probe exported all 20 writes that were given up. An export of a damaged folder failed and said why, also after a start. But a leaver's copy goes at the next scrub once all replicas have its writes, and not after a week. [Bug](bugs/a-last-copy-is-deleted-or-cannot-be-read.md). |
+| P49 | Keys have 1 to 250 bytes and values up to 1 MiB, and the operations and replies are memcached's. Nothing is evicted. | held: recorder | yes | Every reply fitted a model of memcached. |
+| P50 | Values expire on the log's time, up to about 40 ms late, whatever any wall clock says. | **broken** | yes | The record held. Values went up to 43 ms late with no fault, 46 when a server was killed, and 0.3 s under random faults. Three cases of an outage that a replica outlives passed. But when all three restarted after 6 s, a value went 8.7 s late. The page also admits that a fast clock makes one go early. [Bug](bugs/a-new-leader-forgives-a-stall.md). |
+| P51 | Every queue has the bound that is listed, and counts what it turns away. | held: test only | no | `crates/store/tests/broken_client.rs` |
+| P52 | Writes resume within 200 ms of a leader's death. | held: recorder | yes | All 15 kept it, and the longest outage was 103 ms. *At `652b176`:* Once in 15, writes failed for 225 ms, while a compiler was using the same CPUs. No fix was made for that. |
+| P53 | In a split, the side with two replicas goes on; a deaf leader holds up writes for about half a second; the third catches up by itself. | held: recorder | yes | No shard stopped for over 0.43 s. |
+| P54 | A server that restarts or crashes beside a dead one stops no shard. | **broken** | yes | One at a time, it held. Two that restarted together were still stopped after 20 s. [Bug](bugs/restarted-pair-makes-a-second-shard.md). |
+| P55 | After a power cut of all, a shard goes on two to five seconds after its third replica is back, even if one has lost its disk. | **broken** | yes | It held in the record's 9 power cuts, and took 2.2 s in a probe. With a dead server that holds none of the shard, it was still stopped after 60 s. [Bug](bugs/silent-witnesses-are-given-up.md). |
+| P56 | An overload, a slow disk or a slow follower leaves 80% of the writes that can be saved, and causes no election. The rest are `Busy`, but for 4 in 1,000. | **broken** | yes | As P5 and P25. The record had no election in 36 steps. [Bug](bugs/flood-on-shared-cpus-times-out.md). |
+| P57 | Reads move off a dead or slow replica. | held: recorder | yes | For a dead or paused one. |
+| P58 | A replica catches up, however large and busy its shard. | held: recorder | yes | For small shards. Large ones only by `a_large_busy_shard_catches_up`. *At `652b176`:* A case with a slow link passed. |
+| P59 | Flushes, snapshots and catch-up stay off the polling cores, and disk and memory stay bounded. | held: case | no | *At `652b176`:* For the disk. Memory and threads were not checked. |
+| P60 | Rot in a running server's files is found and mended within an hour. | held: probe | yes | A flipped byte, a cut file, a deleted one and [a block of zeros](bugs/the-scrub-takes-zeroed-copies-for-room.md) were found and mended, with a scrub every 1 or 2 s. |
+| P61 | Rot in a log destroys none of the sound writes after it. | held: case | no | *At `652b176`:* All 199 values after the rot were kept. |
+| P62 | A full disk or memory refuses writes and loses nothing. With one full disk writes go on, and with two, reads. | held: recorder | yes | One and two full disks, and a full memory. |
+| P63 | With one slow disk the lead moves away and writes go on. | held: recorder | yes | For a blocked disk. At the memory limit a probe's writes went on 8 s after a disk hung and keys were deleted; [they are refused for the first 5 s](bugs/one-bad-disk-at-the-memory-limit-stops-writes.md). |
+| P64 | A shard that cannot safely go on says why, and `shard trust --force` lets it, but never from a replica that is behind. | **broken** | yes | Four cases that once failed now pass, with the right replica named. But beside a damaged log, `trust --force` accepted a replica with 68 keys while one with 1,499 answered, in 2 runs of 2. It said so, and set the other aside; 1,432 of 1,500 saved keys were then misses. [Bug](bugs/trust-prefers-a-half-filled-replica.md). |
+| P65 | A key costs at most 100 bytes of overhead. | held: probe | no | *At `652b176`:* 88 bytes a key, from 400,000 to 800,000 keys. |
+| P66 | A reply to a write means that it is saved and ran once; `busy`, that it never runs; `timeout`, that it may have. The connection stays usable. | **broken**: a limit | yes | Not in the record. What an overruled or replaced pair answers with `STORED` may later be set aside. |
+| P67 | To each key, a pipeline behaves as if each request had waited for the one before. | held: recorder | yes | Pipelines of every command. |
+| P68 | Connections to one gateway see each other's saved writes. Writes and `gat` act on the latest value. | **broken** | yes | Not in the record. It takes two restored machines. [Bug](bugs/restored-images-pass-once-their-fork-is-forgotten.md). |
+| P69 | A request has 40 ms from when it is read, and a pipeline of up to 32 requests and 32 KiB has all its replies within one timeout. | **broken** | yes | As P1. [Bug](bugs/gateways-that-share-cpus-reply-late.md). |
+| P70 | A pipeline of any length can succeed. | **broken** | yes | Long pipelines succeeded. But the recorder allows 1% to fail with no fault, and in 1 run of 3, 1.4% did. [Bug](bugs/gates-close-on-servers-that-wait-for-cpus.md). |
+| P71 | A dead shard fails only its own requests, however they are pipelined. | held: probe | no | *At `652b176`:* No request for a live shard failed, in pipelines of up to 2,000. On crowded CPUs some were refused. |
+| P72 | A failed shard never shows as a miss. | **broken** | yes | Not in the record. It takes two restored machines. [Bug](bugs/restored-images-pass-once-their-fork-is-forgotten.md). |
+| P73 | `gat` and the meta commands mean what memcached's do, and exactly one client wins each lease. | **broken**: a limit | yes | The record and a probe of stale values under faults found no second winner. A winner that times out leaves none. [The fix for a version of zero](bugs/a-version-of-zero-stores-a-stale-value.md) was not tried here. |
+| P74 | The replies are the same however TCP cuts the requests. | held: recorder | yes | Requests were cut at random. |
+| P75 | `stats` counts the failures that `noreply` hides, and `q` hides none. | held: probe | yes | 20 hidden failures were counted, and `q` hid none. |
+| P76 | Bad requests get memcached's first error line, HTTP and the binary protocol are cut off, and the listed limits are enforced. | held: probe | yes | 29 bad requests got memcached's line, and HTTP and the binary protocol were cut off. |
+| P77 | A gateway's clients take bounded memory. | held: case | no | *At `652b176`:* Long lines and idle connections stayed within the limit. |
+| P78 | Shards move under load with every promise kept. A wrong map or a confused steward costs only time. | **broken**: a limit | yes | Not in the record, nor in P79's probe. The exception is P86's. |
+| P79 | A newcomer is filled before it replaces a healthy replica, and the saved results of writes move too. | held: probe | yes | Every shard left all its servers twice, with 40% of replies lost, and 1,774 increments were exact. The filling: `a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled` |
+| P80 | An interrupted move finishes or rolls back. | **broken**: a limit | yes | Not in the record. A shard that loses two of a move's four servers may stop until it is trusted. [The fix for one that then stayed stopped](bugs/a-trusted-shard-stays-stopped-in-a-move.md) was not tried here. |
+| P81 | A shard's replicas are in different failure domains. | held: probe | yes | 50 shards on racks of 4, 2 and 1 servers, and [a move that was called off](bugs/a-called-off-move-leaves-two-replicas-in-a-domain.md). |
+| P82 | A server that is gone, or stays unready, has its shards copied again unasked; but not if many are silent. | held: recorder | yes | A probe adds a server that stayed unready. *At `652b176`:* With two silent of six, nothing moved. |
+| P83 | A server whose flush fails exits, with status 1. | held: recorder | yes | Three failed disks. |
+| P84 | No move takes a server to its memory limit, or to a full disk. | held: probe | yes | A drain stopped short of a memory limit, and said why. A full disk was not tried. |
+| P85 | `can-stop` fails if stopping the server would stop a shard. | **broken**: a limit | yes | The record held. Of three that asked at once at most one passed, and it failed when the other two were cut from each other, [also in one direction](bugs/can-stop-misses-a-cut-in-one-direction.md). But a replica that is cut off seems ready for under a second. |
+| P86 | A shard's former servers never make a second one, whatever their disks hold. | **broken**: a limit | no | *At `652b176`:* The cases passed. An old map with no witness still allows it. |
+| P87 | `/ready` fails on a server that lacks its replicas, and `/healthz` only if a restart would help. | held: probe | yes | Old and empty disks with etcd frozen, and a full disk, failed `/ready` and passed `/healthz`. |
+| P88 | With etcd down or frozen, calls, elections and one server's restart go on. | **broken**: a limit | yes | The record held. A moving shard waits for etcd if a replica that stays restarts. |
+| P89 | An etcd that comes back empty is given the map again by a steward. | held: recorder | yes | Profile `fleet`. |
+| P90 | No machine's work grows with the fleet's calls, and nothing central is on a call's path. | held: probe | no | *At `652b176`:* etcd had 3 messages in 10 s, both idle and under 14,520 writes. |
+| P91 | Another wire version, disk format or server's folder gets a clear error, and nothing is changed. | **broken** | yes | Another wire version and another's folder got clear errors, and no byte changed. The folder was also refused with a bit flipped in its log's first batch, or with no file `owner`. With both, another server took it, and its owner was refused. [Bug](bugs/one-flipped-bit-gives-a-folder-away.md). The format only by `a_folder_of_another_format_is_an_error_and_is_left_alone` |
+| P92 | A rolling restart, gated on `can-stop` and `/ready`, fails no read. | held: recorder | yes | Six rolling restarts. |
+| P93 | A `cluster` command changes the map once, and may be ended or run again. | held: probe | yes | A drain was killed and run twice more, and a removal was run twice. |
+| P94 | Adding, draining and killing a named service's replicas fails no read, and needs no restart. | **broken**: a limit | no | *At `652b176`:* No read failed in the probe, with CPUs to spare. One can, if many of its eight replicas die unnoticed or all decline. [Bug](bugs/declines-use-up-a-calls-attempts.md). |
+| P95 | While etcd or DNS is down, or the file is broken, calls go on with what was last known. | held: probe | no | *At `652b176`:* No read failed with etcd emptied, or the file broken or deleted. DNS only by `a_dns_name_of_many_addresses_*` |
+| P96 | Changes reach callers in the times listed, and a caller never mixes two divisions into shards. | held: probe | no | *At `652b176`:* No call reached a wrong shard in four changes of the division, and a new file was used within 1.5 s. |
+| P97 | Generated unary tonic code keeps its metadata, statuses, interceptors and messages of 4 MiB. | held: probe | no | *At `652b176`:* Metadata, and messages of 4 MiB. The rest only by `a_status_keeps_*`; `cargo xtask interop` was not run. |
+| P98 | gRPC deadlines are kept, and reach nested calls. | held: test only | no | `a_call_has_the_shortest_timeout_that_was_set`, `a_nested_call_has_its_parents_rank_*`. [The fix for `adopt`](bugs/adopt-drops-a-chosen-timeout.md) was not tried here. |
+| P99 | A gRPC method runs at most once unless listed as a read, and each status that oncue makes says truly whether it ran. | **broken** | no | [Bug](bugs/unavailable-after-a-nested-message-is-passed-on.md). [Bug](bugs/a-begun-grpc-response-is-lost-with-its-connection.md). Both are narrower now; their fixes were not tried here. *At `652b176`:* The probe had no second run or false status. |
+| P100 | A nested refusal becomes `Busy` only where its handler says that it has changed nothing. | held: test only | no | `a_nested_refusal_is_a_refusal_only_*` |
+| P101 | Handlers can use tokio, and hold no core while they wait. | held: probe | no | *At `652b176`:* Hundreds of handlers slept in tokio on two cores, beside prompt calls. |
+| P102 | The gRPC gateway's clients take bounded memory. | **broken**: a limit | no | Responses on their way and each connection's buffers are not counted. [Bug](bugs/grpc-tables-pass-the-limit.md). *At `652b176`:* The case passed. |
+| P103 | It forwards only the services that it is given, lets in only its authority's clients if asked, and drains on SIGTERM. | **broken** | yes | A client with another authority's certificate, or none, was turned away. A stop now waits for slow readers, but a gateway that is killed first loses their outcomes. [Bug](bugs/a-begun-grpc-response-is-lost-with-its-connection.md). *At `652b176`:* Other services were turned away, and 21 drains cut off no write that had run. |
+| P104 | One line gives a host `/metrics`, `/ready` and a drain on SIGTERM. No call waits for a log line. | held: probe | no | *At `652b176`:* For the drain. The rest only by `an_operated_host_*` |
+| P105 | A missing or wrong secret does not look like a dead server. | **broken**: a limit | yes | The probe told them apart. Behind a firewall that drops TCP they look alike. |
+| P106 | A clean start logs no warning. | held: recorder | yes | All 33 starts. |
+| P107 | A host that was built without optimisation says so, once. | held: probe | no | *At `652b176`:* One line, for 100 failed calls. |
+| P108 | Every datagram is encrypted. Whoever lacks the secret can neither read nor alter a message. | held: recorder | yes | No key showed in a datagram. Changes only by `any_changed_bit_or_length_is_rejected` |
+| P109 | Beyond loopback, etcd is reached only with TLS and a login. A secret, key or password that others may read is refused. | **broken**: no page | yes | A plain etcd and an open secret were refused. But the gRPC gateway starts with a TLS key that anyone may read. The documents promise this only of the secret and of etcd's files. |
+| P110 | A stranger's datagram runs no handler, takes no state and draws no reply. | held: recorder | yes | Noise drew no reply. |
+| P111 | A recording never runs a write again, and no nonce repeats. | **broken**: a limit | yes | Replays ran nothing twice. The exception is P2's. |
+| P112 | A restored memory image exits when the hypervisor tells of it. | held: test only | no | `a_restored_host_exits_*` |
+| P113 | Rotating the secret fails no call, and shuts the old one out. | held: recorder | yes | All three rotations failed no call. *At `652b176`:* A probe's four failed none of 42,664 calls, and the old secret was shut out. |
+| P114 | A broken peer cannot crash a host or starve its other peers, and holds at most half of any table. | **broken**: a limit | no | *At `652b176`:* A well-formed lie in Raft can lose data. The rest only by `crates/proto/tests/protocol/broken_peers.rs` |
+| P115 | The gateways and HTTP listen on loopback unless told otherwise. | held: probe | yes | Both gateways and HTTP listened on loopback. |
+| P116 | `Page::until` waits until every call has ended or its deadline has come. | held: probe | no | *At `652b176`:* 300 pages with a deadline of 5 ms stood within 5.4. |
+| P117 | A sender that dies holds up no other. | held: probe | no | *At `652b176`:* Beside 18 senders of 4 MB that were killed or frozen, all 10,100 calls were answered. |
+| P118 | A caller believes a cutoff for 250 ms. | held: test only | no | `a_cutoff_that_has_expired_never_comes_back` |
+| P119 | Callers that wait for their answers and keep a server full are not shed. | **broken** | no | [Bug](bugs/callers-that-keep-a-long-queue-are-shed.md). [Bug](bugs/stall-sheds-closed-loop-for-ever.md). *At `652b176`:* 32 such callers were shed for up to 0.4 s in 4 of 11 runs that had one stall. With none they were in 2 of 4, for seconds, while a hypervisor took 4 to 6% of the time. |
+| P120 | In a drain, the requests that have started get up to 10 s to finish. | held: probe | no | *At `652b176`:* Handlers of 1.5 s finished through 9 drains. See also `a_drain_waits_for_a_write_that_has_started_although_its_caller_does_not` |
+| P121 | An attached service's code is the same as a linked one's but for one line, and an old version exits with success once its last request is answered. | held: probe | no | *At `652b176`:* One service ran both ways, and every old version exited with success. |
+| P122 | Hostile attached code can cost its host only time, such as a core for 10 ms a turn. | held: case | no | *At `652b176`:* A hostile service froze no core, and 500 dead ones stopped no server. |
+| P123 | The store's promises hold through late packets, while at most one of a shard's three disks is bad at a time. | held: recorder | yes | Late and replayed datagrams. |
+| P124 | If both disks that hold a write are empty, damaged or seen to be old, the shard stops, and does not answer wrongly. | held: case | no | *At `652b176`:* Rot, and old and empty disks, gave refusals and no wrong answer. |
+| P125 | A value's version rises with every value stored in the shard, and `cas` stores only if the key's version is still the one given. | **broken**: a limit | yes | The record held. A restored leader repeats versions, and after a large loss it rests on chance. [Bug](bugs/versions-repeat-when-the-log-goes-back.md). *At `652b176`:* Both cases held. |
+| P126 | A server's disk needs two and a half times the data, and 300 MiB. | **broken** | no | It now needs 1 MiB more for each replica. Not measured. [Bug](bugs/snapshots-history-counts-as-waste.md). *At `652b176`:* 294 MiB for 192 MB of data. What is set aside comes on top. |
+| P127 | At the memory limit, reads, deletes, touches and flushes still run. | held: case | no | *At `652b176`:* All deletes ran at the limit, also behind sets. |
+| P128 | A server's HTTP port has at most 64 connections. | **broken** | yes | Of 600 connections 64 were kept, but 128 were open for a moment. [Bug](bugs/http-clients-take-every-file.md). |
+| P129 | A dead shard delays a long pipeline by a timeout for each 32 KiB. | held: case | no | *At `652b176`:* It is now one timeout in all. |
+| P130 | The gateway skips the value of a rejected `set`. | **broken** | no | *At `652b176`:* No part of 7 rejected values ran. But where the value's end is in doubt, the gateway closes the connection instead. [Bug](bugs/rejected-set-runs-its-value.md). |
+| P131 | Losing the map, etcd or a steward loses no write. | held: recorder | yes | etcd was frozen, killed and emptied. *At `652b176`:* A case adds a lost file, and P132 the stewards. |
+| P132 | Any one steward is enough. | held: probe | no | *At `652b176`:* Drains ended with one steward killed, and then another frozen. Two at once were not tried. |
+| P133 | Servers and clients follow the map as it changes. | held: recorder | yes | Profiles `fleet` and `chaos`. *At `652b176`:* A case with an etcd that went back passed. |
+| P134 | A cache may be added by hand, with a higher version, a restart and `cluster found`. Servers restart one at a time, gated on `can-stop` and `/ready`. | held: case | no | *At `652b176`:* The cache was added. |
+| P135 | `cluster drain` moves all of a server's replicas away. | held: recorder | yes | Profile `fleet`, and the probes of P79 and P93. Just after `use-etcd`, a drain [waits until a steward has restarted](bugs/a-map-has-two-homes-after-use-etcd.md). |
+| P136 | A shard that has no listed host left keeps its last ones, unless they are now listed for other shards. | held: test only | no | `a_shard_keeps_its_last_replicas_unless_they_now_serve_others` |
+| P137 | A host is announced for as long as its announcement is kept, and announces itself again within 3 s if etcd comes back empty. | held: test only | no | `a_host_that_replaces_its_announcement_stays_listed`, `a_host_announces_itself_again_when_etcd_is_emptied_of_its_keys` |
+| P138 | When the number of shards changes, a caller moves to the new division once the old has more gaps. | held: probe | no | *At `652b176`:* Four changes failed none of 19,574 reads. |
+| P139 | A gRPC call of no such service or method is `UNIMPLEMENTED`, and has not run. | **broken** | no | *At `652b176`:* None ran, and with all replicas well each was `UNIMPLEMENTED`. While one is silent, an unknown method is `UNAVAILABLE`. [Bug](bugs/declines-use-up-a-calls-attempts.md). |
+| P140 | Each call of a tonic page keeps its own timeout. | held: test only | no | `each_call_of_a_page_ends_in_its_own_time` |
+| P141 | A server takes in 64 MiB of one machine's requests on each lane. | **broken** | no | *At `652b176`:* It is now 32 MiB for each service. Not measured. [Bug](bugs/hung-service-fails-its-neighbours.md). |
+| P142 | A gRPC client that stops taking its responses is cut off after 20 to 40 s. | **broken** | no | *At `652b176`:* It took 41 and 42 s, and the documents now allow more. [Bug](bugs/slow-grpc-reader-loses-its-outcomes.md). |
