@@ -2,7 +2,7 @@
 
 [Each bug's page](bugs/README.md) has its own cost. This is all of them together, against `98c567c`. Nothing was tuned.
 
-## After the last fix
+## At `4610934`
 
 The two took turns on an AMD EPYC guest of 32 vCPUs that ran nothing else, by the command below, in three runs each, with new seeds. Every run is shown. It was slower than the guest of the next table.
 

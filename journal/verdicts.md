@@ -2,6 +2,7 @@
 
 These are the promises that the brief and the documents made at `98c567c`, in the words of the list that was made then. A document's limits do not weaken one.
 Someone who did not write the code checked them, with every node as its own process on one machine. **55 of the 142 are broken**, as they are worded there.
+One fix came after it, for [a flooded caller](bugs/a-slow-caller-does-nothing-but-refuse.md).
 
 **Not all of this was run at `4610934`.** Another checker went through the whole list at `652b176`, 43 commits earlier. The recorder was then run again, and so were some probes of the store and the memcached gateway.
 The column "again" says whether real processes of `4610934` were checked for a promise, if only in part: 72 were. Evidence after "*At `652b176`:*" was not repeated.

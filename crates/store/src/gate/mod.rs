@@ -23,6 +23,10 @@ use crate::{PAUSE, Time};
 /// A writer needs this much of its timeout for each that already waits in its process, which must
 /// be able to refuse them all in time.
 const TIMEOUT_A_WAITING_WRITER: Duration = Duration::from_micros(15);
+/// A process that refuses a writer this late is slower than that, and would do nothing but refuse.
+const REFUSAL_DELAY_MAX: Duration = PAUSE.saturating_mul(4);
+/// It then keeps this many times fewer waiting, for as long as it remembers an overload.
+const CROWD_CUT: u32 = 8;
 /// So many of a shard's may wait in any case, or another's flood would shut it out.
 const LINE_WRITERS_MIN: usize = 4;
 /// For this long after one has waited in vain, those with the most time left go first.
@@ -85,6 +89,8 @@ pub struct Gate<Waiter> {
     /// Nobody is due to be refused before this.
     review_at: Time,
     overloaded_until: Time,
+    /// Until then its process counts as too slow to refuse a full crowd in time.
+    behind_until: Time,
     is_away: bool,
 }
 
@@ -92,7 +98,16 @@ impl<Waiter> Default for Gate<Waiter> {
     fn default() -> Self {
         let (lines, turn_taken, last_number, review_at, overloaded_until) = Default::default();
         let (pace, is_away) = (Pace::new(), false);
-        Self { pace, lines, turn_taken, last_number, review_at, overloaded_until, is_away }
+        Self {
+            pace,
+            lines,
+            turn_taken,
+            last_number,
+            review_at,
+            overloaded_until,
+            behind_until: Time::ZERO,
+            is_away,
+        }
     }
 }
 
@@ -123,7 +138,8 @@ impl<Waiter> Gate<Waiter> {
         }
         let place = self.lines.iter().position(|line| line.kind == kind);
         let is_long = place.is_some_and(|it| self.lines[it].waiters.len() >= LINE_WRITERS_MIN);
-        if is_long && TIMEOUT_A_WAITING_WRITER * want.crowd as u32 > want.timeout {
+        let crowd = want.crowd as u32 * if now < self.behind_until { CROWD_CUT } else { 1 };
+        if is_long && TIMEOUT_A_WAITING_WRITER * crowd > want.timeout {
             self.overloaded_until = now + OVERLOAD_MEMORY;
             self.pace.heed(None);
             return Some(Verdict::Refuse { until: want.deadline });
@@ -171,6 +187,9 @@ impl<Waiter> Gate<Waiter> {
             self.review_at = first.and_then(|(_, line)| send_by(line)).unwrap_or(Time::MAX);
             if let Some((place, _)) = first.filter(|_| self.review_at <= now) {
                 self.overloaded_until = now + OVERLOAD_MEMORY;
+                if self.review_at + REFUSAL_DELAY_MAX < now {
+                    self.behind_until = self.overloaded_until;
+                }
                 self.pace.heed(None);
                 let (until, waiter) = self.take(place, false);
                 return Some((waiter, Verdict::Refuse { until }));

@@ -103,6 +103,28 @@ fn a_caller_keeps_no_more_writers_waiting_than_it_can_refuse_in_time() {
 }
 
 #[test]
+fn a_caller_that_was_late_with_its_refusals_keeps_fewer_writers_waiting_for_a_while() {
+    let (mut gate, timeout) = (Gate::default(), USUAL.timeout);
+    let mut crowd_at = |now: Duration, poll_gap: Duration| {
+        let mut crowd = 0;
+        for number in 0..10_000 {
+            let (shard, deadline, size_time) = (number % SHARDS, now + timeout, Duration::ZERO);
+            let want = Want { shard, deadline, timeout, crowd, size_time };
+            crowd += usize::from(gate.enter(want, now, || ()).is_none());
+        }
+        for step in 1..=timeout.div_duration_f32(poll_gap) as u32 + 1 {
+            while gate.poll(now + poll_gap * step).is_some() {}
+        }
+        crowd
+    };
+    let (prompt, late) = (Duration::from_millis(1), 2 * timeout);
+    let full = crowd_at(SECOND, prompt);
+    assert!(crowd_at(SECOND + 2 * timeout, late) > full / 2, "it has been prompt so far");
+    assert!(crowd_at(SECOND + 5 * timeout, prompt) < full / 4);
+    assert!(crowd_at(SECOND + 12 * timeout, prompt) > full / 2, "it has been prompt again");
+}
+
+#[test]
 fn disks_that_turn_slow_close_no_gate() {
     let mut world = World::new(USUAL);
     world.run(CAPACITY * 2 / 3, SECOND / 4);
