@@ -130,3 +130,8 @@ Someone who did not write the changes checked them, and had the first made stric
 
 `a_write_moves_off_a_busy_replica` failed in 14 of 1,500 runs, 40 at a time on four CPUs. A write is taken off a replica that is late with its first word to a lane, since none of it has been sent. The other replica then declined, so the write was refused, as is promised.
 Its caller now has one lane, and reads from the well replica first. The 20 writes and their checks are the same. It then passed 8,000 such runs.
+
+## Attached services that shared a process with other tests
+
+The `hosts` tests once hung for good. An attached worker had been paused inside `malloc`, and another test's `fork` then took every other arena's lock and waited for that one. The cores that would have resumed the worker were in the same process, and needed memory.
+A real service has its host in another process. Each test that attaches a thread beside tests that fork now runs in a process of its own, with the same steps and checks.

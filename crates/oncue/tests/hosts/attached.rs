@@ -1,4 +1,7 @@
 //! Attached services, here as threads of the test. `crates/faults` breaks real processes.
+//!
+//! A worker may be paused while it holds a lock of the allocator's, and its host shares those here.
+//! Another test's fork takes all the others, and would stop the host. So each has its own process.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -10,7 +13,7 @@ use oncue::{
     AttachConfig, Attachable, Attachment, Config, Cores, Error, ErrorKind, Failure, Host,
     MESSAGE_BYTES_MAX, Method, Outcome, Part, RawMethod, Refusal, Service, Serving,
 };
-use oncue_testing::wait_until;
+use oncue_testing::{is_in_own_process, wait_until};
 use tempfile::TempDir;
 
 use crate::context::{describe, trace};
@@ -69,6 +72,9 @@ fn said(text: &str) -> Outcome<String> {
 async fn every_size_and_every_error_comes_through() {
     const GROW: RawMethod = Method::raw_read("test", "grow");
     const PANIC: RawMethod = Method::raw_write("test", "panic");
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::new(config());
     let Pair { client, shard, .. } = &site.pair;
     assert_eq!(site.ask().await, Outcome::Busy(Refusal::Declined));
@@ -98,6 +104,9 @@ async fn every_size_and_every_error_comes_through() {
 
 #[tokio::test]
 async fn its_handlers_use_tokio() {
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::new(config());
     let _serving = site.attach(Service::new("test").handle_async(ASK, crate::waiting::use_tokio));
     assert_eq!(site.ask().await, said("oncue-tokio"));
@@ -108,6 +117,9 @@ async fn a_handler_that_wakes_long_after_its_deadline_does_not_have_it_detached(
     const HANG_LIMIT: Duration = Duration::from_secs(5);
     static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
     static HAS_ENDED: AtomicBool = AtomicBool::new(false);
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::with_hang_limit(config(), HANG_LIMIT);
     let (attachment, thread) = site.attach(echo().handle_async(ASK, |context, ()| async move {
         HAS_BEGUN.store(true, SeqCst);
@@ -135,6 +147,9 @@ async fn a_handler_that_wakes_long_after_its_deadline_does_not_have_it_detached(
 #[tokio::test]
 async fn it_builds_a_page_whose_time_the_host_keeps() {
     const BUILD: Method<(), ()> = Method::write("test", "build");
+    if !is_in_own_process() {
+        return;
+    }
     let (site, (service, _server)) = (Site::new(config()), crate::pages::building_service(BUILD));
     let (attachment, thread) = site.attach(service);
     assert_eq!(site.pair.client.call(&site.pair.shard, BUILD, ()).await.into_result(), Ok(()));
@@ -144,6 +159,9 @@ async fn it_builds_a_page_whose_time_the_host_keeps() {
 
 #[tokio::test]
 async fn its_calls_leave_by_the_host_with_their_deadline_and_trace() {
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::new(config());
     let address = site.pair.server.address();
     let (attachment, _) =
@@ -179,6 +197,9 @@ async fn its_calls_leave_by_the_host_with_their_deadline_and_trace() {
 #[tokio::test]
 async fn it_cannot_call_the_stores_replication_on_any_host() {
     const REPLICATE: RawMethod = Method::raw_write("store", "replicate");
+    if !is_in_own_process() {
+        return;
+    }
     let runs = Arc::new(AtomicUsize::new(0));
     let count = Arc::clone(&runs);
     let store = Service::new("store").handle(REPLICATE, move |_, request| {
@@ -207,6 +228,9 @@ async fn it_cannot_call_the_stores_replication_on_any_host() {
 
 #[tokio::test]
 async fn it_declines_a_shard_that_its_process_has_not_announced() {
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::new(config());
     let (attachment, _) = site.attach(echo());
     let ask = async |number| {
@@ -222,6 +246,9 @@ async fn it_declines_a_shard_that_its_process_has_not_announced() {
 
 #[tokio::test]
 async fn an_old_version_answers_what_it_has_and_then_returns() {
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::new(config());
     let (open, gate) = tokio::sync::watch::channel(false);
     let has_begun = Arc::new(AtomicBool::new(false));
@@ -245,6 +272,9 @@ async fn an_old_version_answers_what_it_has_and_then_returns() {
 #[tokio::test]
 async fn handlers_that_wait_for_ever_leave_room_for_a_new_version() {
     const WAIT: RawMethod = Method::raw_write("test", "wait");
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::new(Config { cores: Cores::Floating(1), ..config() });
     let waiting = Arc::new(AtomicUsize::new(0));
     let count = Arc::clone(&waiting);
@@ -265,6 +295,9 @@ async fn handlers_that_wait_for_ever_leave_room_for_a_new_version() {
 /// The host has one core, so the neighbour can run only if that is taken back.
 #[tokio::test]
 async fn a_handler_that_spins_loses_its_core_and_can_still_finish() {
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::new(Config { cores: Cores::Floating(1), ..config() });
     let [has_begun, may_end] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
     let (begun, end) = (Arc::clone(&has_begun), Arc::clone(&may_end));
@@ -289,6 +322,9 @@ async fn a_handler_that_spins_loses_its_core_and_can_still_finish() {
 
 #[test]
 fn a_name_is_only_for_its_users() {
+    if !is_in_own_process() {
+        return;
+    }
     let site = Site::new(config());
     let refusal = |name| site.attachment().serve(Service::new(name)).unwrap_err().to_string();
     assert!(refusal("theirs").contains("may not attach as theirs"));
