@@ -172,21 +172,21 @@ writes answered after any two flushes, drains, moves, etcd, repair, attached ser
 
 ### A second checker
 
-`crates/faults/blackbox` shares no code with oncue or with the first checker. It runs `oncue up --shaped --etcd` with six
+`lab/faults/blackbox` shares no code with oncue or with the first checker. It runs `oncue up --shaped --etcd` with six
 servers, restarts them as `oncue serve`, and talks to them only through the two gateways. Each node always starts from
 the cluster's *first* map, as it would with a read-only `/etc`. The secret is rotated all the while. As root:
 
     cargo build --release
-    crates/faults/blackbox/run.py restarts    # kills, pauses, one-way cuts, loss, SIGTERM, old and empty disks
-    crates/faults/blackbox/run.py moves       # those in the middle of drains, adds and repairs; etcd loses its disk too
-    crates/faults/blackbox/run.py stale-maps  # former servers, and servers that lack replicas, while etcd is down
-    crates/faults/blackbox/run.py times       # the promised times; it needs a quiet machine
+    lab/faults/blackbox/run.py restarts    # kills, pauses, one-way cuts, loss, SIGTERM, old and empty disks
+    lab/faults/blackbox/run.py moves       # those in the middle of drains, adds and repairs; etcd loses its disk too
+    lab/faults/blackbox/run.py stale-maps  # former servers, and servers that lack replicas, while etcd is down
+    lab/faults/blackbox/run.py times       # the promised times; it needs a quiet machine
 
 `--direct-from CPU` puts the servers on the direct path, and `--link-gbit 1` makes responses wait for their links. Each
 clean run ends by spoiling its own record in seven ways, and requires the right complaint for each.
 
 On `aed34ae`, with seed 32548056 and those after it, four runs of 60 s were clean: `restarts` and `moves`, each on
-both datapaths. So were the 43 tests of `crates/faults`. In `times` on the direct path, the longest outcome took 40.6 ms. The last write
+both datapaths. So were the 43 tests of `lab/faults`. In `times` on the direct path, the longest outcome took 40.6 ms. The last write
 to fail was sent at most 63 ms after a server was killed or paused. No call failed in a drain, in a rotation, or
 after a partition had healed.
 
@@ -251,7 +251,7 @@ histograms. Forgery and replay are left to their own tests. The wide bounds of t
 Made by an auditor with no hand in the code or in its tests.
 
 **Commit `0f8a141`: clean**, in one run with the new seed 26094631 and those after it. So was `6c4e94e`, just before the fix of
-finding 14, with 16203478. Each had the 47 tests of `crates/faults`, the simulations with 2,000 new seeds, and nine runs of
+finding 14, with 16203478. Each had the 47 tests of `lab/faults`, the simulations with 2,000 new seeds, and nine runs of
 the black box; the three of `stale-maps` keep the seed 3. In `times` on `0f8a141`, the longest outcome took 40.5 ms, the last
 write to fail was sent 60 ms after a kill, and no drain or rotation failed a call. The fix of finding 13 was confirmed with
 an etcd from a backup.
@@ -276,11 +276,11 @@ Four checks ask less in other ways, each for a sound reason:
 Made without a hand in the code, for what came after `0f8a141`: the roll call, the stewards' telling, the marks that show old disks,
 and the refusals of `shard trust`. The black box has two more scenarios.
 
-    crates/faults/blackbox/run.py bad-disks  # two bad disks must stop a shard; one, in a power cut, must not
-    crates/faults/blackbox/run.py old-homes  # former servers and half the clients get an old file, or an old etcd
+    lab/faults/blackbox/run.py bad-disks  # two bad disks must stop a shard; one, in a power cut, must not
+    lab/faults/blackbox/run.py old-homes  # former servers and half the clients get an old file, or an old etcd
 
 **Commit `ff200c0`: not clean**, by finding 15. Nothing else failed, with seed 29057982 and those after it: the 51 tests of
-`crates/faults`, the simulations with 2,000 new seeds, and every scenario of the black box.
+`lab/faults`, the simulations with 2,000 new seeds, and every scenario of the black box.
 
 | promise | what was done | seen |
 |---|---|---|
@@ -319,7 +319,7 @@ Made without a hand in the code or its tests, for what came after `ff200c0`: sta
 stewards' two threads.
 
 **Commit `7c8d442`: no wrong answer and no lost write, but not clean**, by findings 16 and 17. Nothing else failed, with seed 6521343 and
-those after it: the 52 tests of `crates/faults`, the simulations with 2,000 new seeds, and the other scenarios of the black box. In `times`
+those after it: the 52 tests of `lab/faults`, the simulations with 2,000 new seeds, and the other scenarios of the black box. In `times`
 the longest outcome took 40.7 ms.
 
 16. **A host with slow handlers timed small reads out, where it had promised to refuse them.** A read that has waited 0.5 ms in the socket is
@@ -353,7 +353,7 @@ in its record. When it runs on for a second there are none. [The simulator's pag
 
 ## The fifth audit
 
-**Commit `cba4c8e`: clean**, in one run with the new seed 6259907 and those after it: the 52 tests of `crates/faults`, the simulations with
+**Commit `cba4c8e`: clean**, in one run with the new seed 6259907 and those after it: the 52 tests of `lab/faults`, the simulations with
 2,000 new seeds, and every scenario of the black box. The control found its ghost. In `times` the longest outcome took 40.6 ms. With overloaded
 links, where the black box allows failures, one read failed during a drain. None did otherwise.
 
@@ -372,7 +372,7 @@ of 3,000 sent 50 at a time to a handler of 2 ms, 228 to 385 timed out in four ru
 After the fifth, the swarm's seed 8203 showed a dead sender keeping its credit. The fix puts a request that has lost its lease out of line
 once it has been held as long as an announcement.
 
-**Commit `f9b2bb2`: clean**, in one run with the new seed 25618842 and those after it: the 52 tests of `crates/faults`, the simulations with
+**Commit `f9b2bb2`: clean**, in one run with the new seed 25618842 and those after it: the 52 tests of `lab/faults`, the simulations with
 2,000 new seeds, and every scenario of the black box. The control found its ghost. No fault test was changed, and there is no new finding.
 
 Reading the fix showed no way to break a promise. But it costs live senders something: one that is put out of line waits for its own next probe,

@@ -18,7 +18,7 @@ A seed draws one caller, 1 to 8 leaves, their cores, 1 to 3 replicas, and one to
 Two fan-outs may share a method, which then has two costs. Six bursts in ten are made as large as the oracle can finish in 70%, up to 5,000 calls in a fan-out.
 The first four seeds are the four above. Each burst is sent three times, 100 ms apart, and the first time no host knows anything. Every setting is the default.
 
-The **oracle** (`crates/bench/src/bursts/oracle.rs`) builds a real schedule, on the caller's cores, its link and the leaves' cores, and never splits a handler.
+The **oracle** (`lab/bench/src/bursts/oracle.rs`) builds a real schedule, on the caller's cores, its link and the leaves' cores, and never splits a handler.
 A lower bound would have been shorter, but would demand bursts that nobody can serve. It knows every cost, fills every send and needs no grants.
 Charging it a send for each message would have been kinder to us, but then 4,000 small reads would not count as possible.
 In simulation it pays the simulated costs, and no core stalls. On real cores it pays what small bursts of empty calls have just cost there.

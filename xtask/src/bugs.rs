@@ -28,7 +28,8 @@ fn marked_in(source: &str) -> Vec<Known> {
 }
 
 fn all() -> Vec<Known> {
-    let paths = ["crates", "examples", "fuzz"].map(|it| files(&root().join(it), "rs")).concat();
+    let paths =
+        ["crates", "examples", "fuzz", "lab"].map(|it| files(&root().join(it), "rs")).concat();
     let read = |path| std::fs::read_to_string(path).expect("the source is readable");
     let mut all = Vec::from_iter(paths.into_iter().flat_map(|path| marked_in(&read(path))));
     all.sort_by(|one, other| (&one.bug, &one.test).cmp(&(&other.bug, &other.test)));

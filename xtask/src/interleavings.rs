@@ -46,7 +46,7 @@ pub(crate) fn plant_bugs() -> Result<()> {
     let copy = root().join("target/planted/tree");
     let _ = fs::remove_dir_all(&copy);
     fs::create_dir_all(&copy)?;
-    let parts = ["Cargo.toml", "Cargo.lock", "crates", "examples", "fuzz", "peers", "xtask"];
+    let parts = ["Cargo.toml", "Cargo.lock", "crates", "examples", "fuzz", "lab", "xtask"];
     let copied =
         Command::new("cp").arg("-r").args(parts).arg(&copy).current_dir(root()).status()?;
     ensure!(copied.success(), "cannot copy the tree to {}", copy.display());

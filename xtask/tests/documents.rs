@@ -43,8 +43,9 @@ fn every_link_resolves() {
 /// end.
 #[test]
 fn every_test_that_a_promise_names_exists() {
-    let paths =
-        ["crates", "examples", "fuzz"].map(|folder| files(&root().join(folder), "rs")).concat();
+    let paths = ["crates", "examples", "fuzz", "lab"]
+        .map(|folder| files(&root().join(folder), "rs"))
+        .concat();
     let code = String::from_iter(paths.into_iter().map(read));
     let promises = read("docs/promises.md");
     let is_name = |text: &&str| text.matches('_').count() >= 2 && !text.contains(' ');

@@ -25,8 +25,6 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/c/src/service.rs",
     // A test of what a fork shares with its parent.
     "crates/cache/src/client/writers/tests.rs",
-    // A test node's stand-ins for two of libc's functions, which make its clock jump.
-    "crates/faults/src/node/clock.rs",
     // The commands that load a BPF program.
     "crates/host/src/os/bpf.rs",
     // System calls that no library wraps.
@@ -41,6 +39,8 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/host/src/os/vmclock.rs",
     // Child processes and TUN devices, for tests and benchmarks.
     "crates/rig/src/sys.rs",
+    // A test node's stand-ins for two of libc's functions, which make its clock jump.
+    "lab/faults/src/node/clock.rs",
 ];
 
 /// Short enough for a reviewer to hold all of one in mind.
@@ -129,7 +129,8 @@ fn bans_catch_code_but_not_comments_or_longer_names() {
 fn unsafe_code_stays_in_a_few_small_modules() {
     let root = root();
     let mut found = Vec::new();
-    for file in ["crates", "examples", "fuzz"].iter().flat_map(|name| files(&root.join(name), "rs"))
+    for file in
+        ["crates", "examples", "fuzz", "lab"].iter().flat_map(|name| files(&root.join(name), "rs"))
     {
         let source = fs::read_to_string(&file).unwrap();
         let mut code = source.lines().map(|line| line.split("//").next().unwrap_or_default());
@@ -149,7 +150,7 @@ const COLUMNS_MAX: usize = 100;
 #[test]
 fn comments_stay_within_the_margin() {
     let mut report = String::new();
-    for folder in ["crates", "examples", "fuzz", "interop", "peers", "xtask"] {
+    for folder in ["crates", "examples", "fuzz", "interop", "lab", "xtask"] {
         for file in files(&root().join(folder), "rs") {
             for (number, line) in (1..).zip(fs::read_to_string(&file).unwrap().lines()) {
                 if line.trim_start().starts_with("//") && line.chars().count() > COLUMNS_MAX {

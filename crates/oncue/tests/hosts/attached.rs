@@ -1,4 +1,4 @@
-//! Attached services, here as threads of the test. `crates/faults` breaks real processes.
+//! Attached services, here as threads of the test. `lab/faults` breaks real processes.
 //!
 //! A worker may be paused while it holds a lock of the allocator's, and its host shares those here.
 //! Another test's fork takes all the others, and would stop the host. So each has its own process.

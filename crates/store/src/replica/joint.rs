@@ -1,4 +1,4 @@
-//! Why a move does not need both of the replicas that stay. `tests/restart_model` checks the rule.
+//! Why a move does not need both of the replicas that stay. `lab/model` checks the rule.
 //!
 //! 1. While a replica's log has a new roster that it does not know to be committed, it needs a
 //!    majority of the old roster *and* one of the new, as in Raft's joint consensus. So the leaver

@@ -1,5 +1,5 @@
 //! Moving one of a shard's three ranks to another server. `docs/store.md` explains the rule, and
-//! `tests/restart_model` checks it.
+//! `lab/model` checks it.
 //!
 //! 1. Once the newcomer is filled (see `learner`), the leader appends the next [`Roster`].
 //!    Whoever has that entry counts the leaver only together with the newcomer (see `joint`).

@@ -8,7 +8,7 @@
 //!
 //! Only one who knows every offer may say so. That is a leader whose term is no earlier than the
 //! third's, once it has heard in that term from the other replica, and that one's disk is trusted.
-//! `tests/restart_model/offers.rs` checks the rule.
+//! `lab/model` checks the rule.
 
 use raft::eraftpb::{Message, MessageType};
 

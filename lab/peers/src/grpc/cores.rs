@@ -76,13 +76,13 @@ mod tests {
             let ranges = divide(&text.parse::<Workload>().unwrap().services, 16);
             Vec::from_iter(ranges.iter().map(Range::len))
         };
-        assert_eq!(counts(include_str!("../../../workloads/hot-cpu.toml")), [3, 2, 4, 3, 2, 2]);
-        assert_eq!(counts(include_str!("../../../workloads/steady.toml")), [4, 4, 3, 2, 2, 1]);
+        assert_eq!(counts(include_str!("../../../../workloads/hot-cpu.toml")), [3, 2, 4, 3, 2, 2]);
+        assert_eq!(counts(include_str!("../../../../workloads/steady.toml")), [4, 4, 3, 2, 2, 1]);
     }
 
     #[test]
     fn every_core_is_used_and_every_service_has_one() {
-        let peak: Workload = include_str!("../../../workloads/peak.toml").parse().unwrap();
+        let peak: Workload = include_str!("../../../../workloads/peak.toml").parse().unwrap();
         for cores in 1..40 {
             let ranges = divide(&peak.services, cores);
             assert!(ranges.iter().all(|range| !range.is_empty() && range.end <= cores));
