@@ -7,7 +7,7 @@ use rand::Rng;
 use super::field::{Field, code, record};
 
 /// The version of the wire format. Hosts of different versions do not talk.
-pub const VERSION: u8 = 10;
+pub const VERSION: u8 = 11;
 
 /// Where the [`Direction`] is in a datagram. It is in clear.
 pub const DIRECTION_OFFSET: usize = 1;
