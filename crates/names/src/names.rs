@@ -65,8 +65,8 @@ impl Names {
     /// Tells callers that the host at `address` serves these shards, for as long as the result is
     /// kept. It blocks for one try, and goes on trying if etcd is down.
     ///
-    /// The host declines calls for any other shard, so call this in the process that runs the
-    /// service. A file and DNS are written by others, so there that is all that it does.
+    /// The host declines calls for any other name or shard, so call this in the process that runs
+    /// the service. A file and DNS are written by others, so there that is all that it does.
     pub fn announce(
         &self,
         service: &str,

@@ -41,7 +41,8 @@ impl Attachment {
     /// every request that it was given is answered. It fails if the host refuses it, or if a
     /// handler hangs; the process should then exit.
     pub fn serve(&self, service: Service) -> Result<(), Error> {
-        self.uplink.serve(service.into_hosted(&self.client, &self.uplink.host_addresses())?)
+        let (host, names) = (self.uplink.host_addresses(), [service.name()]);
+        self.uplink.serve(service.into_hosted(&self.client, host, &names)?)
     }
 
     /// Whether the host is sending it new requests.

@@ -130,9 +130,9 @@ impl Binding {
     pub fn start(self) -> Result<Host, Error> {
         let Self { mut host, services, pollers, attachments } = self;
         let addresses = Arc::new(ArcSwap::from_pointee(host.tenure.0.clone()));
-        let hosted =
-            services.into_iter().map(|service| service.into_hosted(&host.client, &addresses));
-        let mut hosted: Vec<_> = hosted.collect::<Result<_, _>>()?;
+        let names = Vec::from_iter(services.iter().map(Service::name));
+        let hosted = |it: Service| it.into_hosted(&host.client, Arc::clone(&addresses), &names);
+        let mut hosted: Vec<_> = services.into_iter().map(hosted).collect::<Result<_, _>>()?;
         if let Some(config) = &attachments {
             let (cores, dialer) = (&host.runtime.config().cores, Arc::clone(host.runtime.dialer()));
             let door =

@@ -36,7 +36,7 @@ impl Part {
         Self { name: hash(name), count, number, changes: 0, needs_announcing: true }
     }
 
-    /// The same, but a host that has said nothing of this name answers too.
+    /// The same, but a service whose own name this is need not have announced it.
     #[must_use]
     pub fn or_unannounced(self) -> Self {
         Self { needs_announcing: false, ..self }
@@ -72,21 +72,38 @@ impl Part {
         request.truncate(rest.len());
         Some(part)
     }
+}
 
-    /// Whether this process has announced it for any of the addresses of `host`.
-    pub(crate) fn is_served_by(self, host: &[SocketAddr]) -> bool {
-        let entries = ENTRIES.load();
-        let is_own = |it: &&Entry| it.name == self.name && it.is_at(host);
-        let mut own = entries.iter().filter(is_own).peekable();
-        if own.peek().is_none() && self.needs_announcing {
+/// A service as the target of calls: what decides which [`Part`]s it answers.
+pub(crate) struct Addressee {
+    /// The addresses at which its host is called. An attached service learns them later.
+    host: Arc<ArcSwap<Vec<SocketAddr>>>,
+    name: u64,
+    /// The names of all the services that this process runs at that host.
+    services: Box<[u64]>,
+}
+
+impl Addressee {
+    pub(crate) fn new(host: Arc<ArcSwap<Vec<SocketAddr>>>, name: &str, services: &[&str]) -> Self {
+        Self { host, name: hash(name), services: services.iter().map(|it| hash(it)).collect() }
+    }
+
+    pub(crate) fn serves(&self, part: Part) -> bool {
+        let (entries, host) = (ENTRIES.load(), self.host.load());
+        let announced = || entries.iter().filter(|it| it.is_at(&host));
+        let mut under_its_name = announced().filter(|it| it.name == part.name).peekable();
+        if under_its_name.peek().is_some() {
+            return under_its_name.any(|it| it.covers(part));
+        }
+        // An announcement does not say which service it is for. One under a name that none of them
+        // has may be for this one, which then no longer goes by its own.
+        let is_own_name = !part.needs_announcing
+            && part.name == self.name
+            && announced().all(|it| self.services.contains(&it.name));
+        if !is_own_name {
             warn_if_lasting();
         }
-        (own.peek().is_none() && !self.needs_announcing)
-            || own.any(|it| {
-                it.count == self.count
-                    && it.served.contains(&self.number)
-                    && self.changes >= it.changes_min
-            })
+        is_own_name
     }
 }
 
@@ -96,7 +113,7 @@ fn warn_if_lasting() {
     if crate::now() - *FIRST_AT.get_or_init(crate::now) > WARN_AFTER {
         WARNING.call_once(|| {
             tracing::warn!(
-                "declining calls for a shard that this process has not announced; call \
+                "declining calls for a name that this process has not announced; call \
                  `Names::announce` with its host's address, even with a file, or take that host \
                  off the service's list"
             );
@@ -116,6 +133,12 @@ struct Entry {
 }
 
 impl Entry {
+    fn covers(&self, part: Part) -> bool {
+        self.count == part.count
+            && self.served.contains(&part.number)
+            && part.changes >= self.changes_min
+    }
+
     fn is_at(&self, addresses: &[SocketAddr]) -> bool {
         addresses.iter().any(|host| {
             let is_anywhere = host.ip().is_unspecified() || self.address.ip().is_unspecified();

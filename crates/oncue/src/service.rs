@@ -11,6 +11,7 @@ use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
 use crate::method::Codec;
+use crate::part::Addressee;
 use crate::{Client, Error, Method, Time, Trace, Unanswered, trailer};
 
 /// Why a handler gives no value.
@@ -181,11 +182,17 @@ impl Service {
         self
     }
 
-    /// `host` is the addresses at which it is called. An attached service learns them later.
+    pub(crate) fn name(&self) -> &'static str {
+        self.spec.name
+    }
+
+    /// `host` is the addresses at which it is called, and `services` all that this process runs
+    /// there.
     pub(crate) fn into_hosted(
         self,
         client: &Client,
-        host: &Arc<ArcSwap<Vec<SocketAddr>>>,
+        host: Arc<ArcSwap<Vec<SocketAddr>>>,
+        services: &[&str],
     ) -> Result<Hosted, Error> {
         if let Some(method) = self.stray {
             let name = self.spec.name;
@@ -193,15 +200,16 @@ impl Service {
                 "{method} was added to {name}; make the names agree"
             )));
         }
+        let addressee = Arc::new(Addressee::new(host, self.spec.name, services));
         let bind = |handler: Unbound| -> Handler {
-            let (client, host) = (client.clone(), Arc::clone(host));
+            let (client, addressee) = (client.clone(), Arc::clone(&addressee));
             Box::new(
                 move |RawRequest { mut payload, is_traced, arrived_at, deadline, priority }| {
                     let trailer = is_traced.then(|| trailer::split(&mut payload));
                     let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
                         return undecodable("the request's trailer is malformed".into());
                     };
-                    if part.is_some_and(|part| !part.is_served_by(&host.load())) {
+                    if part.is_some_and(|part| !addressee.serves(part)) {
                         return Started::Done(Answer::Declined);
                     }
                     let trace = trace.map(Arc::new);

@@ -20,6 +20,7 @@ async fn a_channel_to_a_name_routes_by_key_and_says_why_it_cannot() {
     let (names, client) = (Names::open(&file).unwrap(), caller.client());
     let announce = |address, shard| names.announce("sharded", address, Shards::of(2, [shard]));
     let _kept = [announce(first, 0).unwrap(), announce(second, 1).unwrap()];
+    let _stateless = names.announce("stateless", second, Shards::stateless()).unwrap();
     let [mut sharded, mut stateless, mut unknown] =
         ["sharded", "stateless", "unknown"].map(|name| {
             let hosts = names.find(name, &client).unwrap();

@@ -87,11 +87,11 @@ fn write_files() -> Result<()> {
 /// It forwards both services, so that it is the server that says what is not implemented. One is
 /// found by name, and the other is at a fixed address.
 fn start_gateway(oncue: &Path, server: SocketAddr, flags: &str) -> Result<Listener> {
-    fs::write("names.toml", format!("services.test.hosts = ['{server}']"))?;
+    fs::write("names.toml", format!("services.'grpc.testing.TestService'.hosts = ['{server}']"))?;
     let timeout_ms = TIMEOUT.as_millis();
     let words = format!(
         "grpc-gateway --listen 127.0.0.1:0 --names names.toml --timeout-ms {timeout_ms} {flags} \
-         --service grpc.testing.TestService=test --service grpc.testing.UnimplementedService={server}"
+         --service grpc.testing.TestService --service grpc.testing.UnimplementedService={server}"
     );
     Listener::spawn(Command::new(oncue).args(words.split_whitespace()))
 }
