@@ -106,7 +106,7 @@ pub struct Config {
     pub grants: Grants,
     /// How much of a request is sent without a grant. Likewise.
     pub prefix: Prefix,
-    /// The largest IP packet that the network carries.
+    /// The largest IP packet to send. A peer whose route or path carries less gets smaller ones.
     pub mtu: usize,
     /// The speed of this host's link.
     pub link_gbit: f64,

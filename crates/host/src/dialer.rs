@@ -13,6 +13,7 @@ use smallvec::smallvec;
 
 use crate::Sink;
 use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
+use crate::os::RouteMtus;
 use crate::sleep::Sleep;
 
 /// Bounds how long a lane's lock is held to start one piece. A larger part of a page is cut up.
@@ -49,13 +50,20 @@ pub struct Dialer {
     pub(crate) sleep: Sleep,
     settings: Settings,
     address: SocketAddr,
+    route_mtus: RouteMtus,
     is_stopped: AtomicBool,
     /// The calls of the pages that were refused whole, which no lane has seen.
     pub(crate) shed: AtomicU64,
 }
 
 impl Dialer {
-    pub(crate) fn new(settings: Settings, address: SocketAddr, lanes: usize, sleep: Sleep) -> Self {
+    pub(crate) fn new(
+        settings: Settings,
+        address: SocketAddr,
+        lanes: usize,
+        sleep: Sleep,
+        route_mtus: RouteMtus,
+    ) -> Self {
         let duties: Box<[_]> = (0..lanes).map(|_| Arc::new(Duties::new())).collect();
         let station = |lane| Station::new(new_caller(settings, lane, &duties[lane]));
         Self {
@@ -65,6 +73,7 @@ impl Dialer {
             sleep,
             settings,
             address,
+            route_mtus,
             is_stopped: AtomicBool::new(false),
             shed: AtomicU64::new(0),
         }
@@ -73,6 +82,11 @@ impl Dialer {
     /// The host's own address.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// The MTU of the kernel's route to `remote`, if there is a route. It takes three system calls.
+    pub fn route_mtu(&self, remote: SocketAddr) -> Option<usize> {
+        self.route_mtus.toward(remote).ok()
     }
 
     /// The longest that the host lets a request wait for a core.

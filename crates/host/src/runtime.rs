@@ -46,7 +46,9 @@ impl Runtime {
                 _ => Error::Listen(config.listen, error),
             })?;
         let sleep = Sleep::new().map_err(|error| Error::System("make an epoll", error))?;
-        let dialer = Arc::new(Dialer::new(config.settings(), address, lanes, sleep));
+        let mtus =
+            os::RouteMtus::new(address).map_err(|error| Error::System("open a socket", error))?;
+        let dialer = Arc::new(Dialer::new(config.settings(), address, lanes, sleep, mtus));
         Ok(Self { config, dialer, sockets, shared: None, threads: Vec::new() })
     }
 

@@ -95,9 +95,11 @@ oncue_proto::with_counters! {
         direct_sends: u64::wrapping_add,
         /// Reads of one or more datagrams from the direct path.
         direct_reads: u64::wrapping_add,
-        /// Sends that the kernel would not take.
+        /// Sends that the kernel would not take, or that the interface's queue dropped.
         send_errors: u64::wrapping_add,
-        /// Looks at the kernel's send queue that found it backed up.
+        /// Sends that were over their route's MTU, probes for a larger one included.
+        sends_over_mtu: u64::wrapping_add,
+        /// Sends that found the kernel's queue backed up or full.
         send_backlogs: u64::wrapping_add,
         /// Times that a core went from one service's request to another's.
         core_moves: u64::wrapping_add,

@@ -68,6 +68,10 @@ macro_rules! with_counters {
             held,
             /// Probes sent for attempts that made no progress.
             probes,
+            /// Probes sent to find out how large a datagram a path carries.
+            mtu_probes,
+            /// Times that a path was found to drop large datagrams, and was given smaller ones.
+            mtu_reductions,
             /// Ranges of bytes asked for again.
             resends,
             /// Extra attempts started while an earlier one was still open.

@@ -29,7 +29,9 @@ pub use method::MethodId;
 pub use server::{
     Answer, Claim, Commitment, Drain, Histogram, Job, RequestHandle, Server, Tally, Target, Workers,
 };
-pub use settings::{MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX, TRAILER_ROOM_BYTES};
+pub use settings::{
+    MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX, TRAILER_ROOM_BYTES, packet_header_bytes,
+};
 pub use support::{Buffer, Time, UnknownChoice};
 pub use wire::{
     Address, DIRECTION_OFFSET, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Rejection, Status,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::credit::{Grants, Prefix};
 use crate::tuning::{INCAST_SENDERS, LATE_AFTER_LIMITS, QUEUE_TARGET_SHARE};
+use crate::wire::DATAGRAM_BYTES_MIN;
 
 /// The largest request or response: gRPC's usual limit of 4 MiB, and 64 KiB for its metadata.
 pub const MESSAGE_BYTES_MAX: usize = (4 << 20) + (64 << 10);
@@ -24,6 +25,17 @@ pub const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 /// The MTUs that the protocol works with.
 pub const MTU_RANGE: RangeInclusive<usize> = 576..=9216;
 
+/// What the IP and UDP headers take of a packet toward `remote`.
+pub fn packet_header_bytes(remote: SocketAddr) -> usize {
+    if remote.ip().to_canonical().is_ipv4() { 28 } else { 48 }
+}
+
+/// The UDP payload of a full packet toward `remote`.
+pub(crate) fn datagram_bytes(mtu: usize, remote: SocketAddr) -> u16 {
+    let bytes = mtu.saturating_sub(packet_header_bytes(remote));
+    u16::try_from(bytes).unwrap_or(u16::MAX).max(DATAGRAM_BYTES_MIN)
+}
+
 /// What a lone announcement takes in that buffer, from the Ethernet header to the trailer.
 pub(crate) const ANNOUNCEMENT_WIRE_BYTES: usize = 170;
 
@@ -37,7 +49,7 @@ pub struct Settings {
     pub grants: Grants,
     /// How much of a request is sent without a grant.
     pub prefix: Prefix,
-    /// The largest IP packet, within [`MTU_RANGE`].
+    /// The largest IP packet, within [`MTU_RANGE`]. A path that carries less gets smaller ones.
     pub mtu: usize,
     /// The speed of this host's link.
     pub link_gbit: f64,
@@ -62,8 +74,8 @@ impl Default for Settings {
 
 impl Settings {
     /// The largest UDP payload toward `remote`.
-    pub(crate) fn datagram_bytes(&self, remote: SocketAddr) -> usize {
-        self.mtu - if remote.ip().to_canonical().is_ipv4() { 28 } else { 48 }
+    pub(crate) fn datagram_bytes(&self, remote: SocketAddr) -> u16 {
+        datagram_bytes(self.mtu, remote)
     }
 
     /// How long `bytes` occupy the link.

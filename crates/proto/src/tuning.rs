@@ -142,6 +142,28 @@ pub(crate) const ROUND_TRIP_SAMPLES: u32 = 8;
 /// for.
 pub(crate) const PING_EVERY: Duration = Duration::from_millis(5);
 
+// A path's MTU. `journal/path-mtu.md` has the measurements.
+
+/// The size in use is given up after this many rounds in a row that lost only the large probe.
+/// With 10% of all datagrams lost, that befalls two trials in a million.
+pub(crate) const MTU_ROUNDS_TO_LOWER: u8 = 8;
+
+/// A larger size is ruled out after this many. A mistake here costs only a little efficiency.
+pub(crate) const MTU_ROUNDS_TO_RULE_OUT: u8 = 3;
+
+/// A search ends within this much of the path's limit.
+pub(crate) const MTU_STEP_BYTES: u16 = 16;
+
+/// How often a session that is in use tries a larger size, while it is under the configured one.
+pub(crate) const MTU_RAISE_EVERY: Duration = Duration::from_secs(5);
+
+/// The gaps between the checks that overdue attempts cause double up to this.
+pub(crate) const MTU_CHECK_GAP_MAX: Duration = Duration::from_secs(1);
+
+/// For an attempt that stays overdue they stop at this, which bounds how long a path that has
+/// shrunk goes unnoticed.
+pub(crate) const MTU_URGENT_CHECK_GAP_MAX: Duration = Duration::from_millis(100);
+
 // Calls that last. No state that a fault starts may last as long as a deadline can.
 
 /// A caller that has attempts open says something to their server at least this often.

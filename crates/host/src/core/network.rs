@@ -1,9 +1,9 @@
 //! A core's turn at the lanes: read, run the protocol, send.
 
-use std::io::ErrorKind;
+use std::io;
 use std::time::Duration;
 
-use oncue_proto::{Arrival, Buffer, Direction, RequestHandle, Time};
+use oncue_proto::{Arrival, Buffer, Direction, RequestHandle, Time, packet_header_bytes};
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
@@ -19,12 +19,13 @@ pub(super) struct Network {
     endings: Vec<Ended>,
     outcomes: Vec<(u64, Outcome<Buffer>)>,
     warn_at: Time,
+    warn_of_mtu_at: Time,
 }
 
 impl Network {
     pub(super) fn new() -> Self {
         let (jobs, abandoned, endings, outcomes) = Default::default();
-        Self { jobs, abandoned, endings, outcomes, warn_at: Time::ZERO }
+        Self { jobs, abandoned, endings, outcomes, warn_at: Time::ZERO, warn_of_mtu_at: Time::ZERO }
     }
 }
 
@@ -206,16 +207,41 @@ impl Core<'_> {
         self.figures.sends.add(1);
         self.cipher.seal(&mut self.transmit);
         self.restore.exit_if_restored();
-        let Err(error) = self.port.send(now, lane, &self.transmit) else { return };
-        self.figures.send_errors.add(1);
-        if now >= self.network.warn_at {
-            self.network.warn_at = now + WARN_EVERY;
+        if let Err(error) = self.port.send(now, lane, &self.transmit) {
+            self.note_send_error(now, &error);
+        }
+        if self.transmit.is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {
             let to = self.transmit.remote;
-            let advice = match error.kind() {
-                ErrorKind::WouldBlock => "the link is overloaded, or slower than link_gbit says",
-                _ => "check the route, the listen address and the MTU",
+            let mtu = self.transmit.datagram_bytes + packet_header_bytes(to);
+            tracing::warn!(
+                %to, mtu,
+                "a path drops large packets, so it now gets smaller ones; check its links' MTUs"
+            );
+        }
+    }
+
+    fn note_send_error(&mut self, now: Time, error: &io::Error) {
+        if os::is_too_large(error) {
+            // The protocol finds the size that fits, and its probes for a larger one end here.
+            return self.figures.sends_over_mtu.add(1);
+        }
+        self.figures.send_errors.add(1);
+        if is_due(&mut self.network.warn_at, now) {
+            let to = self.transmit.remote;
+            let advice = match os::is_queue_full(error) {
+                true => "the link is overloaded, or slower than link_gbit says",
+                false => "check the route, the firewall and the listen address",
             };
             tracing::warn!(%to, %error, "cannot send; {advice}");
         }
     }
+}
+
+/// Whether a warning may be given now. If so, it puts the next one off.
+fn is_due(warn_at: &mut Time, now: Time) -> bool {
+    let is_due = now >= *warn_at;
+    if is_due {
+        *warn_at = now + WARN_EVERY;
+    }
+    is_due
 }

@@ -84,11 +84,19 @@ impl<'a> Port<'a> {
             self.figures.direct_sends.add(1);
             let unsent_bytes = || os::unsent_bytes(sender.socket());
             if self.backlog.is_found(now, transmit.bytes().len(), unsent_bytes) || result.is_err() {
-                self.figures.send_backlogs.add(1);
-                self.shared.dialer.link.note_send_backlog(now);
+                self.note_backlog(now);
             }
             return result;
         }
-        os::send(&self.shared.lanes[lane].socket, transmit)
+        let result = os::send(&self.shared.lanes[lane].socket, transmit);
+        if result.as_ref().is_err_and(os::is_queue_full) {
+            self.note_backlog(now);
+        }
+        result
+    }
+
+    fn note_backlog(&self, now: Time) {
+        self.figures.send_backlogs.add(1);
+        self.shared.dialer.link.note_send_backlog(now);
     }
 }

@@ -91,7 +91,7 @@ impl FrameSender {
         match self.socket.send_vectored(&[IoSlice::new(headers.as_bytes()), IoSlice::new(bytes)]) {
             Ok(_) => Some(Ok(())),
             // The queue is full, and another socket would only add to it.
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Some(Err(error)),
+            Err(error) if os::is_queue_full(&error) => Some(Err(error)),
             Err(_) => None,
         }
     }

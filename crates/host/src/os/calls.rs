@@ -23,6 +23,25 @@ pub(super) fn set_option<T>(
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
+/// Reads a socket option that is an `int`.
+pub(super) fn int_option(socket: &Socket, level: c_int, name: c_int) -> io::Result<c_int> {
+    let (mut value, mut size): (c_int, _) = (0, size_of::<c_int>() as libc::socklen_t);
+    let address = (&raw mut value).cast();
+    // SAFETY: the kernel writes at most `size` bytes, and both places outlive the call.
+    let result =
+        unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, address, &raw mut size) };
+    if result == 0 { Ok(value) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Undoes the `connect` of a UDP socket.
+pub(super) fn disconnect(socket: &Socket) -> io::Result<()> {
+    let nobody = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
+    let size = size_of_val(&nobody) as libc::socklen_t;
+    // SAFETY: the kernel only reads, and the address is valid for `size` bytes during the call.
+    let result = unsafe { libc::connect(socket.as_raw_fd(), &raw const nobody, size) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 /// A socket that sends Ethernet frames on `interface`, each after a `virtio_net_hdr`, and
 /// receives nothing.
 pub(crate) fn frame_socket(interface: u32, buffer_bytes: usize) -> io::Result<Socket> {

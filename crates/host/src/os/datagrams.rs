@@ -7,13 +7,16 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 use libc::{c_int, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, msghdr, sockaddr_in6};
+use nix::errno::Errno;
 use oncue_proto::{Arrival, Time, Transmit};
 use socket2::{SockAddr, Socket};
 
+use super::socket::discard_errors;
 use super::{Batch, Clocks, Emptied, Received};
 
 const BATCH: usize = oncue_sched::RECEIVES_A_READ;
 const SLOT_BYTES: usize = Batch::SLOT_BYTES;
+const SEND_TRIES: u32 = 3;
 
 /// Room for a timestamp, a drop count, a segment size and an address, aligned for `cmsghdr`.
 type Control = [u64; 16];
@@ -57,7 +60,13 @@ impl Inbox {
         let before = Clocks::read();
         // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths
         // it states.
-        let count = unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
+        let read = || unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
+        let mut count = read();
+        if count < 0 && Errno::last() != Errno::EAGAIN {
+            // It was an ICMP error, which says nothing of what is waiting.
+            discard_errors(socket);
+            count = read();
+        }
         if count < BATCH as c_int {
             emptied.set(before);
         }
@@ -127,19 +136,44 @@ fn address(name: &sockaddr_in6) -> SocketAddr {
 /// Sends all of `transmit` in one call, or one by one where the device cannot segment it.
 pub(crate) fn send(socket: &Socket, transmit: &Transmit) -> io::Result<()> {
     let Err(error) = send_bytes(socket, transmit, transmit.bytes()) else { return Ok(()) };
-    if !matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE)) {
+    let may_go_apart =
+        matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
+    if !may_go_apart || transmit.bytes().len() <= transmit.datagram_bytes {
         return Err(error);
     }
-    transmit.datagrams().try_for_each(|datagram| match send_bytes(socket, transmit, datagram) {
-        Err(error) if error.raw_os_error() == Some(libc::EMSGSIZE) => {
-            super::socket::allow_fragments(socket)?;
-            send_bytes(socket, transmit, datagram)
-        }
-        result => result,
-    })
+    // A short last datagram may fit a route that the others are too large for.
+    let results = transmit.datagrams().map(|datagram| send_bytes(socket, transmit, datagram));
+    results.reduce(Result::and).unwrap_or(Ok(()))
 }
 
+/// Whether a send was dropped by this machine's own queue, the socket's or the interface's.
+pub(crate) fn is_queue_full(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::ENOBUFS))
+}
+
+/// Whether a datagram was over its route's MTU.
+pub(crate) fn is_too_large(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EMSGSIZE)
+}
+
+/// An ICMP error about any peer fails the socket's next call, which then sends nothing. So a dead
+/// peer would cost the live ones their datagrams, were those not tried again.
 fn send_bytes(socket: &Socket, transmit: &Transmit, bytes: &[u8]) -> io::Result<()> {
+    let mut tries_left = SEND_TRIES;
+    loop {
+        let result = send_once(socket, transmit, bytes);
+        if result.as_ref().err().is_none_or(is_queue_full) {
+            return result;
+        }
+        discard_errors(socket);
+        tries_left -= 1;
+        if tries_left == 0 {
+            return result;
+        }
+    }
+}
+
+fn send_once(socket: &Socket, transmit: &Transmit, bytes: &[u8]) -> io::Result<()> {
     let mut control = Controls { buffer: Control::default(), len: 0 };
     if bytes.len() > transmit.datagram_bytes {
         control.push(libc::SOL_UDP, libc::UDP_SEGMENT, transmit.datagram_bytes as u16);

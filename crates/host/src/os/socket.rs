@@ -11,6 +11,7 @@ use super::calls::set_option;
 
 const BUFFER_BYTES: c_int = 4 << 20;
 const ON: c_int = 1;
+const ERRORS_AT_ONCE: usize = 64;
 
 /// Binds `lanes` sockets, and returns them with the address that they got.
 pub(crate) fn bind_lanes(
@@ -53,8 +54,16 @@ fn open(listen: SocketAddr) -> io::Result<Socket> {
     }
     set_buffers(&socket, BUFFER_BYTES)?;
     set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, ON)?;
-    // Whole datagrams need no IP identifier, whose counter all cores would otherwise fight over.
+    // Never fragment: under loss, fragments fill the receiver's memory for reassembly for 30 s.
+    // Whole datagrams also need no IP identifier, whose counter all cores would fight over.
     let _ = set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO);
+    // Without this, a send that the interface's queue has dropped is reported as a success.
+    let _ = set_option(&socket, libc::SOL_IP, libc::IP_RECVERR, ON);
+    if listen.is_ipv6() {
+        let never = libc::IPV6_PMTUDISC_DO;
+        let _ = set_option(&socket, libc::SOL_IPV6, libc::IPV6_MTU_DISCOVER, never);
+        let _ = set_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVERR, ON);
+    }
     // A kernel without these still works, only slower and with less to report.
     let _ = set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, ON);
     let _ = set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, ON);
@@ -72,12 +81,11 @@ pub(super) fn set_buffers(socket: &Socket, bytes: c_int) -> io::Result<()> {
     Ok(())
 }
 
-/// For a network whose MTU is less than was configured: slow, but better than nothing.
-pub(super) fn allow_fragments(socket: &Socket) -> io::Result<()> {
-    static WARNING: std::sync::Once = std::sync::Once::new();
-    WARNING
-        .call_once(|| tracing::warn!("datagrams are being fragmented; lower the configured mtu"));
-    set_option(socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_WANT)
+/// Discards the reports that `IP_RECVERR` has queued. They take room from arriving datagrams.
+pub(super) fn discard_errors(socket: &Socket) {
+    let discard = |_: &_| socket.recv_with_flags(&mut [], libc::MSG_ERRQUEUE).is_ok();
+    // If any are left, the next call on the socket fails and comes here again.
+    (0..ERRORS_AT_ONCE).take_while(discard).for_each(drop);
 }
 
 /// Has the kernel put each datagram on the socket of the lane that its header names.

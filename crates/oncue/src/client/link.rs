@@ -31,6 +31,10 @@ impl Link {
         if let Self::Own(dialer) = self { Some(dialer.address()) } else { None }
     }
 
+    pub(super) fn route_mtu(&self, remote: SocketAddr) -> Option<usize> {
+        if let Self::Own(dialer) = self { dialer.route_mtu(remote) } else { None }
+    }
+
     /// How many cores end its calls.
     pub(super) fn cores(&self) -> usize {
         if let Self::Own(dialer) = self { dialer.lanes() } else { 0 }

@@ -94,19 +94,20 @@ impl Identity {
             addresses.iter().try_for_each(|&address| check_reach(own, address))?;
         }
         let mut routes = self.routes.lock();
-        Ok(addresses.iter().map(|&address| routes.get(address)).collect())
+        Ok(addresses.iter().map(|&address| routes.get(address, &self.link)).collect())
     }
 }
 
 impl Routes {
-    fn get(&mut self, address: SocketAddr) -> Arc<Route> {
+    fn get(&mut self, address: SocketAddr, link: &Link) -> Arc<Route> {
         if let Some(route) = self.by_address.get(&address).and_then(Weak::upgrade) {
             return route;
         }
         if self.by_address.len() == self.by_address.capacity() {
             self.by_address.retain(|_, route| route.strong_count() > 0);
         }
-        let route = Arc::new(Route::new(address, self.next_lane, rand::random()));
+        let mtu = link.route_mtu(address).unwrap_or(usize::MAX);
+        let route = Arc::new(Route::new(address, self.next_lane, rand::random()).with_mtu(mtu));
         self.next_lane += 1;
         self.by_address.insert(address, Arc::downgrade(&route));
         route

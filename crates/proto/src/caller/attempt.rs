@@ -91,7 +91,8 @@ impl<T> Caller<T> {
         let (call, origin) = (&open.call, &open.call.replicas.origin);
         let from = (origin.source, self.lane);
         let route = &call.replicas.routes[replica];
-        let session_key = self.sessions.find_or_open(now, route, from, &mut self.random);
+        let session_key =
+            self.sessions.find_or_open(now, route, from, &self.settings, &mut self.random);
         let (round_trip, time_left) = (self.sessions.round_trip(session_key), call.deadline - now);
         // Until a first answer has come, the path may be any length.
         let unknown = PING_EVERY.min(time_left / REFUSAL_MARGIN_PARTS);
@@ -239,6 +240,10 @@ impl<T> Caller<T> {
             if attempt.rounds > 1 {
                 session.credit.note_silence(now, attempt.timeout);
             }
+        }
+        session.mtu.note_overdue(now, attempt.rounds);
+        if session.mtu.owes_probe(now) {
+            self.sessions.ready.join(attempt.session);
         }
         attempt.rounds
     }

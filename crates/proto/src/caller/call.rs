@@ -148,7 +148,8 @@ impl<T> Caller<T> {
         let from = (call.replicas.origin.source, self.lane);
         let routes = call.replicas.routes.iter().enumerate();
         for (_, route) in routes.filter(|(it, route)| *it != asked && route.take_ping(now)) {
-            let session = self.sessions.find_or_open(now, route, from, &mut self.random);
+            let session =
+                self.sessions.find_or_open(now, route, from, &self.settings, &mut self.random);
             self.sessions[session].owes_ping = true;
             self.sessions.ready.join(session);
         }

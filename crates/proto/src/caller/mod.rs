@@ -12,6 +12,7 @@
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin` | what all lanes have learned of each method |
 //! | `cutoffs` | refusing the calls and pages that an overload has no room for |
+//! | `path_mtu` | finding how large a datagram a path carries |
 //! | `proxy` | telling others which calls they may end as `Busy` |
 //! | `unasked` | limiting what is sent unasked by what comes back |
 
@@ -23,6 +24,7 @@ mod cutoffs;
 mod grant;
 mod hold;
 mod origin;
+mod path_mtu;
 mod proxy;
 mod receive;
 mod replicas;

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::attempt::Attempt;
+use super::path_mtu::Verdict;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
@@ -42,7 +43,7 @@ impl<T> Caller<T> {
                 self.on_reset(now, key);
                 return Some(());
             }
-            self.on_session_frame(now, key, frame);
+            self.on_session_frame(now, key, frame, datagram.len());
             let attempts = &self.sessions[key].attempts;
             if let Some(attempt) = frame.attempt().and_then(|number| attempts.get(number)) {
                 self.on_frame(now, attempt, frame, bytes);
@@ -54,7 +55,7 @@ impl<T> Caller<T> {
     }
 
     /// Takes what a frame says of the server and the path, even if its attempt has been given up.
-    fn on_session_frame(&mut self, now: Time, key: usize, frame: Frame) {
+    fn on_session_frame(&mut self, now: Time, key: usize, frame: Frame, datagram_bytes: usize) {
         let session = &mut self.sessions[key];
         session.newest_heard = session.newest_heard.max(frame.attempt().unwrap_or(0));
         match frame {
@@ -64,6 +65,12 @@ impl<T> Caller<T> {
                 session.route.note_cutoffs(now, service, Cutoffs { calls, partial_pages })
             }
             Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),
+            Frame::MaxDatagram { bytes } => session.mtu.limit_to(bytes),
+            Frame::MtuEcho { round, lost } => {
+                let lost = lost.wrapping_add(session.seen.lost());
+                let verdict = session.mtu.on_echo(now, round, datagram_bytes, lost);
+                self.on_mtu_verdict(now, key, verdict);
+            }
             // The server still holds memory for it, so the word of its end may have been lost.
             Frame::Reply { attempt, .. } | Frame::Grant { attempt, .. }
                 if session.attempts.get(attempt).is_none() =>
@@ -81,6 +88,24 @@ impl<T> Caller<T> {
         {
             self.sessions.measure(key, now.since_stamp(report.echo));
         }
+    }
+
+    #[cold]
+    fn on_mtu_verdict(&mut self, now: Time, key: usize, verdict: Verdict) {
+        let session = &mut self.sessions[key];
+        match verdict {
+            Verdict::Nothing => {}
+            Verdict::Lowered => {
+                let overdue = session.attempts.keys().filter(|&it| self.attempts[it].rounds > 0);
+                Vec::from_iter(overdue).into_iter().for_each(|attempt| self.probe(now, attempt));
+            }
+            Verdict::Settled => {
+                session.route.datagram_bytes.store(session.mtu.bytes(), Relaxed);
+                // A lower size is reported with a send.
+                session.owes_word |= session.mtu.has_failed();
+            }
+        }
+        self.sessions.ready.join(key);
     }
 
     /// Ties a session to the incarnation that first answered it, which lets its writes go.

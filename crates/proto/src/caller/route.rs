@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use crate::Time;
 use crate::credit::{Cutoff, Cutoffs};
+use crate::settings::datagram_bytes;
 use crate::support::{Dated, Table};
 use crate::tuning::{LOAD_MEMORY, NEWS_MEMORY, PING_EVERY, STEERING_POWER};
 use crate::wire::Report;
@@ -22,6 +23,8 @@ pub struct Route {
     pub(super) server_lane: u8,
     /// How many lanes the server has. Until it has said, as many as might be used.
     pub(super) lanes: AtomicU8,
+    /// The size of datagram that a new session starts with, if the settings allow it.
+    pub(super) datagram_bytes: AtomicU16,
     /// Zero while the server answers. Once it has gone silent, when to ping it next.
     ping_at_ns: AtomicU64,
     silent_since_ns: AtomicU64,
@@ -59,6 +62,7 @@ impl Route {
             lane,
             server_lane,
             lanes,
+            datagram_bytes: AtomicU16::new(u16::MAX),
             ping_at_ns,
             silent_since_ns,
             loaded_until_ns,
@@ -66,6 +70,12 @@ impl Route {
             address,
             services,
         }
+    }
+
+    /// The same, with the MTU that the kernel has for it. Sessions start from that.
+    #[must_use]
+    pub fn with_mtu(self, mtu: usize) -> Self {
+        Self { datagram_bytes: datagram_bytes(mtu, self.address).into(), ..self }
     }
 
     /// Where the server is.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::Rng;
@@ -11,12 +12,13 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::Route;
+use super::path_mtu::PathMtu;
 use super::unasked::Credit;
-use crate::Time;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::{PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY};
 use crate::wire::{Header, Incarnation, new_incarnation};
+use crate::{Settings, Time};
 
 /// Shorter than a server keeps an idle session.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -47,6 +49,7 @@ pub(super) struct Session {
     /// Those of its attempts that wait for credit.
     pub(super) throttled: Window,
     pub(super) seen: Seen,
+    pub(super) mtu: PathMtu,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
     pub(super) probation: Probation,
@@ -126,12 +129,14 @@ impl Sessions {
         now: Time,
         route: &Arc<Route>,
         (source, reply_lane): (Option<IpAddr>, u8),
+        settings: &Settings,
         random: &mut impl Rng,
     ) -> usize {
         *self.key_of_route.entry(Arc::as_ptr(route).addr()).or_insert_with(|| {
             // Sessions from different lanes arrive on different lanes.
             let lane = route.server_lane.wrapping_add(reply_lane);
             let header = Header::first(new_incarnation(random), lane, reply_lane);
+            let known_bytes = route.datagram_bytes.load(Relaxed);
             let key = self.slab.insert(Session {
                 header,
                 route: Arc::clone(route),
@@ -148,6 +153,7 @@ impl Sessions {
                 credit: Credit::default(),
                 throttled: Window::default(),
                 seen: Seen::default(),
+                mtu: PathMtu::new(now, known_bytes, settings.datagram_bytes(route.address)),
                 round_trip: None,
                 probation: Probation::default(),
                 granted_at: Time::ZERO,

@@ -16,8 +16,32 @@ impl<T> Caller<T> {
                 self.pack_session(now, session, transmit);
                 return true;
             }
+            if self.sessions[session].mtu.owes_probe(now) {
+                self.pack_mtu_probe(now, session, transmit);
+                return true;
+            }
         }
         false
+    }
+
+    /// A probe has a send to itself. A virtual link may pass or drop a segmented send as a whole,
+    /// whatever the size of its datagrams.
+    #[cold]
+    fn pack_mtu_probe(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
+        let session = &mut self.sessions[key];
+        let (bytes, (round, padded_bytes)) = (session.mtu.bytes(), session.mtu.take_probe(now));
+        let path = (session.route.address, session.source);
+        let mut packer =
+            Packer::new(transmit, &mut session.header, path, padded_bytes.unwrap_or(bytes));
+        packer.frame(Frame::MaxDatagram { bytes });
+        packer.frame(Frame::MtuProbe { round });
+        if padded_bytes.is_some() {
+            packer.pad();
+        }
+        packer.finish();
+        if session.mtu.owes_probe(now) {
+            self.sessions.ready.join(key);
+        }
     }
 
     /// A hundred servers can grant a page's large requests at once. Those wait in the send queue,
@@ -63,12 +87,15 @@ impl<T> Caller<T> {
         let own_wait = self.answers_wait(now).max(self.send_queue.longest_wait(now));
         let session = &mut self.sessions[key];
         let (is_bound, remote) = (session.is_bound(), session.route.address);
-        let datagram_bytes = self.settings.datagram_bytes(remote);
+        let datagram_bytes = session.mtu.bytes();
         let path = (remote, session.source);
         let mut packer = Packer::new(transmit, &mut session.header, path, datagram_bytes);
 
         let floor = session.attempts.oldest().map_or(session.next_attempt, |(number, _)| number);
         packer.frame(Frame::Floor { attempt: floor });
+        if !is_bound || session.mtu.is_searching() {
+            packer.frame(Frame::MaxDatagram { bytes: datagram_bytes });
+        }
         session.owes_word = false;
         session.cancels.retain(|&attempt| attempt >= floor);
         while packer.has_room()
@@ -108,13 +135,17 @@ impl<T> Caller<T> {
             packer.frame(Frame::Ping { sent_at: now.stamp() });
         }
         packer.finish();
+        if session.mtu.take_is_lowered() {
+            transmit.is_mtu_lowered = true;
+            self.counters.mtu_reductions += 1;
+        }
         if let Some(bytes) = self.unbooked_sent.add(transmit.wire_bytes())
             && let Some(attempt) = session.attempts.keys().next()
         {
             let link = &self.calls[self.attempts[attempt].call].call.replicas.origin.link;
             link.uplink.note_sent(now, self.settings.transfer_time(bytes));
         }
-        if session.has_something_to_say() {
+        if session.has_something_to_say() || session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);
         }
     }

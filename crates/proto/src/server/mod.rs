@@ -5,7 +5,7 @@
 //! | modules | their job |
 //! |---|---|
 //! | `request` | a request's stages, and what each holds |
-//! | `session`, `receive`, `transmit` | speaking to one caller |
+//! | `session`, `receive`, `transmit`, `path_mtu` | speaking to one caller |
 //! | `admit` | whether a request may go on now |
 //! | `defer` | what becomes of one that may not |
 //! | `grant` | when its bytes may come |
@@ -21,6 +21,7 @@ mod drain;
 mod gaps;
 mod grant;
 mod orphans;
+mod path_mtu;
 mod peers;
 mod receive;
 mod request;

@@ -45,6 +45,14 @@ impl Server {
                         self.sessions.ready.join(session);
                     }
                 }
+                Frame::MaxDatagram { bytes } => {
+                    self.sessions[session].mtu.set(header.number, bytes);
+                    self.sessions[session].owes_greeting |= header.server == 0;
+                }
+                Frame::MtuProbe { round } => {
+                    self.sessions[session].mtu.note_probe(round, datagram.len());
+                    self.answer_in_spare_time(now, session);
+                }
                 _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
             }
         }
@@ -196,6 +204,10 @@ impl Server {
     /// A pong lets its caller send more, so a lane that is behind sends none.
     fn pong(&mut self, now: Time, session: usize, echo: u16) {
         self.sessions[session].owes_pong = Some(echo);
+        self.answer_in_spare_time(now, session);
+    }
+
+    fn answer_in_spare_time(&mut self, now: Time, session: usize) {
         self.sessions.unhurried.join(session);
         self.spare_time_at = now;
     }

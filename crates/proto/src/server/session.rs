@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::gaps::Gaps;
+use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
@@ -51,8 +52,11 @@ pub(super) struct Session {
     pub(super) turned_away: Vec<(u64, Reason)>,
     /// The stamp of a ping that is yet to be answered.
     pub(super) owes_pong: Option<u16>,
+    /// Whether a first contact is yet to be told this server's limits.
+    pub(super) owes_greeting: bool,
     heard_at: Time,
-    seen: Seen,
+    pub(super) seen: Seen,
+    pub(super) mtu: PathMtu,
     pub(super) peer: usize,
     is_due_a_trim: bool,
 }
@@ -171,8 +175,10 @@ impl Sessions {
             sending: VecDeque::new(),
             turned_away: Vec::new(),
             owes_pong: None,
+            owes_greeting: false,
             heard_at: now,
             seen: Seen::default(),
+            mtu: PathMtu::default(),
             peer: self.peers.add_session(path.0.ip()),
             is_due_a_trim: false,
         });

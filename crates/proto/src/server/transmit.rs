@@ -34,7 +34,10 @@ impl Reporter<'_> {
 impl Server {
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         while let Some(session) = self.sessions.ready.next() {
-            if self.pack_session(now, session, transmit) {
+            if self.pack_session(now, session, transmit) || self.pack_mtu_echo(session, transmit) {
+                if self.sessions[session].mtu.owes_echo() {
+                    self.sessions.ready.join(session);
+                }
                 if let Some(bytes) = self.unbooked_out.add(transmit.wire_bytes()) {
                     self.link.uplink.note_sent(now, self.settings.transfer_time(bytes));
                 }
@@ -48,11 +51,29 @@ impl Server {
         packer.finish()
     }
 
+    /// An echo is no larger than its probe, so a recorded probe cannot be used to amplify a flood.
+    fn pack_mtu_echo(&mut self, key: usize, transmit: &mut Transmit) -> bool {
+        let session = &mut self.sessions[key];
+        let Some((round, padded_bytes)) = session.mtu.take_echo() else { return false };
+        let bytes_max = self.settings.datagram_bytes(session.path.0);
+        let bytes = padded_bytes.map_or(bytes_max, |it| it.min(bytes_max.into()) as u16);
+        let mut packer = Packer::new(transmit, &mut session.header, session.path, bytes);
+        if self.drain != Drain::Staying {
+            packer.frame(Frame::Leaving {});
+        }
+        packer.frame(Frame::MtuEcho { round, lost: session.seen.lost() });
+        if padded_bytes.is_some() {
+            packer.pad();
+        }
+        packer.finish()
+    }
+
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) -> bool {
         let (settings, link) = (&self.settings, &*self.link);
         let reporter = Reporter { settings, link, now };
         let session = &mut self.sessions[key];
-        let datagram_bytes = self.settings.datagram_bytes(session.path.0);
+        let bytes_max = self.settings.datagram_bytes(session.path.0);
+        let datagram_bytes = bytes_max.min(session.mtu.bytes());
         let mut packer = Packer::new(transmit, &mut session.header, session.path, datagram_bytes);
         if self.drain != Drain::Staying {
             packer.frame(Frame::Leaving {});
@@ -109,6 +130,10 @@ impl Server {
             if request.is_sending {
                 session.sending.push_back(attempt);
             }
+        }
+        if session.owes_greeting && !packer.is_empty() && packer.has_room() {
+            session.owes_greeting = false;
+            packer.frame(Frame::MaxDatagram { bytes: bytes_max });
         }
         pack_cutoffs(&mut packer, link.cutoffs(now));
         let wrote = packer.finish();

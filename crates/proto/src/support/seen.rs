@@ -7,6 +7,7 @@ const REMEMBERED: u64 = 256;
 #[derive(Default)]
 pub(crate) struct Seen {
     highest: u64,
+    count: u32,
     bits: [u64; REMEMBERED as usize / 64],
 }
 
@@ -24,7 +25,13 @@ impl Seen {
         let (word, bit) = self.place(number);
         let is_first = *word & bit == 0;
         *word |= bit;
+        self.count = self.count.wrapping_add(is_first.into());
         is_first
+    }
+
+    /// How many numbers under the highest have not come, modulo 2³².
+    pub(crate) fn lost(&self) -> u32 {
+        (self.highest as u32).wrapping_add(1).wrapping_sub(self.count)
     }
 
     pub(crate) fn is_newest(&self, number: u64) -> bool {

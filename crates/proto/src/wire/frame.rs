@@ -113,6 +113,15 @@ impl Report {
     pub(crate) const NONE: Self = Self { wait_us: 0, prefix_bytes: 0, load: 0, echo: 0 };
 }
 
+/// A frame with this tag or a higher one states the length of its fields. A receiver skips such a
+/// frame if it does not know the tag, and any fields that follow those which it knows.
+const FIRST_SIZED_TAG: u8 = 128;
+
+/// The size of a frame whose fields take `field_bytes`.
+const fn frame_bytes(tag: u8, field_bytes: usize) -> usize {
+    u8::BYTES + if tag < FIRST_SIZED_TAG { 0 } else { u16::BYTES } + field_bytes
+}
+
 macro_rules! frames {
     ($($tag:literal => $name:ident { $($field:ident: $type:ty),* },)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,7 +132,7 @@ macro_rules! frames {
         impl Frame {
             pub(super) fn encoded_bytes(&self) -> usize {
                 match self {
-                    $(Self::$name { .. } => 1 $(+ <$type>::BYTES)*,)*
+                    $(Self::$name { .. } => frame_bytes($tag, 0 $(+ <$type>::BYTES)*),)*
                 }
             }
 
@@ -131,13 +140,16 @@ macro_rules! frames {
                 match self {
                     $(Self::$name { $($field),* } => {
                         <u8 as Field>::write(&$tag, out);
+                        if $tag >= FIRST_SIZED_TAG {
+                            <u16 as Field>::write(&(0 $(+ <$type>::BYTES as u16)*), out);
+                        }
                         $($field.write(out);)*
                     })*
                 }
             }
 
-            fn read(input: &mut &[u8]) -> Option<Self> {
-                match u8::read(input)? {
+            fn read(tag: u8, input: &mut &[u8]) -> Option<Self> {
+                match tag {
                     $($tag => Some(Self::$name { $($field: Field::read(input)?),* }),)*
                     _ => None,
                 }
@@ -146,7 +158,7 @@ macro_rules! frames {
 
         /// Each frame's tag, name and size in bytes, for tools and to keep the documents true.
         pub fn frame_table() -> Vec<(u8, &'static str, usize)> {
-            vec![$(($tag, stringify!($name), 1 $(+ <$type>::BYTES)*)),*]
+            vec![$(($tag, stringify!($name), frame_bytes($tag, 0 $(+ <$type>::BYTES)*))),*]
         }
     };
 }
@@ -171,6 +183,9 @@ frames! {
     16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
     17 => Barred { attempt: u64, round: u32 },
     18 => Unbar { attempt: u64, round: u32 },
+    128 => MaxDatagram { bytes: u16 },
+    129 => MtuProbe { round: u32 },
+    130 => MtuEcho { round: u32, lost: u32 },
 }
 
 impl Frame {
@@ -206,7 +221,16 @@ impl<'a> Iterator for Frames<'a> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut rest = std::mem::take(&mut self.0);
-        let frame = Frame::read(&mut rest)?;
+        let frame = loop {
+            let tag = u8::read(&mut rest)?;
+            if tag < FIRST_SIZED_TAG {
+                break Frame::read(tag, &mut rest)?;
+            }
+            let length = u16::read(&mut rest)?.into();
+            if let Some(frame) = Frame::read(tag, &mut rest.split_off(..length)?) {
+                break frame;
+            }
+        };
         let length = if let Frame::Data { length, .. } = frame { length.into() } else { 0 };
         let bytes = rest.split_off(..length)?;
         self.0 = rest;

@@ -19,6 +19,9 @@ pub use seal::{KEYS_MAX, Key, Keys, Rejection};
 /// Machines leave room here for the tag that sealing adds.
 const TRAILER_BYTES: usize = 16;
 
+/// Every path is taken to carry this much. It is under the least MTU that ICMP can give a route.
+pub(crate) const DATAGRAM_BYTES_MIN: u16 = 512;
+
 /// Splits a datagram that is in clear into its header and its frames.
 pub(crate) fn open(datagram: &[u8], direction: Direction) -> Option<(Header, Frames<'_>)> {
     let mut body = &datagram[..datagram.len().checked_sub(TRAILER_BYTES)?];

@@ -24,6 +24,8 @@ pub struct Transmit {
     pub local: Option<IpAddr>,
     /// The size of a full datagram.
     pub datagram_bytes: usize,
+    /// Whether the path has just been found to drop larger ones, which is worth a line in a log.
+    pub is_mtu_lowered: bool,
     storage: Box<[u8]>,
     len: usize,
 }
@@ -34,6 +36,7 @@ impl Default for Transmit {
             remote: (Ipv4Addr::UNSPECIFIED, 0).into(),
             local: None,
             datagram_bytes: TRANSMIT_BYTES_MAX,
+            is_mtu_lowered: false,
             storage: vec![0; TRANSMIT_BYTES_MAX].into(),
             len: 0,
         }
@@ -76,9 +79,10 @@ impl<'a> Packer<'a> {
         transmit: &'a mut Transmit,
         header: &'a mut Header,
         (remote, local): (SocketAddr, Option<IpAddr>),
-        datagram_bytes: usize,
+        datagram_bytes: u16,
     ) -> Self {
-        (transmit.remote, transmit.local) = (remote, local);
+        let datagram_bytes = usize::from(datagram_bytes);
+        (transmit.remote, transmit.local, transmit.is_mtu_lowered) = (remote, local, false);
         (transmit.datagram_bytes, transmit.len) = (datagram_bytes, 0);
         let datagrams_left = DATAGRAMS_MAX.min(TRANSMIT_BYTES_MAX / datagram_bytes);
         Self { transmit, header, limit: 0, datagrams_left }
@@ -123,6 +127,11 @@ impl<'a> Packer<'a> {
         (bytes.len() - rest.len()) as u32
     }
 
+    /// Fills the open datagram with padding.
+    pub(crate) fn pad(&mut self) {
+        self.advance(self.limit - self.transmit.len).fill(0);
+    }
+
     /// Closes the last datagram. Returns whether anything was written.
     pub(crate) fn finish(mut self) -> bool {
         if self.transmit.len > 0 {
@@ -160,13 +169,13 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::wire::{Direction, LANE_OFFSET, open};
+    use crate::wire::{DATAGRAM_BYTES_MIN, Direction, LANE_OFFSET, open};
 
     proptest! {
         #[test]
         fn what_is_packed_is_read_back(
             sizes in prop::collection::vec(0..9000_usize, 1..40),
-            datagram_bytes in 528..9188_usize,
+            datagram_bytes in DATAGRAM_BYTES_MIN..9188,
         ) {
             let (mut transmit, mut header) = (Transmit::default(), Header::first(9, 3, 4));
             let path = (transmit.remote, None);
