@@ -14,6 +14,7 @@ pub(super) const CALLER: Range<usize> = 12..28;
 const SERVER: Range<usize> = 28..44;
 
 const DATA_BYTES_MAX: usize = 1400;
+const FIRST_SIZED_TAG: u8 = 128;
 
 /// Cheap to make small, or next to a limit.
 #[derive(Arbitrary, Clone, Copy)]
@@ -77,6 +78,11 @@ impl Frame {
         let (tag, name, bytes) = table[usize::from(self.kind) % table.len()];
         let (end, words) = (out.len() + bytes, self.numbers.map(|it| it.get() as u32));
         out.push(tag);
+        if tag >= FIRST_SIZED_TAG {
+            // Now and then it states a length that it does not have.
+            let length = if self.code == u8::MAX { words[0] as u16 } else { bytes as u16 - 3 };
+            out.extend(length.to_le_bytes());
+        }
         out.extend(self.attempt.get().to_le_bytes());
         if name.starts_with("Announce") {
             let method = [READ, WRITE][usize::from(self.code & 1)];
@@ -91,6 +97,8 @@ impl Frame {
         out.resize(end, 0);
         if name == "Data" {
             out.resize(end + length as usize, self.code);
+        } else if name.starts_with("Mtu") {
+            out.resize(end + length as usize, 0);
         }
     }
 }

@@ -48,13 +48,22 @@ fn main() -> ExitCode {
         }
         coverage
     };
-    let Coverage { calls, unanswered, deferred, faults, disks_lost, long_calls, deaths } =
-        (from..from + seeds).into_par_iter().map(run).sum();
+    let Coverage {
+        calls,
+        unanswered,
+        deferred,
+        faults,
+        disks_lost,
+        small_paths,
+        long_calls,
+        deaths,
+    } = (from..from + seeds).into_par_iter().map(run).sum();
     let failed = failed.into_inner();
     println!(
         "{failed} of {seeds} seeds failed. The rest made {calls} calls, {unanswered} of them \
          refused or timed out and {deferred} deferred, \
          through {faults} faults, {disks_lost} of them lost disks. \
+         Their servers found {small_paths} paths that drop large datagrams. \
          Their lasting parts made {long_calls} calls that had over a second, and lost {deaths} hosts."
     );
     ExitCode::from(u8::from(failed > 0))

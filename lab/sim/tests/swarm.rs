@@ -25,6 +25,6 @@ fn the_first_seeds_keep_every_promise() {
     };
     let coverage: Coverage = (0..200).into_par_iter().map(run).sum();
     assert!(coverage.disks_lost > 100 && coverage.unanswered > 1000, "too gentle: {coverage:?}");
-    assert!(coverage.deferred > 5000, "too gentle: {coverage:?}");
+    assert!(coverage.deferred > 5000 && coverage.small_paths > 100, "too gentle: {coverage:?}");
     assert!(coverage.long_calls > 10_000 && coverage.deaths > 100, "too gentle: {coverage:?}");
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use oncue_sync::Mutex;
+use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
 use super::calls::{disconnect, int_option};

@@ -241,7 +241,8 @@ impl<T> Caller<T> {
                 session.credit.note_silence(now, attempt.timeout);
             }
         }
-        session.mtu.note_overdue(now, attempt.rounds);
+        let lost = session.lost();
+        session.mtu.note_overdue(now, attempt.rounds, lost);
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(attempt.session);
         }

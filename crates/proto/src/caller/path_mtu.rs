@@ -3,7 +3,8 @@
 //! Only the caller searches, and it tells the server its result. A server echoes each probe at the
 //! size at which it came, so one exchange tests both directions.
 //!
-//! 1. When an attempt is overdue, a small probe asks whether any datagram has been lost at all.
+//! 1. When an attempt stays overdue, or is overdue after a loss, a small probe asks whether any
+//!    datagram is missing.
 //! 2. If so, the size in use goes on *trial*. Each round is a probe of that size and then a small
 //!    one, and it counts against the size if only the small one is echoed.
 //! 3. If the trial fails, the session goes on at the least size, and further trials raise that.
@@ -106,9 +107,15 @@ impl PathMtu {
         self.trial.iter_mut().for_each(|it| it.bytes = it.bytes.min(self.bytes_max));
     }
 
-    /// An attempt has been overdue this many `times` in a row. The first is mostly a slow answer.
-    pub(super) fn note_overdue(&mut self, now: Time, times: u32) {
-        let gap_max = if times > 1 { MTU_URGENT_CHECK_GAP_MAX } else { MTU_CHECK_GAP_MAX };
+    /// An attempt has been overdue this many `times` in a row, and `lost` datagrams are known to
+    /// have been lost in all.
+    pub(super) fn note_overdue(&mut self, now: Time, times: u32, lost: u32) {
+        let gap_max = match times {
+            2.. => MTU_URGENT_CHECK_GAP_MAX,
+            _ if lost != self.lost => MTU_CHECK_GAP_MAX,
+            // It is most likely a slow answer.
+            _ => return,
+        };
         if self.trial.is_none() && now - self.checked_at >= self.check_gap.min(gap_max) {
             (self.probe_at, self.checked_at) = (now, now);
             self.check_gap = (2 * self.check_gap).clamp(PING_EVERY, MTU_CHECK_GAP_MAX);

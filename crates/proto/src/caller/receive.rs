@@ -66,8 +66,9 @@ impl<T> Caller<T> {
             }
             Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),
             Frame::MaxDatagram { bytes } => session.mtu.limit_to(bytes),
-            Frame::MtuEcho { round, lost } => {
-                let lost = lost.wrapping_add(session.seen.lost());
+            Frame::Lost { datagrams } => session.lost_on_the_way_out = datagrams,
+            Frame::MtuEcho { round } => {
+                let lost = session.lost();
                 let verdict = session.mtu.on_echo(now, round, datagram_bytes, lost);
                 self.on_mtu_verdict(now, key, verdict);
             }

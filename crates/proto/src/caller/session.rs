@@ -49,6 +49,8 @@ pub(super) struct Session {
     /// Those of its attempts that wait for credit.
     pub(super) throttled: Window,
     pub(super) seen: Seen,
+    /// How many datagrams its server has said that it missed.
+    pub(super) lost_on_the_way_out: u32,
     pub(super) mtu: PathMtu,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
@@ -68,6 +70,11 @@ impl Session {
 
     pub(super) fn has_something_to_say(&self) -> bool {
         self.owes_ping || self.owes_word || !self.sending.is_empty() || !self.cancels.is_empty()
+    }
+
+    /// The datagrams that are known to have been lost, either way, modulo 2³².
+    pub(super) fn lost(&self) -> u32 {
+        self.lost_on_the_way_out.wrapping_add(self.seen.lost())
     }
 
     pub(super) fn cancel(&mut self, attempt: u64) {
@@ -153,6 +160,7 @@ impl Sessions {
                 credit: Credit::default(),
                 throttled: Window::default(),
                 seen: Seen::default(),
+                lost_on_the_way_out: 0,
                 mtu: PathMtu::new(now, known_bytes, settings.datagram_bytes(route.address)),
                 round_trip: None,
                 probation: Probation::default(),

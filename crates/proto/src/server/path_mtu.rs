@@ -1,34 +1,31 @@
-//! The server's part in finding a path's MTU. It echoes probes, and uses the size that it is told.
+//! The server's part in finding a path's MTU. It reports loss, echoes probes, and uses the size
+//! that it is told.
 
-use crate::wire::DATAGRAM_BYTES_MIN;
+use crate::wire::{DATAGRAM_BYTES_MIN, Frame, Packer};
 
 /// One session's. Sizes are of UDP payloads.
+#[derive(Default)]
 pub(super) struct PathMtu {
-    bytes: u16,
-    /// The number of the datagram that gave that size.
-    told_by: u64,
+    /// What the caller has asked for, and the number of the datagram in which it did.
+    asked: Option<(u64, u16)>,
+    /// Whether that is yet to be compared with this host's own limit.
+    is_newly_asked: bool,
+    /// The count of lost datagrams that the caller was last sent.
+    told_lost: u32,
     /// The round and the size of the last large probe, until it is echoed.
     large_probe: Option<(u32, usize)>,
     small_probe: Option<u32>,
 }
 
-impl Default for PathMtu {
-    fn default() -> Self {
-        Self { bytes: u16::MAX, told_by: 0, large_probe: None, small_probe: None }
-    }
-}
-
 impl PathMtu {
-    /// The largest datagram that the caller has asked for.
-    pub(super) fn bytes(&self) -> u16 {
-        self.bytes
+    /// The size of a full datagram, if this host's settings allow `bytes_max`.
+    pub(super) fn bytes(&self, bytes_max: u16) -> u16 {
+        self.asked.map_or(bytes_max, |(_, bytes)| bytes.clamp(DATAGRAM_BYTES_MIN, bytes_max))
     }
 
     /// Takes the size from the datagram with this `number`, unless a later one has overtaken it.
-    pub(super) fn set(&mut self, number: u64, bytes: u16) {
-        if number >= self.told_by {
-            (self.bytes, self.told_by) = (bytes.max(DATAGRAM_BYTES_MIN), number);
-        }
+    pub(super) fn note_asked(&mut self, number: u64, bytes: u16) {
+        (self.asked, self.is_newly_asked) = (self.asked.max(Some((number, bytes))), true);
     }
 
     pub(super) fn note_probe(&mut self, round: u32, bytes: usize) {
@@ -45,7 +42,21 @@ impl PathMtu {
     /// An echo's round, and its size if it is a large one. That goes first, since the caller takes
     /// it for lost once the small one has come.
     pub(super) fn take_echo(&mut self) -> Option<(u32, Option<usize>)> {
+        // The last report may have been lost itself, so each echo repeats it.
+        self.told_lost = 0;
         let large = self.large_probe.take().map(|(round, bytes)| (round, Some(bytes)));
         large.or_else(|| Some((self.small_probe.take()?, None)))
+    }
+
+    /// Packs what the caller does not know yet, which on a sound path is nothing.
+    pub(super) fn pack_news(&mut self, packer: &mut Packer<'_>, lost: u32, bytes_max: u16) {
+        if std::mem::replace(&mut self.told_lost, lost) != lost {
+            packer.frame(Frame::Lost { datagrams: lost });
+        }
+        if std::mem::take(&mut self.is_newly_asked)
+            && self.asked.is_some_and(|(_, bytes)| bytes > bytes_max)
+        {
+            packer.frame(Frame::MaxDatagram { bytes: bytes_max });
+        }
     }
 }

@@ -46,8 +46,7 @@ impl Server {
                     }
                 }
                 Frame::MaxDatagram { bytes } => {
-                    self.sessions[session].mtu.set(header.number, bytes);
-                    self.sessions[session].owes_greeting |= header.server == 0;
+                    self.sessions[session].mtu.note_asked(header.number, bytes)
                 }
                 Frame::MtuProbe { round } => {
                     self.sessions[session].mtu.note_probe(round, datagram.len());

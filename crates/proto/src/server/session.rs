@@ -52,8 +52,6 @@ pub(super) struct Session {
     pub(super) turned_away: Vec<(u64, Reason)>,
     /// The stamp of a ping that is yet to be answered.
     pub(super) owes_pong: Option<u16>,
-    /// Whether a first contact is yet to be told this server's limits.
-    pub(super) owes_greeting: bool,
     heard_at: Time,
     pub(super) seen: Seen,
     pub(super) mtu: PathMtu,
@@ -175,7 +173,6 @@ impl Sessions {
             sending: VecDeque::new(),
             turned_away: Vec::new(),
             owes_pong: None,
-            owes_greeting: false,
             heard_at: now,
             seen: Seen::default(),
             mtu: PathMtu::default(),

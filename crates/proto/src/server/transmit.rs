@@ -51,7 +51,7 @@ impl Server {
         packer.finish()
     }
 
-    /// An echo is no larger than its probe, so a recorded probe cannot be used to amplify a flood.
+    /// An echo is padded no further than its probe was, so a recorded probe amplifies no flood.
     fn pack_mtu_echo(&mut self, key: usize, transmit: &mut Transmit) -> bool {
         let session = &mut self.sessions[key];
         let Some((round, padded_bytes)) = session.mtu.take_echo() else { return false };
@@ -61,7 +61,8 @@ impl Server {
         if self.drain != Drain::Staying {
             packer.frame(Frame::Leaving {});
         }
-        packer.frame(Frame::MtuEcho { round, lost: session.seen.lost() });
+        session.mtu.pack_news(&mut packer, session.seen.lost(), bytes_max);
+        packer.frame(Frame::MtuEcho { round });
         if padded_bytes.is_some() {
             packer.pad();
         }
@@ -73,7 +74,7 @@ impl Server {
         let reporter = Reporter { settings, link, now };
         let session = &mut self.sessions[key];
         let bytes_max = self.settings.datagram_bytes(session.path.0);
-        let datagram_bytes = bytes_max.min(session.mtu.bytes());
+        let datagram_bytes = session.mtu.bytes(bytes_max);
         let mut packer = Packer::new(transmit, &mut session.header, session.path, datagram_bytes);
         if self.drain != Drain::Staying {
             packer.frame(Frame::Leaving {});
@@ -131,9 +132,8 @@ impl Server {
                 session.sending.push_back(attempt);
             }
         }
-        if session.owes_greeting && !packer.is_empty() && packer.has_room() {
-            session.owes_greeting = false;
-            packer.frame(Frame::MaxDatagram { bytes: bytes_max });
+        if !packer.is_empty() && packer.has_room() {
+            session.mtu.pack_news(&mut packer, session.seen.lost(), bytes_max);
         }
         pack_cutoffs(&mut packer, link.cutoffs(now));
         let wrote = packer.finish();

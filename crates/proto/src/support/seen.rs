@@ -7,7 +7,7 @@ const REMEMBERED: u64 = 256;
 #[derive(Default)]
 pub(crate) struct Seen {
     highest: u64,
-    count: u32,
+    count: u64,
     bits: [u64; REMEMBERED as usize / 64],
 }
 
@@ -25,13 +25,13 @@ impl Seen {
         let (word, bit) = self.place(number);
         let is_first = *word & bit == 0;
         *word |= bit;
-        self.count = self.count.wrapping_add(is_first.into());
+        self.count += u64::from(is_first);
         is_first
     }
 
     /// How many numbers under the highest have not come, modulo 2³².
     pub(crate) fn lost(&self) -> u32 {
-        (self.highest as u32).wrapping_add(1).wrapping_sub(self.count)
+        (self.highest - self.count.saturating_sub(1)) as u32
     }
 
     pub(crate) fn is_newest(&self, number: u64) -> bool {
@@ -62,6 +62,7 @@ mod tests {
                 number = number.saturating_add_signed(step);
                 let is_recent = model.last().is_none_or(|last: &u64| last.saturating_sub(number) < REMEMBERED);
                 prop_assert_eq!(seen.is_first(number), is_recent && model.insert(number));
+                prop_assert_eq!(seen.lost(), (model.last().unwrap() - (model.len() as u64 - 1)) as u32);
             }
         }
     }

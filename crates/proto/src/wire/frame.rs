@@ -185,7 +185,8 @@ frames! {
     18 => Unbar { attempt: u64, round: u32 },
     128 => MaxDatagram { bytes: u16 },
     129 => MtuProbe { round: u32 },
-    130 => MtuEcho { round: u32, lost: u32 },
+    130 => MtuEcho { round: u32 },
+    131 => Lost { datagrams: u32 },
 }
 
 impl Frame {

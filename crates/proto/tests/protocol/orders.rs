@@ -1,6 +1,7 @@
 //! One write, and an enemy who keeps every frame and delivers any of them at any time, again and
 //! again. That is more than a network can do, since it parts the frames of a datagram.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -49,7 +50,7 @@ struct Duel {
     frames: Vec<Vec<u8>>,
     /// Those before this have had their first chance.
     next_frame: usize,
-    frame_bytes: Vec<usize>,
+    frame_bytes: BTreeMap<u8, usize>,
     delivered: u64,
     runs: u32,
     ending: Option<Ending>,
@@ -76,7 +77,7 @@ impl Duel {
             jobs: Vec::new(),
             frames: Vec::new(),
             next_frame: 0,
-            frame_bytes: frame_table().iter().map(|&(_, _, bytes)| bytes).collect(),
+            frame_bytes: frame_table().iter().map(|&(tag, _, bytes)| (tag, bytes)).collect(),
             delivered: 0,
             runs: 0,
             ending: None,
@@ -163,10 +164,10 @@ impl Duel {
     }
 }
 
-fn split(datagram: &[u8], frame_bytes: &[usize]) -> Vec<Vec<u8>> {
+fn split(datagram: &[u8], frame_bytes: &BTreeMap<u8, usize>) -> Vec<Vec<u8>> {
     let (header, mut rest) = datagram[..datagram.len() - TRAILER_BYTES].split_at(HEADER_BYTES);
     let next = || {
-        let mut bytes = frame_bytes[usize::from(rest.first()?.checked_sub(1)?)];
+        let mut bytes = frame_bytes[rest.first().filter(|&&tag| tag != 0)?];
         if rest[0] == DATA {
             bytes += usize::from(u16::from_le_bytes([rest[bytes - 2], rest[bytes - 1]]));
         }

@@ -71,6 +71,8 @@ pub(crate) struct World {
     pub(crate) now: Time,
     pub(crate) random: StdRng,
     pub(crate) weather: Weather,
+    /// The largest packets that get to the server, and to callers.
+    pub(crate) path_mtus: [usize; 2],
     pub(crate) host: Host,
     pub(crate) is_down: bool,
     /// Whether a write may be told that there was no room for its response.
@@ -159,6 +161,7 @@ impl World {
             host: Host::new(settings, LANES, &mut random),
             now: Time::from_nanos(1_000_000_000),
             weather: Weather::default(),
+            path_mtus: [usize::MAX; 2],
             is_down: false,
             may_lack_room: false,
             one_way: ONE_WAY,
@@ -453,6 +456,9 @@ impl World {
             self.recording.iter_mut().for_each(|all| all.push(datagram.to_vec()));
             let (count, bytes) = self.sent[direction];
             self.sent[direction] = (count + 1, bytes + datagram.len());
+            if datagram.len() + 28 > self.path_mtus[direction] {
+                continue;
+            }
             let Weather { loss, duplicate, delay, .. } = self.weather;
             for _ in 0..1 + usize::from(self.random.random_bool(duplicate)) {
                 let longest_us = if self.random.random_bool(0.1) { 200_000 } else { 2_000 };

@@ -152,6 +152,14 @@ impl Network {
         self.change(nodes, |faults| faults.loss.retain(|node, _| !nodes.contains(node)))
     }
 
+    /// Has the switch's port for this node drop larger packets, of which neither end is told.
+    pub fn set_port_mtu(&self, node: usize, mtu: usize) -> Result<()> {
+        match &self.medium {
+            Medium::Shaped(switch) => switch.set_port_mtu(&self.nodes, node, mtu),
+            Medium::Loopback { .. } => Err(Error::NeedsShaping),
+        }
+    }
+
     fn change(&self, nodes: &[usize], edit: impl FnOnce(&mut Faults)) -> Result<()> {
         assert!(nodes.iter().all(|&node| node < self.nodes.len()), "no such node in {nodes:?}");
         match &self.medium {

@@ -70,6 +70,14 @@ impl Switch {
         Ok(Switch { namespace, port_count, mtu, faults: Mutex::default(), _namespaces })
     }
 
+    pub(super) fn set_port_mtu(&self, nodes: &[Node], node: usize, mtu: usize) -> Result<()> {
+        // A virtual link lets a segmented send through whole, whatever the size of its packets.
+        for sender in nodes {
+            sender.enter(|| IP.batch("link set eth0 gso_max_segs 1\n"))??;
+        }
+        enter(&self.namespace, || IP.batch(&format!("link set {} mtu {mtu}\n", port_name(node))))?
+    }
+
     /// Swaps the whole filter in one transaction, so that no packet sees half of a change.
     pub(super) fn change_faults(&self, edit: impl FnOnce(&mut Faults)) -> Result<()> {
         let (current, detour) = &mut *self.faults.lock();

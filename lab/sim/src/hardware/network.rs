@@ -120,6 +120,8 @@ pub(crate) struct Port {
     approaching: BinaryHeap<Packet>,
     packets_sent: u64,
     pub(crate) is_cut_off: bool,
+    /// Larger datagrams for this host are dropped on the way, without a word.
+    pub(crate) datagram_bytes_max: Option<usize>,
     pub(crate) bytes_in: u64,
     pub(crate) bytes_out: u64,
     /// Datagrams that found the buffer full.
@@ -199,6 +201,11 @@ impl Port {
             let mut packet = self.approaching.pop()?;
             if self.is_cut_off {
                 continue;
+            }
+            if let Some(limit) = self.datagram_bytes_max.filter(|&it| it < packet.datagram_bytes) {
+                let last = packet.datagrams().last().filter(|last| last.len() <= limit);
+                let Some(last) = last else { continue };
+                packet.bytes = last.into();
             }
             let queued_ns = self.downlink_free_ns.saturating_sub(packet.at_ns);
             // A send comes no faster than the port drains, so once its first datagram has found

@@ -7,6 +7,7 @@
 mod lasting;
 mod nemesis;
 mod scenario;
+mod small_paths;
 
 use std::iter::once_with;
 use std::panic::catch_unwind;
@@ -21,6 +22,7 @@ use rand::rngs::SmallRng;
 
 use self::nemesis::Nemesis;
 use self::scenario::Scenario;
+use self::small_paths::SmallPaths;
 use crate::Simulation;
 
 const MILLISECOND_NS: u64 = 1_000_000;
@@ -62,6 +64,8 @@ pub struct Coverage {
     pub faults: u64,
     /// Those of them that left a server with an old or an empty disk.
     pub disks_lost: u64,
+    /// Paths that were found to drop large datagrams.
+    pub small_paths: u64,
     /// The calls of the lasting runs that had over a second. The counts above leave those runs out.
     pub long_calls: u64,
     /// The hosts that died for good in them.
@@ -76,6 +80,7 @@ impl std::iter::Sum for Coverage {
             deferred: a.deferred + b.deferred,
             faults: a.faults + b.faults,
             disks_lost: a.disks_lost + b.disks_lost,
+            small_paths: a.small_paths + b.small_paths,
             long_calls: a.long_calls + b.long_calls,
             deaths: a.deaths + b.deaths,
         })
@@ -111,7 +116,7 @@ fn run(
     let Scenario { workload, options } = scenario.calm_from(calm_ns);
     narrate(format_args!("{workload:?}\n{options:?}"));
     let mut simulation = Simulation::start(&workload, &options)?;
-    let mut nemesis = Nemesis::new(random, narrate);
+    let mut nemesis = Nemesis::new(random, SmallPaths::new(seed), narrate);
     while simulation.now_ns() < TROUBLE_NS {
         nemesis.act(&mut simulation);
         simulation.run_until(TROUBLE_NS.min(simulation.now_ns() + nemesis.pause_ns()));
@@ -137,6 +142,7 @@ fn run(
         calls: calls.offered,
         unanswered: calls.offered - calls.responses,
         deferred,
+        small_paths: report.servers.server_counters["mtu_reductions"],
         ..coverage
     })
 }

@@ -9,11 +9,13 @@ use oncue_bench::workload::{Disk, Fault};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::small_paths::SmallPaths;
 use super::{Coverage, MILLISECOND_NS};
 use crate::Simulation;
 
 pub(super) struct Nemesis {
     random: SmallRng,
+    paths: SmallPaths,
     narrate: fn(std::fmt::Arguments),
     /// The longest between two of its acts.
     pause_max_ns: u64,
@@ -25,10 +27,14 @@ pub(super) struct Nemesis {
 }
 
 impl Nemesis {
-    pub(super) fn new(mut random: SmallRng, narrate: fn(std::fmt::Arguments)) -> Self {
+    pub(super) fn new(
+        mut random: SmallRng,
+        paths: SmallPaths,
+        narrate: fn(std::fmt::Arguments),
+    ) -> Self {
         let pause_max_ns = [30, 120, 400][random.random_range(0..3)] * MILLISECOND_NS;
         let (struck, forgetful, coverage) = Default::default();
-        Self { random, narrate, pause_max_ns, struck, forgetful, coverage }
+        Self { random, paths, narrate, pause_max_ns, struck, forgetful, coverage }
     }
 
     pub(super) fn pause_ns(&mut self) -> u64 {
@@ -44,6 +50,11 @@ impl Nemesis {
         let fleet = &simulation.fleet;
         self.forgetful.retain(|&server| !fleet.host(server).is_ready(fleet.now_ns));
         let (servers, hosts) = (fleet.world.placement.servers, fleet.world.builders.end);
+        if let Some((host, bytes)) = self.paths.next_change(hosts) {
+            let now_ns = simulation.now_ns();
+            (self.narrate)(format_args!("{now_ns:>10} ns: up to {bytes} bytes reach host {host}"));
+            simulation.fleet.act_on(host, |host, _| host.port.datagram_bytes_max = Some(bytes));
+        }
         let host = self.random.random_range(0..hosts);
         let choice = self.random.random_range(0..20);
         // Healing is the likelier the more are down, so that a cluster is often just well enough.

@@ -11,6 +11,8 @@ pub(super) struct Machine {
     process: String,
     pub(super) interface: Option<String>,
     pub(super) data_dir: Option<PathBuf>,
+    /// The `mtu` of the server's file, if there is a file.
+    pub(super) configured_mtu: Option<usize>,
 }
 
 impl Machine {
@@ -24,7 +26,7 @@ impl Machine {
         ensure!(root.join(&process).exists(), "there is no /{process}; change --pid");
         let is_there = |name: &String| root.join("sys/class/net").join(name).exists();
         ensure!(interface.iter().all(is_there), "there is no such interface; change --interface");
-        let mut machine = Self { root, process, interface, data_dir };
+        let mut machine = Self { root, process, interface, data_dir, configured_mtu: None };
         machine.interface = machine.interface.take().or_else(|| machine.default_interface());
         Ok(machine)
     }

@@ -18,7 +18,7 @@ use super::serve;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// A server's file, from which to take the interface and the data folder.
+    /// A server's file, from which to take the interface, the MTU and the data folder.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["interface", "data_dir"])]
     config: Option<PathBuf>,
     /// A running server, whose cgroup to look at [default: this command's own].
@@ -58,6 +58,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("clock", cpu::clock),
     ("socket buffers", network::socket_buffers),
     ("drops", network::drops),
+    ("send queue", network::send_drops),
     ("offloads", network::offloads),
     ("receive queues", network::receive_queues),
     ("MTU", network::mtu),
@@ -70,13 +71,18 @@ const CHECKS: &[(&str, Check)] = &[
 impl Arguments {
     fn machine(self) -> Result<Machine> {
         let Self { config, pid, mut interface, mut data_dir } = self;
+        let mut configured_mtu = None;
         if let Some(file) = config {
             let server = serve::file::load(&file)?;
-            interface = Some(network::interface_with(server.resolve()?.1.listen.ip())?);
+            let host = server.resolve()?.1;
+            interface = Some(network::interface_with(host.listen.ip())?);
+            configured_mtu = Some(host.mtu);
             // Before its first start, a server has no folder yet.
             data_dir = server.data_dir.ancestors().find(|it| it.is_dir()).map(PathBuf::from);
         }
-        Machine::new("/".into(), pid, interface, data_dir)
+        let mut machine = Machine::new("/".into(), pid, interface, data_dir)?;
+        machine.configured_mtu = configured_mtu;
+        Ok(machine)
     }
 }
 

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
+use oncue::Config;
 
 use super::Finding;
 use super::machine::Machine;
@@ -47,11 +48,25 @@ pub(super) fn socket_buffers(machine: &Machine) -> Option<Finding> {
     )
 }
 
-pub(super) fn drops(machine: &Machine) -> Option<Finding> {
+fn udp_count(machine: &Machine, name: &str) -> Option<u64> {
     let snmp = machine.read("proc/net/snmp")?;
     let mut lines = snmp.lines().filter(|line| line.starts_with("Udp:")).map(str::split_whitespace);
-    let udp: Vec<_> = lines.next()?.zip(lines.next()?).collect();
-    let count = |name| udp.iter().find(|&&(it, _)| it == name)?.1.parse::<u64>().ok();
+    lines.next()?.zip(lines.next()?).find(|&(it, _)| it == name)?.1.parse().ok()
+}
+
+pub(super) fn send_drops(machine: &Machine) -> Option<Finding> {
+    let (sent, dropped) =
+        (udp_count(machine, "OutDatagrams")?, udp_count(machine, "SndbufErrors")?);
+    let interface = machine.interface.as_deref().unwrap_or("INTERFACE");
+    Finding::new(
+        dropped as f64 <= DROPPED_SHARE_MAX * sent as f64,
+        format!("since boot, {dropped} sends were dropped before they left, and {sent} were not"),
+        format!("lengthen the queue in `tc -s qdisc show dev {interface}`, or lower `link_gbit`"),
+    )
+}
+
+pub(super) fn drops(machine: &Machine) -> Option<Finding> {
+    let count = |name| udp_count(machine, name);
     let (received, at_sockets) = (count("InDatagrams")?, count("RcvbufErrors")?);
     let interface = machine.interface.as_deref().unwrap_or("INTERFACE");
     let missed = format!("sys/class/net/{interface}/statistics/rx_missed_errors");
@@ -115,9 +130,12 @@ pub(super) fn receive_queues(machine: &Machine) -> Option<Finding> {
 pub(super) fn mtu(machine: &Machine) -> Option<Finding> {
     let interface = machine.interface.as_ref()?;
     let mtu = machine.number(format!("sys/class/net/{interface}/mtu"))?;
-    let fix =
-        format!("datagrams would be fragmented; set `mtu = {mtu}` on servers and callers alike");
-    Finding::new(mtu >= 1500, format!("{interface} carries {mtu} bytes"), fix)
+    let used = machine.configured_mtu.unwrap_or(Config::new(([0; 4], 0).into()).mtu);
+    Finding::new(
+        mtu >= used,
+        format!("{interface} carries {mtu} bytes, and `mtu` is {used}"),
+        format!("hosts would keep probing for more; set `mtu = {mtu}`, and give doctor --config"),
+    )
 }
 
 pub(super) fn connection_tracking(machine: &Machine) -> Option<Finding> {

@@ -2,6 +2,10 @@ use super::*;
 
 /// What `check` advises on a machine that has only these files.
 fn advice(check: Check, files: &[(&str, &str)]) -> Option<String> {
+    advice_with_mtu(check, files, None)
+}
+
+fn advice_with_mtu(check: Check, files: &[(&str, &str)], mtu: Option<usize>) -> Option<String> {
     let root = tempfile::tempdir().unwrap();
     let route = ("proc/net/route", "Iface\tDestination\neth1\t0000000A\neth0\t00000000");
     for (path, text) in [("proc/self/cgroup", "0::/"), route].iter().chain(files) {
@@ -9,7 +13,9 @@ fn advice(check: Check, files: &[(&str, &str)]) -> Option<String> {
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(path, text).unwrap();
     }
-    let finding = check(&Machine::new(root.path().into(), None, None, None).unwrap()).unwrap();
+    let mut machine = Machine::new(root.path().into(), None, None, None).unwrap();
+    machine.configured_mtu = mtu;
+    let finding = check(&machine).unwrap();
     finding.fix.map(|fix| format!("{}: {fix}", finding.saw))
 }
 
@@ -38,7 +44,9 @@ fn a_quota_is_found_above_the_cgroup_in_either_version() {
 #[test]
 fn each_setting_passes_when_good_and_gets_its_fix_when_bad() {
     let udp = |drops| format!("Udp: InDatagrams RcvbufErrors\nUdp: 1000000 {drops}");
-    let cases: [(Check, &str, [&str; 2], &str); 6] = [
+    let sent = |drops| format!("Udp: OutDatagrams SndbufErrors\nUdp: 1000000 {drops}");
+    let cases: [(Check, &str, [&str; 2], &str); 7] = [
+        (network::send_drops, "proc/net/snmp", [&sent(3), &sent(160)], "160 sends"),
         (
             network::socket_buffers,
             "proc/sys/net/core/rmem_max",
@@ -66,6 +74,15 @@ fn each_setting_passes_when_good_and_gets_its_fix_when_bad() {
         assert_eq!(with(good), None, "{path}");
         assert!(with(bad).unwrap().contains(fix), "{path}");
     }
+}
+
+#[test]
+fn an_interface_is_judged_by_the_configured_mtu() {
+    let with = |real, configured| {
+        advice_with_mtu(network::mtu, &[("sys/class/net/eth0/mtu", real)], Some(configured))
+    };
+    assert_eq!(with("1460", 1460), None);
+    assert!(with("1500", 9000).unwrap().contains("mtu = 1500"));
 }
 
 #[test]

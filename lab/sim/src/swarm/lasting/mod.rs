@@ -17,6 +17,7 @@ use rand::seq::IndexedRandom;
 use self::host::{METHODS, Order};
 use self::network::Network;
 use super::Coverage;
+use super::small_paths::SmallPaths;
 
 /// The time after the faults in which whatever they started must end.
 const RECOVERY: Duration = Duration::from_secs(4);
@@ -30,13 +31,17 @@ const fn millis(count: u64) -> Duration {
 
 pub(super) fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
     let mut network = Network::new(seed);
-    let mut coverage = Coverage::default();
+    let (mut coverage, mut paths) = (Coverage::default(), SmallPaths::new(seed));
     for _ in 0..network.random.random_range(2..10) {
         let ends = [network.pick_living(), network.pick_any()];
         coverage.long_calls += offer(&mut network, ends, narrate);
         // Mostly in the middle of those calls, and at one of their ends.
         let longest = *[millis(5), millis(3000)].choose(&mut network.random).expect("some");
         pause(&mut network, longest)?;
+        if let Some((host, bytes)) = paths.next_change(network.hosts.len()) {
+            narrate(format_args!("{:?}: up to {bytes} bytes reach host {host}", network.now));
+            network.datagram_bytes_max[host] = bytes;
+        }
         let hosts = [ends[0], ends[1], ends[1], network.pick_living()];
         let host = *hosts.choose(&mut network.random).expect("some");
         coverage.deaths += u64::from(strike(&mut network, host, narrate));

@@ -21,6 +21,8 @@ pub(super) struct Network {
     pub(super) hosts: Vec<Option<Host>>,
     pub(super) is_cut_off: Vec<bool>,
     pub(super) loss: f64,
+    /// The largest datagram that reaches each host.
+    pub(super) datagram_bytes_max: Vec<usize>,
     records: Vec<Record>,
     /// Each datagram with when it arrives, its sender and its receiver.
     wire: VecDeque<(Time, usize, usize, Vec<u8>)>,
@@ -36,6 +38,7 @@ impl Network {
             hosts: (0..count).map(|_| Some(Host::new(count, &mut random))).collect(),
             is_cut_off: vec![false; count],
             loss: 0.0,
+            datagram_bytes_max: vec![usize::MAX; count],
             records: Vec::new(),
             wire: VecDeque::new(),
             transmit: Transmit::default(),
@@ -158,7 +161,8 @@ impl Network {
             let to = usize::from(to.octets()[3]);
             for datagram in transmit.datagrams() {
                 let is_cut_off = self.is_cut_off[from] || self.is_cut_off[to];
-                if !is_cut_off && !self.random.random_bool(self.loss) {
+                let fits = datagram.len() <= self.datagram_bytes_max[to];
+                if fits && !is_cut_off && !self.random.random_bool(self.loss) {
                     self.wire.push_back((now + ONE_WAY, from, to, datagram.to_vec()));
                 }
             }

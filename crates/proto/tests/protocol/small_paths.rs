@@ -1,0 +1,168 @@
+//! Paths that drop large packets without a word.
+
+use std::time::Duration;
+
+use oncue_proto::{Call, MESSAGE_BYTES_MAX, Settings, TIMEOUT_MAX};
+
+use crate::faults::seeds;
+use crate::workers::{READ, WRITE};
+use crate::world::{TIMEOUT, Weather, World, micros};
+
+const ANY: usize = usize::MAX;
+const LARGE: (usize, usize) = (30_000, 30_000);
+
+fn world(seed: u64, mtu: usize) -> World {
+    World::new(seed, Settings { mtu, ..Settings::default() }, 1)
+}
+
+fn patient(call: Call) -> Call {
+    Call { deadline: call.started_at + TIMEOUT_MAX, ..call }
+}
+
+/// Makes a call every 10 ms.
+fn keep_calling(world: &mut World, time: Duration) {
+    for _ in 0..time.as_millis() / 10 {
+        world.call_with(0, WRITE, (3000, 3000), patient);
+        world.run_for(micros(10_000));
+    }
+}
+
+/// The largest packet of a large call, which must need no repair.
+#[track_caller]
+fn mtu_in_use(world: &mut World) -> usize {
+    let probes = world.counters().probes;
+    world.recording = Some(Vec::new());
+    let call = world.call(0, WRITE, LARGE);
+    world.run_for(TIMEOUT);
+    assert!(world.is_answered(call) && world.counters().probes == probes);
+    world.recording.take().unwrap().iter().map(Vec::len).max().unwrap() + 28
+}
+
+#[test]
+fn a_first_call_on_a_small_path_is_answered_in_time_whichever_way_it_is_small() {
+    for (configured, real) in [(1500, 1450), (1500, 1499), (1500, 552), (9000, 1500), (9000, 8896)]
+    {
+        for path_mtus in [[real, ANY], [ANY, real], [real, real]] {
+            for method in [READ, WRITE] {
+                let mut world = world(1, configured);
+                world.path_mtus = path_mtus;
+                let call = world.call(0, method, LARGE);
+                world.run_for(2 * TIMEOUT);
+                assert!(world.is_answered(call), "{path_mtus:?}");
+                assert!((real - 16..=real).contains(&mtu_in_use(&mut world)), "{path_mtus:?}");
+                assert_eq!(world.counters().mtu_reductions, 1);
+                world.assert_drains();
+            }
+        }
+    }
+}
+
+/// Nothing that the call itself sends or draws is small, so it looks like a dead server.
+#[test]
+fn a_call_of_one_datagram_that_is_too_large_is_answered_in_time() {
+    for (sizes, path_mtus) in [((600, 8), [576, ANY]), ((8, 600), [ANY, 576])] {
+        let mut world = world(1, 1500);
+        world.path_mtus = path_mtus;
+        let call = world.call(0, READ, sizes);
+        world.assert_drains();
+        assert!(world.is_answered(call));
+    }
+}
+
+#[test]
+fn small_calls_that_share_large_datagrams_stop_being_late() {
+    let mut world = world(1, 1500);
+    world.warm_up();
+    world.path_mtus = [1400, ANY];
+    let mut slowest_of_a_page = || {
+        let calls = [(); 14].map(|()| world.call(0, READ, (50, 50)));
+        world.run_for(TIMEOUT);
+        assert!(calls.iter().all(|&call| world.is_answered(call)));
+        calls.map(|call| world.latency(call)).into_iter().max().unwrap()
+    };
+    let slowest = [(); 3].map(|()| slowest_of_a_page());
+    assert!(slowest[0] > micros(700) && slowest[2] < micros(200), "{slowest:?}");
+}
+
+#[test]
+fn messages_under_way_go_on_when_their_path_shrinks() {
+    for sizes in [(MESSAGE_BYTES_MAX, 8), (8, MESSAGE_BYTES_MAX)] {
+        let mut world = world(1, 1500);
+        world.warm_up();
+        let call = world.call_with(0, WRITE, sizes, patient);
+        world.run_for(micros(1500));
+        assert!(!world.is_answered(call));
+        world.path_mtus = [1280; 2];
+        world.run_for(TIMEOUT);
+        assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+    }
+}
+
+#[test]
+fn a_path_that_heals_gets_large_packets_again_and_one_that_stays_small_costs_few_probes() {
+    let mut world = world(1, 9000);
+    world.path_mtus = [1400; 2];
+    keep_calling(&mut world, Duration::from_secs(1));
+    let before = world.counters();
+    keep_calling(&mut world, Duration::from_secs(60));
+    assert!(world.counters().mtu_probes - before.mtu_probes <= 36);
+    assert_eq!(world.counters().probes, before.probes);
+    for real in [1500, 9000] {
+        world.path_mtus = [real; 2];
+        keep_calling(&mut world, Duration::from_millis(5100));
+        assert!((real - 16..=real).contains(&mtu_in_use(&mut world)));
+    }
+    assert_eq!(world.counters().mtu_reductions, 1);
+}
+
+#[test]
+fn ordinary_loss_and_outages_are_not_taken_for_a_small_path() {
+    for seed in seeds(30) {
+        let mut world = world(seed, 1500);
+        let loss = [0.01, 0.03, 0.1][seed as usize % 3];
+        world.weather = Weather { loss, duplicate: loss, delay: loss / 2.0, decline: 0.0 };
+        for is_down in [false, true, false, true, false] {
+            world.is_down = is_down;
+            keep_calling(&mut world, Duration::from_millis(if is_down { 300 } else { 3000 }));
+        }
+        assert!(world.counters().mtu_probes > 0);
+        assert_eq!(world.counters().mtu_reductions, 0);
+    }
+}
+
+#[test]
+fn a_small_path_is_found_through_heavy_loss() {
+    for seed in seeds(30) {
+        let mut world = world(seed, 1500);
+        world.weather = Weather { loss: 0.2, duplicate: 0.1, delay: 0.1, decline: 0.0 };
+        keep_calling(&mut world, Duration::from_secs(1));
+        world.path_mtus = [[1000, ANY], [ANY, 1000]][seed as usize % 2];
+        keep_calling(&mut world, Duration::from_secs(1));
+        assert_eq!(world.counters().mtu_reductions, 1);
+        let last_calls = world.records.len() - 50..world.records.len();
+        assert!(last_calls.filter(|&call| world.is_answered(call)).count() >= 40);
+        world.weather = Weather::default();
+        keep_calling(&mut world, Duration::from_secs(7));
+        assert!((984..=1000).contains(&mtu_in_use(&mut world)));
+    }
+}
+
+#[test]
+fn hosts_with_different_mtus_use_the_smaller_without_a_probe() {
+    for (server, caller) in [(9000, 1500), (1500, 9000)] {
+        let mut world = World::new(1, Settings { mtu: server, ..Settings::default() }, 0);
+        world.add_client_with(Settings { mtu: caller, ..Settings::default() });
+        assert_eq!(mtu_in_use(&mut world), 1500);
+        assert_eq!(world.counters().mtu_probes, 0);
+    }
+}
+
+#[test]
+fn answers_that_are_only_late_draw_no_probe_of_the_path() {
+    let mut world = world(1, 1500);
+    world.warm_up();
+    world.stall_server(micros(1500));
+    world.call(0, READ, (8, 8));
+    world.assert_drains();
+    assert_eq!((world.counters().probes.min(1), world.counters().mtu_probes), (1, 0));
+}
