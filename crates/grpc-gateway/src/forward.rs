@@ -15,7 +15,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body::{Body, Frame};
 use hyper::body::Incoming;
 use oncue::Unanswered;
-use oncue_tonic::{Channel, PASSED_ON_KEY, WholeBody};
+use oncue_tonic::{Channel, WholeBody};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
@@ -173,8 +173,6 @@ impl Client {
     }
 
     fn charge_for(&self, mut response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
-        response.headers_mut().remove(PASSED_ON_KEY);
-        response.body_mut().trailers.remove(PASSED_ON_KEY);
         let charge = Charge::new(&self.account);
         if !charge.add_to_response(bytes_in(&response)) {
             return Err(Status::internal(

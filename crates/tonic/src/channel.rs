@@ -143,7 +143,6 @@ where
             let response = Envelope::decode(started.response().await.map_err(advise)?)?;
             let Envelope { mut headers, mut trailers, body } = response;
             for fields in [&mut headers, &mut trailers] {
-                status::mark_if_unavailable(fields);
                 timeout::advise_in(fields, default);
             }
             let mut response = Response::new(WholeBody { data: body, trailers });

@@ -40,4 +40,4 @@ pub use locate::{Locate, keyed};
 pub use page::{fan_out, page};
 pub use schema::Schema;
 pub use server::Server;
-pub use status::{PASSED_ON_KEY, busy, unchanged};
+pub use status::{busy, unchanged};

@@ -106,11 +106,9 @@ async fn handle(
         Err(status) if status::is_busy(&status) => return Err(Failure::Busy),
         Err(status) => failed(status),
     };
-    for fields in [&mut response.headers, &mut response.trailers] {
-        status::own_up(fields, kind == Kind::Write);
-    }
     if kind == Kind::Write {
-        status::forbid_retry(&mut response);
+        status::forbid_retry(&mut response.headers);
+        status::forbid_retry(&mut response.trailers);
     }
     Ok(response.encode())
 }
@@ -129,10 +127,8 @@ async fn answer(
     request.extensions_mut().insert(context);
 
     let (mut head, body) = server.answer(request).await?.into_parts();
-    match head.extensions.remove() {
-        Some(status) if status::is_busy(&status) => return Err(status),
-        Some(status) => status::mark_if_made_elsewhere(&status, &mut head.headers),
-        None => {}
+    if let Some(status) = head.extensions.remove().filter(status::is_busy) {
+        return Err(status);
     }
     let WholeBody { data, trailers } = WholeBody::read(pin!(body), Until::End).await?;
     if !head.status.is_success() && !head.headers.contains_key(Status::GRPC_STATUS) {
@@ -143,7 +139,5 @@ async fn answer(
 
 /// A response that is only a status.
 fn failed(status: Status) -> Envelope {
-    let mut headers = status.clone().into_http::<()>().into_parts().0.headers;
-    status::mark_if_made_elsewhere(&status, &mut headers);
-    Envelope { headers, ..Envelope::default() }
+    Envelope { headers: status.into_http::<()>().into_parts().0.headers, ..Envelope::default() }
 }

@@ -2,21 +2,14 @@
 //!
 //! That a call has not run is told by a status's source, and not by its code or its metadata. A
 //! source never leaves its process, so a status that a handler merely passes on cannot claim it.
-//! Other clients see only the code, so a write that has run never passes `UNAVAILABLE` on.
+//! Other clients see only the code, so a write that has run never ends as `UNAVAILABLE`.
 
 use std::error::Error;
 use std::sync::Arc;
 
-use http::header::CONTENT_TYPE;
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::HeaderMap;
 use oncue::{ErrorKind, Unanswered};
 use tonic::{Code, Status};
-
-use crate::envelope::Envelope;
-
-/// A channel puts this in the metadata of a service's `UNAVAILABLE`. tonic keeps it through a `?`,
-/// so a server can tell that status from one that its own handler has made.
-pub const PASSED_ON_KEY: HeaderName = HeaderName::from_static("oncue-passed-on");
 
 /// The source of a status whose handler says that it has changed nothing.
 #[derive(Debug, thiserror::Error)]
@@ -45,56 +38,21 @@ pub(crate) fn is_busy(status: &Status) -> bool {
     status.source().is_some_and(|source| source.is::<Unchanged>())
 }
 
-fn is_unavailable(fields: &HeaderMap) -> bool {
-    fields.get(Status::GRPC_STATUS).is_some_and(|code| code == "14")
-}
-
-pub(crate) fn mark_if_unavailable(fields: &mut HeaderMap) {
-    if is_unavailable(fields) {
-        fields.insert(PASSED_ON_KEY, HeaderValue::from_static("1"));
+/// Turns the `UNAVAILABLE` of a write that has run into `INTERNAL`, since clients retry the first.
+pub(crate) fn forbid_retry(fields: &mut HeaderMap) {
+    let code = fields.get(Status::GRPC_STATUS).map(|code| Code::from_bytes(code.as_bytes()));
+    if code != Some(Code::Unavailable) {
+        return;
     }
-}
-
-/// How tonic's clients start the message of a status that they make of a proxy's plain HTTP.
-const OF_PLAIN_HTTP: &str = "grpc-status header missing";
-
-/// A status that has a source was made by a channel, ours or tonic's, and not by the handler. One
-/// that tonic's client read off a response has that response's headers, which no handler would set.
-pub(crate) fn mark_if_made_elsewhere(status: &Status, fields: &mut HeaderMap) {
-    if status.source().is_some()
-        || status.metadata().contains_key(CONTENT_TYPE.as_str())
-        || status.message().starts_with(OF_PLAIN_HTTP)
-    {
-        mark_if_unavailable(fields);
-    }
-}
-
-/// Clients try `UNAVAILABLE` again, so a write's handler that passes it on gives `INTERNAL`.
-pub(crate) fn own_up(fields: &mut HeaderMap, is_write: bool) {
-    if fields.remove(PASSED_ON_KEY).is_some()
-        && is_write
-        && let Some(status) = Status::from_header_map(fields)
-        && status.code() == Code::Unavailable
-    {
-        let message = format!(
-            "the write has run at least in part, and then found something unavailable: {}. If its \
-             handler had changed nothing, have it use `oncue_tonic::unchanged`",
-            status.message()
-        );
-        let _ = Status::internal(message).add_header(fields);
-    }
-}
-
-/// A write's `UNAVAILABLE` that looks like its handler's own may yet be from a nested call's
-/// trailers. gRPC never retries a call whose headers have come, so the status follows them.
-pub(crate) fn forbid_retry(response: &mut Envelope) {
-    if is_unavailable(&response.headers) && response.trailers.is_empty() && response.body.is_empty()
-    {
-        std::mem::swap(&mut response.headers, &mut response.trailers);
-        response
-            .headers
-            .extend(response.trailers.remove(CONTENT_TYPE).map(|it| (CONTENT_TYPE, it)));
-    }
+    // The details repeat the code, and some clients believe that copy.
+    fields.remove(Status::GRPC_STATUS_DETAILS);
+    let original = Status::from_header_map(fields).expect("the fields have a code");
+    let message = format!(
+        "the write has run at least in part, and ended with UNAVAILABLE: {}. If its handler had \
+         changed nothing, have it use `oncue_tonic::busy` or `oncue_tonic::unchanged`",
+        original.message()
+    );
+    Status::internal(message).add_header(fields).expect("a message is escaped for its field");
 }
 
 /// The status has `unanswered` as its source.
@@ -130,11 +88,5 @@ pub(crate) fn of_http(status: http::StatusCode) -> Status {
         429 | 502..=504 => Code::Unavailable,
         _ => Code::Unknown,
     };
-    let mut made =
-        Status::new(code, format!("a layer of the service answered with HTTP status {status}"));
-    // With these two, the layer passes on a failure of what lies behind it, which may have run.
-    if let 502 | 504 = status.as_u16() {
-        made.set_source(Arc::new(Status::unavailable(status.to_string())));
-    }
-    made
+    Status::new(code, format!("a layer of the service answered with HTTP status {status}"))
 }

@@ -147,7 +147,6 @@ async fn a_write_that_has_run_never_passes_unavailable_on_from_another_transport
 }
 
 #[tokio::test]
-#[ignore = "known bug: unavailable-after-a-nested-message-is-passed-on"]
 async fn a_write_that_has_run_passes_no_unavailable_on_from_another_transports_trailers() {
     let middle = in_front_of(Remote(|| {
         let mut body = WholeBody { data: Bytes::from_static(&[0; 5]), ..WholeBody::default() };

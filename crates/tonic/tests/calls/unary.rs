@@ -50,19 +50,37 @@ async fn metadata_passes_both_ways_and_through_interceptors() {
 
 #[tokio::test]
 async fn a_status_keeps_its_message_details_and_metadata() {
-    let server = serve(|_| async {
-        let mut metadata = MetadataMap::new();
-        metadata.insert("retry", "never".parse().unwrap());
-        Err(Status::with_details_and_metadata(Code::Unavailable, "☂\n", "why".into(), metadata))
-    });
-    let caller = caller();
+    let (server, caller) = (serve(fail_as_asked), caller());
     let mut notes = connect(&caller, &server);
-    for status in [notes.get(note("")).await, notes.put(note("")).await].map(Result::unwrap_err) {
-        assert_eq!((status.code(), status.message()), (Code::Unavailable, "☂\n"));
-        assert_eq!(status.details(), b"why");
-        assert_eq!(status.metadata().get("retry").unwrap(), "never");
-        assert!(status.source().is_none(), "only a call that oncue itself ended has a source");
+    for code in (1..=16).map(Code::from_i32) {
+        let mut outcomes = vec![notes.get(note([code as u8])).await];
+        if code != Code::Unavailable {
+            outcomes.push(notes.put(note([code as u8])).await);
+        }
+        for status in outcomes.into_iter().map(Result::unwrap_err) {
+            assert_eq!((status.code(), status.message()), (code, "☂\n"));
+            assert_eq!(status.details(), b"why");
+            assert_eq!(status.metadata().get("retry").unwrap(), "never");
+            assert!(status.source().is_none(), "only a call that oncue itself ended has a source");
+        }
     }
+}
+
+#[tokio::test]
+async fn a_writes_own_unavailable_becomes_internal_with_its_message() {
+    let (server, caller) = (serve(fail_as_asked), caller());
+    let status = connect(&caller, &server).put(note([Code::Unavailable as u8])).await.unwrap_err();
+    assert_eq!(status.code(), Code::Internal);
+    assert!(status.message().contains("UNAVAILABLE: ☂\n"), "{status}");
+    assert_eq!(status.metadata().get("retry").unwrap(), "never");
+    assert!(status.details().is_empty(), "details may repeat the code");
+}
+
+async fn fail_as_asked(request: Request<Note>) -> crate::Answer {
+    let mut metadata = MetadataMap::new();
+    metadata.insert("retry", "never".parse().unwrap());
+    let code = Code::from_i32(request.get_ref().text[0].into());
+    Err(Status::with_details_and_metadata(code, "☂\n", "why".into(), metadata))
 }
 
 #[tokio::test]
