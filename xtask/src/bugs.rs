@@ -3,7 +3,10 @@
 //! Each has `#[ignore = "known bug: NAME"]`, where `journal/bugs/NAME.md` is the bug's page. If it
 //! shows its bug only in some runs, or only on quiet CPUs, it has `known bug, at times: NAME`.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
+use oncue_testing::SKIP_LOG_VARIABLE;
 
 use crate::tree::{files, root};
 
@@ -43,25 +46,36 @@ enum Verdict {
     Passed,
 }
 
-/// Each runs alone, since some abort their process and some need the machine to themselves.
-fn try_out(test: &str) -> Result<Verdict> {
-    let arguments = ["test", "--workspace", "--tests", "--", "--ignored", "--nocapture", test];
-    let output = crate::cargo().args(arguments).output().context("cannot run cargo")?;
-    let [report, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
-    ensure!(report.contains("running 1 test\n"), "{errors}\n{test} did not run, or not alone");
-    Ok(match output.status.success() {
-        false => Verdict::Shown,
-        true if errors.contains("skipped: ") => Verdict::Skipped,
-        true => Verdict::Passed,
-    })
+/// Runs the tests, and returns nextest's report. Each runs alone, since some need the whole machine.
+fn try_out(tests: &[&str], skip_log: &Path) -> Result<String> {
+    let mut run = crate::nextest::command("default")?;
+    run.args(["--run-ignored=only", "--test-threads=1", "--status-level=pass", "--color=never"]);
+    let output = run.args(tests).env(SKIP_LOG_VARIABLE, skip_log).output();
+    Ok(String::from_utf8_lossy(&output.context("cannot run nextest")?.stderr).into())
+}
+
+fn verdict(test: &str, report: &str, skipped: &str) -> Result<Verdict> {
+    let lines = report.lines().filter(|line| line.rsplit([' ', ':']).next() == Some(test));
+    let mut verdicts = lines.filter_map(|line| match line.split_whitespace().next()? {
+        "PASS" | "LEAK" if skipped.contains(test) => Some(Verdict::Skipped),
+        "PASS" | "LEAK" => Some(Verdict::Passed),
+        "FAIL" | "SIGABRT" => Some(Verdict::Shown),
+        _ => None,
+    });
+    verdicts.next().with_context(|| format!("{report}\n{test} did not run to its end"))
 }
 
 /// Lists the open bugs, and fails if a test that is certain to show one no longer does. The others
 /// are run only if asked for, and decide nothing.
 pub(crate) fn run(runs_all: bool) -> Result<()> {
+    let (all, skip_log) = (all(), tempfile::NamedTempFile::new()?);
+    let due = all.iter().filter(|known| known.is_certain || runs_all).map(|known| &*known.test);
+    let report = try_out(&Vec::from_iter(due), skip_log.path())?;
+    let skipped = std::fs::read_to_string(skip_log)?;
     let mut mended = Vec::new();
-    for Known { bug, test, is_certain } in all() {
-        let verdict = (is_certain || runs_all).then(|| try_out(&test)).transpose()?;
+    for Known { bug, test, is_certain } in all {
+        let is_due = is_certain || runs_all;
+        let verdict = is_due.then(|| verdict(&test, &report, &skipped)).transpose()?;
         let said = match verdict {
             None => "is left to `cargo xtask bugs --all`",
             Some(Verdict::Shown) => "fails, as expected",

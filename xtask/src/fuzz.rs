@@ -35,9 +35,9 @@ pub(crate) fn run(Arguments { target, seconds, keep, libfuzzer }: Arguments) -> 
     let (corpus, chosen) = (format!("fuzz/corpus/{target}.hex"), tempfile::tempdir()?);
     unpack(&corpus, &found)?;
 
-    let mut cargo = crate::cargo();
     // Naming the machine keeps the flags away from build scripts, which cannot link with them.
-    cargo.args("run --package oncue-fuzz --features libfuzzer --target host-tuple".split(' '));
+    let mut cargo =
+        crate::cargo("run --package oncue-fuzz --features libfuzzer --target host-tuple");
     cargo.args(["--target-dir", "target/fuzz", "--", &format!("-artifact_prefix={kept}")]);
     cargo.env("RUSTFLAGS", COVERAGE_FLAGS).env("ONCUE_FUZZ_TARGET", &target);
     cargo.env("CARGO_INCREMENTAL", "0").env("CARGO_PROFILE_DEV_CODEGEN_UNITS", "1");

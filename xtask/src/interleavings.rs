@@ -27,18 +27,16 @@ struct Bug {
 
 /// `builds` is a folder of its own, so that no other build is replaced by this one or taken for it.
 fn tests(tree: &Path, builds: &str, filter: &str) -> Command {
-    let mut cargo = crate::cargo();
-    cargo.args(["test", "--lib", "--no-fail-fast"]).args(PACKAGES.split(' ')).arg(filter);
+    let mut cargo = crate::cargo("test --lib --no-fail-fast");
+    cargo.args(PACKAGES.split(' ')).arg(filter);
     cargo.current_dir(tree).env("CARGO_TARGET_DIR", root().join(builds));
     cargo.env("RUSTFLAGS", "--cfg shuttle").env("CARGO_PROFILE_DEV_OPT_LEVEL", "1");
     cargo
 }
 
 pub(crate) fn run() -> Result<()> {
-    let status =
-        tests(root(), "target/shuttle", "interleavings").status().context("cannot run cargo")?;
-    ensure!(status.success(), "an interleaving failed; its schedule is printed above");
-    Ok(())
+    let advice = "the schedule is printed above";
+    crate::run_checked(&mut tests(root(), "target/shuttle", "interleavings"), advice)
 }
 
 /// Plants each bug in turn, in a copy of the tree.

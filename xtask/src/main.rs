@@ -4,23 +4,26 @@ mod bugs;
 mod fuzz;
 mod interleavings;
 mod interop;
-mod packages;
-mod recap;
+mod nextest;
+mod setup;
+mod test;
 mod tree;
 
+use std::ffi::OsStr;
+use std::path::Path;
 use std::process::Command;
-use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use oncue_testing::SKIP_LOG_VARIABLE;
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Checks the format, runs clippy and rustdoc with warnings denied, and runs every test.
-    Test,
-    /// Lists the open bugs, and checks that their tests still fail, as `test` also does.
+    /// Checks the format and the lints, and runs the quick tests. It installs nothing.
+    Test(test::Arguments),
+    /// Installs the Debian packages that some tests need, and enables none of their services.
+    Setup,
+    /// Lists the open bugs, and checks that their tests still fail, as `test --slow` also does.
     Bugs {
         /// Also runs those that show their bugs only at times. Give them a quiet machine.
         #[arg(long)]
@@ -35,36 +38,20 @@ enum Task {
     },
     /// Searches for input that breaks a parser, guided by coverage. Needs a C++ compiler.
     Fuzz(fuzz::Arguments),
-    /// Tests the structures that cores share under many schedules, as `test` also does.
+    /// Tests the structures that cores share under many schedules, as `test --slow` does.
     Interleavings {
         /// Plants one bug after another, and checks that the tests catch each.
         #[arg(long)]
         planted: bool,
     },
-    /// Runs gRPC's unary interoperability cases from tonic and from Python, as `test` also does.
+    /// Runs gRPC's unary interoperability cases from tonic and from Python, as `test --slow` does.
     Interop,
 }
 
-/// Cargo's arguments for each step, and what to do when it fails.
-const STEPS: &[(&str, &str)] = &[
-    ("fmt --all --check", "run `cargo fmt --all`"),
-    ("clippy --workspace --all-targets -- --deny warnings", "mend the warnings above"),
-    ("doc --workspace --no-deps --document-private-items", "mend the warnings above"),
-    ("test --workspace --no-run", "mend the errors above"),
-    ("test --workspace --no-fail-fast", "the failed tests are named above"),
-    ("xtask interleavings", "the failed tests are named above"),
-    ("fmt --manifest-path interop/Cargo.toml --check", "run that without `--check`"),
-    (
-        "clippy --manifest-path interop/Cargo.toml --target-dir target -- --deny warnings",
-        "mend the warnings above",
-    ),
-    ("xtask interop", "the failed cases are named above"),
-    ("xtask bugs", "see above"),
-];
-
 fn main() -> Result<()> {
     match Task::parse() {
-        Task::Test => test(),
+        Task::Test(arguments) => test::run(&arguments),
+        Task::Setup => setup::run(),
         Task::Bugs { all } => bugs::run(all),
         Task::Swarm { arguments } => swarm(&arguments),
         Task::Fuzz(arguments) => fuzz::run(arguments),
@@ -74,41 +61,28 @@ fn main() -> Result<()> {
     }
 }
 
-fn cargo() -> Command {
-    Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()))
+/// Cargo with these arguments, which spaces separate.
+fn cargo(arguments: &str) -> Command {
+    let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
+    cargo.args(arguments.split(' '));
+    cargo
+}
+
+/// Runs `command`, and gives `advice` if it fails.
+fn run_checked(command: &mut Command, advice: &str) -> Result<()> {
+    let name = describe(command);
+    let status = command.status().with_context(|| format!("cannot run `{name}`"))?;
+    ensure!(status.success(), "`{name}` failed: {advice}");
+    Ok(())
+}
+
+fn describe(command: &Command) -> String {
+    let program = Path::new(command.get_program()).file_name();
+    let words = program.into_iter().chain(command.get_args()).map(OsStr::to_string_lossy);
+    Vec::from_iter(words).join(" ")
 }
 
 /// Not a release build, so that overflows and every assertion are checked.
 fn swarm(arguments: &[String]) -> Result<()> {
-    let run = "run --package oncue-sim --example swarm --".split(' ');
-    let status = cargo().args(run).args(arguments).status().context("cannot run cargo")?;
-    ensure!(status.success(), "the swarm failed; see above");
-    Ok(())
-}
-
-fn test() -> Result<()> {
-    let started = Instant::now();
-    let missing = packages::install_missing();
-    let skip_log = tempfile::NamedTempFile::new().context("cannot make a temporary file")?;
-
-    for (number, (arguments, advice)) in (1..).zip(STEPS) {
-        eprintln!("[{number}/{}] cargo {arguments}", STEPS.len());
-        // The gigabytes that a build has written would hold up the flushes of the first tests.
-        nix::unistd::sync();
-        let mut step = cargo();
-        step.args(arguments.split(' '));
-        step.env("RUSTDOCFLAGS", "--deny warnings").env(SKIP_LOG_VARIABLE, skip_log.path());
-        ensure!(recap::run(&mut step)?, "`cargo {arguments}` failed: {advice}");
-    }
-
-    let skipped = std::fs::read_to_string(skip_log.path())?;
-    for line in skipped.lines() {
-        eprintln!("skipped: {line}");
-    }
-    if !missing.is_empty() {
-        eprintln!("to run those too: sudo apt-get install {}", missing.join(" "));
-    }
-    let seconds = started.elapsed().as_secs();
-    eprintln!("passed in {seconds} s; {} tests skipped", skipped.lines().count());
-    Ok(())
+    run_checked(cargo("run --package oncue-sim --example swarm --").args(arguments), "see above")
 }

@@ -12,8 +12,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    bench, call, cluster, compare, config, demo, doctor, gateway, grpc_gateway, host, keys, secret,
-    serve, shard, top, up, verify,
+    call, cluster, config, doctor, gateway, grpc_gateway, host, keys, secret, serve, shard, top,
+    up, verify,
 };
 
 /// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are
@@ -31,18 +31,9 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Serves pages from a cluster on this machine, and shows the result.
-    Demo(demo::Arguments),
-    /// Measures a workload against the SLO.
-    Bench(bench::Arguments),
-    /// Sets the reports of benchmarks side by side.
-    Compare(compare::Arguments),
-    /// One of the processes that `bench` and `demo` start.
-    #[command(hide = true)]
-    BenchNode,
-    /// One of the processes that `bench --system` starts.
-    #[command(hide = true, subcommand)]
-    BenchPeer(bench::peers::Process),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(commands::lab::Command),
     /// Starts a cluster of servers and memcached gateways on this machine.
     Up(up::Arguments),
     /// Runs one server of the store.
@@ -86,11 +77,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         node::stop_taking_huge_pages();
     }
     match command {
-        Command::Demo(arguments) => demo::run(arguments),
-        Command::Bench(arguments) => bench::run(arguments),
-        Command::Compare(arguments) => compare::run(arguments),
-        Command::BenchNode => oncue_bench::node::main(),
-        Command::BenchPeer(process) => process.run(),
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => commands::lab::run(command),
         Command::Up(arguments) => up::run(arguments),
         Command::Serve(arguments) => serve::run(arguments),
         Command::Host(arguments) => host::run(arguments),

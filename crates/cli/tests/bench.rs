@@ -4,7 +4,6 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -40,12 +39,6 @@ fn oncue() -> Command {
     Command::new(env!("CARGO_BIN_EXE_oncue"))
 }
 
-/// Each run takes the whole machine.
-fn machine() -> MutexGuard<'static, ()> {
-    static MACHINE: Mutex<()> = Mutex::new(());
-    MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
-}
-
 /// Each event is its keys, separated by commas.
 fn bench(events: &[&str], flags: &str) -> (Output, Option<Value>) {
     let folder = tempfile::tempdir().unwrap();
@@ -63,7 +56,6 @@ fn bench(events: &[&str], flags: &str) -> (Output, Option<Value>) {
 }
 
 fn measure(events: &[&str], flags: &str) -> Value {
-    let _machine = machine();
     let (output, report) = bench(events, flags);
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let report = report.unwrap();
@@ -227,7 +219,7 @@ fn a_bad_request_says_what_to_change() {
 
 #[test]
 fn the_demo_gives_a_verdict_and_leaves_nothing_behind() {
-    let (_machine, folder) = (machine(), tempfile::tempdir().unwrap());
+    let folder = tempfile::tempdir().unwrap();
     let output =
         oncue().args(["demo", "--seconds", "1"]).env("TMPDIR", folder.path()).output().unwrap();
     let screen = String::from_utf8_lossy(&output.stdout);
@@ -238,7 +230,7 @@ fn the_demo_gives_a_verdict_and_leaves_nothing_behind() {
 
 #[test]
 fn an_interrupted_demo_leaves_nothing_behind() {
-    let (_machine, folder) = (machine(), tempfile::tempdir().unwrap());
+    let folder = tempfile::tempdir().unwrap();
     let log = tempfile::NamedTempFile::new().unwrap();
     let mut command = oncue();
     command.args(["demo", "--seconds", "600"]).env("TMPDIR", folder.path());

@@ -10,7 +10,6 @@ mod support;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,9 +18,6 @@ use oncue_rig::{Launch, Scratch};
 use crate::support::{Cluster, Memcached, ONCUE};
 
 const RUN: Duration = Duration::from_secs(4);
-
-/// Each test holds this. One that has failed poisons it, and it is still held by the next.
-static MACHINE: Mutex<()> = Mutex::new(());
 
 /// Of one client's `get`s.
 #[derive(Debug)]
@@ -89,7 +85,6 @@ fn beside(cluster: &Cluster, connections: usize, requests: &str) -> [Shares; 2] 
 
 #[test]
 fn a_lone_request_ends_in_time_at_a_full_gateway() {
-    let _alone = MACHINE.lock();
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
     let keys = String::from_iter((0..600).map(|key| format!(" profile:{key}")));
@@ -99,7 +94,6 @@ fn a_lone_request_ends_in_time_at_a_full_gateway() {
 
 #[test]
 fn one_connections_large_reads_fail_no_small_read_of_another() {
-    let _alone = MACHINE.lock();
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
     let value = "v".repeat(1_000_000);
@@ -114,7 +108,6 @@ fn one_connections_large_reads_fail_no_small_read_of_another() {
 #[test]
 #[ignore = "known bug, at times: gateways-that-share-cpus-reply-late"]
 fn gateways_that_share_two_cpus_reply_in_time_in_a_flood() {
-    let _alone = MACHINE.lock();
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "30"]);
     let allowed = nix::sched::sched_getaffinity(nix::unistd::Pid::this()).unwrap();

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::process::Command;
-use std::sync::Mutex;
 
 use oncue_testing::{Need, require};
 use serde_json::{Value, json};
@@ -47,8 +46,6 @@ impl Folder {
 
     /// Returns what it printed.
     fn oncue(&self, arguments: &str) -> String {
-        static MACHINE: Mutex<()> = Mutex::new(());
-        let _machine = MACHINE.lock();
         let mut command = Command::new(env!("CARGO_BIN_EXE_oncue"));
         let output = command.current_dir(&self.0).args(arguments.split(' ')).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

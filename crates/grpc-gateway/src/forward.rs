@@ -172,7 +172,7 @@ impl Client {
         self.channel.clone().call(request).await.map_err(without_catalogue)
     }
 
-    fn charge_for(&self, mut response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
+    fn charge_for(&self, response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
         let charge = Charge::new(&self.account);
         if !charge.add_to_response(bytes_in(&response)) {
             return Err(Status::internal(

@@ -49,7 +49,7 @@ async fn ready(State(subject): State<Arc<Subject>>) -> impl IntoResponse {
 }
 
 async fn scrape(State(subject): State<Arc<Subject>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, oncue_metrics::CONTENT_TYPE)], subject.report().metrics().to_string())
+    ([(CONTENT_TYPE, crate::metrics::CONTENT_TYPE)], subject.report().metrics().to_string())
 }
 
 async fn stats(State(subject): State<Arc<Subject>>) -> impl IntoResponse {

@@ -11,6 +11,7 @@
 //! for readiness, and things to do before the drain.
 
 mod endpoints;
+pub mod metrics;
 mod operator;
 mod report;
 mod visitors;

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use nix::time::ClockId;
 use oncue::{Host, Stats};
-use oncue_metrics::Page;
 use serde::{Deserialize, Serialize};
+
+use crate::metrics::Page;
 
 /// The body of `/stats`. `/metrics` is made from the same.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,17 +1,16 @@
 //! One module for each command.
 
-pub(crate) mod bench;
 pub(crate) mod call;
 pub(crate) mod cluster;
-pub(crate) mod compare;
 pub(crate) mod config;
-pub(crate) mod demo;
 pub(crate) mod doctor;
 mod export;
 pub(crate) mod gateway;
 pub(crate) mod grpc_gateway;
 pub(crate) mod host;
 pub(crate) mod keys;
+#[cfg(feature = "lab")]
+pub(crate) mod lab;
 pub(crate) mod secret;
 pub(crate) mod serve;
 pub(crate) mod shard;

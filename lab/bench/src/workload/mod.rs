@@ -15,6 +15,9 @@ pub use event::{Disk, Effect, Event, Fault, Incast, Loss};
 pub use portion::Portion;
 pub use section::WorkloadError;
 
+/// The text of the workload that `oncue demo` runs.
+pub const DEMO: &str = include_str!("../../../../workloads/demo.toml");
+
 /// A fleet, the pages that it serves, and what happens to it meanwhile.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Workload {

@@ -36,8 +36,6 @@ const GATEWAY_PORTS: [u16; 2] = [11211, 11212];
 
 #[derive(Default)]
 pub(crate) struct Setup {
-    /// No other trial runs meanwhile.
-    pub(crate) runs_alone: bool,
     pub(crate) is_shaped: bool,
     /// If set, there are spare servers too, and the map lives there.
     pub(crate) fleet: Option<Home>,

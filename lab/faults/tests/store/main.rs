@@ -9,7 +9,6 @@ mod doors;
 mod fleet;
 mod journal;
 mod trial;
-mod turn;
 
 mod faults {
     mod catch_up;

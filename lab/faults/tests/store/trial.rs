@@ -16,7 +16,6 @@ use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but};
 use crate::doors::Door;
 use crate::fleet::{self, Home};
 use crate::journal::{BUSY_SHARDS, Journal, LISTS, REGISTERS, Tally, draw, name};
-use crate::turn::Turn;
 
 /// Far beyond the end of any test, unless a wall clock that jumps is believed.
 const LIST_TTL: Duration = Duration::from_secs(6 * 3600);
@@ -27,16 +26,13 @@ pub(crate) struct Trial {
     pub(crate) commons: Arc<Commons>,
     pub(crate) cluster: Cluster,
     pub(crate) random: SmallRng,
-    _turn: Turn,
 }
 
 impl Trial {
     pub(crate) fn start(setup: Setup) -> Self {
-        let _turn = Turn::take(setup.runs_alone);
         let random = oncue_faults::random();
         let cluster = Cluster::start(&setup, SmallRng::from_rng(&mut random.clone()));
-        let mut trial =
-            Self { crew: Crew::default(), commons: Arc::default(), cluster, random, _turn };
+        let mut trial = Self { crew: Crew::default(), commons: Arc::default(), cluster, random };
         trial.create_lists();
         for is_patient in [false, true] {
             for work in [Client::work_on_lists, Client::work_on_lists, Client::work_on_numbers] {

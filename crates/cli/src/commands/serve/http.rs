@@ -82,7 +82,7 @@ async fn can_stop(State(running): State<Shared>) -> Result<&'static str, Unavail
 
 async fn scrape(State(running): State<Shared>) -> Result<impl IntoResponse, Unavailable> {
     let text = metrics::render(&loaded(&running)?.snapshot());
-    Ok(([(CONTENT_TYPE, oncue_metrics::CONTENT_TYPE)], text))
+    Ok(([(CONTENT_TYPE, oncue_operate::metrics::CONTENT_TYPE)], text))
 }
 
 /// The same figures as JSON, for `oncue top`.

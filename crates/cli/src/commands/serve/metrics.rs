@@ -1,7 +1,7 @@
 //! What a server of the store adds to its host's figures.
 
 use oncue_cache::{ReplicaStatus, ScrubStats};
-use oncue_metrics::Page;
+use oncue_operate::metrics::Page;
 
 use super::Snapshot;
 

@@ -11,13 +11,11 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::{Binding, Config, Cores, Host};
-use oncue_bench::node::{guest_read_hook, guest_service};
 use oncue_cache::{Server, ServerConfig, ShardMap};
 use oncue_fleet::{MapSource, steward};
 
@@ -61,6 +59,7 @@ pub(crate) struct Arguments {
     // nothing. It is off because any caller could then make a core spin. Turn it on only to
     // measure. No journal entry weighs it; journal/stewards.md has a run that used it.
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
+    #[cfg(feature = "lab")]
     #[arg(long)]
     benchmarks: bool,
     #[command(flatten)]
@@ -138,6 +137,7 @@ fn start_again() -> Result<()> {
     Err(command.exec()).context("cannot start again; start it")
 }
 
+#[cfg_attr(not(feature = "lab"), expect(unused_mut, unused_variables))]
 fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let ((source, config), name) = (arguments.resolve()?, &arguments.name);
     let version = env!("CARGO_PKG_VERSION");
@@ -155,8 +155,10 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     if let Some(seconds) = arguments.scrub_interval_seconds {
         config.scrub_interval = Duration::from_secs(seconds.into());
     }
+    #[cfg(feature = "lab")]
     if arguments.benchmarks {
-        config.read_hook = Some(Arc::new(guest_read_hook));
+        use oncue_bench::node::{guest_read_hook, guest_service};
+        config.read_hook = Some(std::sync::Arc::new(guest_read_hook));
         binding = binding.service(guest_service(move || Some(running.get()?.host.stats())));
     }
     let server = Server::start(config, binding.client())?;

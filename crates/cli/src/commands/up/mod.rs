@@ -56,7 +56,8 @@ pub(crate) struct Arguments {
     // nothing. It is off because any caller could then make a core spin. Turn it on only to
     // measure. No journal entry weighs it; journal/stewards.md has a run that used it.
     /// Also serves `oncue bench --cluster`, whose callers say how much work each call takes.
-    #[arg(long)]
+    #[cfg_attr(feature = "lab", arg(long))]
+    #[cfg_attr(not(feature = "lab"), arg(skip))]
     benchmarks: bool,
 }
 

@@ -46,7 +46,7 @@ fn load_first_shard(trial: &mut Trial, mib: usize, mib_per_s: u32) {
 /// More is written during the copy than the 128 MiB of log that a follower is otherwise allowed.
 #[test]
 fn a_large_busy_shard_catches_up() {
-    let mut trial = Trial::start(Setup { runs_alone: true, ..Setup::default() });
+    let mut trial = Trial::start(Setup::default());
     load_first_shard(&mut trial, 320, 32);
     trial.cluster.nodes.kill(2);
     trial.await_progress_without(2);
@@ -83,8 +83,7 @@ fn move_until_filling(trial: &mut Trial, newcomer: usize) -> Option<usize> {
 /// The stayer that dies is the leader, so another has to take over the fill as well.
 #[test]
 fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
-    let mut trial =
-        Trial::start(Setup { runs_alone: true, fleet: Some(Home::File), ..Setup::default() });
+    let mut trial = Trial::start(Setup { fleet: Some(Home::File), ..Setup::default() });
     load_first_shard(&mut trial, 192, 24);
     let (leaver, newcomer) = (2, neighbour(2));
     let mut misses = 0;

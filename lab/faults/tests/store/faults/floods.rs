@@ -77,7 +77,7 @@ fn start_flood(trial: &mut Trial) -> Arc<AtomicU64> {
 
 #[test]
 fn servers_die_and_freeze_in_a_flood_of_writes() {
-    let mut trial = Trial::start(Setup { runs_alone: true, ..Setup::default() });
+    let mut trial = Trial::start(Setup::default());
     let (saved, started_at) = (start_flood(&mut trial), Instant::now());
     let await_flood = |trial: &mut Trial| {
         trial.await_more("the flood is saved", 20_000, |_| saved.load(SeqCst));

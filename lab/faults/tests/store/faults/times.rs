@@ -15,7 +15,7 @@ const WRITE_GAP_NS_MAX: u64 = 200_000_000;
 type Act = fn(&mut Cluster, usize);
 
 fn lose_each_leader(is_shaped: bool, lose: Act, bring_back: Act) {
-    let mut trial = Trial::start(Setup { runs_alone: true, is_shaped, ..Setup::default() });
+    let mut trial = Trial::start(Setup { is_shaped, ..Setup::default() });
     // Otherwise a shard could save nothing for a while just because it was not asked to.
     trial.add_client(trial.cluster.session(None, false), false, |client: &mut Client, _| {
         client.run(&Vec::from_iter(

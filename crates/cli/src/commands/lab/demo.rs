@@ -6,12 +6,10 @@ use anyhow::Result;
 use clap::Args;
 use console::style;
 use oncue_bench::run::{Options, Rig};
-use oncue_bench::workload::Workload;
+use oncue_bench::workload::{DEMO, Workload};
 
 use super::bench;
 use crate::program;
-
-const WORKLOAD: &str = include_str!("../../../../workloads/demo.toml");
 
 /// With fewer, the three servers and the page builder cannot each have cores of their own.
 const FULL_SIZE_CORES_MIN: usize = 9;
@@ -30,7 +28,7 @@ pub(crate) struct Arguments {
 
 /// Runs `oncue demo`.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let mut workload: Workload = WORKLOAD.parse()?;
+    let mut workload: Workload = DEMO.parse()?;
     workload.set_seconds(arguments.seconds.into());
     let (cores, full_size_calls) = (available_parallelism()?.get(), workload.calls_per_page());
     let is_shrunk = cores < FULL_SIZE_CORES_MIN;

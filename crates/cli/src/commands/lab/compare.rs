@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use oncue_charts::Run;
 
-use crate::output;
+use super::save;
 
 /// The flags of `oncue compare`.
 #[derive(Args)]
@@ -29,10 +29,10 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let runs = arguments.reports.iter().map(|report| read(report)).collect::<Result<Vec<_>>>()?;
     println!("{}", oncue_charts::terminal_table(&runs));
     if let Some(path) = &arguments.html {
-        output::save(path, oncue_charts::comparison_page(&runs)?)?;
+        save(path, oncue_charts::comparison_page(&runs)?)?;
     }
     if let Some(path) = &arguments.svg {
-        output::save(path, oncue_charts::latency_against_load(&runs)?)?;
+        save(path, oncue_charts::latency_against_load(&runs)?)?;
     }
     Ok(())
 }

@@ -14,7 +14,8 @@ pub(crate) use self::arguments::Arguments;
 use self::arguments::On;
 use self::peers::System;
 use self::screen::Screen;
-use crate::{output, program};
+use super::save;
+use crate::program;
 
 /// Runs `oncue bench`. It succeeds if it made a measurement, whether or not the SLO held.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
@@ -26,11 +27,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.system.check(&workload, arguments.on)?;
     arguments.cluster.iter().try_for_each(|path| program::restart_in_namespace_of(path))?;
     // A path that cannot be written should not cost a whole run.
-    arguments
-        .json
-        .iter()
-        .chain(&arguments.html)
-        .try_for_each(|path| output::save(path, String::new()))?;
+    arguments.json.iter().chain(&arguments.html).try_for_each(|path| save(path, String::new()))?;
     let report = match arguments.on {
         On::Slice | On::Builder | On::Cluster => {
             measure(&workload, &arguments.options()?, arguments.find_capacity)?
@@ -43,12 +40,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         }
     };
     if let Some(path) = &arguments.json {
-        output::save(path, serde_json::to_string_pretty(&report.to_json())? + "\n")?;
+        save(path, serde_json::to_string_pretty(&report.to_json())? + "\n")?;
     }
     if let Some(path) = &arguments.html {
         let mut run: oncue_charts::Run = serde_json::from_value(report.to_json())?;
         run.name = report.setting.system.into();
-        output::save(path, oncue_charts::report_page(&run)?)?;
+        save(path, oncue_charts::report_page(&run)?)?;
     }
     println!("{report}");
     Ok(())

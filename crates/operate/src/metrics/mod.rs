@@ -2,7 +2,7 @@
 //!
 //! ```
 //! let host = oncue::Host::bind(oncue::Config::new(([127, 0, 0, 1], 0).into()))?.start()?;
-//! let text = oncue_metrics::Page::of(&host.stats()).to_string();
+//! let text = oncue_operate::metrics::Page::of(&host.stats()).to_string();
 //! assert!(text.contains("oncue_cores 2"));
 //! # Ok::<(), oncue::Error>(())
 //! ```

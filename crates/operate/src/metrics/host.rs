@@ -2,7 +2,7 @@
 
 use oncue::{MethodStats, ServiceStats, Stats};
 
-use crate::{Page, seconds};
+use super::{Page, seconds};
 
 impl Page {
     /// All that a host knows of itself and of its services.
