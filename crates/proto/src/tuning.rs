@@ -157,7 +157,7 @@ pub(crate) const MTU_STEP_BYTES: u16 = 16;
 /// How often a session that is in use tries a larger size, while it is under the configured one.
 pub(crate) const MTU_RAISE_EVERY: Duration = Duration::from_secs(5);
 
-/// The gaps between the checks that overdue attempts cause double up to this.
+/// The gaps between the checks of a path that loses datagrams double up to this.
 pub(crate) const MTU_CHECK_GAP_MAX: Duration = Duration::from_secs(1);
 
 /// For an attempt that stays overdue they stop at this, which bounds how long a path that has

@@ -39,7 +39,7 @@ pub(crate) struct HostFlags {
     /// The direct path's interface, for a host that listens on every address.
     #[arg(long, value_name = "NAME")]
     interface: Option<String>,
-    /// The network's largest IP packet [default: 1500].
+    /// The largest IP packet to send. A path that carries less gets smaller ones [default: 1500].
     #[arg(long, value_name = "BYTES")]
     mtu: Option<usize>,
     /// The rate of this host's link [default: 10].

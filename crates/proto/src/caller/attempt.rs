@@ -241,9 +241,9 @@ impl<T> Caller<T> {
                 session.credit.note_silence(now, attempt.timeout);
             }
         }
-        let lost = session.lost();
-        session.mtu.note_overdue(now, attempt.rounds, lost);
-        if session.mtu.owes_probe(now) {
+        // A first silence is mostly a late answer, but a slow method has no time for a second.
+        if attempt.rounds > 1 || attempt.timeout - attempt.path >= PING_EVERY {
+            session.mtu.note_stall(now);
             self.sessions.ready.join(attempt.session);
         }
         attempt.rounds

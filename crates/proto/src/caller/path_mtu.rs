@@ -3,14 +3,13 @@
 //! Only the caller searches, and it tells the server its result. A server echoes each probe at the
 //! size at which it came, so one exchange tests both directions.
 //!
-//! 1. When an attempt stays overdue, or is overdue after a loss, a small probe asks whether any
-//!    datagram is missing.
-//! 2. If so, the size in use goes on *trial*. Each round is a probe of that size and then a small
+//! 1. When datagrams seem lost, or an attempt stays overdue, a small probe asks how many are.
+//! 2. If any, the size in use goes on *trial*. Each round is a probe of that size and then a small
 //!    one, and it counts against the size if only the small one is echoed.
 //! 3. If the trial fails, the session goes on at the least size, and further trials raise that.
 //!
-//! Each echo begins the next round, so a search needs no timer, and a server that is silent or
-//! behind is sent no more large probes. `journal/path-mtu.md` has the alternatives.
+//! Each echo begins the next round, so a search needs no timer, and a server that is silent is
+//! sent no more large probes. `journal/path-mtu.md` has the alternatives.
 
 use std::time::Duration;
 
@@ -33,6 +32,7 @@ pub(super) struct PathMtu {
     /// The datagrams that had been lost, either way, at the last echo.
     lost: u32,
     checked_at: Time,
+    is_check_open: bool,
     check_gap: Duration,
     raise_at: Time,
     /// The size that failed, until the outcome of the search has been reported.
@@ -68,6 +68,7 @@ impl PathMtu {
             trial: None,
             lost: 0,
             checked_at: Time::ZERO,
+            is_check_open: false,
             check_gap: Duration::ZERO,
             raise_at: now + MTU_RAISE_EVERY,
             failed_bytes: None,
@@ -107,17 +108,22 @@ impl PathMtu {
         self.trial.iter_mut().for_each(|it| it.bytes = it.bytes.min(self.bytes_max));
     }
 
-    /// An attempt has been overdue this many `times` in a row, and `lost` datagrams are known to
-    /// have been lost in all.
-    pub(super) fn note_overdue(&mut self, now: Time, times: u32, lost: u32) {
-        let gap_max = match times {
-            2.. => MTU_URGENT_CHECK_GAP_MAX,
-            _ if lost != self.lost => MTU_CHECK_GAP_MAX,
-            // It is most likely a slow answer.
-            _ => return,
-        };
+    /// An attempt has stayed overdue. If all that it sends or draws is large, no loss is reported.
+    pub(super) fn note_stall(&mut self, now: Time) {
+        self.check(now, MTU_URGENT_CHECK_GAP_MAX);
+    }
+
+    /// A datagram has come, and this many are known to have been `lost` in all.
+    pub(super) fn note_lost(&mut self, now: Time, lost: u32) {
+        if lost != self.lost {
+            // The server has just been heard, so a check that is still open was lost itself.
+            self.check(now, if self.is_check_open { PING_EVERY } else { MTU_CHECK_GAP_MAX });
+        }
+    }
+
+    fn check(&mut self, now: Time, gap_max: Duration) {
         if self.trial.is_none() && now - self.checked_at >= self.check_gap.min(gap_max) {
-            (self.probe_at, self.checked_at) = (now, now);
+            (self.probe_at, self.checked_at, self.is_check_open) = (now, now, true);
             self.check_gap = (2 * self.check_gap).clamp(PING_EVERY, MTU_CHECK_GAP_MAX);
         }
     }
@@ -141,7 +147,7 @@ impl PathMtu {
         if round != self.round {
             return Verdict::Nothing;
         }
-        self.round = round.wrapping_add(1);
+        (self.round, self.is_check_open) = (round.wrapping_add(1), false);
         let has_lost_more = std::mem::replace(&mut self.lost, lost) != lost;
         let (was_searching, before) = (self.is_searching(), self.bytes);
         self.trial = match self.trial {

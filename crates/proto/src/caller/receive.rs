@@ -49,6 +49,12 @@ impl<T> Caller<T> {
                 self.on_frame(now, attempt, frame, bytes);
             }
         }
+        let session = &mut self.sessions[key];
+        let lost = session.lost();
+        session.mtu.note_lost(now, lost);
+        if session.mtu.owes_probe(now) {
+            self.sessions.ready.join(key);
+        }
         self.release_parked(now, key);
         self.release_throttled(now, key);
         Some(())
@@ -97,16 +103,18 @@ impl<T> Caller<T> {
         match verdict {
             Verdict::Nothing => {}
             Verdict::Lowered => {
-                let overdue = session.attempts.keys().filter(|&it| self.attempts[it].rounds > 0);
-                Vec::from_iter(overdue).into_iter().for_each(|attempt| self.probe(now, attempt));
+                // A slow method's attempts would not ask for what they have lost until much later.
+                let is_under_way = |it: &Attempt| it.was_announced && !it.bar.is_down();
+                let keys = session.attempts.keys().filter(|&it| is_under_way(&self.attempts[it]));
+                Vec::from_iter(keys).into_iter().for_each(|attempt| self.probe(now, attempt));
             }
             Verdict::Settled => {
                 session.route.datagram_bytes.store(session.mtu.bytes(), Relaxed);
                 // A lower size is reported with a send.
                 session.owes_word |= session.mtu.has_failed();
+                self.sessions.ready.join(key);
             }
         }
-        self.sessions.ready.join(key);
     }
 
     /// Ties a session to the incarnation that first answered it, which lets its writes go.

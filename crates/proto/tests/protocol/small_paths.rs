@@ -80,8 +80,8 @@ fn small_calls_that_share_large_datagrams_stop_being_late() {
         assert!(calls.iter().all(|&call| world.is_answered(call)));
         calls.map(|call| world.latency(call)).into_iter().max().unwrap()
     };
-    let slowest = [(); 3].map(|()| slowest_of_a_page());
-    assert!(slowest[0] > micros(700) && slowest[2] < micros(200), "{slowest:?}");
+    let slowest = [(); 2].map(|()| slowest_of_a_page());
+    assert!(slowest[0] > micros(200) && slowest[1] < micros(200), "{slowest:?}");
 }
 
 #[test]

@@ -1,0 +1,48 @@
+# Paths that carry less than the configured MTU
+
+## The problem
+
+Every host sent packets of its `mtu`, 1,500 bytes by default, and reacted only to the kernel's `EMSGSIZE`. A review of `67ca83f` ran it on smaller paths.
+
+- With two bridge ports at 1,450, twelve writes of 3 KB stopped 23 of 60 *small* writes, until the MTU was restored. Each shard's log had an entry that could not be replicated.
+  Heartbeats are small, so `/ready`, `cluster status` and `doctor` all passed.
+- On a link of 1,460, which is Google Cloud's default, the host fell back to IP fragments. At 1% loss they filled the receiver's 4 MiB for reassembly, and reads of 3 KB went on failing for 30 s after the loss had ended.
+- A short `tbf` queue at the sender dropped 160 packets, and no counter moved.
+
+## Options
+
+Those without a commit were judged on paper.
+
+| | |
+|---|---|
+| Lower the default to 1,280 | Every network pays for 19% more packets, and a smaller tunnel or a wrong `mtu = 9000` still stops shards. |
+| Start each session small and probe upward, as RFC 8899 does | A builder has a thousand sessions, and nearly all paths are sound. Each would pay for probes, and for small packets at first. |
+| Shrink after some timeouts, as TCP's detection of black holes does | It cannot tell loss or a stall from a small path, and smaller packets make an overload worse. |
+| Let each end search its own direction | It gains a little on a path that is small one way only. But a server keeps no clock for loss, and would need one. |
+| Feed `EMSGSIZE` back to the session | It covers only the sender's own route, and not the direct path. The search is needed anyway, and covers this too. |
+| Ask about loss whenever an attempt is overdue (`e90926d`) | One call in 256 is overdue on a sound path. The extra 72 bytes broke `a_hopeless_request_costs_the_link_no_more_than_its_prefix`. |
+| Ask at an attempt's second silence, or at a first one after a known loss (`5e362a0`) | 7 of 1,500 lasting runs of the swarm missed a deadline of 20 ms on a small path. A method that has been slow is overdue only twice in its time. |
+| Ask as soon as a loss is known, or at a second silence | 3 of 1,500 missed. When all that a call sends is too large, no loss is reported. |
+| **The same, and at the first silence of a slow method** | Chosen. None of 3,000 missed. |
+
+## The design
+
+[The protocol](../docs/protocol.md#small-paths) has the rules. These are the reasons for them.
+
+- **The route's MTU is only where a session starts.** It is read when a shard is made, which is on no call's path, and it serves both datapaths.
+- **Only a difference counts.** A round counts against a size only if a small probe, sent just after the large one, came back. So an outage proves nothing, and random loss must strike the large probe eight times running.
+  By arithmetic that happens to 2 trials in a million at 10% loss, and to 5 in 1,000 at 30%. The next trial is of the full size, so such a mistake mostly lasts one round trip.
+- **A probe has a send to itself.** A veth passes a segmented send whole, whatever its MTU, so a probe inside one would prove nothing.
+- **Echoes are the clock.** There is no timer to keep for each session, and a large probe is sent only in answer to an echo. A server that has nothing else to tell a caller echoes only in its spare time.
+- **A sound path pays nothing** but five bytes on first contact, and a few comparisons for each datagram.
+
+`IP_RECVERR` makes Linux report what its own queue drops. It also makes every ICMP error fail the socket's next call, whichever peer that is for, and queues a report that takes room from arriving datagrams.
+So a failed call empties that queue and is made again. Each datagram for a dead peer's closed port now costs about three more system calls.
+Reading `SndbufErrors` instead would cost nothing, but it counts the whole machine's drops. `doctor` does that.
+
+## What is left
+
+- While a path is being found, its caller wastes grants. If that takes over 10 ms, as under heavy loss, it can go on probation and have some calls declined.
+  In simulation with 20% loss, and a tenth of the datagrams delayed, up to 33 of the next 100 calls were.
+- Grants still count the headers of packets of the configured size, so at 576 bytes they book the link for 14% too little.
+- A queue that drops only some packets of a segmented send reports nothing.
