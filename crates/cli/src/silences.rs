@@ -34,5 +34,6 @@ pub(crate) fn find_deaf(flag: &MapFlag) -> Option<String> {
     let has_heard_any = !Survey::take(&host.client(), &map).servers.is_empty();
     drop(host);
     let silent = Vec::from_iter(map.servers.iter().filter(|_| !has_heard_any).take(THREADS_MAX));
-    examine(&silent).iter().find(|(_, why)| *why == Silence::Deaf).map(describe)
+    let is_deaf = |(_, why): &&(_, Silence)| matches!(why, Silence::Deaf | Silence::WireVersion(_));
+    examine(&silent).iter().find(is_deaf).map(describe)
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use oncue_proto::Time;
 use tracing::subscriber::NoSubscriber;
 
-use crate::{Secret, silence};
+use crate::{Secret, Silence, silence};
 
 /// A fleet that is down must not have a core knock at each of its hosts.
 const KNOCK_EVERY: Duration = Duration::from_secs(1);
@@ -42,7 +42,9 @@ pub(crate) fn on_unheard_server(now: Time, server: SocketAddr, secret: &Secret) 
         return;
     }
     KNOCK_AT_NS.store(u64::MAX, Relaxed);
-    tell(&if secret.is_of_this_process() {
+    tell(&if let Some(version) = silence::wire_version_of(server) {
+        format!("{server} takes no call of this host: {}", Silence::WireVersion(version))
+    } else if secret.is_of_this_process() {
         format!(
             "{server} has never answered, and this host was given no secret, so no other process \
              can hear it. Make one with `oncue secret new FILE`, and on both sides use `Config {{ \

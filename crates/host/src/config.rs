@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use oncue_proto::{Grants, MTU_RANGE, Prefix, Settings, TIMEOUT_MAX};
+use oncue_proto::{Grants, MTU_RANGE, Prefix, Settings, TIMEOUT_MAX, Versions};
 use oncue_sched::Lending;
 
 use crate::{Error, Secret, os};
@@ -114,12 +114,15 @@ pub struct Config {
     pub port_buffer_bytes: usize,
     /// No handler starts later than this after its request arrived. It is refused instead.
     pub core_wait_max: Duration,
+    /// Lets a test play another release.
+    #[doc(hidden)]
+    pub wire_versions: Versions,
 }
 
 impl Config {
     /// The shipped defaults, on two floating cores.
     pub fn new(listen: SocketAddr) -> Self {
-        let Settings { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max } =
+        let Settings { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max, versions } =
             Settings::default();
         let (cores, lending) = (Cores::Floating(2), Lending::default());
         Self {
@@ -136,13 +139,22 @@ impl Config {
             link_gbit,
             port_buffer_bytes,
             core_wait_max,
+            wire_versions: versions,
         }
     }
 
     /// The part of it that the protocol's machines take.
     pub fn settings(&self) -> Settings {
         let Self { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max, .. } = *self;
-        Settings { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max }
+        Settings {
+            grants,
+            prefix,
+            mtu,
+            link_gbit,
+            port_buffer_bytes,
+            core_wait_max,
+            versions: self.wire_versions,
+        }
     }
 
     /// Says what is wrong, if a host could not start with this.

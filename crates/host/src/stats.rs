@@ -115,7 +115,7 @@ oncue_proto::with_counters! {
         socket_drops: u64::wrapping_add,
         /// Datagrams dropped because they were not sealed for this host with its secret.
         unauthentic: u64::wrapping_add,
-        /// Datagrams dropped because they seemed to be of another version of the wire format.
+        /// Datagrams dropped because they were of a wire version that this host does not speak.
         wrong_version: u64::wrapping_add,
     }
 }

@@ -25,9 +25,9 @@ pub(crate) fn append(request: &mut Buffer, trace: Option<&Trace>, part: Option<P
     contents != 0
 }
 
-/// Takes it off a request. `None` if it is malformed.
+/// Takes it off a request. `None` if it is malformed, or has contents of unknown length.
 pub(crate) fn split(request: &mut Buffer) -> Option<(Option<Trace>, Option<Part>)> {
-    let contents = *request.last()?;
+    let contents = *request.last().filter(|&it| it & !(HAS_TRACE | HAS_PART) == 0)?;
     request.truncate(request.len() - 1);
     let part = if contents & HAS_PART != 0 { Some(Part::split_from(request)?) } else { None };
     let trace = if contents & HAS_TRACE != 0 { Some(Trace::split_from(request)?) } else { None };

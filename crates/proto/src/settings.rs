@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::credit::{Grants, Prefix};
 use crate::tuning::{INCAST_SENDERS, LATE_AFTER_LIMITS, QUEUE_TARGET_SHARE};
-use crate::wire::DATAGRAM_BYTES_MIN;
+use crate::wire::{DATAGRAM_BYTES_MIN, Versions};
 
 /// The largest request or response: gRPC's usual limit of 4 MiB, and 64 KiB for its metadata.
 pub const MESSAGE_BYTES_MAX: usize = (4 << 20) + (64 << 10);
@@ -57,6 +57,8 @@ pub struct Settings {
     pub port_buffer_bytes: usize,
     /// The longest that a whole request may wait for a core.
     pub core_wait_max: Duration,
+    /// The versions of the wire format that it speaks. Only tests change this.
+    pub versions: Versions,
 }
 
 impl Default for Settings {
@@ -68,6 +70,7 @@ impl Default for Settings {
             link_gbit: 10.0,
             port_buffer_bytes: 512 << 10,
             core_wait_max: Duration::from_millis(1),
+            versions: Versions::default(),
         }
     }
 }

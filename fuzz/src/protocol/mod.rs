@@ -11,7 +11,7 @@ mod world;
 use std::time::Duration;
 
 use arbitrary::{Arbitrary, Unstructured};
-use oncue_proto::{Grants, Keys, Prefix, Settings};
+use oncue_proto::{Grants, Keys, Prefix, Settings, VERSION_OFFSET, WIRE_VERSION};
 
 use self::forgery::{Forgery, Number};
 use self::world::{BROKEN, World};
@@ -127,6 +127,8 @@ pub(crate) fn run_one_datagram(datagram: &[u8]) {
     world.settle();
     let mut datagram = datagram.to_vec();
     if datagram.len() >= forgery::CALLER.end {
+        // Kept inputs must outlive the version that they were found in.
+        datagram[VERSION_OFFSET] = WIRE_VERSION + datagram[VERSION_OFFSET] / 100;
         // No search would guess the caller's incarnation.
         datagram[forgery::CALLER].copy_from_slice(&world.header_of_broken(true)[forgery::CALLER]);
     }

@@ -62,6 +62,8 @@ impl World {
         let callers = [SOUND, BROKEN].map(|caller| {
             let origin = Arc::new(Origin::new(&settings, None, Downlink::new(&settings, 0).into()));
             let replicas = Replicas::new(origin.clone(), [Route::new(address(9), 0, 0).into()]);
+            let versions = Versions { newest: WIRE_VERSION + 1, ..settings.versions };
+            let settings = Settings { versions, ..settings };
             (Caller::new(settings, 0, [255 - caller as u8; 32]), origin, replicas.into())
         });
         let headers = [2, 1]
@@ -123,6 +125,10 @@ impl World {
 
     pub(super) fn restart(&mut self) {
         self.life += 1;
+        // It rolls forward to a release that has only the next version, and then back.
+        let [oldest, newest] =
+            [[0, 0], [0, 1], [1, 1]][usize::from(self.life % 3)].map(|it| WIRE_VERSION + it);
+        self.settings.versions = Versions { oldest, newest };
         (self.link, self.service) = (Downlink::new(&self.settings, 1).into(), Arc::default());
         let (service, link) = (self.service.clone(), self.link.clone());
         self.server = Server::new(self.settings, 0, service, link, [self.life; 32]);

@@ -3,11 +3,15 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use oncue_proto::{Address, Arrival, Rejection, Time, Transmit, WIRE_VERSION};
+use oncue_proto::{
+    Address, Arrival, Direction, Rejection, Time, Transmit, VERSION_OFFSET, Versions,
+    is_version_query,
+};
 
 use super::Shared;
 use crate::os::fresh_salt;
 use crate::secret::KeysView;
+use crate::silence;
 use crate::stats::CoreFigures;
 
 const WARN_EVERY: Duration = Duration::from_secs(60);
@@ -17,15 +21,14 @@ pub(super) struct Cipher {
     /// The address that the host is bound to, and then its aliases.
     names: Vec<SocketAddr>,
     room: Vec<u8>,
-    /// For each kind of rejection, so that a flood of one does not hide the other.
-    warn_at: [Time; 2],
+    warnings: Warnings,
 }
 
 impl Cipher {
     pub(super) fn new(shared: &Shared) -> Self {
         let names = [&[shared.dialer.address()], &*shared.config.aliases].concat();
-        let warn_at = [Time::ZERO; 2];
-        Self { keys: shared.config.secret.view(), names, room: Vec::new(), warn_at }
+        let warnings = Warnings { versions: shared.config.wire_versions, warn_at: [Time::ZERO; 2] };
+        Self { keys: shared.config.secret.view(), names, room: Vec::new(), warnings }
     }
 
     pub(super) fn seal(&mut self, transmit: &mut Transmit) {
@@ -42,10 +45,33 @@ impl Cipher {
     ) -> Option<(Address, &[u8])> {
         let called = arrival.local.map(|ip| SocketAddr::new(ip, self.names[0].port()));
         let names = called.into_iter().chain(self.names.iter().copied());
-        let rejection = match self.keys.load().open(sealed, names, &mut self.room) {
-            Ok(opened) => return Some(opened),
-            Err(rejection) => rejection,
-        };
+        let opened = self.keys.load().open(sealed, names, &mut self.room);
+        match opened {
+            Err(rejection) => self.warnings.note(arrival, rejection, figures),
+            // It still goes to its machine, since a server answers it with a version that it speaks.
+            Ok((address, datagram)) => {
+                let version = datagram[VERSION_OFFSET];
+                if !self.warnings.versions.contains(version) && !is_version_query(datagram) {
+                    if address.direction == Direction::ToCaller {
+                        silence::note_wire_version(arrival.remote, version);
+                    }
+                    self.warnings.note(arrival, Rejection::Version(version), figures);
+                }
+            }
+        }
+        opened.ok()
+    }
+}
+
+struct Warnings {
+    versions: Versions,
+    /// For each kind of rejection, so that a flood of one does not hide the other.
+    warn_at: [Time; 2],
+}
+
+impl Warnings {
+    #[cold]
+    fn note(&mut self, arrival: Arrival, rejection: Rejection, figures: &CoreFigures) {
         let (figure, warn_at) = match rejection {
             Rejection::Version(_) => (&figures.wrong_version, &mut self.warn_at[0]),
             Rejection::Unauthentic => (&figures.unauthentic, &mut self.warn_at[1]),
@@ -53,17 +79,17 @@ impl Cipher {
         figure.add(1);
         if arrival.at >= *warn_at {
             *warn_at = arrival.at + WARN_EVERY;
-            warn(arrival.remote, rejection);
+            warn(arrival.remote, rejection, self.versions);
         }
-        None
     }
 }
 
-fn warn(from: SocketAddr, rejection: Rejection) {
+fn warn(from: SocketAddr, rejection: Rejection, ours: Versions) {
     match rejection {
         Rejection::Version(theirs) => tracing::warn!(
-            %from, theirs, ours = WIRE_VERSION,
-            "dropping datagrams of another wire version; run the same release on both hosts"
+            %from, theirs, ours = ?ours.oldest..=ours.newest,
+            "dropping datagrams of another wire version; if that goes on, run the same release on \
+             both hosts"
         ),
         Rejection::Unauthentic => tracing::warn!(
             %from,

@@ -243,7 +243,7 @@ impl<T> Caller<T> {
         }
         // A first silence is mostly a late answer, but a slow method has no time for a second.
         if attempt.rounds > 1 || attempt.timeout - attempt.path >= PING_EVERY {
-            session.mtu.note_stall(now);
+            session.note_stall(now);
             self.sessions.ready.join(attempt.session);
         }
         attempt.rounds

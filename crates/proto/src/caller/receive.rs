@@ -18,6 +18,9 @@ const LARGE_RESPONSE_BYTES: usize = 64 << 10;
 impl<T> Caller<T> {
     pub(super) fn receive(&mut self, now: Time, datagram: &[u8]) -> Option<()> {
         let (header, mut frames) = wire::open(datagram, Direction::ToCaller)?;
+        if !self.settings.versions.contains(header.version) {
+            return None;
+        }
         // Our incarnation is a nonce: whoever echoes it has heard from this very session.
         let key = self.sessions.find(header.caller).filter(|_| header.server != 0)?;
         let session = &mut self.sessions[key];
@@ -25,6 +28,7 @@ impl<T> Caller<T> {
             // Anything else answers a first contact, and may be a recording from an earlier life.
             frames.find(|(frame, _)| *frame == Frame::Reset {})?;
             session.route.note_heard();
+            session.route.version.store(header.version, Relaxed);
             self.on_reset(now, key);
             return Some(());
         }
@@ -35,6 +39,8 @@ impl<T> Caller<T> {
         (session.heard_at, session.unanswered_grant_at) = (now, Time::NEVER);
         session.route.note_heard();
         if !session.is_bound() {
+            session.header.version = header.version;
+            session.route.version.store(header.version, Relaxed);
             session.route.lanes.store(header.own_lane.max(1), Relaxed);
             self.bind(key, header.server);
         }

@@ -23,6 +23,8 @@ pub struct Route {
     pub(super) server_lane: u8,
     /// How many lanes the server has. Until it has said, as many as might be used.
     pub(super) lanes: AtomicU8,
+    /// The version that the server last chose. A new session starts as near to that as it can.
+    pub(super) version: AtomicU8,
     /// The size of datagram that a new session starts with, if the settings allow it.
     pub(super) datagram_bytes: AtomicU16,
     /// Zero while the server answers. Once it has gone silent, when to ping it next.
@@ -62,6 +64,7 @@ impl Route {
             lane,
             server_lane,
             lanes,
+            version: AtomicU8::new(0),
             datagram_bytes: AtomicU16::new(u16::MAX),
             ping_at_ns,
             silent_since_ns,

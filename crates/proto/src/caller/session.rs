@@ -16,7 +16,9 @@ use super::path_mtu::PathMtu;
 use super::unasked::Credit;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
-use crate::tuning::{PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY};
+use crate::tuning::{
+    PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
+};
 use crate::wire::{Header, Incarnation, new_incarnation};
 use crate::{Settings, Time};
 
@@ -38,6 +40,8 @@ pub(super) struct Session {
     pub(super) sending: VecDeque<u64>,
     pub(super) cancels: Vec<u64>,
     pub(super) owes_ping: bool,
+    pub(super) owes_version_query: bool,
+    next_version_query_at: Time,
     /// Whether it must tell its server that it is still there, if only by its floor.
     pub(super) owes_word: bool,
     /// Whether its timer is set for that.
@@ -72,9 +76,22 @@ impl Session {
         self.owes_ping || self.owes_word || !self.sending.is_empty() || !self.cancels.is_empty()
     }
 
+    /// Those go once it has nothing else to say.
+    pub(super) fn owes_a_lone_datagram(&self, now: Time) -> bool {
+        self.mtu.owes_probe(now) || self.owes_version_query
+    }
+
     /// The datagrams that are known to have been lost, either way, modulo 2³².
     pub(super) fn lost(&self) -> u32 {
         self.lost_on_the_way_out.wrapping_add(self.seen.lost())
+    }
+
+    /// An attempt has stayed overdue. Its path may be small, or its server of an old release.
+    pub(super) fn note_stall(&mut self, now: Time) {
+        self.mtu.note_stall(now);
+        if !self.route.has_answered() && now >= self.next_version_query_at {
+            (self.owes_version_query, self.next_version_query_at) = (true, now + TEND_EVERY);
+        }
     }
 
     pub(super) fn cancel(&mut self, attempt: u64) {
@@ -142,7 +159,8 @@ impl Sessions {
         *self.key_of_route.entry(Arc::as_ptr(route).addr()).or_insert_with(|| {
             // Sessions from different lanes arrive on different lanes.
             let lane = route.server_lane.wrapping_add(reply_lane);
-            let header = Header::first(new_incarnation(random), lane, reply_lane);
+            let mut header = Header::first(new_incarnation(random), lane, reply_lane);
+            header.version = settings.versions.nearest_to(route.version.load(Relaxed));
             let known_bytes = route.datagram_bytes.load(Relaxed);
             let key = self.slab.insert(Session {
                 header,
@@ -153,6 +171,8 @@ impl Sessions {
                 sending: VecDeque::new(),
                 cancels: Vec::new(),
                 owes_ping: false,
+                owes_version_query: false,
+                next_version_query_at: Time::ZERO,
                 owes_word: false,
                 has_long_attempts: false,
                 heard_at: Time::ZERO,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::attempt::Attempt;
 use super::{Call, Caller};
 use crate::credit::{Clearance, Message};
-use crate::wire::{Announce, Frame, Kind, Packer, short_micros};
+use crate::wire::{Announce, Frame, Header, Kind, LAST_SILENT_VERSION, Packer, short_micros};
 use crate::{Time, Transmit};
 
 impl<T> Caller<T> {
@@ -20,8 +20,24 @@ impl<T> Caller<T> {
                 self.pack_mtu_probe(now, session, transmit);
                 return true;
             }
+            if std::mem::take(&mut self.sessions[session].owes_version_query) {
+                self.pack_version_query(session, transmit);
+                return true;
+            }
         }
         false
+    }
+
+    /// It names an incarnation that no server has, so one that speaks its version sends a `Reset`.
+    #[cold]
+    fn pack_version_query(&mut self, key: usize, transmit: &mut Transmit) {
+        let session = &mut self.sessions[key];
+        let mut header = Header { version: LAST_SILENT_VERSION, server: 1, ..session.header };
+        let path = (session.route.address, session.source);
+        let mut packer = Packer::new(transmit, &mut header, path, session.mtu.bytes());
+        packer.begin();
+        packer.finish();
+        session.header.number = header.number;
     }
 
     /// A probe has a send to itself. A virtual link may pass or drop a segmented send as a whole,
@@ -40,7 +56,7 @@ impl<T> Caller<T> {
             packer.pad();
         }
         packer.finish();
-        if session.mtu.owes_probe(now) {
+        if session.owes_a_lone_datagram(now) {
             self.sessions.ready.join(key);
         }
     }
@@ -89,11 +105,16 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[key];
         let (is_bound, remote) = (session.is_bound(), session.route.address);
         let datagram_bytes = session.mtu.bytes();
+        let newest = self.settings.versions.newest;
+        let offers_newer = !is_bound && session.header.version < newest;
         let path = (remote, session.source);
         let mut packer = Packer::new(transmit, &mut session.header, path, datagram_bytes);
 
         let floor = session.attempts.oldest().map_or(session.next_attempt, |(number, _)| number);
         packer.frame(Frame::Floor { attempt: floor });
+        if offers_newer {
+            packer.frame(Frame::MaxVersion { version: newest });
+        }
         if !is_bound || session.mtu.is_searching() {
             packer.frame(Frame::MaxDatagram { bytes: datagram_bytes });
         }
@@ -146,7 +167,7 @@ impl<T> Caller<T> {
             let link = &self.calls[self.attempts[attempt].call].call.replicas.origin.link;
             link.uplink.note_sent(now, self.settings.transfer_time(bytes));
         }
-        if session.has_something_to_say() || session.mtu.owes_probe(now) {
+        if session.has_something_to_say() || session.owes_a_lone_datagram(now) {
             self.sessions.ready.join(key);
         }
     }

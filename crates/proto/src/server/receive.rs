@@ -5,13 +5,22 @@ use super::request::{Answered, Request, Stage};
 use super::session::Lookup;
 use crate::credit::{Class, Clearance};
 use crate::message::Piece;
-use crate::wire::{self, Announce, Direction, Frame, Kind, Reason};
+use crate::wire::{self, Announce, Direction, Frame, Header, Kind, Reason, is_version_query};
 use crate::{Arrival, Time};
 
 impl Server {
     pub(super) fn receive(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) -> Option<()> {
         let (header, frames) = wire::open(datagram, Direction::ToServer)?;
         let lanes = self.link.lanes() as u8;
+        if !self.settings.versions.contains(header.version) {
+            if !is_version_query(datagram) {
+                let version = self.settings.versions.nearest_to(header.version);
+                let from = (&Header { version, ..header }, arrival);
+                self.counters.unanswered +=
+                    u64::from(!self.sessions.reset(from, lanes, &mut self.random));
+            }
+            return None;
+        }
         let session = match self.sessions.look_up(now, (&header, arrival), lanes, &mut self.random)
         {
             Lookup::Found(session) => session,
@@ -47,6 +56,11 @@ impl Server {
                 }
                 Frame::MaxDatagram { bytes } => {
                     self.sessions[session].mtu.note_asked(header.number, bytes)
+                }
+                // A session's version is that of its first answer, for good.
+                Frame::MaxVersion { version } if self.sessions[session].header.number == 0 => {
+                    self.sessions[session].header.version =
+                        self.settings.versions.nearest_to(version);
                 }
                 Frame::MtuProbe { round } => {
                     self.sessions[session].mtu.note_probe(round, datagram.len());

@@ -125,12 +125,7 @@ impl Sessions {
                 Lookup::Found(key)
             }
             _ if header.server != 0 => {
-                let is_reset = self.resets.len() < RESETS_MAX;
-                if is_reset {
-                    // Under the incarnation that was asked for, it would repeat that one's nonce.
-                    self.resets.push_back((header.answer(new_incarnation(random), lanes), path));
-                }
-                Lookup::Stale { is_reset }
+                Lookup::Stale { is_reset: self.reset((header, arrival), lanes, random) }
             }
             _ if !self.has_room_for(path.0.ip()) => Lookup::Full,
             _ => {
@@ -139,6 +134,22 @@ impl Sessions {
                 Lookup::Found(key)
             }
         }
+    }
+
+    /// Queues a `Reset` in answer to a datagram. Says whether there was room for it.
+    pub(super) fn reset(
+        &mut self,
+        (header, arrival): (&Header, Arrival),
+        lanes: u8,
+        random: &mut impl Rng,
+    ) -> bool {
+        let has_room = self.resets.len() < RESETS_MAX;
+        if has_room {
+            // Under the incarnation that was asked for, it would repeat that one's nonce.
+            let answer = header.answer(new_incarnation(random), lanes);
+            self.resets.push_back((answer, (arrival.remote, arrival.local)));
+        }
+        has_room
     }
 
     pub(super) fn len(&self) -> usize {

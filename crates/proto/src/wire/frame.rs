@@ -187,6 +187,7 @@ frames! {
     129 => MtuProbe { round: u32 },
     130 => MtuEcho { round: u32 },
     131 => Lost { datagrams: u32 },
+    132 => MaxVersion { version: u8 },
 }
 
 impl Frame {

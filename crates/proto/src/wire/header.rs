@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use rand::Rng;
 
+use super::WIRE_VERSION;
 use super::field::{Field, code, record};
 
-/// The version of the wire format. Hosts of different versions do not talk.
-pub const VERSION: u8 = 11;
+/// Where the version is in a datagram. It is in clear.
+pub const VERSION_OFFSET: usize = 0;
 
 /// Where the [`Direction`] is in a datagram. It is in clear.
 pub const DIRECTION_OFFSET: usize = 1;
@@ -54,7 +55,7 @@ impl Header {
     /// The header of a new session's first datagram.
     pub(crate) fn first(caller: Incarnation, lane: u8, own_lane: u8) -> Self {
         let direction = Direction::ToServer;
-        Self { version: VERSION, direction, lane, own_lane, number: 0, caller, server: 0 }
+        Self { version: WIRE_VERSION, direction, lane, own_lane, number: 0, caller, server: 0 }
     }
 
     /// The header of the first datagram that answers this one, from a server of this many `lanes`.
@@ -65,10 +66,6 @@ impl Header {
 
     pub(super) fn address(&self) -> Address {
         Address { direction: self.direction, lane: self.lane.into() }
-    }
-
-    pub(super) fn parse(input: &mut &[u8]) -> Option<Self> {
-        Self::read(input).filter(|header| header.version == VERSION)
     }
 }
 
@@ -81,7 +78,7 @@ pub struct Address {
     pub lane: usize,
 }
 
-/// Says who a datagram is for, or `None` if it is not of this protocol and version.
+/// Says who a datagram is for, or `None` if it is not of this protocol.
 pub fn address_of(mut datagram: &[u8]) -> Option<Address> {
-    Header::parse(&mut datagram).map(|header| header.address())
+    Header::read(&mut datagram).map(|header| header.address())
 }

@@ -5,16 +5,18 @@ mod frame;
 mod header;
 mod packer;
 mod seal;
+mod version;
 
+use field::Field;
 pub(crate) use frame::{Announce, Frame, Frames, Kind, Reason, Report, short_micros};
 pub use frame::{Status, frame_table};
-pub use header::{
-    Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION as WIRE_VERSION, address_of,
-};
+pub use header::{Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION_OFFSET, address_of};
 pub(crate) use header::{Header, Incarnation, new_incarnation};
 pub(crate) use packer::Packer;
 pub use packer::Transmit;
 pub use seal::{KEYS_MAX, Key, Keys, Rejection};
+pub(crate) use version::LAST_SILENT_VERSION;
+pub use version::{Versions, WIRE_VERSION, is_version_query};
 
 /// Machines leave room here for the tag that sealing adds.
 const TRAILER_BYTES: usize = 16;
@@ -25,6 +27,6 @@ pub(crate) const DATAGRAM_BYTES_MIN: u16 = 512;
 /// Splits a datagram that is in clear into its header and its frames.
 pub(crate) fn open(datagram: &[u8], direction: Direction) -> Option<(Header, Frames<'_>)> {
     let mut body = &datagram[..datagram.len().checked_sub(TRAILER_BYTES)?];
-    let header = Header::parse(&mut body).filter(|header| header.direction == direction)?;
+    let header = Header::read(&mut body).filter(|header| header.direction == direction)?;
     Some((header, Frames::new(body)))
 }

@@ -11,8 +11,8 @@ use aegis::aegis256::Aegis256;
 use arrayvec::ArrayVec;
 
 use super::field::Field;
-use super::header::{SALT_PLACES, VERSION};
-use super::{Address, Direction, Header, TRAILER_BYTES, Transmit};
+use super::header::SALT_PLACES;
+use super::{Address, Direction, Header, TRAILER_BYTES, Transmit, Versions, is_version_query};
 use crate::MTU_RANGE;
 
 /// 256 random bits.
@@ -33,7 +33,7 @@ pub struct Keys(ArrayVec<Key, KEYS_MAX>);
 /// Why a datagram was not opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
-    /// It looks like this protocol, of that other version.
+    /// It is not authentic either, but looks like this protocol in that other version.
     Version(u8),
     /// It was not sealed with one of these keys for this host, or has been changed since.
     Unauthentic,
@@ -66,7 +66,7 @@ impl Keys {
         let remote = transmit.remote;
         for datagram in transmit.datagrams_mut() {
             write_salt(datagram, salt);
-            let header = Header::parse(&mut &*datagram).expect("a machine packed it");
+            let header = Header::read(&mut &*datagram).expect("a machine packed it");
             let (head, body, tag) = split(datagram);
             let cipher = Aegis256::new(&self.0[0], &nonce(&header));
             *tag = cipher.encrypt_in_place(body, &associated(head, &header, remote));
@@ -75,13 +75,15 @@ impl Keys {
 
     /// Decrypts `sealed` into `room`, and returns it for a machine. `names` are the addresses by
     /// which callers may know this host. Nothing of a datagram that fails is given out.
+    ///
+    /// Every version is sealed alike, so the result may be of one that the host does not speak.
     pub fn open<'a>(
         &self,
         sealed: &[u8],
         names: impl Iterator<Item = SocketAddr>,
         room: &'a mut Vec<u8>,
     ) -> Result<(Address, &'a [u8]), Rejection> {
-        let header = header_of(sealed)?;
+        let header = header_of(sealed).ok_or(Rejection::Unauthentic)?;
         let tries = if header.direction == Direction::ToServer { usize::MAX } else { 1 };
         for name in names.take(tries) {
             for key in &self.0 {
@@ -96,7 +98,7 @@ impl Keys {
                 }
             }
         }
-        Err(Rejection::Unauthentic)
+        Err(reject(header.version, sealed))
     }
 }
 
@@ -107,13 +109,16 @@ impl fmt::Debug for Keys {
     }
 }
 
-/// Every version starts with its number and the direction. Few numbers are believed, so that
-/// noise is seldom taken for one.
-fn header_of(sealed: &[u8]) -> Result<Header, Rejection> {
-    match *sealed {
-        _ if !DATAGRAM_BYTES.contains(&sealed.len()) => Err(Rejection::Unauthentic),
-        [version @ 1..16, 1 | 2, ..] if version != VERSION => Err(Rejection::Version(version)),
-        _ => Header::parse(&mut &*sealed).ok_or(Rejection::Unauthentic),
+fn header_of(sealed: &[u8]) -> Option<Header> {
+    Header::read(&mut &*sealed).filter(|_| DATAGRAM_BYTES.contains(&sealed.len()))
+}
+
+/// Few numbers are believed of a stranger, so that noise is seldom taken for a version.
+fn reject(version: u8, sealed: &[u8]) -> Rejection {
+    let is_other = (1..16).contains(&version) && !Versions::default().contains(version);
+    match is_other && !is_version_query(sealed) {
+        true => Rejection::Version(version),
+        false => Rejection::Unauthentic,
     }
 }
 
@@ -165,7 +170,7 @@ fn associated(head: &[u8], header: &Header, to: SocketAddr) -> [u8; Header::BYTE
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::Packer;
+    use crate::wire::{Packer, WIRE_VERSION};
 
     const OLD: Key = [1; 32];
     const NEW: Key = [2; 32];
@@ -248,8 +253,8 @@ mod tests {
     #[test]
     fn another_version_is_told_from_noise() {
         let (_, mut sealed) = sealed(&[NEW], Header::first(9, 0, 0));
-        sealed[0] = VERSION + 1;
-        assert_eq!(open(&[NEW], &sealed, &[server(1)]), Err(Rejection::Version(VERSION + 1)));
+        sealed[0] = WIRE_VERSION + 1;
+        assert_eq!(open(&[NEW], &sealed, &[server(1)]), Err(Rejection::Version(WIRE_VERSION + 1)));
         sealed[1] = 0;
         assert_eq!(open(&[NEW], &sealed, &[server(1)]), Err(Rejection::Unauthentic));
     }

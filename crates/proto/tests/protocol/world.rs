@@ -277,6 +277,11 @@ impl World {
         self.host = Host::new(self.settings, LANES, &mut self.random);
     }
 
+    pub(crate) fn restart_server_as(&mut self, versions: Versions) {
+        self.settings.versions = versions;
+        self.restart_server();
+    }
+
     pub(crate) fn is_answered(&self, call: usize) -> bool {
         matches!(self.records[call].ending, Some((_, Ending::Response(Status::Ok, _))))
     }

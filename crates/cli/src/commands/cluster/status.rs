@@ -32,7 +32,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     // With the wrong secret every server is silent, and nothing can be said of any.
     let may_be_secret = |(_, why): &&(_, Silence)| match why {
         Silence::NotListening => false,
-        Silence::Deaf => true,
+        Silence::Deaf | Silence::WireVersion(_) => true,
         Silence::Unreachable => survey.servers.is_empty(),
     };
     let doubt = silences.iter().find(may_be_secret);

@@ -1,0 +1,45 @@
+//! Versions of the wire format. `docs/protocol.md` says how two hosts agree on one.
+
+use super::field::Field;
+use super::{Header, TRAILER_BYTES};
+
+/// The newest version that this release speaks.
+pub const WIRE_VERSION: u8 = 11;
+
+/// A host of this version ignores every other, where later ones answer with their own. It can be
+/// told from a host with another secret only by a [query](is_version_query) in its version.
+pub(crate) const LAST_SILENT_VERSION: u8 = 10;
+
+/// The versions that a host speaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Versions {
+    /// The one in which it first calls a server of which it knows nothing.
+    pub oldest: u8,
+    /// The one that it prefers.
+    pub newest: u8,
+}
+
+/// Those of this release.
+impl Default for Versions {
+    fn default() -> Self {
+        Self { oldest: 11, newest: WIRE_VERSION }
+    }
+}
+
+impl Versions {
+    /// Whether `version` is one of them.
+    pub fn contains(self, version: u8) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    /// If a peer that speaks `version` has any of them, it has this one.
+    pub(crate) fn nearest_to(self, version: u8) -> u8 {
+        version.clamp(self.oldest, self.newest)
+    }
+}
+
+/// Whether `datagram` has no frames. Such a one only asks whether its receiver has the version that
+/// it names, so it says nothing of its sender's.
+pub fn is_version_query(datagram: &[u8]) -> bool {
+    datagram.len() == Header::BYTES + TRAILER_BYTES
+}
