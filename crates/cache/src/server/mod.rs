@@ -32,6 +32,7 @@
 mod answers;
 #[cfg(test)]
 pub(crate) mod children;
+mod commit_watch;
 mod config;
 pub(crate) mod disk;
 mod driver;
@@ -234,6 +235,7 @@ impl Server {
         !self.may_lack_replicas()
             && !self.needs_restart()
             && self.has_disk_room()
+            && self.stalled_shards().next().is_none()
             && members.all(|slot| status::is_ready(&self.shared, slot))
     }
 

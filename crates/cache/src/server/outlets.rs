@@ -132,7 +132,9 @@ impl Surroundings for Outlets {
         };
         if now >= published.status_at || slot.status.load().as_ref().is_some_and(is_outdated) {
             published.status_at = now + STATUS_INTERVAL;
-            slot.status.store(Some(Arc::new(replica.status(now))));
+            let status = replica.status(now);
+            slot.commits.note(&status, now);
+            slot.status.store(Some(Arc::new(status)));
         }
         let until = if slot.awaits_founded_map() { Time::ZERO } else { replica.readable_until() };
         slot.readable_until_ns.store(until.as_nanos() as u64, Ordering::Release);

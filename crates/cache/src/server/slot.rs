@@ -9,6 +9,7 @@ use crossbeam_utils::CachePadded;
 use oncue_store::wire::NO_RANK;
 use oncue_store::{Epoch, Latest, Roster, Status, View, WRITE_WEIGHT_BYTES};
 
+use super::commit_watch::CommitWatch;
 use crate::wire::{Methods, Whereabouts};
 use crate::{CacheEntry, ServerEntry, ShardMap};
 
@@ -43,6 +44,7 @@ pub(super) struct Slot {
     pub(super) chunks_written: AtomicU64,
     /// `None` if there is no replica here, or it has stopped.
     pub(super) status: ArcSwapOption<Status>,
+    pub(super) commits: CommitWatch,
 }
 
 impl Slot {
@@ -65,6 +67,7 @@ impl Slot {
             is_saving_snapshot: AtomicBool::new(false),
             chunks_written: AtomicU64::new(0),
             status: ArcSwapOption::empty(),
+            commits: CommitWatch::default(),
         }
     }
 

@@ -77,6 +77,34 @@ fn a_value_is_not_read_past_its_time_while_no_disk_takes_the_tick() {
     wait_until("it is gone", || look("brief") == "EN\r\n");
 }
 
+/// Its own log is sound, and it hears its followers, so it goes on answering reads.
+#[test]
+fn a_leader_is_not_ready_while_it_cannot_commit() {
+    if !require(Need::LoopDevice) {
+        return;
+    }
+    let folder = Scratch::new().unwrap();
+    let volumes = ["s0", "s1", "s2"].map(|name| Volume::on_device(folder.path().join(name)));
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let set = || oncue(&["set", "key", "value", "--map", &cluster.map, "--timeout-ms=200"]);
+    wait_until("it is saved", || set().status.success());
+    let leads = |server: &usize| {
+        let metrics = cluster.http(*server, "/metrics");
+        metrics.lines().any(|it| it.starts_with("oncue_replica_leads{") && it.ends_with(" 1"))
+    };
+    let leader = (0..3).cycle().take(3000).find(leads).expect("a server leads");
+    volumes[(leader + 1) % 3].frozen_during(|| {
+        volumes[(leader + 2) % 3].frozen_during(|| {
+            assert!(!set().status.success());
+            wait_until("it says why it is not ready", || {
+                let page = cluster.http(leader, "/ready");
+                !is_ok(&page) && page.contains("default/0 cannot commit its writes")
+            });
+        });
+    });
+    wait_until("all are ready", || (0..3).all(|server| is_ok(&cluster.http(server, "/ready"))));
+}
+
 /// One shard, so that the servers that are asked about and broken are both followers.
 #[test]
 fn a_follower_cannot_stop_while_the_other_is_away() {

@@ -66,9 +66,13 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
     let is_full = !server.has_disk_room();
     let troubled = server.status().into_iter().filter(|replica| is_full || !replica.ready);
     let full = is_full.then(|| "its disk is full; delete keys, or free space\n".into());
-    Err(unavailable(
-        doubt.into_iter().chain(full).chain(troubled.map(|it| format!("{it}\n"))).collect(),
-    ))
+    let stalled = server.stalled_shards().map(|(cache, shard)| {
+        format!(
+            "{cache}/{shard} cannot commit its writes; check its other servers and the network\n"
+        )
+    });
+    let reasons = doubt.into_iter().chain(full).chain(stalled);
+    Err(unavailable(reasons.chain(troubled.map(|it| format!("{it}\n"))).collect()))
 }
 
 async fn can_stop(State(running): State<Shared>) -> Result<&'static str, Unavailable> {
