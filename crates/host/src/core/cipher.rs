@@ -48,7 +48,7 @@ impl Cipher {
         let opened = self.keys.load().open(sealed, names, &mut self.room);
         match opened {
             Err(rejection) => self.warnings.note(arrival, rejection, figures),
-            // It still goes to its machine, since a server answers it with a version that it speaks.
+            // Another version still goes to its machine, since a server answers it with its own.
             Ok((address, datagram)) => {
                 let version = datagram[VERSION_OFFSET];
                 if !self.warnings.versions.contains(version) && !is_version_query(datagram) {

@@ -132,7 +132,7 @@ pub(super) fn mtu(machine: &Machine) -> Option<Finding> {
     let mtu = machine.number(format!("sys/class/net/{interface}/mtu"))?;
     let used = machine.configured_mtu.unwrap_or(Config::new(([0; 4], 0).into()).mtu);
     Finding::new(
-        mtu >= used,
+        mtu >= used as u64,
         format!("{interface} carries {mtu} bytes, and `mtu` is {used}"),
         format!("hosts would keep probing for more; set `mtu = {mtu}`, and give doctor --config"),
     )
