@@ -12,6 +12,9 @@ use crate::listed::{File, List};
 use crate::{Error, Hosts, Shards};
 
 /// Where services are looked up: etcd, a file or DNS. A program is the same for all three.
+///
+/// Open it once in a process. It and its clones share one connection to etcd, one lease and one
+/// watch.
 #[derive(Clone)]
 pub struct Names(Source);
 

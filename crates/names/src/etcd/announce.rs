@@ -2,32 +2,19 @@
 
 use std::cell::Cell;
 use std::net::SocketAddr;
-use std::sync::Weak;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use oncue::Serving;
-use oncue_etcd::api::{self, Client, Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
+use oncue_etcd::api::{self, Client, Compare, CompareOp, Event, KeyValue, PutOptions, Txn, TxnOp};
 
-use super::division::{Division, Occasion};
+use super::division::{self, Division, Occasion};
 use super::follow::shards;
-use super::{LEASE_TIME, Registry};
+use super::watcher::{Listener, Subscription};
+use super::{LEASE_TIME, Lease, Registry};
 use crate::{Error, Shards};
-
-/// A host that is stopping waits no longer for etcd. It tells its callers itself as it drains.
-const WITHDRAW_TIME_MAX: Duration = Duration::from_secs(1);
-
-/// Dropping it sends the keeper a channel, which that closes once it has withdrawn the host.
-pub(crate) struct Lease(mpsc::SyncSender<mpsc::SyncSender<()>>);
-
-impl Drop for Lease {
-    fn drop(&mut self) {
-        let (done, wait) = mpsc::sync_channel(0);
-        if self.0.send(done).is_ok() {
-            let _ = wait.recv_timeout(WITHDRAW_TIME_MAX);
-        }
-    }
-}
 
 impl Registry {
     pub(crate) fn announce(
@@ -37,79 +24,95 @@ impl Registry {
         shards: Shards,
         serving: Weak<Serving>,
     ) -> Result<Lease, Error> {
-        let prefix = self.prefix(service);
-        let mut keeper = Keeper {
-            registry: self.clone(),
-            key: format!("{prefix}{address}"),
+        let (prefix, is_in_doubt) = (self.prefix(service), Arc::default());
+        let keys = [format!("{prefix}{address}"), format!("{prefix}{}", division::KEY)];
+        let lease = self.keeper.add(Entry {
+            key: keys[0].clone(),
             prefix,
             shards,
             serving,
-            lease: Cell::default(),
+            is_in_doubt: Arc::clone(&is_in_doubt),
+            checked_on: Cell::default(),
             has_written: Cell::default(),
             division: Cell::default(),
-            is_troubled: false,
-        };
-        keeper.renew(Occasion::Change);
-        let (stop, stops) = mpsc::sync_channel(1);
-        crate::spawn("oncue-announce", move || {
-            let pause = || (LEASE_TIME / 4).mul_f64(rand::random_range(0.75..1.25));
-            loop {
-                match stops.recv_timeout(pause()) {
-                    Err(RecvTimeoutError::Timeout) => keeper.renew(Occasion::Returning),
-                    _done => return keeper.withdraw(),
-                }
-            }
-        })?;
-        Ok(Lease(stop))
+        });
+        for key in keys {
+            self.watcher.add(Subscription::new(key, Alarm(Arc::downgrade(&is_in_doubt))))?;
+        }
+        Ok(lease)
     }
 }
 
-struct Keeper {
-    registry: Registry,
+/// Has an entry checked at the next renewal. Callers have heard of a new division by then, so no
+/// host declines one that is only a moment behind.
+struct Alarm(Weak<AtomicBool>);
+
+impl Listener for Alarm {
+    fn is_wanted(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    fn replace(&mut self, _: &[KeyValue]) {
+        self.0.upgrade().inspect(|is_in_doubt| is_in_doubt.store(true, SeqCst));
+    }
+
+    fn change(&mut self, _: &Event) {
+        self.replace(&[]);
+    }
+}
+
+/// One announcement.
+pub(super) struct Entry {
+    pub(super) key: String,
     prefix: String,
-    key: String,
     shards: Shards,
     /// It ends with the announcement, which this may outlast for as long as etcd is silent.
     serving: Weak<Serving>,
-    /// It is noted before it is used, since a write that times out may still be applied.
-    lease: Cell<Option<i64>>,
+    /// Its key, or that of the division, has changed since the last check began.
+    is_in_doubt: Arc<AtomicBool>,
+    /// The process's lease at the last check, if that succeeded.
+    checked_on: Cell<Option<i64>>,
     /// Until then, another's key at this address is that of a host which had it earlier.
     has_written: Cell<bool>,
     division: Cell<Division>,
-    is_troubled: bool,
 }
 
-impl Keeper {
-    /// Replaces a lease that has run out, and a key that has been deleted or overwritten.
-    fn renew(&mut self, occasion: Occasion) {
-        let result = self.registry.0.call(async |mut client| {
-            let lease = self.live_lease(&mut client).await?;
-            let found = client.get(&*self.key, None).await?;
-            let is_sound = |pair: &KeyValue| self.is_sound(pair, lease);
-            if self.has_written.get() && found.kvs().iter().any(is_sound) {
-                return self.settle(&mut client, Occasion::Routine).await;
-            }
+impl Entry {
+    pub(super) fn doubt(&self) {
+        self.is_in_doubt.store(true, SeqCst);
+    }
+
+    pub(super) fn needs_check(&self, lease: i64) -> bool {
+        self.is_in_doubt.load(SeqCst)
+            || self.checked_on.get() != Some(lease)
+            || self.division.get().needs_look(Instant::now())
+    }
+
+    /// Replaces a key that has been deleted or overwritten, and learns which division is in use.
+    pub(super) async fn check(
+        &self,
+        client: &mut Client,
+        lease: i64,
+        occasion: Occasion,
+    ) -> Result<(), api::Error> {
+        self.is_in_doubt.store(false, SeqCst);
+        self.checked_on.set(None);
+        let found = client.get(&*self.key, None).await?;
+        if self.has_written.get() && found.kvs().iter().any(|it| self.is_sound(it, lease)) {
+            self.settle(client, Occasion::Routine).await?;
+        } else {
             // The first look keeps callers with the division that was here before this host.
-            self.settle(&mut client, Occasion::Returning).await?;
+            self.settle(client, Occasion::Returning).await?;
             client.put(&*self.key, encode(&self.shards), on(lease)).await?;
-            self.settle(&mut client, occasion).await?;
+            self.settle(client, occasion).await?;
             self.has_written.set(true);
-            Ok(())
-        });
-        if let Some(serving) = self.serving.upgrade().filter(|_| result.is_ok()) {
+        }
+        self.checked_on.set(Some(lease));
+        if let Some(serving) = self.serving.upgrade() {
             // A caller that cannot reach etcd may still use a division that the others have left.
             serving.require_changes(self.division.get().changes_needed(self.shards.count));
         }
-        match (&result, std::mem::replace(&mut self.is_troubled, result.is_err())) {
-            (Err(error), false) => {
-                tracing::warn!(
-                    self.key,
-                    "cannot announce this host, and will keep trying: {error}"
-                );
-            }
-            (Ok(()), true) => tracing::info!(self.key, "this host is announced"),
-            _ => {}
-        }
+        Ok(())
     }
 
     /// A later announcement of this address is left alone, or the two would take turns.
@@ -123,35 +126,16 @@ impl Keeper {
 
     /// A key that vanishes may only have lost its lease, so callers are slow to believe that. A
     /// host that leaves says instead that it serves nothing, and lets that run out. It says nothing
-    /// over a later announcement of its address.
-    fn withdraw(&self) {
-        let Some(held) = self.lease.get() else { return };
+    /// over a later announcement of its address, which is not on the lease `held`.
+    pub(super) async fn withdraw(&self, client: &mut Client, held: i64) -> Result<(), api::Error> {
         let nothing = encode(&Shards::of(self.shards.count, []));
-        let result = self.registry.0.call(async |mut client| {
-            let lease = client.lease_grant(LEASE_TIME.as_secs() as i64, None).await?.id();
-            let write = || [TxnOp::put(&*self.key, &*nothing, on(lease))];
-            // A key that is gone counts as having no lease.
-            let is_on = |lease| [Compare::lease(&*self.key, CompareOp::Equal, lease)];
-            let if_gone = TxnOp::txn(Txn::new().when(is_on(0)).and_then(write()));
-            client.txn(Txn::new().when(is_on(held)).and_then(write()).or_else([if_gone])).await?;
-            self.settle(&mut client, Occasion::Change).await
-        });
-        if let Err(error) = result {
-            tracing::info!(self.key, "this host stays listed until its lease ends: {error}");
-        }
-    }
-
-    async fn live_lease(&self, client: &mut Client) -> Result<i64, api::Error> {
-        if let Some(lease) = self.lease.get() {
-            match client.lease_keep_alive(lease).await {
-                Err(api::Error::LeaseKeepAliveError(_)) => {}
-                // Any other failure says nothing of the lease.
-                result => return result.map(|_| lease),
-            }
-        }
         let lease = client.lease_grant(LEASE_TIME.as_secs() as i64, None).await?.id();
-        self.lease.set(Some(lease));
-        Ok(lease)
+        let write = || [TxnOp::put(&*self.key, &*nothing, on(lease))];
+        // A key that is gone counts as having no lease.
+        let is_on = |lease| [Compare::lease(&*self.key, CompareOp::Equal, lease)];
+        let if_gone = TxnOp::txn(Txn::new().when(is_on(0)).and_then(write()));
+        client.txn(Txn::new().when(is_on(held)).and_then(write()).or_else([if_gone])).await?;
+        self.settle(client, Occasion::Change).await
     }
 
     async fn settle(&self, client: &mut Client, occasion: Occasion) -> Result<(), api::Error> {

@@ -8,12 +8,12 @@ use std::time::Instant;
 use oncue_etcd::api::{self, Client, Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 
-use super::LEASE_TIME;
 use super::follow::{host, shards};
+use super::{LEASE_TIME, listing_delay};
 use crate::SHARDS_MAX;
 use crate::table::{Listing, best_count};
 
-const KEY: &str = "shards";
+pub(super) const KEY: &str = "shards";
 
 pub(super) fn is_key(pair: &KeyValue) -> bool {
     pair.key_str().is_ok_and(|key| key.rsplit('/').next() == Some(KEY))
@@ -54,7 +54,7 @@ impl Told {
 /// Why a host looks at the key.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Occasion {
-    /// It is renewing its lease.
+    /// Its own key is in place.
     Routine,
     /// It has found its own key gone. Those of others may be, too.
     Returning,
@@ -69,9 +69,15 @@ pub(super) struct Division {
     agreed: Option<Agreed>,
     /// Since when that division has had more gaps than another.
     behind_since: Option<Instant>,
+    /// When to look whether the hosts in use have died, if this one is waiting to be used.
+    look_at: Option<Instant>,
 }
 
 impl Division {
+    pub(super) fn needs_look(self, now: Instant) -> bool {
+        self.look_at.is_some_and(|look_at| look_at <= now)
+    }
+
     /// The fewest changes that a caller must have heard of to be right in using this number of
     /// shards. Callers hear of a change before hosts do, so one that knows more is believed.
     pub(super) fn changes_needed(self, count: usize) -> u32 {
@@ -86,11 +92,11 @@ impl Division {
         occasion: Occasion,
     ) -> Result<(), api::Error> {
         let key = format!("{prefix}{KEY}");
-        // Only the hosts that are waiting to be used list all the keys at every renewal.
+        // Only the hosts that are waiting to be used list all the keys as a routine.
         if occasion == Occasion::Routine {
             let found = client.get(&*key, None).await?.kvs().iter().find_map(agreed);
             if found == self.agreed && found.is_none_or(|it| it.count == own) {
-                self.behind_since = None;
+                (self.behind_since, self.look_at) = (None, None);
                 return Ok(());
             }
         }
@@ -100,13 +106,15 @@ impl Division {
             let listing = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?))).collect();
             let found = pairs.iter().find_map(agreed);
             let next = self.next(Instant::now(), (&listing, found), own, occasion);
+            let is_waiting = next.or(self.agreed).is_some_and(|it| it.count != own);
+            self.look_at = is_waiting.then(|| Instant::now() + listing_delay(pairs.len()));
             let Some(next) = next else { return Ok(()) };
             let revision = pairs.iter().find(|it| is_key(it)).map_or(0, KeyValue::mod_revision);
             let unchanged = Compare::mod_revision(&*key, CompareOp::Equal, revision);
             let write =
                 [TxnOp::put(&*key, toml::to_string(&next).expect("it is plain numbers"), None)];
             if client.txn(Txn::new().when([unchanged]).and_then(write)).await?.succeeded() {
-                *self = Self { agreed: Some(next), behind_since: None };
+                (self.agreed, self.behind_since) = (Some(next), None);
                 return Ok(());
             }
         }

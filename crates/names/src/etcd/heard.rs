@@ -30,6 +30,10 @@ impl Heard {
         self.lapsed_at.entry(host).or_insert(now);
     }
 
+    pub(super) fn has_any_lapsed(&self) -> bool {
+        !self.lapsed_at.is_empty()
+    }
+
     /// Takes all the keys that etcd has.
     pub(super) fn replace(&mut self, now: Instant, all: Listing) {
         Vec::from_iter(self.hosts.keys().copied()).into_iter().for_each(|it| self.lapse(now, it));

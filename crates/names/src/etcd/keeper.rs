@@ -1,0 +1,179 @@
+//! The one lease that holds all of a process's keys, and the thread that renews it.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::time::{Duration, Instant};
+
+use oncue_etcd::api::{self, Client, LeaseKeepAliveStream, LeaseKeeper};
+use oncue_etcd::{Backoff, ErrorKind, Etcd};
+
+use super::announce::Entry;
+use super::division::Occasion;
+use super::watcher::Watcher;
+use super::{LEASE_TIME, renewal_wait, retry_wait};
+use crate::Error;
+
+/// A host that is stopping waits no longer for etcd. It tells its callers itself as it drains.
+const WITHDRAW_TIME_MAX: Duration = Duration::from_secs(1);
+
+enum Order {
+    Add(u64, Box<Entry>),
+    Withdraw(u64),
+}
+
+/// The thread closes an order's channel once it has carried that out. An entry has only two orders,
+/// and the first is waited for, which bounds the queue.
+#[derive(Clone)]
+pub(super) struct Keeper(Sender<(Order, SyncSender<()>)>);
+
+/// One entry's place on the lease. Dropping it withdraws the entry.
+pub(crate) struct Lease(Keeper, u64);
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.0.order(Order::Withdraw(self.1), WITHDRAW_TIME_MAX);
+    }
+}
+
+impl Keeper {
+    /// The thread ends with the last clone and the last [`Lease`].
+    pub(super) fn start(watcher: Arc<Watcher>) -> Result<Self, Error> {
+        let (sender, orders) = mpsc::channel();
+        crate::spawn("oncue-announce", move || Holder::default().run(&watcher.etcd, &orders))?;
+        Ok(Self(sender))
+    }
+
+    /// Blocks for one try.
+    pub(super) fn add(&self, entry: Entry) -> Lease {
+        let id = rand::random();
+        self.order(Order::Add(id, entry.into()), Duration::MAX);
+        Lease(self.clone(), id)
+    }
+
+    fn order(&self, order: Order, patience: Duration) {
+        let (done, wait) = mpsc::sync_channel(0);
+        if self.0.send((order, done)).is_ok() {
+            let _ = wait.recv_timeout(patience);
+        }
+    }
+}
+
+/// The keeper's thread.
+#[derive(Default)]
+struct Holder {
+    /// Oldest first, by their ids. Of those that have one key, only the last counts.
+    entries: Vec<(u64, Box<Entry>)>,
+    /// Withdrawals that etcd has yet to hear of, by their keys. The lease would keep them listed.
+    leaving: BTreeMap<String, Box<Entry>>,
+    /// It is noted before it is used, since a write that times out may still be applied.
+    lease: Cell<Option<i64>>,
+    /// A message on an open stream costs etcd much less than a call.
+    stream: Cell<Option<(LeaseKeeper, LeaseKeepAliveStream)>>,
+    backoff: Backoff,
+    is_troubled: bool,
+}
+
+impl Holder {
+    fn run(mut self, etcd: &Etcd, orders: &Receiver<(Order, SyncSender<()>)>) {
+        let mut renew_at = Instant::now();
+        loop {
+            let is_idle = self.entries.is_empty();
+            let wait = if is_idle { Duration::MAX } else { renew_at - Instant::now() };
+            match orders.recv_timeout(wait) {
+                Ok((Order::Add(id, entry), _done)) => {
+                    self.leaving.remove(&entry.key);
+                    self.entries.push((id, entry));
+                    renew_at = self.renew(etcd, Some(id));
+                }
+                Ok((Order::Withdraw(id), _done)) => self.withdraw(etcd, id),
+                Err(RecvTimeoutError::Timeout) => renew_at = self.renew(etcd, None),
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    /// Returns when to renew again. `new` is the id of an entry that has just come.
+    fn renew(&mut self, etcd: &Etcd, new: Option<u64>) -> Instant {
+        let result = self.renew_and_check(etcd, new).and_then(|()| self.finish_withdrawals(etcd));
+        match (&result, std::mem::replace(&mut self.is_troubled, result.is_err())) {
+            (Err(error), false) => {
+                tracing::warn!("cannot announce this host, and will keep trying: {error}");
+            }
+            (Ok(()), true) => {
+                tracing::info!("this host is announced");
+                self.backoff.reset();
+            }
+            _ => {}
+        }
+        let wait = result.err().map(|error| retry_wait(&mut self.backoff, &error));
+        Instant::now() + wait.unwrap_or_else(renewal_wait)
+    }
+
+    fn renew_and_check(&self, etcd: &Etcd, new: Option<u64>) -> Result<(), oncue_etcd::Error> {
+        let lease = etcd.call(async |mut client| self.live_lease(&mut client).await)?;
+        let (mut keys, mut result) = (BTreeSet::new(), Ok(()));
+        let latest = self.entries.iter().rev().filter(|(_, entry)| keys.insert(&entry.key));
+        for (id, entry) in latest.filter(|(_, entry)| entry.needs_check(lease)) {
+            let occasion = if new == Some(*id) { Occasion::Change } else { Occasion::Returning };
+            // Many checks at a slow etcd would outlast one renewal.
+            let checked = etcd.call(async |mut client| {
+                let lease = self.live_lease(&mut client).await?;
+                entry.check(&mut client, lease, occasion).await
+            });
+            match checked {
+                // etcd may refuse only this service's keys.
+                Err(error) if error.kind() == ErrorKind::Refused => result = Err(error),
+                checked => checked?,
+            }
+        }
+        result
+    }
+
+    /// Renews the lease, or replaces one that has run out.
+    async fn live_lease(&self, client: &mut Client) -> Result<i64, api::Error> {
+        if let Some((mut sender, mut answers)) = self.stream.take()
+            && sender.keep_alive().await.is_ok()
+            && answers.message().await.is_ok_and(|it| it.is_some_and(|it| it.ttl() > 0))
+        {
+            let lease = sender.id();
+            self.stream.set(Some((sender, answers)));
+            return Ok(lease);
+        }
+        if let Some(lease) = self.lease.get() {
+            match client.lease_keep_alive(lease).await {
+                Err(api::Error::LeaseKeepAliveError(_)) => {}
+                // Any other failure says nothing of the lease.
+                stream => {
+                    self.stream.set(Some(stream?));
+                    return Ok(lease);
+                }
+            }
+        }
+        let lease = client.lease_grant(LEASE_TIME.as_secs() as i64, None).await?.id();
+        self.lease.set(Some(lease));
+        Ok(lease)
+    }
+
+    fn withdraw(&mut self, etcd: &Etcd, id: u64) {
+        let Some((_, entry)) = self.entries.extract_if(.., |it| it.0 == id).next() else { return };
+        if let Some((_, other)) = self.entries.iter().rfind(|it| it.1.key == entry.key) {
+            other.doubt();
+        } else {
+            self.leaving.insert(entry.key.clone(), entry);
+            // The next renewal tries again, and reports a failure.
+            let _ = self.finish_withdrawals(etcd);
+        }
+    }
+
+    fn finish_withdrawals(&mut self, etcd: &Etcd) -> Result<(), oncue_etcd::Error> {
+        while let Some(first) = self.leaving.first_entry() {
+            if let Some(lease) = self.lease.get() {
+                etcd.call(async |mut client| first.get().withdraw(&mut client, lease).await)?;
+            }
+            first.remove();
+        }
+        Ok(())
+    }
+}
