@@ -139,6 +139,7 @@ fn attend(
     lodging.move_in(&tenancy, Time::from_nanos(started_at_ns).min(oncue_host::now()));
     tracing::info!(service = lodging.name, pid = peer.pid(), "attached");
     listen(socket, lodging, &tenancy, &mut buffer);
+    // Its line may not be cut yet, and a process that is released exits. This one is to come back.
     lodging.move_out(&tenancy);
     Ok(())
 }
@@ -165,7 +166,11 @@ fn choose<'a>(
 fn listen(socket: &UnixStream, lodging: &Lodging, tenancy: &Arc<Tenancy>, buffer: &mut Vec<u8>) {
     while !tenancy.is_over() {
         match line::read(socket, buffer) {
-            Ok(ToHost::Leave) => lodging.move_out(tenancy),
+            Ok(ToHost::Leave) => {
+                if lodging.move_out(tenancy) {
+                    tenancy.release();
+                }
+            }
             Ok(message) => match tenancy.obey(message, None) {
                 Ok(()) => {}
                 Err(_) => tenancy.evict("it said something out of turn"),

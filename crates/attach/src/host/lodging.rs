@@ -69,12 +69,10 @@ impl Lodging {
         tenancy.line.tell(&ToService::Attached);
     }
 
-    pub(super) fn move_out(&self, tenancy: &Arc<Tenancy>) {
+    /// Returns whether requests were going to it.
+    pub(super) fn move_out(&self, tenancy: &Arc<Tenancy>) -> bool {
         let current = self.current.load_full().filter(|lease| Arc::ptr_eq(&lease.0, tenancy));
-        if let Some(lease) = &current {
-            self.current.compare_and_swap(lease, None);
-            tenancy.release();
-        }
+        current.map(|lease| self.current.compare_and_swap(&lease, None)).is_some()
     }
 }
 
