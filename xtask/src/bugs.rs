@@ -46,7 +46,7 @@ enum Verdict {
     Passed,
 }
 
-/// Runs the tests, and returns nextest's report. Each runs alone, since some need the whole machine.
+/// Runs the tests, and returns nextest's report. Each runs alone, since some need every core.
 fn try_out(tests: &[&str], skip_log: &Path) -> Result<String> {
     let mut run = crate::nextest::command("default")?;
     run.args(["--run-ignored=only", "--test-threads=1", "--status-level=pass", "--color=never"]);
