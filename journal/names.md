@@ -47,3 +47,25 @@ These are all the runs that were made, on a 32-vCPU guest with nothing else runn
 |---|---|---|---|---|---|---|
 | 32 | 300 | 2 and 1 | 1.3 to 1.6 ms | 1.9 to 2.6 ms | 6.4 ms | 0 |
 | 2 | 30 | 3 and 2 | 0.65 to 0.72 ms | 1.2 to 2.4 ms | 5.0 ms | 0 |
+
+## One lease and one watch for each process
+
+**The problem.** With 6,000 instances and 2,000 callers, one etcd took 10 cores and 9.9 GB, and the leases of 2,500 live hosts expired in 31 s. Each announcement had a lease
+and made three calls every 2.5 s. Each found service had a stream, a read every 2 s as a probe, and a whole listing every 30 s, which alone is 400,000 keys a second.
+
+| option | |
+|---|---|
+| One watch of all of `services/` | Not built. Every host would hear of every other: four times the events, and a wider permission. |
+| **One stream with a range for each service** | A host watches its own key and the division's, so it polls nothing. The probe is a progress request on the stream, and the lease is renewed on a stream that stays open. |
+| After a break, list everything at once | That is 12 million keys just when etcd is weakest. |
+| After a break, go on from the last revision, and check the count and the newest key | Not built. A restored etcd that has passed that revision again can match both and still differ. |
+| **Go on from the last revision, and list later**, at 50 keys a second for each caller | A small service is listed at once. A revision that has gone back, or was compacted, is too. |
+| Back off from a closed port too | It would break the promise that hosts are back within 3 s, and a refused connection costs etcd nothing. |
+
+A shared lease needed two new rules. A withdrawal that fails is tried again, since the lease no longer ends with it. And of two announcements of one address, only the later is written.
+The lease grew from 10 s to 20, so that a host which waits 8 s gets two tries. Callers now forget a lapsed host by a timer, where they did at the next listing, so a dead host is listed no longer than before.
+
+**Logins.** A call that gave up after 3 s threw its login away, and etcd hashed the password all the same. The login is now a future that the next call goes on waiting for, and a token is kept until etcd refuses it.
+8,000 passwords still take about 800 s of CPU after a restart, unless the tokens are JWTs.
+
+    cargo run --release -p oncue-names --example names_fleet -- 1000 6

@@ -50,7 +50,7 @@ fn renewal_wait() -> Duration {
     RENEWAL_WAIT_MAX.mul_f64(rand::random_range(0.75..1.0))
 }
 
-/// Trying an etcd that is down costs it nothing, so only one that is up is given more and more room.
+/// Trying an etcd that is down costs it nothing, so only one that is up is given ever more room.
 fn retry_wait(backoff: &mut Backoff, error: &oncue_etcd::Error) -> Duration {
     let wait = backoff.next_wait();
     if error.kind() == ErrorKind::Down { wait.min(renewal_wait()) } else { wait }
