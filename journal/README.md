@@ -37,6 +37,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.
 - [founding](founding.md): telling a new cluster from one whose disks are not mounted.
+- [joining-an-epoch](joining-an-epoch.md): ordering logs across epochs, and giving up no copy before its replacement is whole.
 - [restart-model](restart-model.md): searching that rule for holes, and what the search has to assume.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
 - [old-disks](old-disks.md): noticing that two disks have gone back.

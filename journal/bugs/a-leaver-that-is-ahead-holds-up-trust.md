@@ -6,8 +6,10 @@
 
 **Cause.** [The fix for newcomers](trust-passes-over-a-newcomer.md) took any longer log outside the roster for the last copy of a write. That holds for a newcomer, which is sent only what two members have. A leaver is sent entries as early as anyone.
 
-**Fix.** A leaver is passed over if a majority of the members answer with logs that are not known to be damaged or emptied, and the chosen one has all that the leaver knows to be committed. Its copy is set aside, and kept.
+**First fix.** A leaver was passed over if a majority of the members answered with logs that were not known to be damaged or emptied. If a member's disk had gone back unnoticed, or was half refilled, that gave up the last few writes.
 
-**Test.** `a_leaver_that_is_ahead_holds_up_a_choice_only_if_a_member_has_lost_something`.
+**Fix.** The chosen replica [copies the leaver's last entries](../joining-an-epoch.md) before it begins the epoch.
 
-**Cost.** If a member's disk went back unnoticed as well, `trust --force` gives up the last few writes, which only the leaver's copy in `set-aside/` then has.
+**Test.** `a_leaver_that_is_ahead_gives_its_last_entries_or_holds_up_the_choice`, `the_last_writes_of_a_leaver_are_copied_only_once_an_epoch_is_awaited`.
+
+**Cost.** `trust` fails if the two cannot reach each other, and the shard stays stopped until it is run again.

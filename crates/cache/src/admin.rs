@@ -40,6 +40,11 @@ pub struct ReplicaStatus {
     pub has_diverged: bool,
     /// The term and index of its last entry. Within an epoch, the greatest is the most advanced.
     pub log_end: (u64, u64),
+    /// The numbers of the earliest and the latest epoch in which that entry may have been written.
+    /// They differ only for an entry from disk format 11.
+    pub written_in: (u16, u16),
+    /// The first index from which it can still send entries.
+    pub log_start: u64,
     /// The index of the last entry that it applied.
     pub applied: u64,
     /// Entries that are known to be committed, and that it has not applied.
@@ -63,7 +68,7 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
-    /// The epoch, term and index of its last entry. The greatest marks the most advanced log.
+    /// Its epoch, and the term and index of its last entry.
     pub fn last_entry(&self) -> (Epoch, u64, u64) {
         (self.epoch, self.log_end.0, self.log_end.1)
     }

@@ -11,7 +11,7 @@ use futures_lite::future::block_on;
 use futures_util::future::join_all;
 use oncue::{Client, Outcome};
 use oncue_cache::{
-    CacheEntry, Disk, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
+    CacheEntry, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
 };
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
@@ -21,6 +21,7 @@ use crate::{Error, MapSource, invalid};
 
 /// How long a server has to take an epoch.
 pub(crate) const ORDER_TIME: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A shard that begins again with nothing may do so from an early copy of its map. Its roster skips
 /// this many versions, so that no server which is left over from before can know of a later one.
@@ -42,6 +43,8 @@ pub struct Choice {
     pub is_lossy: bool,
     /// The other replicas that answered and have data, as they were seen.
     pub others: Vec<ReplicaStatus>,
+    /// A replica that is moving in or out and has further entries, which are copied first.
+    pub donor: Option<ReplicaStatus>,
     /// What the map said of the shard. The choice is void if that changes.
     in_map: (Epoch, Roster),
     /// The latest that anyone knew, whose members were counted. The replica's own may be older.
@@ -149,36 +152,16 @@ pub fn choose(
     if can_go_on && !chosen.has_diverged {
         return decline("can go on by itself; wait, and look at its status again".into());
     }
-    let merit = |it: &ReplicaStatus| merit(it, all.clone());
-    // Of two logs that differ, each has writes that the other lacks.
-    let is_rival = |it: &ReplicaStatus| {
-        (it.has_diverged || chosen.has_diverged) && it.epoch == chosen.epoch && merit(chosen).0
-    };
-    // Damage may have cut a later epoch's log back to a part of this one, or left it later writes.
-    let may_be_part = |it: &ReplicaStatus| it.disk == Disk::Damaged && is_longer(chosen, it);
-    let is_better = |it: &ReplicaStatus| merit(it) > merit(chosen) && !may_be_part(it);
-    if let Some(better) = heard.iter().find(|it| is_better(it) && !is_rival(it)) {
+    let better = heard.iter().filter(|it| is_ahead(it, chosen) && !are_rivals(it, chosen));
+    if let Some(better) = better.max_by_key(|it| (it.written_in, it.log_end)) {
         return decline(format!("has a more advanced log on {}; trust that one", better.server));
     }
-    // A leaver is sent entries as early as the members, so on sound disks too it may be ahead. If a
-    // majority of those have lost nothing, what none of them has was never saved.
-    let is_only_early = |other: &ReplicaStatus| {
-        let is_sound = |it: &ReplicaStatus| {
-            it.epoch == other.epoch && it.disk != Disk::Damaged && it.log_end.1 > 0
-        };
-        let mut recorded = cache.shards[shard].iter().map(|&index| &map.servers[index].name);
-        recorded.any(|name| *name == other.server)
-            && heard.iter().filter(|it| is_sound(it)).count() > replicas / 2
-            && other.applied <= chosen.log_end.1
-    };
     // One that is moving in or out has no vote, but it may have the last copy of a write.
-    let others = all.clone().filter(|it| heard.iter().all(|member| member.server != it.server));
-    let mut others = others.filter(|it| !is_only_early(it));
-    if let Some(ReplicaStatus { server: other, .. }) = others.find(|it| merit(it) > merit(chosen)) {
-        return decline(format!(
-            "has a more advanced log on {other}, which it is moving to or from; stop {other}, save \
-             its keys with `oncue shard export`, and run `oncue cluster drain {other} --no-wait`"
-        ));
+    let movers = all.filter(|it| heard.iter().all(|member| member.server != it.server));
+    let donor =
+        movers.filter(|it| is_ahead(it, chosen)).max_by_key(|it| (it.written_in, it.log_end));
+    if let Some(donor) = donor.filter(|it| !can_extend(it, chosen)) {
+        return decline(advice_on(donor));
     }
     if heard.len() <= replicas / 2 || chosen.log_end.1 == 0 && !silent.is_empty() {
         let silent = silent.join(" or ");
@@ -186,24 +169,45 @@ pub fn choose(
             "has too few replicas; start {silent}, with an empty disk if need be"
         ));
     }
-    Choice::new(chosen, &heard, silent, in_map, roster)
-        .map_or_else(|| decline("has used up its epochs".into()), Ok)
+    match Choice::new(chosen, &heard, silent, in_map, roster) {
+        Some(choice) => Ok(Choice { donor: donor.cloned(), ..choice }),
+        None => decline("has used up its epochs".into()),
+    }
 }
 
-/// The greatest marks the most advanced log. A later epoch's log begins with an earlier one's, so a
-/// replica that was being filled, and may have only that, does not come first for its epoch alone.
-fn merit<'a>(
-    replica: &ReplicaStatus,
-    all: impl Iterator<Item = &'a ReplicaStatus>,
-) -> (bool, Epoch, (u64, u64)) {
-    let longer = all.filter(|it| replica.disk == Disk::Empty && is_longer(it, replica));
-    let epoch = longer.map(|it| it.epoch).fold(replica.epoch, Epoch::min);
-    (replica.log_end.1 > 0, epoch, replica.log_end)
+/// Whether one log is known to be more advanced than another. What counts is the epoch in which its
+/// last entry was written, and not the replica's, whose log may end before that epoch began.
+fn is_ahead(one: &ReplicaStatus, other: &ReplicaStatus) -> bool {
+    if one.epoch == other.epoch || one.log_end.1 == 0 || other.log_end.1 == 0 {
+        return one.log_end > other.log_end;
+    }
+    (one.written_in.0, one.log_end) > (other.written_in.1, other.log_end)
 }
 
-/// Whether, whatever their epochs, the other's log could be a start of this one's.
-fn is_longer(replica: &ReplicaStatus, other: &ReplicaStatus) -> bool {
-    replica.log_end.0 >= other.log_end.0 && replica.log_end.1 > other.log_end.1
+/// Whether two logs have forked, so that each may have saved writes that the other lacks. That is
+/// also so if two copies of the map have handed out one epoch's number.
+fn are_rivals(one: &ReplicaStatus, other: &ReplicaStatus) -> bool {
+    let earliest = one.written_in.0.max(other.written_in.0);
+    let are_twins =
+        one.epoch != other.epoch && [one, other].map(|it| it.epoch.number) == [earliest; 2];
+    (one.has_diverged || other.has_diverged || are_twins)
+        && earliest <= one.written_in.1.min(other.written_in.1)
+        && one.log_end.1.min(other.log_end.1) > 0
+}
+
+/// Whether `donor` still has all the entries that `chosen` may lack of its log.
+fn can_extend(donor: &ReplicaStatus, chosen: &ReplicaStatus) -> bool {
+    donor.epoch == chosen.epoch
+        && !are_rivals(donor, chosen)
+        && chosen.log_end.1 > 0
+        && donor.log_start <= chosen.applied + 1
+}
+
+fn advice_on(ReplicaStatus { server, .. }: &ReplicaStatus) -> String {
+    format!(
+        "has a more advanced log on {server}, which it is moving to or from; stop {server}, save \
+         its keys with `oncue shard export`, and run `oncue cluster drain {server} --no-wait`"
+    )
 }
 
 impl Choice {
@@ -222,18 +226,41 @@ impl Choice {
         let (epoch, is_lossy) = (latest.next(nonce)?, latest != Epoch::default());
         let others = heard.iter().filter(|it| it.server != replica.server && it.log_end.1 > 0);
         let others = others.copied().cloned().collect();
-        Some(Self { replica: replica.clone(), others, silent, is_lossy, in_map, roster, epoch })
+        let (replica, donor) = (replica.clone(), None);
+        Some(Self { replica, others, donor, silent, is_lossy, in_map, roster, epoch })
     }
 
-    /// Writes the epoch in the map, and cancels any move. It may be shown its own result.
+    /// The other replicas that answered, and whose logs are not known to be behind the chosen one.
+    pub fn rivals(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        let chosen = &self.replica;
+        self.others.iter().filter(move |it| {
+            let may_be_ahead =
+                (it.written_in.1, it.log_end) > (chosen.written_in.0, chosen.log_end);
+            are_rivals(it, chosen) || it.epoch != chosen.epoch && may_be_ahead
+        })
+    }
+
+    /// Writes the epoch in the map. It may be shown its own result.
+    fn record_epoch(&self, map: &mut ShardMap) -> Result<(), Error> {
+        let ReplicaStatus { cache: name, shard, .. } = &self.replica;
+        let cache = map.cache(name)?;
+        let in_map = (cache.epoch(*shard), map.roster(cache, *shard));
+        if in_map != self.in_map && in_map.0 != self.epoch {
+            return Err(invalid(format!("{name}/{shard} has just changed in the map; look again")));
+        }
+        let cache = map.caches.iter_mut().find(|it| it.name == *name).expect("it was just found");
+        cache.epochs.resize(cache.shards.len(), Epoch::default());
+        cache.epochs[*shard] = self.epoch;
+        Ok(())
+    }
+
+    /// The same, and cancels any move.
     fn record(&self, map: &mut ShardMap) -> Result<(), Error> {
+        self.record_epoch(map)?;
         let (ReplicaStatus { cache: name, shard, .. }, roster) = (&self.replica, self.roster);
         let cache = map.cache(name)?;
-        if cache.epoch(*shard) == self.epoch {
+        if map.roster(cache, *shard) != self.in_map.1 {
             return Ok(());
-        }
-        if (cache.epoch(*shard), map.roster(cache, *shard)) != self.in_map {
-            return Err(invalid(format!("{name}/{shard} has just changed in the map; look again")));
         }
         let wish = map.wish(cache, *shard);
         let index = map.caches.iter().position(|it| it.name == *name).expect("it was just found");
@@ -244,23 +271,53 @@ impl Choice {
                 roster.version.saturating_add(MOVES_OUTRANKED).max(version_by_the_clock());
             map.record(index, *shard, Roster { version, epoch: self.epoch, ..roster });
         }
-        let cache = &mut map.caches[index];
-        cache.epochs.resize(cache.shards.len(), Epoch::default());
-        cache.epochs[*shard] = self.epoch;
+        Ok(())
+    }
+
+    /// Has the chosen replica copy the donor's last entries, by telling it to await the epoch.
+    /// The move stays in the map until then, or the donor's server would set its replica aside.
+    fn copy_from_donor(&self, source: &MapSource, client: &Client) -> Result<(), Error> {
+        let Some(donor) = &self.donor else { return Ok(()) };
+        let ReplicaStatus { cache, shard, shard_id, server, .. } = &self.replica;
+        let map = source.edit(|map| self.record_epoch(map))?;
+        block_on(self.tell(&self.replica, false, &map, client))?;
+        let server = &map.servers[map.server_index(server)?];
+        let (mut log_end, mut grown_at) = (self.replica.log_end, Instant::now());
+        while log_end < donor.log_end {
+            if grown_at.elapsed() > ORDER_TIME {
+                return Err(invalid(format!(
+                    "{} could not copy the last entries of {}, so the shard is still stopped. Run \
+                     this again if the two could not reach each other. Otherwise {cache}/{shard} {}",
+                    server.name,
+                    donor.server,
+                    advice_on(donor)
+                )));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+            let report = block_on(admin::report(client, &map, server)).into_result();
+            let mut replicas = report.into_iter().flat_map(|(replicas, ..)| replicas);
+            if let Some(grown) =
+                replicas.find(|it| it.shard_id == *shard_id && it.log_end > log_end)
+            {
+                (log_end, grown_at) = (grown.log_end, Instant::now());
+            }
+        }
         Ok(())
     }
 
     /// The chosen replica comes last, so that no majority is left in the old epoch when it begins.
     pub(crate) async fn tell_all(&self, map: &ShardMap, client: &Client) -> Result<(), Error> {
-        for replica in self.others.iter().chain([&self.replica]) {
-            self.tell(replica, map, client).await?;
+        for replica in &self.others {
+            self.tell(replica, false, map, client).await?;
         }
-        Ok(())
+        self.tell(&self.replica, true, map, client).await
     }
 
+    /// Orders a replica to begin the epoch, or else to await it.
     async fn tell(
         &self,
         replica: &ReplicaStatus,
+        begins: bool,
         map: &ShardMap,
         client: &Client,
     ) -> Result<(), Error> {
@@ -270,7 +327,7 @@ impl Choice {
         let (order, started) = (NewEpoch { epoch: self.epoch, roster, seen }, Instant::now());
         let shard_id = map.shard_id(cache, *shard);
         let why = loop {
-            let outcome = match *server == self.replica.server {
+            let outcome = match begins {
                 true => admin::begin_epoch(client, address, shard_id, order).await,
                 false => admin::await_epoch(client, address, shard_id, order).await,
             };
@@ -294,11 +351,12 @@ impl Choice {
     }
 }
 
-/// Begins a new epoch from each of these replicas. The other replicas of their shards set their
-/// data aside, so **the writes that only those had are lost to the shard**.
+/// Begins a new epoch from each of these replicas. Any other log of their shards that is not a
+/// prefix of theirs is set aside, so **the writes that only those had are lost to the shard**.
 pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<(), Error> {
-    let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
     let client = client.with_timeout(ORDER_TIME);
+    choices.iter().try_for_each(|choice| choice.copy_from_donor(source, &client))?;
+    let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
     block_on(join_all(choices.iter().map(|choice| choice.tell_all(&map, &client))))
         .into_iter()
         .collect()
@@ -306,7 +364,7 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
 
 #[cfg(test)]
 mod tests {
-    use oncue_cache::ServerEntry;
+    use oncue_cache::{Disk, ServerEntry};
 
     use super::*;
 
@@ -336,6 +394,8 @@ mod tests {
                 needs_operator: true,
                 has_diverged: false,
                 log_end: (index.min(1), index),
+                written_in: (1, 1),
+                log_start: index + 1,
                 applied: index,
                 lag: 0,
                 snapshot_chunks: 0,
@@ -362,30 +422,52 @@ mod tests {
         assert_eq!(accepted, [false, false, true]);
     }
 
-    /// The same, but s1 had some of the log by then, or all of it and more.
+    /// The same, but s1 has a log that ends here. s2's ends at term 7, index 50. Returns the
+    /// servers that are accepted, each with those that the operator is warned of.
+    fn accepted(disk: Disk, log_end: (u64, u64), written_in: (u16, u16)) -> String {
+        let map = map();
+        let mut survey = survey(&map, &[(2, 0), (2, log_end.1), (1, 50)]);
+        survey.servers.insert("s3".into(), Vec::new());
+        let filled = &mut survey.servers.get_mut("s1").unwrap()[0];
+        (filled.disk, filled.log_end, filled.written_in) = (disk, log_end, written_in);
+        survey.servers.get_mut("s2").unwrap()[0].log_end.0 = 7;
+        let choices = ["s0", "s1", "s2"].map(|it| choose(&map, &survey, ("a", 0), it));
+        let describe = |choice: Choice| {
+            let rivals =
+                String::from_iter(choice.rivals().map(|it| format!(" over {}", it.server)));
+            choice.replica.server + &rivals
+        };
+        Vec::from_iter(choices.into_iter().flatten().map(describe)).join(", ")
+    }
+
     #[test]
     fn a_half_filled_replica_of_a_later_epoch_is_not_trusted_over_an_intact_one() {
-        let map = map();
-        for (disk, index, best) in [
-            (Disk::Empty, 20, "s2"),
-            (Disk::Damaged, 20, "s1 or s2"),
-            (Disk::Damaged, 51, "s1"),
-            (Disk::Empty, 51, "s1"),
-            (Disk::Whole, 20, "s1"),
-        ] {
-            let mut survey = survey(&map, &[(2, 0), (2, index), (1, 50)]);
-            survey.servers.insert("s3".into(), Vec::new());
-            survey.servers.get_mut("s1").unwrap()[0].disk = disk;
-            // The terms of two epochs may overlap.
-            survey.servers.get_mut("s2").unwrap()[0].log_end.0 = 7;
-            for server in ["s0", "s1", "s2"] {
-                assert_eq!(choose(&map, &survey, ("a", 0), server).is_ok(), best.contains(server));
-            }
+        for disk in [Disk::Empty, Disk::Damaged, Disk::Whole] {
+            assert_eq!(accepted(disk, (1, 20), (1, 1)), "s2");
+            assert_eq!(accepted(disk, (7, 49), (1, 1)), "s2");
+            assert_eq!(accepted(disk, (7, 51), (1, 1)), "s1");
         }
     }
 
     #[test]
-    #[ignore = "known bug: trust-prefers-a-half-filled-replica"]
+    fn an_overruled_log_is_not_trusted_over_a_shorter_one_with_later_writes() {
+        let term = Epoch { number: 2, ..Epoch::FIRST }.first_term() + 1;
+        for disk in [Disk::Empty, Disk::Damaged, Disk::Whole] {
+            assert_eq!(accepted(disk, (term, 20), (2, 2)), "s1");
+            assert_eq!(accepted(disk, (term, 51), (2, 2)), "s1");
+        }
+    }
+
+    #[test]
+    fn a_log_of_format_11_that_may_have_later_writes_is_never_given_up_in_silence() {
+        for disk in [Disk::Empty, Disk::Damaged] {
+            assert_eq!(accepted(disk, (1, 20), (1, 2)), "s1 over s2, s2 over s1");
+            assert_eq!(accepted(disk, (7, 51), (1, 2)), "s1");
+        }
+        assert_eq!(accepted(Disk::Whole, (1, 20), (2, 2)), "s1");
+    }
+
+    #[test]
     fn a_log_that_damage_has_cut_back_to_before_its_epoch_is_not_trusted_over_an_intact_one() {
         let map = map();
         let mut survey = survey(&map, &[(2, 0), (2, 20), (1, 50)]);
@@ -408,23 +490,26 @@ mod tests {
 
     /// s2 has moved to s3, and s0 died when only s2 had its last entries.
     #[test]
-    fn a_leaver_that_is_ahead_holds_up_a_choice_only_if_a_member_has_lost_something() {
+    fn a_leaver_that_is_ahead_gives_its_last_entries_or_holds_up_the_choice() {
         let mut map = map();
         let entry = oncue_cache::MoveEntry { rank: 2, to: 3, is_called_off: false };
         map.caches[0].moves.insert(0, entry);
-        let trust = |applied, newcomer: (Disk, u64)| {
+        let trust = |log_start, newcomer: (Disk, u64)| {
             let mut survey = survey(&map, &[(1, 55), (1, 51), (1, 55), (1, newcomer.1)]);
             survey.servers.remove("s0");
             for it in survey.servers.values_mut().flatten() {
                 it.roster.members[2] = map.wish(&map.caches[0], 0).unwrap().to;
-                (it.roster.version, it.applied) = (1, it.applied.min(applied));
+                (it.roster.version, it.applied, it.log_start) = (1, it.applied.min(51), log_start);
             }
             survey.servers.get_mut("s3").unwrap()[0].disk = newcomer.0;
-            choose(&map, &survey, ("a", 0), "s1").map(drop).map_err(|error| error.to_string())
+            let choice = choose(&map, &survey, ("a", 0), "s1").map_err(|error| error.to_string());
+            choice.map(|it| it.donor.map(|donor| donor.server))
         };
-        assert_eq!(trust(51, (Disk::Empty, 50)), Ok(()));
-        for lost in [(52, (Disk::Whole, 50)), (51, (Disk::Damaged, 50)), (51, (Disk::Empty, 0))] {
-            assert!(trust(lost.0, lost.1).unwrap_err().contains("more advanced log on s2"));
+        for newcomer in
+            [(Disk::Empty, 50), (Disk::Whole, 50), (Disk::Damaged, 50), (Disk::Empty, 0)]
+        {
+            assert_eq!(trust(52, newcomer), Ok(Some("s2".into())));
+            assert!(trust(53, newcomer).unwrap_err().contains("more advanced log on s2"));
         }
     }
 

@@ -3,10 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 const INDEX_BITS: u32 = 48;
+/// An epoch has room for ten elections a second for thirteen years.
+const TERM_BITS: u32 = 32;
 
-/// Names one log, from the moment that an operator founded the shard or forced it to go on. Logs
-/// of different epochs are never compared. The shard map hands epochs out, each later than the
-/// last. The default is no epoch at all, which is what an empty disk has.
+/// Names one log, from the moment that an operator founded the shard or forced it to go on. The
+/// shard map hands epochs out, each later than the last. The default is no epoch at all, which is
+/// what an empty disk has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "Parts", into = "Parts")]
 pub struct Epoch {
@@ -38,6 +40,16 @@ impl Epoch {
     /// comes with one of them says anything of the other's shard.
     pub fn is_foreign_to(self, other: Self) -> bool {
         self.number > 0 && other.number > 0 && self.founding != other.founding
+    }
+
+    /// The Raft term from which this epoch counts its elections.
+    pub fn first_term(self) -> u64 {
+        u64::from(self.number.saturating_sub(1)) << TERM_BITS
+    }
+
+    /// The number of the epoch to whose range `term` belongs.
+    pub(crate) fn number_of_term(term: u64) -> u16 {
+        ((term >> TERM_BITS) as u16).saturating_add(1)
     }
 
     /// Places an index of this epoch's log after every index of the epochs before it. So a client

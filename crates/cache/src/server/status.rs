@@ -99,6 +99,8 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         needs_operator: status.problem_besides_disk.as_ref().is_some_and(Problem::needs_operator),
         has_diverged: status.problem_besides_disk == Some(Problem::Diverged),
         log_end: (status.last_term, status.last_index),
+        written_in: status.written_in,
+        log_start: status.first_index,
         applied: status.applied,
         lag: status.lag,
         snapshot_chunks: status.chunks_received + slot.chunks_written.load(Ordering::Relaxed),

@@ -27,14 +27,14 @@ type Failure = (ServerEntry, Unanswered);
 pub(crate) enum Command {
     /// Prints a line for each replica, and fails if any has a problem.
     Status(Cluster),
-    /// Lets a stopped shard go on from one server's replica. The other replicas set their data
-    /// aside, so writes that only they had are lost to the shard. Without --force, it says which.
+    /// Lets a stopped shard go on from one server's replica. Writes that only other replicas had
+    /// are set aside, and lost to the shard. Without --force, it says which.
     Trust {
         /// The shard, as `status` names it.
         #[arg(value_name = "CACHE/NUMBER", value_parser = parse_shard)]
         shard: (String, usize),
-        /// The server to trust: the one whose log ends at the highest epoch, term and index. The
-        /// epoch does not count for one that was being filled. If another is better, it says so.
+        /// The server to trust: the one whose log ends at the highest term, and then index. If
+        /// another is better, it says so.
         #[arg(long, value_name = "NAME")]
         server: String,
         /// Accepts the loss.
@@ -230,14 +230,19 @@ fn status(map: &ShardMap, Findings { mut replicas, missing, failures }: Findings
 fn trust(source: &MapSource, client: &Client, choice: epochs::Choice, force: bool) -> Result<()> {
     let ReplicaStatus { cache, shard, server, keys, log_end: (term, index), .. } = &choice.replica;
     let holders = String::from_iter(choice.silent.iter().map(|name| format!("{name} or on ")));
-    let fuller = choice.others.iter().filter(|other| other.keys > *keys);
-    let warning =
-        String::from_iter(fuller.map(|it| {
-            format!("{} has more keys, {}, and they are set aside. ", it.server, it.keys)
-        }));
+    let warning = String::from_iter(choice.rivals().map(|it| {
+        format!(
+            "{} has {} keys, and may have saved writes that {server} lacks; they are set aside. ",
+            it.server, it.keys
+        )
+    }));
+    let copied = String::from_iter(choice.donor.iter().map(|it| {
+        format!(" It first copies the entries up to index {} from {}.", it.log_end.1, it.server)
+    }));
     let loss = format!(
         "{warning}{server} has {keys} keys of {cache}/{shard}, and a log that ends at term {term} index \
-         {index}. Any write that was saved after that, on {holders}a disk that was lost, is given up"
+         {index}.{copied} Any write that was saved after that, on {holders}a disk that was lost, is \
+         given up"
     );
     ensure!(force, "{loss}. Nothing was changed; add --force to accept that");
     let done = format!("{cache}/{shard} goes on from the replica on {server}");

@@ -104,6 +104,8 @@ impl Fleet {
                         has_diverged: self.have_diverged
                             && self.unready.contains_key(&name(server)),
                         log_end: (1, 1),
+                        written_in: (1, 1),
+                        log_start: 1,
                         applied: 1,
                         lag: 0,
                         snapshot_chunks: self.unready.get(&name(server)).copied().unwrap_or(0),

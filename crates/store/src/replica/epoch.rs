@@ -1,8 +1,8 @@
 //! Founding a shard, and forcing one that has stopped to go on.
 //!
 //! Both are an operator's doing, and are the same to a replica. The operator takes a new [`Epoch`]
-//! from the map and gives it to one replica, whose log becomes the truth. The others set their data
-//! aside and are filled from it. No replica ever makes an epoch up, so empty disks found nothing.
+//! from the map and gives it to one replica, whose log becomes the truth. The others follow it; see
+//! `joining`. No replica ever makes an epoch up, so empty disks found nothing.
 //!
 //! A server's word of a later epoch stops a replica. Only the operator's lets it give up its data.
 //!
@@ -16,9 +16,8 @@ use raft::StateRole;
 use serde::{Deserialize, Serialize};
 
 use super::message::Standing;
-use super::recovery_election::RecoveryElection;
 use super::saving::AfterFlush;
-use super::{Disk, Promises, Recovery, Replica};
+use super::{Disk, Promises, Replica};
 use crate::{Epoch, Latest, Roster, Time};
 
 /// An operator's order that a replica's log is to be the start of a new epoch.
@@ -124,7 +123,7 @@ impl Replica {
         self.promises.epoch >= self.latest_epoch().max(Epoch::FIRST)
     }
 
-    /// Takes the map's new epoch from the operator who is about to choose another replica for it.
+    /// Takes the map's new epoch from the operator who is about to choose a replica for it.
     /// Its host's own map may be a copy that names the epoch only much later, and until then this
     /// replica could go on saving writes together with one that was away.
     ///
@@ -135,7 +134,7 @@ impl Replica {
             return Poll::Ready(Err(ReplicaChanged));
         }
         if self.promises.awaited_epoch != epoch {
-            self.promises.awaited_epoch = epoch;
+            (self.promises.awaited_epoch, self.copied_index) = (epoch, 0);
             self.save_promises();
         }
         self.handle_epoch(epoch);
@@ -162,26 +161,36 @@ impl Replica {
         }
         ready!(self.prepare_snapshot_for_epoch());
         roster.into_iter().for_each(|roster| self.adopt(roster));
-        self.become_suspect();
-        let (from, index) = self.promises.inherited.unwrap_or((self.promises.epoch, u64::MAX));
-        let inherited = Some((from, index.min(self.state.summary.index)));
-        let (disk, marks) = (Disk::Whole, Default::default());
-        (self.promises.voted_out, self.promises.has_forked) = Default::default();
-        self.promises = Promises { epoch, inherited, disk, marks, ..self.promises };
-        // So that the disk soon needs nothing that it has inherited.
-        if self.log_end().index > 0 {
-            self.save_snapshot_soon();
-        }
-        self.recovery_election = RecoveryElection::default();
+        self.carry_log_into(epoch, Disk::Whole);
+        // Its last entries may be saved writes, so every snapshot that replaces a peer's data must
+        // hold them.
+        let last_index = self.log_end().index;
+        self.node.raft.raft_log.commit_to(last_index);
         // An operator's choice gets past a replica that is away. A new shard waits for all, so that
         // it does not begin with a disk that counts as lost.
         let quorum =
             if self.log_end().index > 0 { self.majority() } else { self.settings.replicas };
         self.recovery_election.forced_quorum = Some(quorum);
         self.confirmation.is_given = true;
-        self.peers = Default::default();
-        self.save_epoch();
         Poll::Ready(Ok(()))
+    }
+
+    /// Enters `epoch` with the log that it has. `prepare_snapshot_for_epoch` must be ready.
+    pub(super) fn carry_log_into(&mut self, epoch: Epoch, disk: Disk) {
+        let (from, index) = self.promises.inherited.unwrap_or((self.promises.epoch, u64::MAX));
+        let inherited = Some((from, index.min(self.state.summary.index)));
+        let (marks, voted_out, has_forked) = Default::default();
+        self.promises =
+            Promises { epoch, inherited, disk, marks, voted_out, has_forked, ..self.promises };
+        self.enter_terms_of_epoch();
+        self.become_suspect();
+        // So that the disk soon needs nothing that it has inherited.
+        if self.log_end().index > 0 {
+            self.save_snapshot_soon();
+        }
+        self.abandon_incoming();
+        (self.recovery_election, self.peers, self.copied_index) = Default::default();
+        self.save_epoch();
     }
 
     /// Whether it began a shard, and has restarted before that formed. No client is served until
@@ -195,38 +204,8 @@ impl Replica {
         epoch >= self.promises.heard_epoch && !epoch.is_foreign_to(self.latest_epoch())
     }
 
-    /// Joins the sender's epoch if that is later. A replica that has data does so only if its own
-    /// map names that very epoch: a peer's word is not enough to give up saved writes, since the
-    /// peer may be back from an epoch that the operator has long since overruled.
-    pub(super) fn join_epoch_of(&mut self, sender: &Standing) {
-        let has_data = self.log_end().index > 0;
-        let is_latest = sender.epoch > self.promises.epoch && sender.epoch == self.latest_epoch();
-        let may_give_up = sender.epoch == self.epoch_in_map && sender.disk == Disk::Whole;
-        if !is_latest || has_data && !may_give_up {
-            return;
-        }
-        self.abandon_waiting();
-        let promises = Promises {
-            term: self.term(),
-            vote: self.node.raft.vote,
-            epoch: sender.epoch,
-            heard_epoch: sender.epoch,
-            roster: self.roster(),
-            ..Promises::default()
-        };
-        let recovery = Recovery::new(self.settings.clone(), Some(promises), None);
-        let start_id = self.life.incarnation.next_start_id();
-        let old = std::mem::replace(self, Self::new(recovery, start_id, self.now));
-        self.saving = old.saving.start_over(has_data);
-        (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
-        (self.intake, self.headroom) = (old.intake, old.headroom);
-        (self.epoch_in_map, self.confirmation) = (old.epoch_in_map, old.confirmation);
-        self.let_go(old.state.table);
-        self.save_epoch();
-    }
-
     /// The replica says nothing until its new epoch is on its disk, since others act on that news.
-    fn save_epoch(&mut self) {
+    pub(super) fn save_epoch(&mut self) {
         self.is_epoch_saved = false;
         self.save_then(AfterFlush::EpochSaved(self.promises.epoch));
     }

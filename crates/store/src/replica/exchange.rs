@@ -36,12 +36,14 @@ impl Replica {
         }
         // What the sender knows of the shard comes first, whoever it is and whoever it addresses.
         self.hear_of_epoch(sender.epoch);
+        self.hear_of_undated_epoch(&sender);
         let (rank, verdict) = (from, self.heed_offers(from, &sender, self.judge(from, &sender)));
         self.merge_marks(from, &sender, verdict);
         self.stop_if_succeeded(&sender);
         let is_replaced = self.is_replaced(from, &sender);
+        self.exchange_last_entries(&sender, &body);
         let Some(from) = self.compare_rosters(from, &sender, &body) else { return };
-        self.join_epoch_of(&sender);
+        self.join_if_empty(&sender);
         let addressee = addressee.filter(|it| it.incarnation == self.life.incarnation);
         let echo = addressee.map(|it| it.echo);
         let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
@@ -50,6 +52,9 @@ impl Replica {
         let is_akin = is_noted && is_same_epoch && !self.compare_logs(from, &sender, verdicts);
         if !is_akin || echo.is_none() || self.has_diverged() {
             self.peers[from].needs_greeting = true;
+            if is_noted && echo.is_some() && sender.epoch != self.promises.epoch {
+                self.handle_across_epochs((from, rank), &sender, body);
+            }
             return;
         }
         if from != LEARNER {
@@ -58,6 +63,9 @@ impl Replica {
         self.doubt_span(sender.span_in_doubt);
         match body {
             Body::Hello => {}
+            // These pass only where one of the two has been overruled.
+            Body::JoinRequest { .. } | Body::IsPrefix { .. } => {}
+            Body::EntriesRequest { .. } | Body::Entries(_) => {}
             Body::Raft(message) => {
                 let latest_date = self.send_times.latest_date(echo.unwrap_or(0));
                 self.handle_raft(from, message, &sender, arrived_at, latest_date)
@@ -284,8 +292,10 @@ impl Replica {
                 self.send(rank, Body::Hello);
             }
         }
-        // Leaver and newcomer share a rank, and only the newcomer knows whom to greet.
-        if self.is_learner() && self.peers[LEARNER].standing.is_none() {
+        // Leaver and newcomer share a rank, and only the one that the roster lacks knows whom to
+        // greet. The leaver does so because the newcomer may need its last entries.
+        let has_left = self.roster().rules_out(self.settings.member);
+        if has_left || self.is_learner() && self.peers[LEARNER].standing.is_none() {
             self.post_to(self.roster().members[self.settings.rank], None, Body::Hello);
         } else if self.is_learner() || self.open_invitation().is_some() && !self.leads() {
             self.send(LEARNER, Body::Hello);
@@ -300,6 +310,7 @@ impl Replica {
             number: self.envelopes_sent,
             epoch: self.promises.epoch,
             founding: self.founding(),
+            undated_epoch: self.promises.undated_epoch,
             trusted: self.life.trusted,
             stands_in: self.stands_in(),
             is_joint: self.is_joint(),

@@ -2,6 +2,7 @@
 //! is receiving. Its server charges that to its memory limit.
 
 use super::Replica;
+use super::message::Standing;
 
 /// What a server has left for all that.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +33,10 @@ impl Replica {
     /// Whether its leader has more keys than it could receive.
     pub(super) fn is_shard_too_large(&self) -> bool {
         let leader = self.leader().and_then(|rank| self.peers[rank].standing.as_ref());
-        leader.is_some_and(|it| it.space.memory_bytes > self.headroom.snapshot_bytes_max)
+        leader.is_some_and(|it| !self.can_receive_from(it))
+    }
+
+    pub(super) fn can_receive_from(&self, sender: &Standing) -> bool {
+        sender.space.memory_bytes <= self.headroom.snapshot_bytes_max
     }
 }

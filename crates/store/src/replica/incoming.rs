@@ -114,6 +114,10 @@ impl Replica {
         }
     }
 
+    pub(super) fn snapshot_sender(&self) -> Option<usize> {
+        self.receiving.incoming.as_ref().map(|incoming| incoming.from)
+    }
+
     pub(super) fn chunks_received(&self) -> u64 {
         self.receiving.incoming.as_ref().map_or(0, |incoming| incoming.next)
     }
@@ -133,7 +137,7 @@ impl Replica {
         self.receiving.remains = Some((table, self.now));
     }
 
-    fn abandon_incoming(&mut self) {
+    pub(super) fn abandon_incoming(&mut self) {
         self.break_off_incoming();
         if let Some((table, _)) = self.receiving.remains.take() {
             self.let_go(table);
@@ -161,7 +165,9 @@ impl Replica {
 
     pub(super) fn handle_chunk(&mut self, from: usize, sender: &Standing, chunk: Chunk) {
         let Chunk { transfer: id, taken, offers_answered, number, bytes, is_partial } = chunk;
-        if id.term > self.term() {
+        // A replica that is joining the sender's epoch follows no leader, and no term.
+        let term = if sender.epoch > self.promises.epoch { id.term } else { self.term() };
+        if id.term > term {
             return;
         }
         if self.leads()
@@ -172,7 +178,7 @@ impl Replica {
             return self.send(from, Body::TransferLost(id));
         }
         let is_later = self.receiving.incoming.as_ref().is_none_or(|incoming| incoming.id < id);
-        if taken == 0 && id.term == self.term() && is_later {
+        if taken == 0 && id.term == term && is_later {
             self.begin_incoming(id, from, sender);
         }
         let incoming = self.receiving.incoming.as_mut();
@@ -212,10 +218,11 @@ impl Replica {
 
     /// Whether a snapshot from this peer may take the place of what has been applied. What is not
     /// shown to be part of it is first set aside.
-    fn prepare_to_replace(&mut self, from: usize) -> bool {
+    fn prepare_to_replace(&mut self, from: usize, is_joining: bool) -> bool {
         let applied = self.state.summary.index;
-        match (self.is_vouched_for_by(from), self.receiving.set_aside) {
-            _ if self.has_diverged() => false,
+        let is_vouched_for = if is_joining { Some(false) } else { self.is_vouched_for_by(from) };
+        match (is_vouched_for, self.receiving.set_aside) {
+            _ if self.has_diverged() && !is_joining => false,
             (Some(false), Some((index, is_done))) if index == applied => is_done,
             (Some(false), _) => {
                 self.receiving.set_aside = Some((applied, false));
@@ -231,19 +238,24 @@ impl Replica {
     }
 
     fn save_if_whole(&mut self) {
-        let is_due = |it: &&Incoming| match &it.stage {
-            Stage::Whole(snapshot) => snapshot.state.summary.index > self.state.summary.index,
-            _ => false,
+        let Some(Incoming { from, sender, stage: Stage::Whole(ref snapshot), .. }) =
+            self.receiving.incoming
+        else {
+            return;
         };
-        let sender = self.receiving.incoming.as_ref().filter(is_due).map(|it| (it.from, it.sender));
-        if let Some((from, sender)) = sender
-            && (self.peers[from].incarnation() != Some(sender) || !self.prepare_to_replace(from))
-        {
+        let is_joining = snapshot.epoch > self.promises.epoch;
+        // Another replica has been chosen since, and perhaps this one is about to be.
+        if is_joining && snapshot.epoch != self.latest_epoch() {
+            return self.abandon_incoming();
+        }
+        let is_due = is_joining || snapshot.state.summary.index > self.state.summary.index;
+        let is_sender_here = self.peers[from].incarnation() == Some(sender);
+        if is_due && !(is_sender_here && self.prepare_to_replace(from, is_joining)) {
             return;
         }
         let Some(incoming) = &mut self.receiving.incoming else { return };
         let Stage::Whole(snapshot) = &incoming.stage else { return };
-        if snapshot.state.summary.index <= self.state.summary.index {
+        if !is_due {
             // It would take the place of a later snapshot, which the log on disk may depend on.
             incoming.stage = Stage::Done;
         } else if self.saving.snapshot_job.is_none() {

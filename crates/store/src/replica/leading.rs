@@ -111,6 +111,7 @@ impl Replica {
             }
             self.postpone_election();
             self.look_for_move();
+            self.enter_terms_of_epoch();
             self.node.campaign().expect("campaigning cannot fail");
         }
     }

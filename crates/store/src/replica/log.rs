@@ -67,6 +67,10 @@ impl Log {
         self.trimmed.index + self.entries.len() as u64
     }
 
+    pub(super) fn last_hash(&self) -> u64 {
+        self.hashes[self.entries.len()]
+    }
+
     pub(super) fn entry(&self, index: u64) -> Entry {
         self.entries[self.slot(index).expect("entries are kept until they are applied")].1.clone()
     }

@@ -57,6 +57,7 @@ impl Envelope {
     pub fn urgency(&self) -> Urgency {
         match &self.body {
             Body::Raft(message) if message.kind == Kind::Append => Urgency::Entries,
+            Body::Entries(_) => Urgency::Entries,
             Body::Chunk(_) => Urgency::Snapshot,
             _ => Urgency::Control,
         }
@@ -74,6 +75,8 @@ pub(super) struct Standing {
     pub(super) epoch: Epoch,
     /// That of its latest epoch. One with an empty disk has no epoch yet, but it has a roster.
     pub(super) founding: Option<u32>,
+    /// See [`Promises`](super::Promises).
+    pub(super) undated_epoch: u16,
     pub(super) trusted: bool,
     /// It is a newcomer that votes before it is trusted.
     pub(super) stands_in: bool,
@@ -143,6 +146,22 @@ pub(super) enum Body {
     },
     /// The follower has dropped what it had of this snapshot.
     TransferLost(TransferId),
+    /// The sender wants to join the receiver's epoch, and its log ends with this index and hash.
+    JoinRequest {
+        index: u64,
+        /// `None` if it does not ask to keep that log.
+        hash: Option<u64>,
+    },
+    /// The log with this hash is a prefix of the sender's, so the receiver can keep it.
+    IsPrefix {
+        hash: u64,
+    },
+    /// Asks a leaver or a newcomer for its entries after this index.
+    EntriesRequest {
+        after: u64,
+    },
+    /// The answer, as an append that comes from no leader.
+    Entries(RaftMessage),
 }
 
 /// Names one sending of a snapshot. A later one is greater, and replaces an earlier.

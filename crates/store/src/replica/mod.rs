@@ -7,6 +7,9 @@
 //! | `confirmation` | why a pair that has just started waits for the third |
 //! | `recovery_election` | the election by all three, when no two are trusted |
 //! | `epoch` | founding a shard, forcing a stopped one to go on, and hearing of either |
+//! | `joining` | following the chosen replica into its epoch, with no copy given up early |
+//! | `ancestry` | telling in which epoch a log's last entry was written |
+//! | `last_entries` | copying what only a leaver or a newcomer has, before an epoch begins |
 //! | `marks` | telling an old disk by what the others remember of it |
 //! | `successors` | the same, by a replica that missed how an admission ended |
 //! | `tail` | not taking a suspect's uncommitted entries on their terms alone |
@@ -30,6 +33,7 @@
 //! | `succession` | going on with both when the leader changes |
 
 mod admission;
+mod ancestry;
 mod catch_up;
 mod clock;
 mod confirmation;
@@ -41,7 +45,9 @@ mod export;
 mod forks;
 mod headroom;
 mod incoming;
+mod joining;
 mod joint;
+mod last_entries;
 mod leading;
 mod learner;
 mod log;
@@ -139,6 +145,8 @@ pub struct Replica {
     /// Or the awaited epoch, if the map is behind that.
     epoch_in_map: Epoch,
     is_epoch_saved: bool,
+    /// How far it has come with the log of a leaver or a newcomer; see `last_entries`.
+    copied_index: u64,
     moving: moving::Moving,
     leading: leading::Leading,
     serving: serving::Serving,
@@ -191,6 +199,7 @@ impl Replica {
             recovery_election: RecoveryElection::default(),
             epoch_in_map: promises.awaited_epoch,
             is_epoch_saved: true,
+            copied_index: 0,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
             rounds: rounds::Rounds::default(),
@@ -255,6 +264,7 @@ impl Replica {
         }
         self.ask_again_for_votes();
         self.greet_peers();
+        self.ask_to_join();
         self.hold_recovery_election_if_needed();
         self.tend_transfers();
         self.tend_incoming();

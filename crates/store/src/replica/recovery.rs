@@ -16,7 +16,7 @@ use crate::{Epoch, Roster, Snapshot};
 /// What a disk is known to be. An old copy that its host cannot tell takes itself for `Whole`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disk {
-    /// It was found empty, and has not caught up since.
+    /// It was found empty, or has joined a later epoch, and has not caught up since.
     #[default]
     Empty,
     /// It was found corrupt or old, and has not caught up since.
@@ -58,6 +58,9 @@ pub struct Promises {
     pub(super) awaited_epoch: Epoch,
     /// A replica that is catching up needs the log after this index. It is only a hint.
     pub(super) log_kept_after: Option<u64>,
+    /// The number of the latest epoch that is known to have undated entries; see `ancestry`.
+    #[serde(default)]
+    pub(super) undated_epoch: u16,
 }
 
 impl Promises {
@@ -156,14 +159,15 @@ impl Recovery {
     /// Starts from what the disk holds, if anything. The log follows, through [`Recovery::push`].
     pub fn new(settings: Settings, promises: Option<Promises>, snapshot: Option<Snapshot>) -> Self {
         let mut promises = promises.unwrap_or_default();
+        promises.note_undated_epoch();
         let snapshot = snapshot.filter(|snapshot| !promises.voids(snapshot));
         let epoch = snapshot.as_ref().map(|snapshot| snapshot.epoch).unwrap_or_default();
         promises.inherited.take_if(|_| epoch >= promises.epoch);
         let log_is_void = epoch > promises.epoch;
         if log_is_void {
             let (marks, voted_out, has_forked) = Default::default();
-            promises =
-                Promises { epoch, commit: 0, marks, voted_out, has_forked, ..promises.damaged() };
+            let entered = promises.damaged().entering(epoch);
+            promises = Promises { commit: 0, marks, voted_out, has_forked, ..entered };
         }
         let (state, hashes) = match snapshot {
             Some(snapshot) => (snapshot.state, snapshot.hashes),

@@ -99,7 +99,8 @@ impl Replica {
     }
 
     fn stand_for_recovery(&mut self, attendance: &Attendance) {
-        let term = attendance.iter().map(|(_, standing)| standing.term).fold(0, u64::max) + 1;
+        let terms = attendance.iter().map(|(_, standing)| standing.term);
+        let term = terms.fold(self.promises.epoch.first_term(), u64::max) + 1;
         let formers = self.formers_of(attendance, term);
         self.prepare_recovery_vote(term, self.log_end(), formers);
         self.node.raft.become_candidate();

@@ -88,10 +88,10 @@ impl Saving {
         }
     }
 
-    /// Sets aside any data, and makes sure that nothing comes of the host's work that is under way.
-    pub(super) fn start_over(self, has_data: bool) -> Self {
+    /// Clears any log, and makes sure that nothing comes of the host's work that is under way.
+    pub(super) fn start_over(self, has_log: bool, keeps_copy: bool) -> Self {
         let Self { last_number, sets_aside, clear, .. } = self;
-        let (sets_aside, clear) = (sets_aside || has_data, clear || has_data);
+        let (sets_aside, clear) = (sets_aside || keeps_copy, clear || has_log);
         let snapshot_job = self.snapshot_job.map(|_| SnapshotJob::Void);
         Self { last_number, snapshot_job, sets_aside, clear, ..Self::default() }
     }
@@ -115,6 +115,9 @@ impl Replica {
         self.now = now;
         match self.saving.snapshot_job.take().expect("a snapshot was asked for") {
             SnapshotJob::Void => {}
+            SnapshotJob::Received(snapshot) if saved && snapshot.epoch > self.promises.epoch => {
+                self.start_over_in(snapshot.epoch, Some(*snapshot));
+            }
             SnapshotJob::Received(snapshot) => {
                 if saved {
                     self.promises.inherited = None;

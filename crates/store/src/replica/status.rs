@@ -21,6 +21,11 @@ pub struct Status {
     pub last_term: u64,
     /// The index of its last entry.
     pub last_index: u64,
+    /// The numbers of the earliest and the latest epoch in which that entry may have been written.
+    /// They differ only for an entry from disk format 11.
+    pub written_in: (u16, u16),
+    /// The first index from which it can still send entries.
+    pub first_index: u64,
     /// The index of the last entry that it applied.
     pub applied: u64,
     /// Entries that a peer, or its own log, has shown to be committed, and that it has not applied.
@@ -44,7 +49,7 @@ pub struct Status {
 }
 
 impl Status {
-    /// The epoch, term and index of its last entry. The greatest marks the most advanced log.
+    /// Its epoch, and the term and index of its last entry.
     pub fn log_end(&self) -> (Epoch, u64, u64) {
         (self.epoch, self.last_term, self.last_index)
     }
@@ -121,6 +126,8 @@ impl Replica {
             latest_epoch: self.latest_epoch(),
             last_term: self.log_end().term,
             last_index: self.log_end().index,
+            written_in: self.written_in(),
+            first_index: self.node.raft.raft_log.first_index(),
             applied: self.state.summary.index,
             lag: self.highest_commit().saturating_sub(self.state.summary.index),
             chunks_received: self.chunks_received(),
@@ -157,7 +164,11 @@ impl Replica {
         } else if is_map_behind && self.log_end().index > 0 {
             Some(Problem::MapLacksEpoch)
         } else if !self.is_in_current_epoch() {
-            Some(Problem::WaitingForEpoch)
+            Some(match self.sources().next() {
+                None => Problem::WaitingForEpoch,
+                Some((_, source)) if self.can_receive_from(source) => Problem::CatchingUp,
+                Some(_) => Problem::MemoryFull,
+            })
         } else if self.has_diverged() {
             Some(Problem::Diverged)
         } else if !healthy && self.recovery_election.forced_quorum.is_some() {

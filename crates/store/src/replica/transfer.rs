@@ -38,15 +38,25 @@ impl Replica {
         if self.leads() && self.goes_on_without_snapshot(to) {
             return;
         }
-        let is_large = self.state.table.memory_bytes() > self.settings.limits.log_for_absent_bytes;
         let peer = &mut self.peers[to];
         (peer.transfer, peer.catch_up) = (None, None);
+        if self.leads() {
+            self.send_snapshot(to);
+        }
+    }
+
+    /// Sends none if it is large, and the peer's server is being sent another.
+    pub(super) fn send_snapshot(&mut self, to: usize) {
+        let is_large = self.state.table.memory_bytes() > self.settings.limits.log_for_absent_bytes;
+        let peer = &self.peers[to];
         let is_busy =
             peer.standing.is_some_and(|it| self.transfers.busy_servers.contains(&it.member.server));
-        if !self.leads() || is_large && is_busy {
+        if is_large && is_busy {
             return;
         }
-        self.begin_catch_up(to, self.state.summary.index);
+        if self.leads() {
+            self.begin_catch_up(to, self.state.summary.index);
+        }
         self.transfers.started += 1;
         let transfer = TransferId { term: self.term(), number: self.transfers.started };
         self.peers[to].transfer =
@@ -91,10 +101,12 @@ impl Replica {
         for rank in self.followers() {
             let wanted = self.leads() && self.progress_of(rank).state == ProgressState::Snapshot;
             let led_term = self.leads().then(|| self.term());
-            let is_sound = self.leads() || self.life.trusted;
+            let is_joining = self.is_source_for(rank);
+            let is_sound = self.leads() || self.life.trusted || is_joining;
             let peer = &mut self.peers[rank];
             let is_gone = peer.heard_at + GIVE_UP_AFTER < now;
-            let is_needless = |it: &Outgoing| led_term == Some(it.id.term) && !wanted;
+            let is_needless =
+                |it: &Outgoing| led_term == Some(it.id.term) && !wanted && !is_joining;
             peer.transfer
                 .take_if(|it| !is_sound || is_gone || is_needless(it) || it.has_stalled(now));
             if wanted && peer.transfer.is_none() {

@@ -11,7 +11,7 @@ use crate::world::World;
 #[derive(Default)]
 pub(crate) struct Faults {
     /// The replica whose disk was harmed, until it has caught up.
-    bad_disk: Option<usize>,
+    pub(crate) bad_disk: Option<usize>,
     backups: [Vec<Disk>; 3],
     pub(crate) disks_harmed: u64,
 }
