@@ -26,7 +26,7 @@ pub mod wire;
 mod write;
 mod writer;
 
-pub use codec::{Malformed, decode, encode};
+pub use codec::{Malformed, decode, decode_record, encode};
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;

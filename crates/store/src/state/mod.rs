@@ -23,7 +23,7 @@ use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
 use crate::table::{FIRST_CAS, NEVER_MS};
 use crate::{
     Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, Time, WriteRequest,
-    decode,
+    decode_record,
 };
 
 /// More than one request can add, so that sweeping keeps up.
@@ -42,7 +42,7 @@ pub(crate) struct Command {
 
 impl Command {
     pub(crate) fn of(entry: &Entry) -> Result<Option<Self>, Malformed> {
-        (!entry.data.is_empty()).then(|| decode(&entry.data)).transpose()
+        (!entry.data.is_empty()).then(|| decode_record(&entry.data)).transpose()
     }
 
     /// The keys that it writes to.

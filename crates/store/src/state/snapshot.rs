@@ -7,7 +7,7 @@ use super::results::Record;
 use super::{State, Summary};
 use crate::history::Hashes;
 use crate::table::{Fingerprint, Header, Item, Items};
-use crate::{Epoch, Malformed, Table, encode};
+use crate::{Epoch, Malformed, Table, decode_record, encode};
 
 /// A chunk ends with the piece that takes it past this.
 const CHUNK_BYTES: usize = 48 << 10;
@@ -26,7 +26,9 @@ pub struct Snapshot {
 
 #[derive(Serialize, Deserialize)]
 enum Piece<'a> {
-    Start {
+    /// What disk format 11 has in place of `Start`. It is only read.
+    StartOfFormat11 {
+        #[serde(deserialize_with = "crate::codec::first_fields::<12, _, _>")]
         summary: Box<Summary>,
         epoch: Epoch,
         hashes: Hashes,
@@ -38,6 +40,13 @@ enum Piece<'a> {
     },
     /// Only on the wire, and to a reader that has asked for them.
     Offer(Vec<Fingerprint>),
+    Start {
+        /// A [`Summary`], encoded apart so that it can gain fields.
+        #[serde(with = "serde_bytes")]
+        summary: &'a [u8],
+        epoch: Epoch,
+        hashes: Hashes,
+    },
 }
 
 impl Snapshot {
@@ -74,7 +83,7 @@ pub(crate) struct Chunks {
 impl Chunks {
     pub(crate) fn new(Snapshot { state, epoch, hashes }: Snapshot) -> Self {
         let State { summary, results, table } = state;
-        let start = encode(&Piece::Start { summary: Box::new(summary), epoch, hashes });
+        let start = encode(&Piece::Start { summary: &encode(&summary), epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let head = Box::new(std::iter::once(start).chain(records));
         Self { head, items: table.items(), offers: Offers::default(), pieces: Some(0) }
@@ -179,6 +188,10 @@ impl SnapshotReader {
             let state = &mut self.snapshot.state;
             match (piece, self.pieces) {
                 (Piece::Start { summary, epoch, hashes }, 0) => {
+                    state.summary = decode_record(summary)?;
+                    (self.snapshot.epoch, self.snapshot.hashes) = (epoch, hashes);
+                }
+                (Piece::StartOfFormat11 { summary, epoch, hashes }, 0) => {
                     state.summary = *summary;
                     (self.snapshot.epoch, self.snapshot.hashes) = (epoch, hashes);
                 }

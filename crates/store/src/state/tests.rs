@@ -123,7 +123,8 @@ fn through_snapshot(state: &State) -> State {
 
 #[test]
 fn a_header_that_was_saved_before_there_were_marks_has_none() {
-    let header: crate::table::Header = decode(&encode(&(5_u64, 6_u64, u32::MAX, 1_u8))).unwrap();
+    let header: crate::table::Header =
+        crate::decode(&encode(&(5_u64, 6_u64, u32::MAX, 1_u8))).unwrap();
     assert_eq!((header.flags, header.marks, header.key_bytes), (u32::MAX, Marks::default(), 1));
 }
 

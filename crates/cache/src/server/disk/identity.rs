@@ -4,19 +4,19 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use oncue_store::{Member, Roster, decode, encode};
+use oncue_store::{Member, Roster, decode, decode_record, encode};
 use serde::{Deserialize, Serialize};
 
 use super::MAP_FILE;
-use super::stamp::{FORMAT, other_format};
+use super::format::{self, FORMAT};
 use crate::server::holdings::Holding;
 use crate::server::slot::Slot;
 use crate::{Error, ServerConfig, ShardMap};
 
-/// Checks that a folder was not written in another format.
+/// Checks that a folder is in a format that this release reads.
 pub(super) fn check_format(saved: Option<&[u8]>, folder: &Path) -> Result<(), Error> {
     match saved.map(decode) {
-        Some(Ok(format)) if format != FORMAT => Err(other_format(folder, format)),
+        Some(Ok(format)) => format::check(folder, format),
         _ => Ok(()),
     }
 }
@@ -25,7 +25,7 @@ pub(super) fn check_format(saved: Option<&[u8]>, folder: &Path) -> Result<(), Er
 pub(super) fn check_owner(saved: Option<&[u8]>, config: &ServerConfig) -> Result<(), Error> {
     let (Some(saved), folder) = (saved, &config.data_dir) else { return Ok(()) };
     check_format(Some(saved), folder)?;
-    let problem = match decode(saved) {
+    let problem = match decode_record(saved) {
         Err(_) => "was written by another release; run that one".into(),
         Ok(Identity { cluster, .. }) if cluster != config.map.cluster => format!(
             "belongs to the cluster {cluster}, and the map is of {}; check both, or give this \
@@ -42,7 +42,8 @@ pub(super) fn check_owner(saved: Option<&[u8]>, config: &ServerConfig) -> Result
 
 /// The cache and the rank of each replica that a folder was last used for, by its shard's id.
 pub(super) fn replicas(saved: &[u8]) -> (BTreeMap<u64, String>, BTreeMap<u64, usize>) {
-    let replicas = decode::<Identity>(saved).into_iter().flat_map(|identity| identity.replicas);
+    let replicas =
+        decode_record::<Identity>(saved).into_iter().flat_map(|identity| identity.replicas);
     replicas.map(|it| ((it.shard_id, it.cache), (it.shard_id, it.rank))).unzip()
 }
 
@@ -98,7 +99,7 @@ impl Identity {
         is_blank: impl Fn(u64) -> bool,
     ) -> Result<Vec<u64>, Error> {
         let Some(saved) = saved else { return Ok(Vec::new()) };
-        let departures = match decode::<Self>(saved) {
+        let departures = match decode_record::<Self>(saved) {
             Ok(saved) => self.departures_since(&saved, map, is_blank),
             _ => Err("was written by another release; run that one".into()),
         };

@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
-use oncue_store::{Entry, Promises, Save, decode, encode};
+use oncue_store::{Entry, Promises, Save, decode, decode_record, encode};
 use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::floor::{self, FLOOR, Floor};
+use super::format;
 use super::ledger::Ledger;
 use super::proof::{FlushCount, Proof};
 use super::purge::Pins;
@@ -75,6 +76,9 @@ struct Written {
     proof: Option<Proof>,
     /// Until some replica has had a term here, the log has promised nothing, and needs no proof.
     has_been_used: bool,
+    /// The identity in this release's format, while the log has it in an earlier one. It goes with
+    /// the next flush, so no log has new records under an old number.
+    raised_identity: Option<Vec<u8>>,
 }
 
 impl Log {
@@ -108,7 +112,8 @@ impl Log {
         let hashes: BTreeMap<_, _> = engine.raft_groups().into_iter().filter_map(hash).collect();
         let digest = hashes.values().fold(0, |digest, hash| digest ^ hash);
         let promises = hashes.keys().filter_map(|&id| saved_promises(id));
-        let promises = promises.map(|bytes| decode(&bytes)).collect::<Result<Vec<Promises>, _>>();
+        let promises =
+            promises.map(|bytes| decode_record(&bytes)).collect::<Result<Vec<Promises>, _>>();
         let promises = promises.map_err(|_| {
             io::Error::new(io::ErrorKind::InvalidData, "a shard's promises cannot be read")
         })?;
@@ -116,7 +121,9 @@ impl Log {
         let tally = engine.get(SERVER_GROUP, TALLY).and_then(|it| Tally::find_all(&it).next());
         let log_id = tally.map_or_else(unique, |tally| tally.log_id);
         let count = FlushCount { series, flushes };
-        let written = Written { log_id, count, hashes, digest, proof: None, has_been_used };
+        let raised_identity = engine.get(SERVER_GROUP, IDENTITY).and_then(|it| format::raise(&it));
+        let written =
+            Written { log_id, count, hashes, digest, proof: None, has_been_used, raised_identity };
         let pins = Mutex::new(Pins::at_start(&engine));
         let ledger = Mutex::new(Ledger::new(folder, &engine));
         let dead_before = engine.raft_groups().into_iter().filter_map(|id| dead_end(&engine, id));
@@ -169,9 +176,12 @@ impl Log {
         batch.put(SERVER_GROUP, FLUSHES.into(), summary).map_err(convert)?;
         let tally = Tally { log_id: written.log_id, flushes: count.flushes };
         batch.put(SERVER_GROUP, TALLY.into(), tally.to_bytes()).map_err(convert)?;
+        if let Some(identity) = written.raised_identity.clone() {
+            batch.put(SERVER_GROUP, IDENTITY.into(), identity).map_err(convert)?;
+        }
         exit_on_panic("a flush of the log", || self.engine.load().write(&mut batch, true))
             .map_err(convert)?;
-        (written.count, written.digest) = (count, digest);
+        (written.count, written.digest, written.raised_identity) = (count, digest, None);
         written.hashes.extend(hashes);
         self.ledger.lock().note_flush(&self.engine.load());
         // A start on an empty folder must leave the record of the disk that belongs there.
@@ -194,12 +204,17 @@ impl Log {
     }
 
     pub(super) fn identity(&self) -> Option<Vec<u8>> {
-        self.engine.load().get(SERVER_GROUP, IDENTITY)
+        let saved = self.engine.load().get(SERVER_GROUP, IDENTITY)?;
+        Some(format::raise(&saved).unwrap_or(saved))
     }
 
     pub(super) fn set_identity(&self, identity: Vec<u8>) -> io::Result<()> {
         if self.identity().as_ref() == Some(&identity) {
             return Ok(());
+        }
+        if self.written.lock().raised_identity.is_some() {
+            // In the same batch, that one would come last and win.
+            self.sync()?;
         }
         let mut batch = LogBatch::default();
         batch.put(SERVER_GROUP, IDENTITY.into(), identity).map_err(convert)?;
@@ -217,7 +232,7 @@ impl Log {
 
     /// What was last saved for a shard, besides its entries.
     pub fn promises(&self, shard_id: u64) -> Option<Promises> {
-        decode(&self.engine.load().get(shard_id, PROMISES)?).ok()
+        decode_record(&self.engine.load().get(shard_id, PROMISES)?).ok()
     }
 
     /// Hands over a shard's entries in order, up to the first that cannot be read.
@@ -348,7 +363,7 @@ pub(super) fn hash_of_promises(bytes: &[u8], shard_id: u64) -> u64 {
 /// A shard that has dead entries, and the index after the last of them.
 fn dead_end(engine: &Engine<ZeroingFileSystem>, shard_id: u64) -> Option<(u64, u64)> {
     let floor = floor::read(engine.get(shard_id, FLOOR).as_deref());
-    let promises = engine.get(shard_id, PROMISES).and_then(|bytes| decode(&bytes).ok());
+    let promises = engine.get(shard_id, PROMISES).and_then(|bytes| decode_record(&bytes).ok());
     let first_live = floor::first_live(floor, promises, engine.last_index(shard_id)?);
     (engine.first_index(shard_id)? < first_live).then_some((shard_id, first_live))
 }

@@ -20,6 +20,7 @@ mod budget;
 mod device;
 mod export;
 mod floor;
+mod format;
 mod given_up;
 mod headers;
 mod identity;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use oncue_store::{Entry, Promises, decode};
+use oncue_store::{Entry, Promises, decode, decode_record};
 use protobuf::Message;
 
 use super::batches::{self, Batch};
@@ -182,7 +182,7 @@ impl Salvage {
                 (COMMAND, _) => _ = number(index)?,
                 (PAIR, PUT) => match (part(index)?, part(index)?) {
                     (PROMISES, bytes) => {
-                        shard.promises = decode(bytes).ok();
+                        shard.promises = decode_record(bytes).ok();
                         shard.promises_hash = hash_of_promises(bytes, id);
                     }
                     (FLOOR, bytes) => shard.floor = floor::read(Some(bytes)),

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use oncue_store::{Snapshot, SnapshotReader};
 
+use super::format::{self, FORMAT};
 use super::headers::drop_from_page_cache;
-use super::stamp::{FORMAT, other_format};
 
 /// Flushing this often keeps the log's flushes from waiting behind a long one of ours.
 const UNFLUSHED_BYTES_MAX: usize = 256 << 10;
@@ -22,8 +22,8 @@ const UNFLUSHED_BYTES_MAX: usize = 256 << 10;
 const URGENT_UNFLUSHED_BYTES_MAX: usize = 2 << 20;
 const FREED_BYTES_MAX: u64 = 8 << 20;
 const FREEING_PAUSE: Duration = Duration::from_millis(4);
-/// A chunk is small, plus at most one value.
-const CHUNK_BYTES_MAX: u32 = 2 << 20;
+/// A chunk is small, plus at most one value, or the hashes that a snapshot starts with.
+const CHUNK_BYTES_MAX: u32 = 8 << 20;
 
 /// Replaces the file, so that a crash leaves either the old snapshot or the new.
 pub fn write(
@@ -102,9 +102,8 @@ pub(super) fn read_start(
     let mut checksum = crc32fast::hash(&shard_id.to_le_bytes());
     let format = read_chunk(&mut file, &mut checksum)?.try_into();
     let format = u32::from_le_bytes(format.map_err(|_| io::ErrorKind::InvalidData)?);
-    if format != FORMAT {
-        return Err(io::Error::new(io::ErrorKind::Unsupported, other_format(path, format)));
-    }
+    format::check(path, format)
+        .map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))?;
     let mut reader = SnapshotReader::new(table_seed);
     for _ in 0..chunks_max {
         let chunk = read_chunk(&mut file, &mut checksum)?;

@@ -10,21 +10,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use super::format::{self, FORMAT};
 use crate::Error;
-
-/// Raised whenever a release can no longer read the folders of the one before. The stamp's own
-/// layout must never change.
-pub(super) const FORMAT: u32 = 11;
-
-/// `what` is a folder or a file.
-pub(super) fn other_format(what: &Path, format: u32) -> Error {
-    Error::Invalid(format!(
-        "{} is in disk format {format}, and this release reads only format {FORMAT}; run the \
-         release that wrote it, or give this server an empty folder to fill from the other \
-         replicas",
-        what.display()
-    ))
-}
 
 pub(super) struct Stamp(File);
 
@@ -48,13 +35,11 @@ impl Stamp {
 pub(super) fn read(folder: &Path) -> Result<Option<u64>, Error> {
     let mut line = line(FORMAT, 0).into_bytes();
     let read = File::open(folder.join("stamp")).and_then(|file| file.read_exact_at(&mut line, 0));
-    match read.ok().and_then(|()| parse(&line)) {
-        None => Ok(None),
-        Some((FORMAT, flushes)) => Ok(Some(flushes)),
-        Some((format, _)) => Err(other_format(folder, format)),
-    }
+    let Some((format, flushes)) = read.ok().and_then(|()| parse(&line)) else { return Ok(None) };
+    format::check(folder, format).map(|()| Some(flushes))
 }
 
+/// Every release must be able to tell the format, so this layout never changes.
 fn line(format: u32, flushes: u64) -> String {
     let text = format!("oncue format {format:010} flushes {flushes:020}");
     format!("{text} crc32 {:08x}\n", crc32fast::hash(text.as_bytes()))
@@ -69,12 +54,6 @@ fn parse(bytes: &[u8]) -> Option<(u32, u64)> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn promises_change_their_layout_only_with_the_format() {
-        let bytes = oncue_store::encode(&oncue_store::Promises::default()).len();
-        assert_eq!((FORMAT, bytes), (11, 42), "old promises would be unreadable; raise FORMAT");
-    }
 
     #[test]
     fn no_flipped_bit_is_taken_for_another_format_or_count() {

@@ -1,0 +1,43 @@
+//! The number of the disk format, and how a folder passes from one format to the next.
+//!
+//! A new format only adds to the one before, in the ways that [`oncue_store::decode_record`] and
+//! new variants of enums allow. So old entries, promises and snapshots are read where they lie, and
+//! a conversion rewrites no data and needs no room. It only raises the number, which keeps earlier
+//! releases out. The number is in three places, and a start raises them in this order:
+//!
+//! 1. the identity in the log, in the same atomic batch as the first thing that is written;
+//! 2. the stamp, in place;
+//! 3. the `owner` file, by a rename.
+//!
+//! A crash may leave any of them behind, and the next start raises the rest. A snapshot has its own
+//! number, which it keeps until it is replaced. Copies in `set-aside/` and `damaged/` never change.
+
+use std::path::Path;
+
+use oncue_store::{decode, encode};
+
+use crate::Error;
+
+/// What this release writes. Raise it whenever the last release would misread that.
+pub(super) const FORMAT: u32 = 12;
+/// The first format that was released. Every later release reads it, so this never rises.
+const OLDEST: u32 = 11;
+
+/// Fails unless this release reads `format`. `what` is the folder or file that has it.
+pub(super) fn check(what: &Path, format: u32) -> Result<(), Error> {
+    if (OLDEST..=FORMAT).contains(&format) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{} is in disk format {format}, and this release reads only formats {OLDEST} to {FORMAT}; \
+         run the release that wrote it, or give this server an empty folder to fill from the other \
+         replicas",
+        what.display()
+    )))
+}
+
+/// Puts [`FORMAT`] in place of the number that a record begins with, if that is an earlier one.
+pub(super) fn raise(record: &[u8]) -> Option<Vec<u8>> {
+    let format: u32 = decode(record).ok().filter(|format| (OLDEST..FORMAT).contains(format))?;
+    Some([&encode(&FORMAT), record.strip_prefix(&*encode(&format))?].concat())
+}
