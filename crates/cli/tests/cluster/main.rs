@@ -22,4 +22,5 @@ mod services;
 mod shard;
 mod support;
 mod up;
+mod upgrade;
 mod watch;

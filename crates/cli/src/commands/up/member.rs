@@ -63,6 +63,8 @@ impl<'a> Member<'a> {
         let launch = launch("serve", folder, node)?
             .args(["--name", &name, "--http", &http.to_string(), "--data-dir"])
             .args([disk.path()])
+            .args(arguments.memory_dir.as_ref().map(|_| "--memory-dir"))
+            .args(&arguments.memory_dir)
             .args(arguments.benchmarks.then_some("--benchmarks"))
             .args(arguments.timeout_ms.map(|ms| format!("--core-wait-max-ms={ms}")));
         let process = launch.spawn()?;

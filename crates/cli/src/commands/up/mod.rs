@@ -52,6 +52,9 @@ pub(crate) struct Arguments {
     /// [default: 40 in all, and 1 for a core].
     #[arg(long, value_name = "MS", value_parser = flags::milliseconds())]
     timeout_ms: Option<u64>,
+    /// The servers' tmpfs. A copy of another cluster's --dir needs its own [default: /dev/shm].
+    #[arg(long, value_name = "DIR")]
+    memory_dir: Option<PathBuf>,
     // Off by default. It lets `oncue bench --cluster` measure these very servers, and gains them
     // nothing. It is off because any caller could then make a core spin. Turn it on only to
     // measure. No journal entry weighs it; journal/stewards.md has a run that used it.
