@@ -14,7 +14,7 @@ A stamp that could not be read counted as 0, and promises that could not be deco
 
 A torn write is now known never to have been acknowledged, so it leaves no copy in `damaged/`.
 
-**Test.** `the_loss_of_a_write_that_was_only_just_acknowledged_is_noticed`, and `crates/cache/src/server/disk/tests.rs`, which also tears a write at many places and requires that none is damage.
+**Test.** `the_loss_of_a_write_that_was_only_just_acknowledged_is_noticed`, and `crates/cache/src/server/disk/tests/mod.rs`, which also tears a write at many places and requires that none is damage.
 
 **Cost.** A write waits for two flushes on each disk, so a disk must be twice as fast for the same timeout. Three servers on one busy virtual disk, through a gateway, in two runs of 3 s:
 

@@ -139,9 +139,11 @@ impl Rot {
     pub const ALL: [Self; 4] =
         [Self::FlippedBits, Self::BadHeaders, Self::Truncated, Self::MissingFile];
 
-    /// Harms the files in `folder` that a node reads.
+    /// Harms the files in `folder` that a node reads, apart from `owner`. Without that, a node with
+    /// a damaged log cannot tell that the folder is its own, and waits for an operator.
     pub fn strike(self, folder: &Path, random: &mut impl Rng) {
-        let files = files_in(folder);
+        let mut files = files_in(folder);
+        files.retain(|path| !path.ends_with("owner"));
         let one = [files.choose(random).expect("the node has written something").clone()];
         let victims =
             if matches!(self, Self::FlippedBits | Self::BadHeaders) { &files[..] } else { &one };

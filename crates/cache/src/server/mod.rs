@@ -120,7 +120,7 @@ impl Server {
         let is_kept = disk.keep_map_if_room(&config.map, had_kept_map, &change)?;
         let unkept = (!is_kept).then(|| (config.map.clone(), had_kept_map));
         disk.carry_out(change)?;
-        disk.keep_owner(&config);
+        disk.keep_owner();
         disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();
         load_all(&disk, &shared, &held, &order)?;

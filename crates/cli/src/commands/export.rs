@@ -6,28 +6,18 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use oncue_cache::{Export, Value};
 
-/// To memcached, a greater expiry is a date.
-const RELATIVE_SECONDS_MAX: u64 = 30 * 24 * 3600;
-
-pub(super) fn run(path: &Path, cache: Option<&str>) -> Result<()> {
-    let mut export = Export::read(path, cache)?;
+pub(super) fn run(path: &Path, cache: Option<&str>, memory_dir: &Path) -> Result<()> {
+    let mut export = Export::read_with_memory_dir(path, cache, memory_dir)?;
     let gaps = std::mem::take(&mut export.gaps);
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
-    let (mut output, mut left_out) = (BufWriter::new(io::stdout().lock()), 0);
+    let mut output = BufWriter::new(io::stdout().lock());
     for (key, value) in export.into_values() {
-        if !write_set(&mut output, &key, &value, unix_time)? {
-            eprintln!("left out: {}", key.escape_ascii());
-            left_out += 1;
-        }
+        output.write_all(&command(&key, &value, unix_time))?;
     }
     output.flush()?;
-    ensure!(
-        left_out == 0,
-        "{left_out} keys cannot be written as memcached text; get them with \
-         `oncue_cache::Export`. All the others were printed"
-    );
     ensure!(
         gaps.is_empty(),
         "{}. All that could be read was printed, but keys may be missing or out of date, so \
@@ -54,24 +44,18 @@ pub(super) fn discard(path: &Path, force: bool) -> Result<()> {
     removed.with_context(|| format!("cannot delete {shown}"))
 }
 
-/// Returns false for a key that a gateway would read as something else, such as another command.
-fn write_set(
-    output: &mut impl Write,
-    key: &[u8],
-    Value { bytes, flags, ttl }: &Value,
-    unix_time: Duration,
-) -> io::Result<bool> {
-    if key.is_empty() || key.iter().any(u8::is_ascii_whitespace) {
-        return Ok(false);
-    }
-    // Rounded up, since 0 means never.
-    let expiry = match ttl.map_or(0, |ttl| ttl.as_millis().div_ceil(1000) as u64) {
-        seconds @ ..=RELATIVE_SECONDS_MAX => seconds,
-        seconds => (unix_time.as_secs() + seconds).min(u32::MAX.into()),
+/// The memcached command that stores a value. Its expiry is a Unix time, so that the value lives no
+/// longer for being loaded late.
+fn command(key: &[u8], Value { bytes, flags, ttl }: &Value, unix_time: Duration) -> Vec<u8> {
+    let seconds = |ttl| unix_time.saturating_add(ttl).as_millis().div_ceil(1000);
+    let (expiry, length) = (ttl.map_or(0, seconds).min(u32::MAX.into()), bytes.len());
+    // In a `set`, a gateway would read part of such a key as something else, even as a command.
+    let line = if key.iter().any(u8::is_ascii_whitespace) {
+        format!("ms {} {length} b F{flags} T{expiry}", BASE64_STANDARD.encode(key)).into_bytes()
+    } else {
+        [b"set ", key, format!(" {flags} {expiry} {length}").as_bytes()].concat()
     };
-    let rest = format!(" {flags} {expiry} {}\r\n", bytes.len());
-    output.write_all(&[b"set ", key, rest.as_bytes(), bytes, b"\r\n"].concat())?;
-    Ok(true)
+    [&line[..], b"\r\n", bytes, b"\r\n"].concat()
 }
 
 #[cfg(test)]
@@ -80,16 +64,18 @@ mod tests {
 
     fn text(key: &str, ttl_ms: Option<u64>) -> String {
         let value = Value { bytes: b"v".into(), flags: 7, ttl: ttl_ms.map(Duration::from_millis) };
-        let mut output = Vec::new();
-        write_set(&mut output, key.as_bytes(), &value, Duration::from_secs(1_000_000_000)).unwrap();
-        String::from_utf8(output).unwrap()
+        String::from_utf8(command(key.as_bytes(), &value, Duration::from_secs(1_000_000_000)))
+            .unwrap()
     }
 
     #[test]
     fn expiry_keeps_its_meaning_and_no_key_becomes_a_command() {
-        assert_eq!(text("k", None), "set k 7 0 1\r\nv\r\n");
-        assert_eq!(text("k", Some(1)), "set k 7 1 1\r\nv\r\n");
+        assert_eq!(text("ké", None), "set ké 7 0 1\r\nv\r\n");
+        assert_eq!(text("k", Some(1)), "set k 7 1000000001 1\r\nv\r\n");
         assert_eq!(text("k", Some(3_000_000_000)), "set k 7 1003000000 1\r\nv\r\n");
-        assert_eq!(text("k\r\nflush_all", None), "");
+        assert_eq!(
+            text("k\r\nflush_all", Some(1)),
+            "ms aw0KZmx1c2hfYWxs 1 b F7 T1000000001\r\nv\r\n"
+        );
     }
 }

@@ -43,7 +43,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         cluster: Cluster,
     },
-    /// Prints the keys in any copy that a server keeps, as memcached `set` commands. Sent to a
+    /// Prints the keys in any copy that a server keeps, as memcached commands. Sent to a
     /// gateway, they overwrite whatever those keys hold now, so pick the ones that you want. If the
     /// copy is damaged, it prints what it can read, and fails.
     Export {
@@ -52,6 +52,9 @@ pub(crate) enum Command {
         /// The cache to print, if the copy has several.
         #[arg(long, value_name = "NAME")]
         cache: Option<String>,
+        /// The server's --memory-dir, which shows whether its folder is an old copy.
+        #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
+        memory_dir: PathBuf,
     },
     /// Deletes a copy that a server has kept. It may be the last one of some saved writes.
     Discard {
@@ -101,7 +104,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let choice = epochs::choose(&map, &survey, (&cache, shard), &server)?;
             trust(&source, &host.client(), choice, force)
         }
-        Command::Export { path, cache } => super::export::run(&path, cache.as_deref()),
+        Command::Export { path, cache, memory_dir } => {
+            super::export::run(&path, cache.as_deref(), &memory_dir)
+        }
         Command::Discard { path, force } => super::export::discard(&path, force),
     }
 }

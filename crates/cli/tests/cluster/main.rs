@@ -6,6 +6,7 @@ mod damage;
 mod epochs;
 mod errors;
 mod etcd;
+mod export;
 mod fleet;
 mod gateway;
 mod grpc_gateway;

@@ -78,10 +78,11 @@ impl Flags {
     ) -> Result<Self, Rejection> {
         let (mut flags, mut seen) = (Self::default(), [false; 256]);
         let is_base64 = words.iter().any(|word| word[0] == b'b');
-        flags.key = match key(key_word)? {
-            text if is_base64 => BASE64_STANDARD.decode(text).map_err(|_| Rejection::BadBase64)?,
-            text => text.to_vec(),
+        flags.key = match is_base64 {
+            true => BASE64_STANDARD.decode(key_word).map_err(|_| Rejection::BadBase64)?,
+            false => key_word.to_vec(),
         };
+        key(&flags.key)?;
         for word in words {
             let (letter, token) = (word[0], &word[1..]);
             if std::mem::replace(&mut seen[usize::from(letter)], true) {

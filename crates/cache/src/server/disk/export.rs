@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use oncue_store::{Epoch, Limits, Recovery, Seen, Settings, Snapshot, Table, Value};
 
 use super::log::SERVER_GROUP;
+use super::rescue::Findings;
 use super::salvage::{Salvage, ShardLog, log_files};
-use super::{MAP_FILE, identity, snapshot_path, snapshots, stamp};
+use super::{MAP_FILE, identity, owner, proof, snapshot_path, snapshots, stamp};
 use crate::{Error, ShardMap};
 
 /// The keys in a stopped server's data folder, or in one of the things inside its `set-aside/` or
@@ -26,6 +28,7 @@ pub struct Export {
     shards: Vec<Recovery>,
     /// Only the log's history is wanted, so most of a snapshot need not be read.
     skips_keys: bool,
+    memory_dir: Option<PathBuf>,
     caches: BTreeMap<u64, String>,
     ranks: BTreeMap<u64, usize>,
     /// How many of the replicas knew that they lacked writes.
@@ -35,7 +38,17 @@ pub struct Export {
 impl Export {
     /// A server's folder or log has all its caches, and `cache` must then say which one to read.
     pub fn read(path: &Path, cache: Option<&str>) -> Result<Self, Error> {
-        let mut export = Self::default();
+        Self::read_with_memory_dir(path, cache, Path::new("/dev/shm"))
+    }
+
+    /// The same, for a server with another [`memory_dir`](crate::ServerConfig::memory_dir). The
+    /// count of flushes there shows whether its folder is an old copy.
+    pub fn read_with_memory_dir(
+        path: &Path,
+        cache: Option<&str>,
+        memory_dir: &Path,
+    ) -> Result<Self, Error> {
+        let mut export = Self { memory_dir: Some(memory_dir.into()), ..Self::default() };
         let path = &path.canonicalize().map_err(Error::at(path))?;
         let shards = if path.join("log").is_dir() || path.join("snapshots").is_dir() {
             export.read_folder(path)?
@@ -103,14 +116,26 @@ impl Export {
             return Err(Error::Invalid(format!("a server is using {folder}; stop it first")));
         }
         let (stamped, log) = (stamp::read(folder)?, folder.join("log"));
-        let salvage = Salvage::of_log(&log).map_err(Error::at(&log))?;
+        let mut salvage = Salvage::of_log(&log).map_err(Error::at(&log))?;
         identity::check_format(salvage.identity.as_deref(), folder)?;
-        let flushes = salvage.last_tally.map(|tally| tally.flushes);
-        if flushes.is_none() || flushes < stamped {
-            self.gaps.push(format!("{} has lost its end", log.display()));
+        let findings = Findings::of(&log, stamped).map_err(Error::at(&log))?;
+        let last = salvage.last_flush;
+        // No server has started on a copy in `set-aside/`, so it has no series and no stamp. It
+        // needs none, since its first flush comes after all its entries.
+        let is_set_aside = last.count.series == 0 && stamped.is_none();
+        if last.count.flushes == 0
+            || !is_set_aside
+                && findings
+                    .has_lost_writes(last, self.proved_flushes(folder, &salvage).unwrap_or(0))
+        {
+            let problem = match stamped {
+                Some(_) => "has lost its end, or is an old copy",
+                None => "may have lost its end, and no sound stamp says how long it was",
+            };
+            self.gaps.push(format!("{} {problem}", log.display()));
         }
-        let is_torn = salvage.may_be_torn && stamped.is_some();
-        let mut logs = self.take_log(salvage, is_torn);
+        salvage.has_a_gap |= findings.has_a_gap;
+        let mut logs = self.take_log(salvage, !findings.is_damaged());
         let snapshots = folder.join("snapshots").read_dir().into_iter().flatten().flatten();
         let paths = snapshots.map(|entry| entry.path()).filter(|path| path.extension().is_none());
         paths.filter_map(|path| shard_of(&path)).for_each(|id| _ = logs.entry(id).or_default());
@@ -119,6 +144,13 @@ impl Export {
             Ok((id, self.read_snapshot(&path, id).map_err(Error::at(&path))?, log))
         };
         logs.into_iter().map(with_snapshot).collect()
+    }
+
+    /// The count that the folder's server would find in memory, if it started now.
+    fn proved_flushes(&self, folder: &Path, log: &Salvage) -> Option<u64> {
+        let owner = log.identity.clone().or_else(|| owner::read(folder))?;
+        let ((cluster, server), user) = (identity::names(&owner)?, folder.metadata().ok()?.uid());
+        proof::peek_flushes(self.memory_dir.as_ref()?, user, &cluster, &server)
     }
 
     /// Such a copy begins at the damage. What came before is in its server's own folder, for as

@@ -5,9 +5,9 @@
 //! a conversion rewrites no data and needs no room. It only raises the number, which keeps earlier
 //! releases out. The number is in three places, and a start raises them in this order:
 //!
-//! 1. the identity in the log, in the same atomic batch as the first thing that is written;
-//! 2. the stamp, in place;
-//! 3. the `owner` file, by a rename.
+//! 1. the `owner` file, by a rename;
+//! 2. the identity in the log, in the same atomic batch as the first thing that is written there;
+//! 3. the stamp, in place.
 //!
 //! A crash may leave any of them behind, and the next start raises the rest. A snapshot has its own
 //! number, which it keeps until it is replaced. Copies in `set-aside/` and `damaged/` never change.

@@ -40,6 +40,11 @@ pub(super) fn check_owner(saved: Option<&[u8]>, config: &ServerConfig) -> Result
     Err(Error::Invalid(format!("{} {problem}", folder.display())))
 }
 
+/// The cluster and the server that a saved identity names.
+pub(super) fn names(saved: &[u8]) -> Option<(String, String)> {
+    decode_record(saved).ok().map(|Identity { cluster, server, .. }| (cluster, server))
+}
+
 /// The cache and the rank of each replica that a folder was last used for, by its shard's id.
 pub(super) fn replicas(saved: &[u8]) -> (BTreeMap<u64, String>, BTreeMap<u64, usize>) {
     let replicas =
@@ -81,8 +86,9 @@ impl Identity {
     }
 
     /// Only what no map changes.
-    pub(super) fn of_owner(config: &ServerConfig) -> Self {
-        Self { map_version: 0, ..Self::new(&config.name, &config.map, &[], &[]) }
+    pub(super) fn of_owner(cluster: &str, server: &str) -> Self {
+        let (cluster, server) = (cluster.into(), server.into());
+        Self { format: FORMAT, cluster, server, map_version: 0, replicas: Vec::new() }
     }
 
     pub(super) fn to_bytes(&self) -> Vec<u8> {

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use oncue_store::{Epoch, InvalidWrite, Save, Snapshot, Table};
 use parking_lot::Mutex;
 
+use super::identity::Identity;
 use super::stamp::Stamp;
-use super::{Log, snapshot_path, snapshots};
+use super::{Log, owner, snapshot_path, snapshots};
 use crate::{CacheEntry, Error, ShardMap};
 
 /// Founds every shard of `map` in new data folders, one for each of its servers, with the keys that
@@ -44,7 +45,8 @@ pub fn import(
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     })?;
-    folders.iter().try_for_each(|Folder { path, log }| {
+    folders.iter().zip(&map.servers).try_for_each(|(Folder { path, log }, server)| {
+        owner::keep(path, &Identity::of_owner(&map.cluster, &server.name));
         Stamp::open(path)?.0.save(log.flushes()).map_err(Error::at(path))
     })
 }

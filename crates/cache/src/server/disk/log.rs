@@ -19,6 +19,7 @@ use super::format;
 use super::ledger::Ledger;
 use super::proof::{FlushCount, Proof};
 use super::purge::Pins;
+use super::rescue::LastFlush;
 use super::tally::Tally;
 use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::{exit, exit_on_panic};
@@ -61,7 +62,7 @@ pub struct Log {
     /// By shard, where the dead entries end that the start found. The next write removes them.
     dead_before: Mutex<BTreeMap<u64, u64>>,
     /// The library has dropped a file that held a shard's latest promises.
-    pub(super) has_a_hole: bool,
+    has_a_hole: bool,
 }
 
 /// What each flush records about the log as a whole.
@@ -149,8 +150,9 @@ impl Log {
         self.written.lock().count
     }
 
-    pub(super) fn has_been_used(&self) -> bool {
-        self.written.lock().has_been_used
+    pub(super) fn last_flush(&self) -> LastFlush {
+        let Written { count, has_been_used, .. } = *self.written.lock();
+        LastFlush { count, has_been_used, has_a_hole: self.has_a_hole }
     }
 
     /// Flushes `batch` together with new promises for some shards. `None` is for a shard whose

@@ -83,6 +83,7 @@ pub(super) struct Disk {
     /// It is just as the last process left it.
     is_proved: bool,
     folder: PathBuf,
+    owner: Identity,
     reserve_bytes: u64,
     stamp: parking_lot::Mutex<Stamp>,
     /// The shards that should have a snapshot on the disk.
@@ -109,9 +110,12 @@ impl Disk {
         // Before anything is changed. The log of another release would look damaged, and what is
         // left of a damaged log once it is open may not say whose it was.
         let log_folder = folder.join("log");
-        let owner = salvage::find_identity(&log_folder).map_err(Error::at(&log_folder))?;
-        identity::check_owner(owner.or_else(|| owner::read(&folder)).as_deref(), config)?;
+        let is_ours = owner::check(config)?;
         room::give_up_spare_if_needed(&folder, room::free_bytes(&lock), config.disk_reserve_bytes);
+        let owner = Identity::of_owner(&config.map.cluster, &config.name);
+        if is_ours {
+            owner::keep(&folder, &owner);
+        }
         let (stamp, stamped) = Stamp::open(&folder)?;
         let findings = rescue::keep_damaged_log(&folder, stamped)?;
         let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
@@ -126,9 +130,8 @@ impl Disk {
         };
         // The library also reads the pairs of a batch whose entries have rotted.
         identity::check_owner(log.identity().as_deref(), config)?;
-        let flushes = stamped.map(|stamped| stamped.max(findings.flushes_min));
         let (has_lost, is_proved) =
-            compare_with_records(&log, flushes, config).map_err(Error::at(&log_folder))?;
+            compare_with_records(&log, &findings, config).map_err(Error::at(&log_folder))?;
         let log_was_damaged = has_lost || was_set_aside;
         // What a killed process wrote may not be on the disk yet, so only a flush makes it count.
         if let Err(error) = log.sync().and_then(|()| stamp.save(log.flushes())) {
@@ -145,6 +148,7 @@ impl Disk {
             log,
             is_proved,
             folder,
+            owner,
             reserve_bytes,
             stamp: stamp.into(),
             with_snapshots: Default::default(),
@@ -333,7 +337,7 @@ fn snapshot_path(folder: &Path, shard_id: u64) -> PathBuf {
 /// whether the disk is proved current.
 fn compare_with_records(
     log: &Log,
-    stamped_flushes: Option<u64>,
+    findings: &rescue::Findings,
     config: &ServerConfig,
 ) -> io::Result<(bool, bool)> {
     let proof = Proof::open(&config.memory_dir, &config.map.cluster, &config.name);
@@ -345,11 +349,8 @@ fn compare_with_records(
         )
     });
     let (count, proof) = (log.count(), proof.ok());
-    // A new log after a record in memory is just an empty disk.
-    let proved_flushes = proof.as_ref().filter(|_| log.has_been_used()).map_or(0, Proof::flushes);
-    let has_lost = log.has_a_hole
-        || count.flushes < proved_flushes
-        || stamped_flushes.map_or(log.has_been_used(), |stamped| count.flushes < stamped);
+    let has_lost =
+        findings.has_lost_writes(log.last_flush(), proof.as_ref().map_or(0, Proof::flushes));
     let is_proved = !has_lost && proof.as_ref().is_some_and(|proof| proof.covers(count));
     if has_lost {
         let folder = config.data_dir.display();

@@ -1,7 +1,8 @@
-//! A second record of whose a folder is, since one flipped bit can take the log's.
+//! Whose a folder is.
 //!
-//! It counts only if the log names nobody. A folder may lack it, and one that cannot be read counts
-//! for nothing, so it never keeps a server from its own folder.
+//! The log says so, but one flipped bit can take that record. The file `owner` is a second one,
+//! which counts only if the log names nobody. A used folder that has lost both may be any server's,
+//! so it is refused until an operator writes the server's name into that file.
 
 use std::fs;
 use std::io::Write;
@@ -9,11 +10,54 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Disk;
-use super::identity::Identity;
-use crate::ServerConfig;
+use super::identity::{self, Identity};
+use super::rescue::Findings;
+use super::salvage::{self, Salvage};
+use super::{Disk, stamp};
+use crate::{Error, ServerConfig};
 
 const OWNER_FILE: &str = "owner";
+
+/// Fails unless this server may use its folder, and changes nothing. Returns false for a sound log
+/// that has never named a server, which is this one's only if the map fits it too.
+pub(super) fn check(config: &ServerConfig) -> Result<bool, Error> {
+    let (folder, name) = (&config.data_dir, &config.name);
+    let (log, path) = (folder.join("log"), folder.join(OWNER_FILE));
+    let (stamped, in_file) = (stamp::read(folder)?, read(folder));
+    identity::check_format(in_file.as_deref(), folder)?;
+    let in_log = salvage::find_identity(&log).map_err(Error::at(&log))?;
+    if let Some(owner) = in_log.or(in_file) {
+        return identity::check_owner(Some(&owner), config).map(|()| true);
+    }
+    let text = fs::read_to_string(&path);
+    if text.is_ok_and(|text| text.trim_start_matches('\u{feff}').trim() == name) {
+        return Ok(true);
+    }
+    if never_had_an_owner(folder, stamped).map_err(Error::at(&log))? {
+        return Ok(stamped.is_none());
+    }
+    Err(Error::Invalid(format!(
+        "{} has been used, and is too damaged to say by which server; give {name} an empty \
+         folder, or, if this one is surely its own, put just the name {name} in {}",
+        folder.display(),
+        path.display()
+    )))
+}
+
+/// Whether a folder is new, or has all of a log in which no server was named. Format 11 left
+/// imported folders like that.
+fn never_had_an_owner(folder: &Path, stamped: Option<u64>) -> std::io::Result<bool> {
+    let findings = Findings::of(&folder.join("log"), stamped)?;
+    if findings.is_damaged() {
+        return Ok(false);
+    }
+    let log = Salvage::of_log(&folder.join("log"))?;
+    let has_snapshots = folder.join("snapshots").read_dir().is_ok_and(|mut it| it.next().is_some());
+    Ok(log.first_tally.is_none_or(|tally| tally.flushes == 1)
+        && !log.has_a_gap
+        && !findings.has_lost_writes(log.last_flush, 0)
+        && (stamped.is_some() || !has_snapshots))
+}
 
 /// The identity in a folder's file, if it has a sound one.
 pub(super) fn read(folder: &Path) -> Option<Vec<u8>> {
@@ -22,19 +66,26 @@ pub(super) fn read(folder: &Path) -> Option<Vec<u8>> {
     (xxh3_64(identity) == u64::from_le_bytes(checksum)).then(|| identity.into())
 }
 
-impl Disk {
-    /// Comes once the log names this server, so that a start that is refused claims nothing.
-    pub(in crate::server) fn keep_owner(&self, config: &ServerConfig) {
-        let identity = Identity::of_owner(config).to_bytes();
-        if read(&self.folder).as_ref() == Some(&identity) {
-            return;
-        }
-        let bytes = [&identity[..], &xxh3_64(&identity).to_le_bytes()].concat();
-        let path = self.folder.join(OWNER_FILE);
+/// Writes the file if it says anything else. A full disk must not stop a start, so this cannot fail.
+pub(super) fn keep(folder: &Path, owner: &Identity) {
+    let (path, owner) = (folder.join(OWNER_FILE), owner.to_bytes());
+    match read(folder) {
+        Some(saved) if saved == owner => return,
         // One that names another server must go, even if there is no room for ours.
-        let _ = fs::remove_file(&path);
-        if let Err(error) = oncue_files::replace(&path, |file| file.write_all(&bytes)) {
-            tracing::warn!("cannot write {}, and goes on without: {error}", path.display());
+        Some(saved) if identity::names(&saved) != identity::names(&owner) => {
+            let _ = fs::remove_file(&path);
         }
+        _ => {}
+    }
+    let bytes = [&owner[..], &xxh3_64(&owner).to_le_bytes()].concat();
+    if let Err(error) = oncue_files::replace(&path, |file| file.write_all(&bytes)) {
+        tracing::warn!("cannot write {}, and goes on without: {error}", path.display());
+    }
+}
+
+impl Disk {
+    /// Comes once the log names this server, so that a start that is refused claims no data.
+    pub(in crate::server) fn keep_owner(&self) {
+        keep(&self.folder, &self.owner);
     }
 }

@@ -45,8 +45,7 @@ impl Proof {
         if statfs(memory_dir)?.filesystem_type() != TMPFS_MAGIC {
             return Err(io::Error::other("it is not a tmpfs"));
         }
-        let path =
-            record_path(memory_dir, &format!("{:032x}", xxh3_128(&encode(&(cluster, server)))))?;
+        let path = record_path(memory_dir, &record_name(cluster, server))?;
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         super::lock(|| file.try_lock())?;
@@ -77,18 +76,50 @@ impl Proof {
     }
 }
 
-/// Any user can make any name in `/dev/shm`. So a new folder gets a name that nobody can foresee,
-/// and is found again by its owner. Servers that start together may each make one.
-fn record_path(memory_dir: &Path, name: &str) -> io::Result<PathBuf> {
-    let prefix = format!("oncue-{}", geteuid());
-    let mut paths = Vec::new();
+/// What [`Proof::flushes`] would be for a server that `user` started now, if it would have a proof.
+/// It makes and changes nothing.
+pub(super) fn peek_flushes(
+    memory_dir: &Path,
+    user: u32,
+    cluster: &str,
+    server: &str,
+) -> Option<u64> {
+    let paths = record_paths(memory_dir, user, &record_name(cluster, server)).ok()?;
+    let file = paths.iter().find_map(|path| File::open(path).ok())?;
+    file.try_lock_shared().ok()?;
+    let mut bytes = [0; size_of::<Record>()];
+    file.read_exact_at(&mut bytes, 0).ok()?;
+    Some(Record::read_from_bytes(&bytes).ok()?.count.flushes)
+}
+
+fn record_name(cluster: &str, server: &str) -> String {
+    format!("{:032x}", xxh3_128(&encode(&(cluster, server))))
+}
+
+fn folder_prefix(user: u32) -> String {
+    format!("oncue-{user}")
+}
+
+/// Where the record may be: one path for each of this user's folders.
+fn record_paths(memory_dir: &Path, user: u32, name: &str) -> io::Result<Vec<PathBuf>> {
+    let (prefix, mut paths) = (folder_prefix(user), Vec::new());
     for entry in memory_dir.read_dir()? {
         let entry = entry?;
-        if entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()) && is_own(&entry) {
+        if entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes())
+            && is_own(&entry, user)
+        {
             paths.push(entry.path().join(name));
         }
     }
     paths.sort();
+    Ok(paths)
+}
+
+/// Any user can make any name in `/dev/shm`. So a new folder gets a name that nobody can foresee,
+/// and is found again by its owner. Servers that start together may each make one.
+fn record_path(memory_dir: &Path, name: &str) -> io::Result<PathBuf> {
+    let user = geteuid().as_raw();
+    let (prefix, paths) = (folder_prefix(user), record_paths(memory_dir, user, name)?);
     if let Some(path) = paths.iter().find(|path| path.exists()).or(paths.first()) {
         return Ok(path.clone());
     }
@@ -98,10 +129,10 @@ fn record_path(memory_dir: &Path, name: &str) -> io::Result<PathBuf> {
 }
 
 /// Whether it is a folder, and no link to one, that only this user can write to.
-fn is_own(entry: &DirEntry) -> bool {
-    entry.metadata().is_ok_and(|status| {
-        status.is_dir() && status.uid() == geteuid().as_raw() && status.mode() & 0o022 == 0
-    })
+fn is_own(entry: &DirEntry, user: u32) -> bool {
+    entry
+        .metadata()
+        .is_ok_and(|status| status.is_dir() && status.uid() == user && status.mode() & 0o022 == 0)
 }
 
 #[cfg(test)]

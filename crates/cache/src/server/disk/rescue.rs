@@ -9,6 +9,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use super::headers::drop_from_page_cache;
+use super::proof::FlushCount;
 use super::scrub::files;
 use super::tally::Tally;
 use super::{batches, dated};
@@ -17,19 +18,53 @@ use crate::Error;
 /// What a log's files show of themselves.
 #[derive(Default)]
 pub(super) struct Findings {
+    /// The count in the stamp, if that is sound.
+    stamped: Option<u64>,
     /// The log has had at least this many flushes.
-    pub(super) flushes_min: u64,
+    flushes_min: u64,
     /// A file has lost whole batches at its end, which no checksum shows.
     pub(super) has_a_gap: bool,
     /// The first damaged file, and all the later ones.
     to_keep: Vec<PathBuf>,
 }
 
+/// What a log says of itself at its last flush that can be read.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LastFlush {
+    pub(super) count: FlushCount,
+    /// Some replica has had a term.
+    pub(super) has_been_used: bool,
+    /// The latest promises of some shard are missing.
+    pub(super) has_a_hole: bool,
+}
+
+impl Findings {
+    /// Reads the log in the folder `log`, which may be missing, and changes nothing.
+    pub(super) fn of(log: &Path, stamped: Option<u64>) -> io::Result<Self> {
+        examine(log, stamped, |path| fs::read(path))
+    }
+
+    /// Whether a file has a bad batch, other than a last one that a power cut tore.
+    pub(super) fn is_damaged(&self) -> bool {
+        !self.to_keep.is_empty()
+    }
+
+    /// Whether a log that ends at `last` may lack writes that were acknowledged. A start and an
+    /// export both go by this. `proved_flushes` is the count in memory, or 0 if there is none.
+    pub(super) fn has_lost_writes(&self, last: LastFlush, proved_flushes: u64) -> bool {
+        let flushes = last.count.flushes;
+        last.has_a_hole
+            // A new log after a record in memory is just an empty disk.
+            || last.has_been_used && flushes < proved_flushes
+            || self.stamped.map_or(last.has_been_used, |it| flushes < it.max(self.flushes_min))
+    }
+}
+
 /// Puts the first damaged file of `folder`'s log, and all the later ones, in a new folder inside
 /// `damaged/`. It comes before the log is opened, and changes nothing in the log.
 pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<u64>) -> Result<Findings, Error> {
     let log = folder.join("log");
-    let findings = examine(&log, stamped).map_err(Error::at(&log))?;
+    let findings = examine(&log, stamped, read).map_err(Error::at(&log))?;
     let Some(first) = findings.to_keep.first() else { return Ok(findings) };
     let aside = folder.join("damaged").join(dated("log"));
     let (first, shown) = (first.display(), aside.display());
@@ -44,8 +79,12 @@ pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<u64>) -> Result<Fi
     Ok(findings)
 }
 
-fn examine(log: &Path, stamped: Option<u64>) -> io::Result<Findings> {
-    let mut findings = Findings::default();
+fn examine(
+    log: &Path,
+    stamped: Option<u64>,
+    read: fn(&Path) -> io::Result<Vec<u8>>,
+) -> io::Result<Findings> {
+    let mut findings = Findings { stamped, ..Findings::default() };
     if !log.exists() {
         return Ok(findings);
     }

@@ -14,6 +14,7 @@ use super::batches::{self, Batch};
 use super::floor::{self, FLOOR};
 use super::headers::HEADER_BYTES;
 use super::log::{FLUSHES, IDENTITY, PROMISES, hash_of_promises};
+use super::rescue::LastFlush;
 use super::scrub::files;
 use super::tally::Tally;
 
@@ -44,10 +45,9 @@ pub(super) struct Salvage {
     log_id: Option<u64>,
     pub(super) first_tally: Option<Tally>,
     pub(super) last_tally: Option<Tally>,
+    pub(super) last_flush: LastFlush,
     /// The files in which something had to be passed over.
     pub(super) damaged: Vec<PathBuf>,
-    /// The damage is all after the last sound batch.
-    pub(super) may_be_torn: bool,
     /// Whole batches are missing, which no checksum shows.
     pub(super) has_a_gap: bool,
     /// What the last flush made of the hashes of all the shards' promises.
@@ -99,8 +99,10 @@ impl Salvage {
         let last_copy = paths.iter().rfind(|path| path.extension() == Some("rewrite".as_ref()));
         paths.iter().try_for_each(|path| salvage.read_file(path, Some(path) == last_copy))?;
         let digest = salvage.shards.values().fold(0, |digest, log| digest ^ log.promises_hash);
-        salvage.has_a_gap |= digest != salvage.digest;
+        salvage.last_flush.has_a_hole = digest != salvage.digest;
+        salvage.has_a_gap |= salvage.last_flush.has_a_hole;
         for log in salvage.shards.values_mut() {
+            salvage.last_flush.has_been_used |= log.promises.is_some_and(|it| it.has_term());
             let first_live = floor::first_live(log.floor, log.promises, log.last_copy);
             log.entries = log.entries.split_off(&first_live);
         }
@@ -116,7 +118,6 @@ impl Salvage {
         {
             return Ok(());
         }
-        self.may_be_torn = self.damaged.is_empty();
         self.damaged.push(path.into());
         if at == 0 {
             // A damaged header has not moved the first batch.
@@ -157,7 +158,6 @@ impl Salvage {
                 before.is_some_and(|before| tally.flushes > before.flushes.saturating_add(1));
         }
         self.first_tally = self.first_tally.or(self.last_tally);
-        self.may_be_torn = false;
         // It has passed its checksums, so it is as the library wrote it.
         let _ = self.take_items(batch, is_copy);
     }
@@ -183,10 +183,15 @@ impl Salvage {
                 (PAIR, PUT) => match (part(index)?, part(index)?) {
                     (PROMISES, bytes) => {
                         shard.promises = decode_record(bytes).ok();
-                        shard.promises_hash = hash_of_promises(bytes, id);
+                        // Those that cannot be read count as missing.
+                        shard.promises_hash =
+                            shard.promises.map_or(0, |_| hash_of_promises(bytes, id));
                     }
                     (FLOOR, bytes) => shard.floor = floor::read(Some(bytes)),
-                    (FLUSHES, bytes) => self.digest = decode::<(u64, u64, u64)>(bytes).ok()?.2,
+                    (FLUSHES, bytes) => {
+                        let count = &mut self.last_flush.count;
+                        (count.series, count.flushes, self.digest) = decode(bytes).ok()?;
+                    }
                     (IDENTITY, bytes) => self.identity = Some(bytes.into()),
                     _ => {}
                 },

@@ -53,7 +53,9 @@ impl Disk {
     }
 
     /// Writes the stamp anew, to whichever file has its name now. Returns whether it was damaged.
+    /// It also restores the `owner` file.
     pub(in crate::server) fn scrub_stamp(&self) -> io::Result<bool> {
+        self.keep_owner();
         let mut stamp = self.stamp.lock();
         let (renewed, flushes) = Stamp::open(&self.folder).map_err(io::Error::other)?;
         renewed.save(self.log.flushes())?;

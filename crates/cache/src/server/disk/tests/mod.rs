@@ -1,5 +1,9 @@
 //! What a start makes of a folder, after each way for its log to end.
 
+mod exports;
+mod owners;
+mod upgrades;
+
 use std::process::Command;
 
 use oncue_store::{Entry, Epoch, Promises, Save, Table, decode, encode};
@@ -432,7 +436,8 @@ fn another_servers_log_is_left_alone_if_its_identity_lies_after_damage() {
 #[test]
 fn a_record_of_the_owner_that_is_damaged_or_that_the_log_contradicts_stops_no_start() {
     let folder = Folder::new();
-    folder.open().keep_owner(&ServerConfig::new(map(), "s9", folder.0.path()));
+    drop(folder.open());
+    owner::keep(folder.0.path(), &Identity::of_owner("ours", "s9"));
     assert!(folder.try_open().is_err());
     let sound = fs::read(folder.path("owner")).unwrap();
     let flipped = (0..8 * sound.len()).map(|bit| {

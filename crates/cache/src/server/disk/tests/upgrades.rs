@@ -1,0 +1,157 @@
+//! The first start on a folder that a released program wrote, and each way for it to be cut short.
+
+use super::super::format::FORMAT;
+use super::*;
+
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
+
+/// The server s0 of an archive, on a machine that has not rebooted since.
+struct Released {
+    config: ServerConfig,
+    /// What its last process left in memory.
+    count: proof::FlushCount,
+    _memory: TempDir,
+}
+
+impl Released {
+    fn unpack(name: &str, folder: &Folder) -> Self {
+        let (archive, mut tar) = (format!("{ARCHIVES}/{name}.tar.xz"), Command::new("tar"));
+        assert!(run(tar.args(["-xf", &archive, "s0", "proofs/s0"]).current_dir(&folder.0)));
+        let record = fs::read(folder.path("proofs/s0")).unwrap();
+        let count = zerocopy::FromBytes::read_from_suffix(&record).unwrap().1;
+        let map = ShardMap::load(&folder.path("s0/last.toml")).unwrap();
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let config = ServerConfig::new(map, "s0", folder.path("s0"));
+        let config = ServerConfig { memory_dir: memory.path().into(), ..config };
+        let released = Self { config, count, _memory: memory };
+        released.set_proof(0);
+        released
+    }
+
+    fn set_proof(&self, later_flushes: u64) {
+        let count = proof::FlushCount { flushes: self.count.flushes + later_flushes, ..self.count };
+        let ServerConfig { memory_dir, map, .. } = &self.config;
+        Proof::open(memory_dir, &map.cluster, "s0").unwrap().write(count).unwrap();
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.config.data_dir.join(name)
+    }
+
+    /// The number in the `owner` file, the log and the stamp.
+    fn formats(&self) -> [u32; 3] {
+        let in_log = Salvage::of_log(&self.path("log")).unwrap().identity;
+        let [owner, log] =
+            [owner::read(&self.path("")), in_log].map(|it| decode(&it.unwrap()).unwrap());
+        let stamp = fs::read_to_string(self.path("stamp")).unwrap();
+        [owner, log, stamp.split(' ').nth(2).unwrap().parse().unwrap()]
+    }
+
+    fn values(&self) -> BTreeSet<(Vec<u8>, Vec<u8>)> {
+        let export =
+            Export::read_with_memory_dir(&self.path(""), None, &self.config.memory_dir).unwrap();
+        assert_eq!(export.gaps, [""; 0]);
+        export.into_values().map(|(key, value)| (key, value.bytes)).collect()
+    }
+
+    #[track_caller]
+    fn open_with_proof(&self) -> Disk {
+        let disk = Disk::open(&self.config).unwrap();
+        assert!(disk.is_proved && !disk.log_was_damaged && !self.path("damaged").exists());
+        disk
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_conversion_costs_neither_data_nor_the_proof() {
+    for name in ["format-11/stopped", "format-11/killed"] {
+        let folder = Folder::new();
+        let released = Released::unpack(name, &folder);
+        let log = scrub::files(&released.path("log"), "raftlog").unwrap().pop().unwrap();
+        let paths = [released.path("owner"), log.clone(), released.path("stamp")];
+        let read = || paths.each_ref().map(|path| fs::read(path).unwrap());
+        let (values, [old_owner, old_log, old_stamp]) = (released.values(), read());
+        assert!(values.len() > 50 && released.formats() == [11; 3]);
+        drop(released.open_with_proof());
+        let [new_owner, new_log, new_stamp] = read();
+
+        let check = |contents: [&Vec<u8>; 3], was_proof_renewed: bool| {
+            paths.iter().zip(contents).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+            released.set_proof(was_proof_renewed.into());
+            assert!(released.values() == values);
+            drop(released.open_with_proof());
+            assert!(released.values() == values && released.formats() == [FORMAT; 3]);
+        };
+        fs::write(released.path("owner.new"), &new_owner[..9]).unwrap();
+        check([&old_owner, &old_log, &old_stamp], false);
+        check([&new_owner, &old_log, &old_stamp], false);
+        let [start, end] =
+            [&old_log, &new_log].map(|it| batches::sound_bytes(it, batches::file_number(&log)));
+        for at in (start + 1..end).step_by(23) {
+            let mut torn = new_log.clone();
+            torn[at..].fill(0);
+            check([&new_owner, &torn, &old_stamp], false);
+            torn.truncate(at);
+            check([&new_owner, &torn, &old_stamp], false);
+        }
+        check([&new_owner, &new_log, &old_stamp], false);
+        check([&new_owner, &new_log, &old_stamp], true);
+        check([&new_owner, &new_log, &new_stamp], true);
+    }
+}
+
+#[test]
+fn a_conversion_on_a_full_disk_loses_nothing_and_ends_once_there_is_room() {
+    if !alone(|| require(Need::LoopDevice)) {
+        return;
+    }
+    let folder = Folder::new();
+    let mut mount = Command::new("mount");
+    assert!(run(mount
+        .args(["-t", "tmpfs", "-o", "size=32m,mode=700", "tmpfs"])
+        .arg(folder.0.path())));
+    let _mount = Mount(folder.0.path());
+    let released = Released::unpack("format-11/stopped", &folder);
+    let values = released.values();
+    let error = fs::write(folder.path("filler"), vec![1; 32 << 20]).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    drop(released.open_with_proof());
+    assert!(released.values() == values && released.formats()[0] == 11);
+
+    let disk = released.open_with_proof();
+    fs::remove_file(folder.path("filler")).unwrap();
+    disk.log.sync().and_then(|()| disk.scrub_stamp()).unwrap();
+    drop(disk);
+    assert!(released.values() == values && released.formats() == [FORMAT; 3]);
+}
+
+/// A full disk can fail the flush that a start makes, and the server then runs all the same.
+#[test]
+fn whichever_write_is_the_first_to_reach_an_old_log_raises_its_format() {
+    let writes: [fn(&Log) -> io::Result<()>; 2] = [
+        |log| log.write([(SHARD, &save(1, [1], 1))].into_iter()),
+        |log| {
+            log.set_identity(identity_of("s0"))
+                .map(|()| assert_eq!(log.identity(), Some(identity_of("s0"))))
+        },
+    ];
+    for write in writes {
+        let folder = Folder::new();
+        let released = Released::unpack("format-11/stopped", &folder);
+        write(&Log::open(&released.path("log")).unwrap()).unwrap();
+        assert_eq!(released.formats(), [11, FORMAT, 11]);
+    }
+}
+
+#[test]
+fn a_folder_that_a_later_release_has_begun_to_convert_is_left_alone() {
+    let folder = Folder::new();
+    folder.open().log.set_identity(identity_of("s0")).unwrap();
+    let later = encode(&(FORMAT + 1, "in another layout"));
+    let checksum = xxhash_rust::xxh3::xxh3_64(&later).to_le_bytes();
+    fs::write(folder.path("owner"), [&later[..], &checksum].concat()).unwrap();
+    let files = ["owner", "stamp", "log/0000000000000001.raftlog"];
+    let contents = || files.map(|name| fs::read(folder.path(name)).unwrap());
+    let (before, error) = (contents(), folder.try_open().err().unwrap().to_string());
+    assert!(error.contains(&format!("is in disk format {}", FORMAT + 1)) && contents() == before);
+}

@@ -1,0 +1,29 @@
+//! What `oncue shard export` prints, loaded into another cluster.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use nix::sys::signal::Signal::SIGTERM;
+use oncue_rig::Scratch;
+
+use crate::support::{Cluster, oncue, printed};
+
+#[test]
+fn binary_keys_of_any_length_come_back_with_their_flags_and_expiry() {
+    let keys = ["\0\x01 \x02", "k\r\nflush_all", "\t", &" ".repeat(250)];
+    let keys = keys.map(|key| BASE64_STANDARD.encode(key));
+    let folders = [(); 2].map(|()| Scratch::new().unwrap());
+    let [mut old, new] =
+        folders.each_ref().map(|it| Cluster::start(it.path(), &["--servers", "1"]));
+    for key in &keys {
+        old.connect(0).expect(&format!("ms {key} 1 b F7 T1000\r\nv\r\n"), "HD\r\n");
+    }
+    old.stop(SIGTERM);
+    let folder = old.nodes.servers[0].data_dir.to_str().unwrap();
+    let mut client = new.connect(0);
+    client.expect(&printed(oncue(&["shard", "export", folder])), &"HD\r\n".repeat(keys.len()));
+    for key in &keys {
+        client.expect(&format!("mg {key} b f v\r\n"), "VA 1 f7\r\nv\r\n");
+        let reply = client.first_line(&format!("mg {key} b t\r\n"));
+        let seconds: u32 = reply.trim_start_matches("HD t").trim_end().parse().unwrap();
+        assert!((800..=1010).contains(&seconds), "{reply}");
+    }
+}
