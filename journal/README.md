@@ -39,6 +39,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [founding](founding.md): telling a new cluster from one whose disks are not mounted.
 - [restart-model](restart-model.md): searching that rule for holes, and what the search has to assume.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
+- [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.

@@ -10,4 +10,4 @@
 
 **Test.** `a_folder_whose_log_no_longer_names_its_owner_is_refused_to_another_server`, `a_record_of_the_owner_that_is_damaged_or_that_the_log_contradicts_stops_no_start`.
 
-**Cost.** One more file, and two flushes at a folder's first start. Only a start writes it, so a folder that has lost it, or had no room for it, has the log's word alone until the next.
+**Cost.** One more file, and two flushes at a folder's first start. A folder that had lost both records could [still be taken](a-folder-without-an-owner-is-taken.md).
