@@ -119,7 +119,7 @@ fn keep(unchecked: &mut Vec<Seen>, seen: Seen) {
     if let Some(covered) = unchecked.iter().rposition(|seen| lasts[&seen.span()] != *seen) {
         unchecked.remove(covered);
     } else if unchecked.len() > SPANS_MAX + 1 {
-        // Either it is of an earlier epoch, or the others are more than any replica remembers.
+        // The earliest goes unchecked. Any later place in its own log covers it.
         let least = unchecked.iter().copied().min();
         unchecked.retain(|&seen| Some(seen) != least);
     }

@@ -6,27 +6,26 @@
 //!
 //! | part | bits | tells a log that forked before | is remembered for |
 //! |---|---|---|---|
-//! | its span's name | 32 | the span began | [`SPANS_MAX`] spans |
+//! | its span's name | 32 | the span began | 262,144 spans |
 //! | the hash at the last multiple of [`STRIDE`] | 16 | that | [`PLACES_KEPT`] strides |
 //! | the hash at the entry itself | 16 | the entry | [`PLACES_KEPT`] entries, or while pinned |
 //!
 //! No memory could hold something of every entry for good. So those are *pinned* at which a fork
 //! is likely to be asked about: the last that an absent replica can have had.
 
+mod spans;
 mod trail;
-
-use std::sync::Arc;
 
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
+pub use spans::SPANS_MAX;
+use spans::Spans;
 pub(crate) use trail::PLACES_KEPT;
 use trail::{Trail, print_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Epoch;
 
-/// How many spans a replica remembers. That is 64 KiB at most, and a new leader takes two.
-pub const SPANS_MAX: usize = 4096;
 const STRIDE: u64 = 1024;
 
 /// The hashes of a log up to some of its indices, in order.
@@ -66,17 +65,6 @@ pub enum Holds {
     /// It no longer remembers what it has in that place.
     Forgotten,
 }
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Span {
-    first_index: u64,
-    name: u32,
-}
-
-/// The latest spans of a log, oldest first. A copy shares them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Vec<Span>", into = "Vec<Span>")]
-struct Spans(Arc<[Span]>);
 
 /// What is remembered of a log's entries. Copies are cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -158,65 +146,9 @@ impl History {
     }
 }
 
-impl Spans {
-    /// No two have the same name, or a replica that is behind would take a span for an ended one.
-    fn open(&mut self, first_index: u64, mut name: u32) {
-        while name == 0 || self.0.iter().any(|span| span.name == name) {
-            name = name.wrapping_add(1);
-        }
-        let kept = &self.0[(self.0.len() + 1).saturating_sub(SPANS_MAX)..];
-        self.0 = kept.iter().copied().chain([Span { first_index, name }]).collect();
-    }
-
-    /// The name of the last, or zero.
-    #[inline]
-    fn last(&self) -> u32 {
-        self.0.last().map_or(0, |span| span.name)
-    }
-
-    /// Whether the log, which ends at `last_index`, has the span of this `name` at `index`.
-    #[inline]
-    fn holds(&self, last_index: u64, index: u64, name: u32) -> Holds {
-        if name == 0 || name == self.last() {
-            return if index <= last_index { Holds::Yes } else { Holds::NotYet };
-        }
-        if index > last_index {
-            let has_ended = self.0.iter().any(|span| span.name == name);
-            return if has_ended { Holds::Never } else { Holds::NotYet };
-        }
-        match self.0[..self.0.partition_point(|span| span.first_index <= index)].last() {
-            Some(span) if span.name == name => Holds::Yes,
-            None if self.0.len() == SPANS_MAX => Holds::Forgotten,
-            _ => Holds::Never,
-        }
-    }
-}
-
-impl From<Vec<Span>> for Spans {
-    fn from(spans: Vec<Span>) -> Self {
-        Self(spans.into())
-    }
-}
-
-impl From<Spans> for Vec<Span> {
-    fn from(spans: Spans) -> Self {
-        spans.0.to_vec()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_place_is_held_only_in_its_own_span() {
-        let mut spans = Spans::default();
-        [(1, 11), (10, 21), (20, 31)].into_iter().for_each(|(at, name)| spans.open(at, name));
-        let holds = |index, name| spans.holds(25, index, name);
-        assert_eq!([holds(9, 11), holds(10, 21), holds(25, 31), holds(9, 0)], [Holds::Yes; 4]);
-        assert_eq!([holds(26, 31), holds(26, 41), holds(26, 0)], [Holds::NotYet; 3]);
-        assert_eq!([holds(10, 11), holds(25, 41), holds(26, 21)], [Holds::Never; 3]);
-    }
 
     #[test]
     fn a_position_without_a_fingerprint_is_only_too_early_for_a_replica_that_is_behind() {
@@ -226,32 +158,11 @@ mod tests {
     }
 
     #[test]
-    fn what_is_too_old_to_check_is_not_believed() {
-        let (mut spans, end) = (Spans::default(), SPANS_MAX as u64 + 1);
-        (1..=end).for_each(|index| spans.open(index, 2 * index as u32 + 1));
-        assert_eq!(spans.0.len(), SPANS_MAX);
-        assert_eq!(
-            [spans.holds(end, 1, 3), spans.holds(end, 2, 5)],
-            [Holds::Forgotten, Holds::Yes]
-        );
-    }
-
-    #[test]
-    #[ignore = "known bug: a-long-idle-session-is-refused"]
     fn a_sound_position_is_held_however_many_spans_have_followed() {
         let (mut history, end) = (History::default(), SPANS_MAX as u64 + 1);
         history.push(1, 1 << 32, true);
         let fingerprint = history.fingerprint();
         (2..=end).for_each(|index| history.push(index, index << 32, true));
         assert_eq!(history.holds(end, 1, fingerprint), Holds::Yes);
-    }
-
-    #[test]
-    fn a_new_span_whose_hash_is_an_old_ones_is_not_taken_for_it() {
-        let mut behind = Spans::default();
-        [(1, 11), (10, 21)].into_iter().for_each(|(at, name)| behind.open(at, name));
-        let mut ahead = behind.clone();
-        ahead.open(20, 11);
-        assert_eq!(behind.holds(15, 20, ahead.last()), Holds::NotYet);
     }
 }

@@ -16,10 +16,10 @@ use super::recovery::applied_end;
 use super::saving::SnapshotJob;
 use super::settings::GIVE_UP_AFTER;
 use super::{Output, Replica, raft_id};
-use crate::{Snapshot, SnapshotReader, Table, Time, VALUE_BYTES_MAX};
+use crate::{Snapshot, SnapshotReader, Table, Time};
 
-/// Twice the largest value.
-const JOINED_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
+/// Over twice the largest chunk, which is the first of a log that has had many spans.
+const JOINED_BYTES_MAX: usize = 8 << 20;
 /// There may be no leader until the sender has started again, and loaded its keys.
 const REMAINS_KEPT_FOR: Duration = Duration::from_secs(300);
 
