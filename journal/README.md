@@ -39,6 +39,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.
 - [founding](founding.md): telling a new cluster from one whose disks are not mounted.
 - [joining-an-epoch](joining-an-epoch.md): ordering logs across epochs, and giving up no copy before its replacement is whole.
+- [confirming-a-start](confirming-a-start.md): when one peer may confirm a restart, and what no rule can have.
 - [restart-model](restart-model.md): searching that rule for holes, and what the search has to assume.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.

@@ -169,9 +169,9 @@ fn explain(
             name_of(shared, *server)
         ),
         Problem::Unconfirmed(ranks) => format!(
-            "it cannot safely go on without {}, since the others have just started and the shard \
-             may have gone on without them; bring that back, with a map that has their addresses, \
-             or accept the loss with {trust}",
+            "it cannot safely go on without {}, since the others have just started, or one has, and \
+             the shard may have gone on without them; bring that back, with a map that has their \
+             addresses, or accept the loss with {trust}",
             names(ranks)
         ),
         Problem::WaitingForEpoch => {

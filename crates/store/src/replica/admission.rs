@@ -206,8 +206,15 @@ impl Replica {
 
     /// Does what a restart on a disk that is known to be old would do. The data stays as it is.
     pub(super) fn disown_disk(&mut self) {
+        self.promises.disk = Disk::Damaged;
+        self.rename_disk();
+    }
+
+    /// Does what a restart with no proof would do.
+    pub(super) fn rename_disk(&mut self) {
         let start_id = self.life.incarnation.next_start_id();
-        (self.promises.disk_id, self.promises.disk) = (Some(start_id), Disk::Damaged);
+        self.promises.disk_id = Some(start_id);
+        self.confirmation.note_new_disk();
         self.stand_down(Incarnation { disk_id: start_id, start_id });
     }
 

@@ -1,25 +1,81 @@
-//! Why two replicas that have both just started do not go on without the third.
+//! Why a replica that has just started takes no part in Raft until it is *confirmed*.
 //!
-//! A proof speaks only for one machine. While both were stopped, the shard may have gone on from
-//! copies of their disks, or an operator may have overruled them, and then only the third knows.
-//! So a start campaigns only once it is *confirmed*, by one of these:
+//! A proof speaks only for one machine. While the replica was stopped, the shard may have gone on
+//! from a copy of its disk, or an operator may have overruled it. Or the machine may have been
+//! restored, proof and all, from an image, and have run since that was taken. Then perhaps only one
+//! peer knows. So a start is confirmed by one of these:
 //!
-//! - A peer that is confirmed itself, whose marks came with its word.
-//! - Both peers, whatever their disks hold. All three may be servers that the shard has left, so
-//!   the host's witnesses must have answered too.
-//! - The operator, who begins an epoch with it.
+//! - Both peers, whatever their disks hold, since their marks come with their answers. All three
+//!   may be servers that the shard has left, so one must be confirmed itself, or the host's
+//!   witnesses must have answered.
+//! - One peer that is confirmed itself, and *vouches* that it has missed no life of this replica.
+//! - A recovery election, or the operator, who begins an epoch with it.
 //!
-//! Voters need no rule, since a candidate's request confirms them.
+//! It is not enough for a peer to have heard the previous life end. Both may have, and one could
+//! then vouch for the next start, and the other for the restored image. So a peer vouches if:
+//!
+//! - The previous life saved that this was the [`OnlyPeer`] that it heard, and the peer has heard no
+//!   other life since. The other peer then never vouches.
+//! - Or else, it heard the same disk, or a third replica with current marks, within
+//!   [`RESTORE_TIME_MIN`].
+//!
+//! A start with no proof needs nobody to vouch, since its disk has to be admitted.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use super::message::Standing;
-use crate::REPLICAS_MAX;
+use super::admission::Incarnation;
+use super::learner::LEARNER;
+use super::message::{Addressee, LogEnd, Standing};
+use super::recovery_election::Attendance;
+use super::settings::PRESENCE;
+use crate::{Member, REPLICAS_MAX, Time};
+
+/// In less, no machine can start a replica, save a write, be restored and start it again.
+const RESTORE_TIME_MIN: Duration = Duration::from_secs(2);
+
+/// The one peer that a confirmed life of a replica still heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct OnlyPeer {
+    member: Member,
+    /// Of that life.
+    start_id: u64,
+}
+
+/// What a replica remembers of a peer's rank, through that peer's restarts.
+#[derive(Clone, Copy)]
+struct Contact {
+    /// The disk of the last confirmed life that it heard, and the last start that it heard at all.
+    life: Incarnation,
+    /// That confirmed life led or had a leader, so its marks were current.
+    was_led: bool,
+    /// That confirmed life still ran at this time.
+    at: Time,
+}
 
 /// What this process has heard since it started.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Confirmation {
     pub(super) is_given: bool,
     awaits_witnesses: bool,
+    has_new_disk: bool,
+    /// By rank, and then the learner.
+    contacts: [Option<Contact>; REPLICAS_MAX + 1],
+    /// When the last pause of this process ended. It was deaf until then.
+    awake_since: Time,
+}
+
+impl Confirmation {
+    pub(super) fn new(has_new_disk: bool) -> Self {
+        Self { has_new_disk, ..Self::default() }
+    }
+
+    /// Takes the news that the disk has a new name, under which no other life can have run.
+    pub(super) fn note_new_disk(&mut self) {
+        self.has_new_disk = true;
+    }
 }
 
 impl Replica {
@@ -29,19 +85,138 @@ impl Replica {
     }
 
     /// Takes the standing of a member that has heard of this very start, once its marks are merged.
-    pub(super) fn take_confirmation(&mut self, sender: &Standing) {
-        self.confirmation.is_given |= sender.confirmed && self.shares_log_with(sender);
+    pub(super) fn take_confirmation(&mut self, sender: &Standing, addressee: Addressee) {
+        if self.confirmation.is_given || !sender.confirmed || !self.shares_log_with(sender) {
+            return;
+        }
+        match addressee.is_vouched_for || self.confirmation.has_new_disk {
+            true => self.confirmation.is_given = true,
+            false => self.confirm_by_both(),
+        }
     }
 
     pub(super) fn confirm_if_all_have_answered(&mut self) {
         let may_have_moved =
             self.confirmation.awaits_witnesses && self.settings.replicas == REPLICAS_MAX;
-        self.confirmation.is_given |= !may_have_moved && self.unanswered_ranks().next().is_none();
+        if !self.confirmation.is_given && !may_have_moved {
+            self.confirm_by_both();
+        }
+    }
+
+    /// Marks lag behind the log, so a peer may hold a write that a forgotten life helped to save,
+    /// and not know that. The replica therefore supports no log that is behind either peer's.
+    fn confirm_by_both(&mut self) {
+        if self.unanswered_ranks().next().is_none() {
+            let peers = self.peer_ranks().filter_map(|rank| self.peers[rank].standing.as_ref());
+            let best = peers.filter(|it| self.shares_log_with(it)).map(|it| it.log_end).max();
+            self.promises.log_end_min = self.promises.log_end_min.max(best);
+            self.confirmation.is_given = true;
+            if !self.may_support(self.log_end()) {
+                self.save_promises();
+            }
+        }
+    }
+
+    /// Whether it may vote for, follow, or itself lead with a log that ends here.
+    pub(super) fn may_support(&self, log_end: LogEnd) -> bool {
+        self.confirmation.has_new_disk
+            || self.confirmation.is_given && Some(log_end) >= self.promises.log_end_min
+    }
+
+    pub(super) fn tend_confirmation(&mut self) {
+        if self.confirmation.is_given {
+            self.save_only_peer();
+            self.tend_log_end_min();
+        }
+    }
+
+    /// If no peer that it may support can lead, it gives up its proof, as in a reboot.
+    fn tend_log_end_min(&mut self) {
+        let Some(min) = self.promises.log_end_min else { return };
+        let mut peers = self.peer_ranks().filter_map(|rank| self.peers[rank].present(self.now));
+        if self.may_support(self.log_end()) {
+            self.promises.log_end_min = None;
+        } else if !peers.any(|it| it.trusted && it.log_end >= min) {
+            self.rename_disk();
+            self.save_identity();
+        }
     }
 
     /// The peers that have not answered this start. An envelope that does not name it may be from
     /// before its sender learned better.
     pub(super) fn unanswered_ranks(&self) -> impl Iterator<Item = usize> {
         self.peer_ranks().filter(|&rank| self.peers[rank].echo == 0)
+    }
+
+    /// Whether the only other replica that is here cannot be confirmed without the third.
+    pub(super) fn is_peer_unconfirmed(&self, attendance: &Attendance) -> bool {
+        let waits =
+            |(rank, it): &(usize, Standing)| !it.confirmed && !self.peers[*rank].is_vouched_for;
+        attendance.len() < self.settings.replicas && attendance.iter().any(waits)
+    }
+
+    /// Takes the standing of a peer, which has had our envelope numbered `echo`.
+    pub(super) fn note_contact(&mut self, rank: usize, sender: &Standing, echo: u64) {
+        if !sender.confirmed {
+            self.peers[rank].is_vouched_for |= self.can_vouch_for(rank, sender);
+            self.peers[rank].needs_greeting = true;
+            if let Some(contact) = &mut self.confirmation.contacts[rank] {
+                contact.life.start_id = sender.incarnation.start_id;
+            }
+        } else if let Some(at) = self.send_times.sent_at(echo)
+            && self.confirmation.contacts[rank].is_none_or(|last| last.at < at)
+        {
+            let was_led = sender.trusted && sender.led;
+            let contact = Contact { life: sender.incarnation, was_led, at };
+            self.confirmation.contacts[rank] = Some(contact);
+        }
+    }
+
+    fn can_vouch_for(&self, rank: usize, start: &Standing) -> bool {
+        let Confirmation { contacts, awake_since, .. } = self.confirmation;
+        let is_recent = |other: usize| {
+            contacts[other].is_some_and(|it| {
+                let is_same_disk = it.life.disk_id == start.incarnation.disk_id;
+                let would_know =
+                    if other == rank { is_same_disk } else { it.was_led && rank != LEARNER };
+                would_know && awake_since <= it.at && self.now < it.at + RESTORE_TIME_MIN
+            })
+        };
+        match start.only_peer {
+            Some(only) if only.member != self.settings.member => false,
+            Some(only) if contacts[rank].is_some_and(|it| it.life.start_id == only.start_id) => {
+                true
+            }
+            _ => !self.has_just_woken() && self.peer_ranks().chain([rank]).any(is_recent),
+        }
+    }
+
+    fn has_just_woken(&self) -> bool {
+        self.now > self.next_beat + PRESENCE
+    }
+
+    /// Comes before the time of the next beat is set.
+    pub(super) fn notice_waking(&mut self) {
+        if self.has_just_woken() {
+            self.confirmation.awake_since = self.now;
+        }
+    }
+
+    /// Keeps on disk whether it hears only one peer. One that hears none keeps the last.
+    fn save_only_peer(&mut self) {
+        let here = |rank: usize| Some((rank, self.peers[rank].present(self.now)?));
+        let mut heard = self.peer_ranks().filter_map(here);
+        let member = match (heard.next(), heard.next()) {
+            (None, _) => self.promises.only_peer.map(|it| it.member),
+            // Followers say nothing to each other, so they go by their leader.
+            (Some((rank, it)), None) if self.follows(rank) && it.only_peer.is_none() => None,
+            (Some((_, it)), None) => Some(it.member),
+            (Some(_), Some(_)) => None,
+        };
+        let start_id = self.life.incarnation.start_id;
+        let only_peer = member.map(|member| OnlyPeer { member, start_id });
+        if std::mem::replace(&mut self.promises.only_peer, only_peer) != only_peer {
+            self.save_promises();
+        }
     }
 }

@@ -31,8 +31,12 @@ impl SendTimes {
     /// The latest date that an envelope with this echo may be given. It is past the arrival unless
     /// the echo is old, since a sound follower that is idle says something only now and then.
     pub(super) fn latest_date(&self, echo: u64) -> Time {
-        let sent = self.0.iter().rev().find(|&&(number, _)| number <= echo);
-        sent.map_or(Time::ZERO, |&(_, at)| at + STALENESS_MAX - FRESHNESS)
+        self.sent_at(echo).map_or(Time::ZERO, |at| at + STALENESS_MAX - FRESHNESS)
+    }
+
+    /// When the envelope of this number was sent, at the earliest, unless that is forgotten.
+    pub(super) fn sent_at(&self, echo: u64) -> Option<Time> {
+        self.0.iter().rev().find(|&&(number, _)| number <= echo).map(|&(_, at)| at)
     }
 }
 

@@ -190,7 +190,7 @@ impl Replica {
         }
         self.abandon_incoming();
         (self.recovery_election, self.peers, self.copied_index) = Default::default();
-        self.save_epoch();
+        self.save_identity();
     }
 
     /// Whether it began a shard, and has restarted before that formed. No client is served until
@@ -204,9 +204,10 @@ impl Replica {
         epoch >= self.promises.heard_epoch && !epoch.is_foreign_to(self.latest_epoch())
     }
 
-    /// The replica says nothing until its new epoch is on its disk, since others act on that news.
-    pub(super) fn save_epoch(&mut self) {
-        self.is_epoch_saved = false;
-        self.save_then(AfterFlush::EpochSaved(self.promises.epoch));
+    /// The replica says nothing until its epoch and its disk's name are saved, since others act on
+    /// news of either.
+    pub(super) fn save_identity(&mut self) {
+        self.is_identity_saved = false;
+        self.save_then(AfterFlush::IdentitySaved(self.promises.epoch, self.promises.disk_id));
     }
 }

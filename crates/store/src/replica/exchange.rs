@@ -47,6 +47,9 @@ impl Replica {
         let addressee = addressee.filter(|it| it.incarnation == self.life.incarnation);
         let echo = addressee.map(|it| it.echo);
         let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
+        if is_noted {
+            self.note_contact(from, &sender, echo.unwrap_or(0));
+        }
         let is_same_epoch = sender.epoch == self.promises.epoch && self.is_in_current_epoch();
         let verdicts = [verdict, addressee.map(|it| it.verdict).unwrap_or_default()];
         let is_akin = is_noted && is_same_epoch && !self.compare_logs(from, &sender, verdicts);
@@ -57,8 +60,8 @@ impl Replica {
             }
             return;
         }
-        if from != LEARNER {
-            self.take_confirmation(&sender);
+        if let Some(addressee) = addressee.filter(|_| from != LEARNER) {
+            self.take_confirmation(&sender, addressee);
         }
         self.doubt_span(sender.span_in_doubt);
         match body {
@@ -139,7 +142,7 @@ impl Replica {
             Kind::TimeoutNow => self.may_campaign(),
         };
         // To the library, term 0 marks a message from itself.
-        if !believed || term == 0 {
+        if !believed || term == 0 || !self.may_support(sender.log_end.max(self.log_end())) {
             return;
         }
         let committed_before = self.node.raft.raft_log.committed;
@@ -245,9 +248,13 @@ impl Replica {
     }
 
     pub(super) fn letter(&self, to: usize, body: Body) -> Letter {
-        let verdict = self.peers[to].verdict;
-        let address =
-            |it: Standing| Addressee { incarnation: it.incarnation, echo: it.number, verdict };
+        let Peer { verdict, is_vouched_for, .. } = self.peers[to];
+        let address = |it: Standing| Addressee {
+            incarnation: it.incarnation,
+            echo: it.number,
+            verdict,
+            is_vouched_for,
+        };
         Letter { to, addressee: self.peers[to].standing.map(address), body }
     }
 
@@ -266,7 +273,7 @@ impl Replica {
     }
 
     pub(super) fn post_to(&mut self, to: Member, addressee: Option<Addressee>, body: Body) {
-        if self.is_epoch_saved {
+        if self.is_identity_saved {
             self.envelopes_sent += 1;
             self.send_times.note(self.envelopes_sent, self.now);
             let is_timed = self.state.next_due_ms().is_some() || self.serving.awaits_expiring();
@@ -297,7 +304,10 @@ impl Replica {
         let has_left = self.roster().rules_out(self.settings.member);
         if has_left || self.is_learner() && self.peers[LEARNER].standing.is_none() {
             self.post_to(self.roster().members[self.settings.rank], None, Body::Hello);
-        } else if self.is_learner() || self.open_invitation().is_some() && !self.leads() {
+        } else if self.is_learner()
+            || self.open_invitation().is_some() && !self.leads()
+            || self.peers[LEARNER].present(self.now).is_some_and(|it| !it.confirmed)
+        {
             self.send(LEARNER, Body::Hello);
         }
     }
@@ -316,6 +326,7 @@ impl Replica {
             is_joint: self.is_joint(),
             awaited_newcomer: self.awaited_newcomer(),
             confirmed: self.confirmation.is_given && self.is_in_current_epoch(),
+            only_peer: self.promises.only_peer,
             led: self.is_led_within(PRESENCE),
             spurns: std::array::from_fn(|rank| self.spurns(rank)),
             lacks_admission: !self.is_following() && self.lacks_admission(),

@@ -125,7 +125,7 @@ impl Replica {
     fn join_with_own_log(&mut self, epoch: Epoch, hash: u64) {
         self.drain_library();
         if self.node.store().last_hash() == hash && self.prepare_snapshot_for_epoch().is_ready() {
-            self.disown_disk();
+            self.rename_disk();
             self.carry_log_into(epoch, Disk::Empty);
         }
     }
@@ -152,7 +152,8 @@ impl Replica {
         (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
         (self.intake, self.headroom, self.garbage) = (old.intake, old.headroom, old.garbage);
         (self.epoch_in_map, self.confirmation) = (old.epoch_in_map, old.confirmation);
+        self.confirmation.note_new_disk();
         self.let_go(old.state.table);
-        self.save_epoch();
+        self.save_identity();
     }
 }

@@ -56,6 +56,10 @@ impl Replica {
         !self.leads() && self.is_led_within(PRESENCE)
     }
 
+    pub(super) fn follows(&self, rank: usize) -> bool {
+        self.is_following() && self.node.raft.leader_id == raft_id(rank)
+    }
+
     /// The rank of the leader, if it was heard from just now.
     pub fn leader(&self) -> Option<usize> {
         let index = (self.node.raft.leader_id as usize).checked_sub(1);
@@ -89,6 +93,7 @@ impl Replica {
         // replacing them.
         (self.life.trusted || self.may_campaign_as_newcomer())
             && self.confirmation.is_given
+            && self.may_support(self.log_end())
             && !self.leads()
             && self.node.raft.raft_log.applied == self.state.summary.index
     }

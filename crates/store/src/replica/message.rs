@@ -5,6 +5,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::admission::Incarnation;
+use super::confirmation::OnlyPeer;
 use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
@@ -39,6 +40,8 @@ pub(super) struct Addressee {
     pub(super) echo: u64,
     /// What the sender makes of its log.
     pub(super) verdict: Verdict,
+    /// The sender can have missed no earlier life of it; see `confirmation`.
+    pub(super) is_vouched_for: bool,
 }
 
 /// How soon an [`Envelope`] should go. Those of one urgency should stay in order.
@@ -86,6 +89,8 @@ pub(super) struct Standing {
     pub(super) awaited_newcomer: Option<u32>,
     /// This start has heard from whoever would know if the shard had gone on without it.
     pub(super) confirmed: bool,
+    /// Until it is confirmed, this is as the last confirmed life left it.
+    pub(super) only_peer: Option<OnlyPeer>,
     /// It leads, or has just heard from a leader.
     pub(super) led: bool,
     /// By rank, whether it would not count that peer, because its log names or brings in another.

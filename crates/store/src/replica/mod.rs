@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `exchange` | which messages are believed, and who is sent what |
 //! | `admission` | which disks may vote, and how a restarted replica gets back in |
-//! | `confirmation` | why a pair that has just started waits for the third |
+//! | `confirmation` | who must have answered a replica that has just started |
 //! | `recovery_election` | the election by all three, when no two are trusted |
 //! | `epoch` | founding a shard, forcing a stopped one to go on, and hearing of either |
 //! | `joining` | following the chosen replica into its epoch, with no copy given up early |
@@ -144,7 +144,7 @@ pub struct Replica {
     recovery_election: RecoveryElection,
     /// Or the awaited epoch, if the map is behind that.
     epoch_in_map: Epoch,
-    is_epoch_saved: bool,
+    is_identity_saved: bool,
     /// How far it has come with the log of a leaver or a newcomer; see `last_entries`.
     copied_index: u64,
     moving: moving::Moving,
@@ -168,6 +168,7 @@ impl Replica {
     /// Starts a replica. `start_id` must be random, and drawn anew at every start.
     pub fn new(recovery: Recovery, start_id: u64, now: Time) -> Self {
         let mut recovery = recovery.finish();
+        let confirmation = confirmation::Confirmation::new(recovery.promises.disk_id.is_none());
         let disk_id = *recovery.promises.disk_id.get_or_insert(start_id);
         let outputs = recovery.repair().into_iter().map(Output::Save).collect();
         let saving = saving::Saving::new(&recovery);
@@ -194,11 +195,11 @@ impl Replica {
             envelopes_sent: 0,
             send_times: echoes::SendTimes::default(),
             life: Life::new(Incarnation { disk_id, start_id }, admitted),
-            confirmation: confirmation::Confirmation::default(),
+            confirmation,
             logged_admissions: Admitted::default(),
             recovery_election: RecoveryElection::default(),
             epoch_in_map: promises.awaited_epoch,
-            is_epoch_saved: true,
+            is_identity_saved: true,
             copied_index: 0,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
@@ -242,6 +243,7 @@ impl Replica {
             self.note_pause();
         }
         if now >= self.next_beat {
+            self.notice_waking();
             self.next_beat = next_multiple(now, BEAT);
             self.beat();
         }
@@ -263,6 +265,7 @@ impl Replica {
             self.look_through_log();
         }
         self.ask_again_for_votes();
+        self.tend_confirmation();
         self.greet_peers();
         self.ask_to_join();
         self.hold_recovery_election_if_needed();

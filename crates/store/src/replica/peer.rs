@@ -21,7 +21,9 @@ pub(super) struct Peer {
     /// What we make of its log, and what it makes of ours.
     pub(super) verdict: Verdict,
     pub(super) its_verdict: Verdict,
-    /// It does not know our incarnation yet.
+    /// We can have missed no life of its rank before this one; see `confirmation`.
+    pub(super) is_vouched_for: bool,
+    /// It does not know our incarnation yet, or waits for our word.
     pub(super) needs_greeting: bool,
     /// When it last answered us as its leader.
     pub(super) followed_at: Option<Time>,

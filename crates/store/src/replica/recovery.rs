@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Settings;
 use super::admission::Incarnation;
 use super::catch_up::{ALLOWANCES_KEPT, allowance_bytes};
+use super::confirmation::OnlyPeer;
 use super::log::{Log, entry_bytes};
 use super::marks::{Marks, keep_hashes};
 use super::message::LogEnd;
@@ -61,6 +62,12 @@ pub struct Promises {
     /// The number of the latest epoch that is known to have undated entries; see `ancestry`.
     #[serde(default)]
     pub(super) undated_epoch: u16,
+    /// If set, no other peer may vouch for its next start.
+    #[serde(default)]
+    pub(super) only_peer: Option<OnlyPeer>,
+    /// It supports no log that ends before this; see `confirmation`.
+    #[serde(default)]
+    pub(super) log_end_min: Option<LogEnd>,
 }
 
 impl Promises {

@@ -128,6 +128,8 @@ impl Replica {
         self.node.raft.become_follower(term - 1, raft::INVALID_ID);
         self.become_suspect();
         self.promises.voted_out = formers;
+        // The candidate has heard all three, or the operator.
+        (self.confirmation.is_given, self.promises.log_end_min) = (true, None);
         // If the best log is empty, an empty disk lacks nothing. Otherwise a crash just after a
         // shard's first entry would look like the loss of two disks.
         if best.index == 0 && self.promises.disk == Disk::Empty {

@@ -28,7 +28,8 @@ pub(super) enum AfterFlush {
     /// The library's `Ready` of this number.
     Persisted(u64),
     OwnVote(u64),
-    EpochSaved(Epoch),
+    /// This epoch, and this name of the disk.
+    IdentitySaved(Epoch, Option<u64>),
     BecomeTrusted,
     /// The data has been set aside, with so many entries applied.
     SetAside(u64),
@@ -249,7 +250,10 @@ impl Replica {
                 self.report_applied();
             }
             AfterFlush::OwnVote(term) => self.handle_recovery_vote(self.settings.rank, term),
-            AfterFlush::EpochSaved(epoch) => self.is_epoch_saved = epoch == self.promises.epoch,
+            AfterFlush::IdentitySaved(epoch, disk_id) => {
+                self.is_identity_saved =
+                    (epoch, disk_id) == (self.promises.epoch, self.promises.disk_id);
+            }
             AfterFlush::BecomeTrusted => self.become_trusted(),
             AfterFlush::SetAside(index) => self.note_set_aside(index),
         }

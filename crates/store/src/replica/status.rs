@@ -77,7 +77,7 @@ pub enum Problem {
     /// Too few are trusted, and a move may have gone further than they know. Its newcomer, on this
     /// server, is away or has entries that they lack.
     WaitingForNewcomer(u32),
-    /// It and a peer have both just started, and the replicas of these ranks, which would know if
+    /// It or a peer has just started, and the replicas of these ranks, which would know if
     /// the shard had gone on without them, have not answered.
     Unconfirmed(Vec<usize>),
     /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map
@@ -155,6 +155,8 @@ impl Replica {
         let healthy = self.has_healthy_majority(&attendance);
         let newcomer = attendance.iter().find_map(|(_, standing)| standing.awaited_newcomer);
         let is_map_behind = self.latest_epoch() > self.promises.epoch.max(self.epoch_in_map);
+        let absent =
+            self.peer_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));
         if self.has_foreign_map() {
             Some(Problem::ForeignMap)
         } else if self.roster().rules_out(self.settings.member) {
@@ -177,8 +179,6 @@ impl Replica {
         } else if !healthy && self.has_lost_majority(&attendance) {
             Some(Problem::DisksLost(self.lost_disks(&attendance)))
         } else if !healthy && attendance.len() < self.settings.replicas {
-            let absent =
-                self.peer_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));
             Some(Problem::WaitingFor(absent.collect()))
         } else if !healthy && is_in_doubt(&attendance) {
             Some(Problem::WaitingForMap)
@@ -191,6 +191,8 @@ impl Replica {
             } else {
                 Problem::Unconfirmed(silent)
             })
+        } else if !ready && self.is_peer_unconfirmed(&attendance) {
+            Some(Problem::Unconfirmed(absent.collect()))
         } else if self.are_snapshots_behind() {
             Some(Problem::SnapshotsBehind)
         } else if !ready && self.is_shard_too_large() {

@@ -1,0 +1,112 @@
+//! One machine is imaged while its server is stopped, and is later restored, proof and all.
+
+use oncue_store::Problem;
+
+use crate::scenarios::{leader, problem};
+use crate::world::World;
+
+/// The imaged replica, the one that runs beside it, and the one that misses it all.
+const CASTS: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+
+fn settled(seed: u64) -> World {
+    let mut world = World::new(seed, 3);
+    world.run_until("the first leads", |world| leader(world) == Some(0));
+    world
+}
+
+fn cut_off(world: &mut World, rank: usize) {
+    world.network.severed.extend((0..3).flat_map(|other| [(rank, other), (other, rank)]));
+}
+
+/// The third is cut off long before the image is taken, or just after it has heard the imaged life
+/// end, or just after it has vouched for the next.
+#[test]
+fn a_restored_image_of_a_stopped_server_goes_on_only_with_the_replica_that_knows_better() {
+    for (seed, [imaged, partner, absent]) in (0..108).zip(CASTS.into_iter().cycle()) {
+        let (mut world, when) = (settled(seed), seed / 6 % 3);
+        if when != 1 {
+            cut_off(&mut world, if when == 0 { absent } else { partner });
+            world.run_ms(1_000);
+        }
+        world.kill(imaged);
+        let image = world.servers[imaged].disk.clone();
+        world.start(imaged);
+        if when == 2 {
+            world.run_until("it is confirmed", |it| {
+                problem(it, imaged) == Some(Problem::CatchingUp)
+            });
+            world.network.severed.clear();
+        }
+        cut_off(&mut world, absent);
+        world.await_write();
+        [imaged, partner].into_iter().for_each(|rank| world.kill(rank));
+        world.servers[imaged].disk = image;
+        world.run_ms(if when == 0 { 5 } else { 2_000 });
+        world.network.severed.clear();
+        let first = world.clients.sent.len();
+        for _ in 0..2 {
+            world.kill(imaged);
+            world.start(imaged);
+            world.run_ms(1_000);
+            assert_eq!(world.saved_since(first), 0, "seed {seed}");
+            for rank in [imaged, absent] {
+                let waits = Some(Problem::Unconfirmed(vec![partner]));
+                assert_eq!(problem(&world, rank), waits, "seed {seed}");
+            }
+        }
+        world.servers[partner].has_proof = seed < 54;
+        world.start(partner);
+        world.check();
+    }
+}
+
+#[test]
+fn a_peer_that_was_paused_vouches_for_no_start_however_quick_the_restore_was() {
+    for (seed, [imaged, partner, paused]) in (0..).zip(CASTS) {
+        let mut world = settled(seed);
+        world.kill(imaged);
+        let image = world.servers[imaged].disk.clone();
+        world.servers[paused].paused_until = oncue_store::Time::MAX;
+        cut_off(&mut world, paused);
+        world.start(imaged);
+        world.await_write();
+        world.run_ms(300);
+        [imaged, partner].into_iter().for_each(|rank| world.kill(rank));
+        world.run_ms(5);
+        (world.servers[imaged].disk, world.servers[paused].paused_until) = (image, world.now);
+        world.network.severed.clear();
+        world.start(imaged);
+        world.run_ms(1_000);
+        assert_eq!(problem(&world, imaged), Some(Problem::Unconfirmed(vec![partner])));
+        world.start(partner);
+        world.check();
+    }
+}
+
+#[test]
+fn a_restart_beside_a_dead_replica_may_take_any_time() {
+    for (seed, [one, other, dead]) in (0..).zip(CASTS) {
+        let mut world = settled(seed);
+        world.crash(dead);
+        for rank in [one, one, other, one] {
+            world.run_ms(400);
+            world.kill(rank);
+            world.run_ms(5_000);
+            world.start(rank);
+            assert!(world.await_write().as_millis() < 400, "seed {seed}");
+        }
+        world.check();
+    }
+}
+
+#[test]
+fn a_replica_that_was_long_down_goes_on_beside_one_that_has_only_just_died() {
+    for (seed, [restarted, _, unheard]) in (0..).zip(CASTS) {
+        let mut world = settled(seed);
+        world.kill(restarted);
+        world.run_ms(5_000);
+        world.crash(unheard);
+        world.start(restarted);
+        world.check();
+    }
+}

@@ -1,0 +1,13 @@
+# One restored image of a stopped server gave old values
+
+**How it showed.** A server was stopped before its machine was imaged, as the manual advises. It ran again and saved writes with a second server, while the third was paused. The second crashed, and the first was restored. All 30 keys then read their old values.
+
+**Who found it.** A review of `67ca83f`, which copied the data folder and the flush counter. No hypervisor was used.
+
+**Cause.** The counter in tmpfs is part of the image, so the disk was proved. The third server had heard nothing, and still confirmed the start.
+
+**Fix.** A proved start takes no part in Raft until both peers have answered, or one that [can have missed no life of it](../confirming-a-start.md).
+
+**Test.** `a_restored_image_of_a_stopped_server_goes_on_only_with_the_replica_that_knows_better`, and the rest of `simulation/stopped_image.rs`.
+
+**Cost.** A server that was already down when a second died cannot go on without that one, unless it is back within two seconds. `trust` lets it.

@@ -1,0 +1,44 @@
+# Which peer may confirm a start
+
+## The problem
+
+A server is stopped, and its machine is imaged. The image holds the flush counter in tmpfs, so a start from it looks proved. At `67ca83f` any running peer confirmed that start, also one that had been paused while the server ran again.
+So [one restored machine and one crash](bugs/a-stopped-servers-image-answers-wrongly.md) gave old values.
+
+Call the restarting replica A, the peer that is here H, and the silent one G. The question is when H alone may confirm A.
+
+## What cannot be had
+
+Suppose that A stops while both peers are up, and H then stops hearing G. G may be dead. Or H may be cut off, while G confirms a second life of A and saves writes with it, after which G dies and A's image is restored.
+H's inputs and A's disk are the same in both cases. So for one disk of A, H and G cannot both have a lasting right to confirm it alone. At least one order of faults must wait.
+
+An image of a *running* server has no start to confirm. If H is cut off from the moment of the image, and G dies before the restore, A and H see only a partition and one death, which must stop no shard. Only a server outside the shard can tell.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Tell operators to delete the counter before they take an image | Advice is no fix. |
+| A peer that heard the previous life end may confirm | Not built. Both may have heard it, which is the case above. |
+| A's disk always names one peer, which alone may confirm | Not built. It needs no clock. But A takes a quarter of a second to notice that the named peer is dead, and a crash within that time would stop the shard. Existing tests restart a leader a few milliseconds after a death. |
+| A's disk names a peer only while A hears no other. Otherwise a peer may confirm for two seconds after it last knew the shard's state | **Chosen.** |
+
+The two seconds rest on one assumption: no machine starts a server, saves a write, is restored, and starts it again in less. A peer that was paused does not use them at all.
+Contact is dated by when H sent the envelope that the other echoes, so messages that waited in a socket prove nothing. Contact with the third counts too, if that had a leader, because two followers never speak.
+
+The right of a named peer is for one start. It lapses when that peer hears any other start of A, since A may then have gone on with G.
+
+## A wrong guess
+
+We took the answers of both peers to be enough, since their marks show an old disk. The first run of the new test lost a write all the same.
+The forgotten life had helped to commit just one batch, and G crashed before it saved a mark of that. When G came back, A and H elected a log that lacked the batch.
+
+So a replica that both peers confirm supports no log that is behind either peer's, until its own has caught up. If the best log's replica cannot lead, as after a reboot, it gives up its proof and a recovery election decides.
+
+That failed too at first, on seed 91 of the search with proved restarts. The replica announced its disk's new name, and crashed before it had saved it. Its old name then looked like a replaced disk, which made two bad disks. It is now silent until the name is saved.
+
+## Cost
+
+- If a server stops, a second dies, and the first comes back more than two seconds after that, their shards wait for the second or for `trust`. So they do if two die within a third of a second, and only one comes back, that much later.
+- Each envelope is two bytes longer, and so is each flush. While a peer is away, both have about 16 more.
+- A replica flushes once when it loses a peer, and once when it has it again.
