@@ -10,6 +10,7 @@
 
 pub mod batch;
 mod codec;
+mod date;
 mod edit;
 mod engine;
 mod epoch;
@@ -27,6 +28,7 @@ mod write;
 mod writer;
 
 pub use codec::{Malformed, decode, decode_record, encode};
+pub use date::HostClocks;
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;

@@ -6,7 +6,7 @@ use crate::{Reply, Seen, Write};
 
 /// The most writes in one request.
 pub(crate) const REQUEST_WRITES_MAX: usize = 128;
-/// How far past the last log time that it heard a client sets a request's expiry.
+/// How far past the last request time that it heard a client sets a request's expiry.
 pub(crate) const REQUEST_LIFE_MS: u64 = 3_000;
 
 /// Writes of one client to one shard, which run together, in order, at most once.
@@ -16,7 +16,7 @@ pub struct WriteRequest {
     pub client: u128,
     /// Rises with each request of the client, and may have gaps.
     pub sequence: u64,
-    /// The log time after which the request never runs. The same in every retry, and never less
+    /// The request time after which the request never runs. The same in every retry, and never less
     /// than that of the client's earlier requests: so the shard may forget the client once this
     /// time has passed.
     pub expires_ms: u64,
@@ -31,7 +31,7 @@ pub struct Progress {
     pub position: u64,
     /// Of the log up to there.
     pub fingerprint: u64,
-    /// The log's clock.
+    /// The shard's request time, which hardly moves while the shard is idle or down.
     pub time_ms: u64,
 }
 
@@ -60,7 +60,7 @@ pub enum Refusal {
     NotLeader(Option<usize>),
     /// The request's expiry has passed or is too near.
     Expired {
-        /// The log time to count the next expiry from.
+        /// The request time to count the next expiry from.
         time_ms: u64,
     },
     /// Too much is waiting, or the lead is changing hands. Try again soon.

@@ -182,15 +182,6 @@ impl Write {
             || matches!(self.change, Change::Conditional(_))
     }
 
-    /// Whether it may leave something waiting to expire.
-    pub(crate) fn may_expire(&self) -> bool {
-        use Change::{Add, Cas, Conditional, FlushAll, Replace, Set, Touch};
-        match &self.change {
-            Set(value) | Add(value) | Replace(value) | Cas(value, _) => value.ttl.is_some(),
-            other => matches!(other, Touch(Some(_)) | FlushAll(_) | Conditional(_)),
-        }
-    }
-
     /// Whether it is a way out of a reached memory limit, and so is accepted there.
     pub(crate) fn frees_memory(&self) -> bool {
         matches!(self.change, Change::Delete | Change::Touch(_) | Change::FlushAll(_))

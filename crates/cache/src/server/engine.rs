@@ -21,7 +21,7 @@ use super::links::Links;
 use super::outlets::{Outlets, Queues};
 use super::shared::{Input, Shared};
 use super::turned_away::Bound;
-use super::wall_clock::WallClock;
+use super::wall_clock::{self, WallClock};
 use super::workers::{Finished, Retired};
 
 const STAGED_MAX: usize = 256;
@@ -96,6 +96,7 @@ impl Engine {
         while let Ok(order) = self.outlets.queues.orders.try_recv() {
             match order {
                 Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
+                    replica.handle_host_clocks(wall_clock::read());
                     holding.inform(&mut replica);
                     replica.set_map_in_doubt(self.is_map_in_doubt);
                     replica.set_witnesses_awaited(self.awaits_witnesses);
@@ -131,8 +132,8 @@ impl Engine {
     /// and refused, and no heartbeat waits behind it.
     fn take_inputs(&mut self, now: Time) {
         self.take_orders(now);
-        if self.wall_clock.has_stepped(now) {
-            self.replicas.with_replicas(Replica::handle_clock_step);
+        if let Some(step) = self.wall_clock.look(now) {
+            self.replicas.with_replicas(|replica| step.tell(replica));
         }
         while let Ok(finished) = self.outlets.queues.finished.try_recv() {
             match finished {

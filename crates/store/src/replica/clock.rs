@@ -1,140 +1,292 @@
-//! Log time: the clock that a leader writes into its entries, and how the next leader goes on.
+//! Log time: the clock by which values expire. It runs through idle times and outages.
 //!
-//! A value goes early if log time gains on real time after its entry was timed. So a clock *suits*
-//! a log if it has gained on none of those that timed the log's entries. A leader's does, since it
-//! runs at the real rate or stands still. And one that suits a log suits every start of that log.
+//! Each term has one clock, which its leader sets when it is elected, and which then runs with that
+//! machine's monotonic clock. Envelopes carry readings of it, so every replica keeps a copy running.
+//! Each save has a [`Date`], from which the copy is made again after a restart.
 //!
-//! While something is waiting to expire, each envelope has such a clock, if its sender has one. It
-//! needs no disk, and its delay only sets it back. A replica keeps it running, goes on from it if
-//! it is elected, and tells by it which values are overdue. One that has none goes on from its last
-//! entry.
+//! A value would go early if log time gained on the clock that timed its entry. A copy is never
+//! ahead, since a message's delay only sets it back. So a new leader goes on from its copy of the
+//! clock of its log's last term.
+//!
+//! After a reboot a date gives only an *estimate*, by the wall clock, which may have jumped. A new
+//! leader that has no copy goes on from a time that two replicas' estimates have reached. It logs
+//! how much time that may have missed, as an [`Action::Gap`], before it takes any write.
 
 use std::time::Duration;
 
-use super::Replica;
-use super::message::{LogEnd, Standing};
-use crate::Time;
+use raft::GetEntriesContext;
+use serde::{Deserialize, Serialize};
 
-/// Log time stands still when it is this far past the last entry, so a client's idea of it stays
-/// good while idle. It does not while something is waiting to expire.
-pub(super) const IDLE_ADVANCE_MAX_MS: u64 = 1_000;
+use super::message::{Body, Kind, RaftMessage, Standing};
+use super::{Replica, raft_id};
+use crate::date::Date;
+use crate::state::{Action, Command};
+use crate::{HostClocks, Time};
 
-/// A log time, and what our own clock showed then.
+/// Estimates that are this close differ by messages' delays, and not by a wall clock's jump.
+const AGREEMENT: Duration = Duration::from_millis(100);
+/// A copy is set back only to the best of this many readings, which came over this long at least.
+/// So neither a late message nor the backlog after a pause does that.
+const SAMPLE_READINGS_MIN: u32 = 8;
+const SAMPLE_TIME_MIN: Duration = Duration::from_millis(200);
+/// In place of a term: the time is only an estimate.
+const NO_TERM: u64 = 0;
+
+/// The log time at which an envelope was sent, by the clock of `term`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ClockReading {
+    term: u64,
+    time_us: u64,
+}
+
+/// A running clock: a log time, and what our monotonic clock showed then.
 #[derive(Clone, Copy)]
-struct Anchor {
-    time_ms: u64,
+pub(super) struct Anchor {
+    time: Duration,
     at: Time,
 }
 
 impl Anchor {
-    fn running_ms(self, now: Time) -> u64 {
-        self.time_ms.saturating_add(now.saturating_sub(self.at).as_millis() as u64)
+    fn time(self, now: Time) -> Duration {
+        self.time.saturating_add(now).saturating_sub(self.at)
     }
+
+    fn later(self, other: Self) -> Self {
+        if self.time(other.at) < other.time { other } else { self }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Unknown,
+    /// The date on disk, unless that is known to be of this boot.
+    Dated(Date),
+    /// A copy of the clock of this term, or that clock itself.
+    Running(u64, Anchor),
+}
+
+/// The leader's latest readings.
+#[derive(Clone, Copy)]
+struct Sample {
+    best: Anchor,
+    readings: u32,
+    since: Time,
+}
+
+/// A clock that a leader has set by estimates. Nobody copies it until the log says how far behind
+/// it may be, or the next leader could go on from it without knowing that.
+#[derive(Clone, Copy)]
+struct Gap {
+    term: u64,
+    clock: Anchor,
+    missed_max: Duration,
+    /// Of its entry, once that is proposed.
+    index: Option<u64>,
 }
 
 pub(super) struct Clock {
-    /// What it times entries by, as leader.
-    own: Anchor,
-    /// The term that it began with a clock that suits all that it inherited, and where that ended.
-    carried_into: Option<(u64, u64)>,
-    /// A clock that it was told of, or had as leader, and the log that this suits.
-    known: Option<(LogEnd, Anchor)>,
+    host: Option<HostClocks>,
+    source: Source,
+    sample: Option<Sample>,
+    gap: Option<Gap>,
 }
 
 impl Clock {
-    pub(super) fn new(time_ms: u64, now: Time) -> Self {
-        Self { own: Anchor { time_ms, at: now }, carried_into: None, known: None }
+    pub(super) fn new(date: Option<Date>) -> Self {
+        let source = date.map_or(Source::Unknown, Source::Dated);
+        Self { host: None, source, sample: None, gap: None }
+    }
+
+    /// What is left of it in a later epoch, whose terms may be other leaders'.
+    pub(super) fn for_later_epoch(&self) -> Self {
+        let source = match self.source {
+            Source::Unknown => Source::Unknown,
+            Source::Dated(date) => Source::Dated(Date { term: NO_TERM, ..date }),
+            Source::Running(_, clock) => Source::Running(NO_TERM, clock),
+        };
+        Self { host: self.host, source, ..Self::new(None) }
+    }
+
+    /// The term that it is of, or was of before a reboot.
+    fn term(&self) -> u64 {
+        match self.source {
+            Source::Unknown => NO_TERM,
+            Source::Dated(Date { term, .. }) | Source::Running(term, _) => term,
+        }
+    }
+
+    /// Its copy, if that cannot be ahead of any clock that timed a log which ends in `last_term`.
+    fn copy_for(&self, last_term: u64) -> Option<Anchor> {
+        let Source::Running(term, clock) = self.source else { return None };
+        (term != NO_TERM && term >= last_term).then_some(clock)
+    }
+
+    fn estimate(&self, now: Time) -> Option<Duration> {
+        match self.source {
+            Source::Unknown => None,
+            Source::Dated(date) => date.log_time_at(self.host?.at(now)),
+            Source::Running(_, clock) => Some(clock.time(now)),
+        }
+    }
+
+    fn set(&mut self, term: u64, clock: Anchor) {
+        (self.source, self.sample) = (Source::Running(term, clock), None);
+    }
+
+    /// Takes a reading of the clock of `term`. The latest time is the one that was least delayed.
+    /// Only the leader's readings can also show that our own clock runs fast.
+    fn follow(&mut self, term: u64, heard: Anchor, is_leaders_latest: bool) {
+        let Some(copy) = self.copy_for(term).filter(|_| self.term() == term) else {
+            return self.set(term, heard);
+        };
+        self.source = Source::Running(term, copy.later(heard));
+        if is_leaders_latest {
+            let sample =
+                self.sample.get_or_insert(Sample { best: heard, readings: 0, since: heard.at });
+            (sample.best, sample.readings) = (sample.best.later(heard), sample.readings + 1);
+            let Sample { best, readings, since } = *sample;
+            if readings >= SAMPLE_READINGS_MIN && since + SAMPLE_TIME_MIN <= heard.at {
+                self.set(term, best);
+            }
+        }
     }
 }
 
-/// Whether terms alone show that the log which ends at `part` is a start of the other.
-fn is_start_of(part: LogEnd, whole: LogEnd) -> bool {
-    part.term == whole.term && part.index <= whole.index
+/// The least and the most that log time can be, if at most one of these estimates is wrong.
+fn bounds(mut estimates: Vec<Duration>) -> (Duration, Duration) {
+    estimates.sort_unstable();
+    match *estimates {
+        [low, middle, high, ..] if middle - low > AGREEMENT.max(high - middle) => (middle, high),
+        [low, next, ..] => (low, next),
+        _ => (Duration::ZERO, Duration::MAX),
+    }
 }
 
 impl Replica {
-    /// As leader, the log time for an entry: it runs at the rate of the monotonic clock.
+    /// Takes a reading of the host's clocks: before any other input, and whenever the wall clock
+    /// has been set. Without one, the replica cannot count the time for which it was down.
+    pub fn handle_host_clocks(&mut self, clocks: HostClocks) {
+        self.clock.host = Some(clocks);
+        if let Source::Dated(date) = self.clock.source
+            && date.is_of_boot(clocks)
+        {
+            let clock = Anchor { time: date.log_time, at: date.clocks.monotonic };
+            self.clock.set(date.term, clock);
+        }
+    }
+
+    /// What to save of the clock.
+    pub(super) fn date(&self) -> Option<Date> {
+        match self.clock.source {
+            Source::Unknown => None,
+            Source::Dated(date) => Some(date),
+            Source::Running(term, clock) => {
+                let clocks = self.clock.host?.at(self.now);
+                Some(Date { term, log_time: clock.time(self.now), clocks })
+            }
+        }
+    }
+
+    /// What to send of the clock. A leader has no use for its followers'.
+    pub(super) fn clock_reading_for(&self, body: &Body) -> Option<ClockReading> {
+        use Kind::{AppendResponse, HeartbeatResponse};
+        if let Body::Raft(RaftMessage { kind: AppendResponse | HeartbeatResponse, .. }) = body {
+            return None;
+        }
+        let term = if let Source::Running(term, _) = self.clock.source { term } else { NO_TERM };
+        Some(ClockReading { term, time_us: self.clock.estimate(self.now)?.as_micros() as u64 })
+    }
+
+    /// Takes a peer's reading, after the entries that came with it. It counts from now, since a time
+    /// of arrival may rest on the wall clock.
+    pub(super) fn hear_clock(&mut self, from: usize, sender: &Standing, it: Option<ClockReading>) {
+        let Some(ClockReading { term, time_us }) = it else { return };
+        let heard = Anchor { time: Duration::from_micros(time_us), at: self.now };
+        let peer = &mut self.peers[from];
+        let is_latest = peer.standing.is_some_and(|latest| latest.number == sender.number);
+        if is_latest {
+            peer.estimate = Some(heard);
+        }
+        let is_leaders = term == self.term() && self.node.raft.leader_id == raft_id(from);
+        let is_own = term == self.term() && self.leads();
+        let is_wanted = term != NO_TERM && term == self.clock.term().max(self.inherited_term());
+        // A recovering replica may have an old disk, whose terms have since been used again.
+        if is_wanted && !is_own && (sender.trusted || is_leaders) {
+            self.clock.follow(term, heard, is_leaders && is_latest);
+        }
+    }
+
+    /// The last term of its log, but for the empty entry with which it has just begun to lead.
+    fn inherited_term(&self) -> u64 {
+        let end = self.log_end();
+        let index = end.index.saturating_sub(self.leads().into());
+        self.node.raft.raft_log.term(index).unwrap_or(end.term)
+    }
+
+    fn gap(&self) -> Option<Gap> {
+        self.clock.gap.filter(|gap| self.leads() && gap.term == self.term())
+    }
+
+    /// The clock by which it can tell what has expired, if it has one.
+    fn log_clock(&self) -> Option<Anchor> {
+        self.gap().map(|gap| gap.clock).or_else(|| self.clock.copy_for(self.log_end().term))
+    }
+
+    /// As leader, sets the clock of its term, unless it has.
+    pub(super) fn start_clock(&mut self) {
+        let (term, now) = (self.term(), self.now);
+        if self.log_clock().is_some() {
+            return;
+        }
+        let logged = Anchor { time: Duration::from_millis(self.last_logged_ms()), at: now };
+        if let Some(copy) = self.clock.copy_for(self.inherited_term()) {
+            self.clock.set(term, copy.later(logged));
+        } else if logged.time.is_zero() {
+            // The shard is new. No later leader may take it for that once it has a timed entry.
+            self.clock.set(term, Anchor { time: Duration::from_millis(1), at: now });
+        } else {
+            let peers = self.peers.iter().filter_map(|peer| peer.present(now).and(peer.estimate));
+            let estimates = peers.map(|it| it.time(now)).chain(self.clock.estimate(now));
+            let (least, most) = bounds(estimates.collect());
+            let clock = Anchor { time: least, at: now }.later(logged);
+            let missed_max = most.saturating_sub(clock.time);
+            self.clock.gap = Some(Gap { term, clock, missed_max, index: None });
+        }
+    }
+
+    fn last_logged_ms(&self) -> u64 {
+        let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
+        let entries = self.node.raft.raft_log.entries(first, None, context);
+        let entries = entries.expect("entries are kept until they are applied");
+        let commands = entries.iter().filter_map(|entry| Command::of(entry).ok()?);
+        commands.map(|command| command.time_ms).fold(self.state.summary.time_ms, u64::max)
+    }
+
+    /// Whether, as leader, it has yet to log how far behind its clock may be.
+    pub(super) fn has_unlogged_gap(&self) -> bool {
+        self.gap().is_some()
+    }
+
+    pub(super) fn log_gap(&mut self) {
+        let Some(gap @ Gap { term, clock, missed_max, index }) = self.gap() else { return };
+        let missed_ms_max = missed_max.as_micros().div_ceil(1_000).try_into().unwrap_or(u64::MAX);
+        if index.is_none() && self.propose(Action::Gap { missed_ms_max }) {
+            self.clock.gap = Some(Gap { index: Some(self.log_end().index), ..gap });
+        } else if index.is_some_and(|index| index <= self.state.summary.index) {
+            self.clock.gap = None;
+            self.clock.set(term, clock);
+        }
+    }
+
+    /// As leader, the log time for an entry.
     pub(super) fn log_time_ms(&mut self) -> u64 {
-        let time_ms = self.leaders_time_ms();
-        if time_ms != self.clock.own.running_ms(self.now) {
-            self.clock.own = Anchor { time_ms, at: self.now };
-        }
-        time_ms
+        self.start_clock();
+        self.state.summary.time_ms + self.lateness_ms()
     }
 
-    fn leaders_time_ms(&self) -> u64 {
-        let applied_ms = self.state.summary.time_ms;
-        // A new leader's clock may be ahead of the one that timed the entries it has yet to apply.
-        let suits = self.state.summary.term == self.term() || self.has_carried_clock();
-        // What it has inherited and not applied may be waiting to expire too.
-        let is_unapplied = |(_, index)| self.state.summary.index < index;
-        let may_be_due = self.state.next_due_ms().is_some()
-            || self.has_carried_clock() && self.clock.carried_into.is_some_and(is_unapplied);
-        let latest_ms = match (suits, may_be_due) {
-            (false, _) => applied_ms,
-            (true, false) => applied_ms.saturating_add(IDLE_ADVANCE_MAX_MS),
-            (true, true) => u64::MAX,
-        };
-        self.clock.own.running_ms(self.now).clamp(applied_ms, latest_ms)
-    }
-
-    fn has_carried_clock(&self) -> bool {
-        self.leads() && self.clock.carried_into.is_some_and(|(term, _)| term == self.term())
-    }
-
-    /// If it has a clock that suits its log: the longest log that this suits, and the time now.
-    pub(super) fn suiting_time(&self) -> Option<(LogEnd, u64)> {
-        if self.leads() {
-            return Some((self.log_end(), self.leaders_time_ms()));
-        }
-        let (end, anchor) = self.clock.known?;
-        is_start_of(self.log_end(), end).then(|| (end, anchor.running_ms(self.now)))
-    }
-
-    /// Takes a peer's clock if that suits our log, and a longer one than ours does or is further
-    /// on. A suspect's terms are not believed. It counts from now, since a time of arrival may rest
-    /// on the wall clock.
-    pub(super) fn hear_clock(&mut self, sender: &Standing, time: Option<(LogEnd, u64)>) {
-        if let Some((end, time_ms)) = time.filter(|_| sender.trusted && !self.leads())
-            && is_start_of(self.log_end(), end)
-            && time > self.suiting_time()
-        {
-            self.clock.known = Some((end, Anchor { time_ms, at: self.now }));
-        }
-    }
-
-    /// As leader, notes its clock, for the time when it no longer leads.
-    pub(super) fn keep_clock(&mut self) {
-        if self.leads() {
-            let anchor = Anchor { time_ms: self.leaders_time_ms(), at: self.now };
-            self.clock.known = Some((self.log_end(), anchor));
-        }
-    }
-
-    /// As a new leader, goes on from the clock that it knows, if that suits all but the empty
-    /// entry with which its term begins.
-    pub(super) fn carry_clock(&mut self) {
-        let index = self.log_end().index.saturating_sub(1);
-        let Ok(term) = self.node.raft.raft_log.term(index) else { return };
-        if let Some((end, anchor)) = self.clock.known
-            && is_start_of(LogEnd { term, index }, end)
-        {
-            (self.clock.own, self.clock.carried_into) = (anchor, Some((self.term(), index)));
-        }
-    }
-
-    /// Has log time go on from what is applied, which another replica's clock has timed.
-    pub(super) fn set_clock(&mut self) {
-        if !self.has_carried_clock() {
-            self.clock.own = Anchor { time_ms: self.state.summary.time_ms, at: self.now };
-        }
-    }
-
-    /// By when, on our clock, log time was where the state has it. An entry that was slow to commit
-    /// is late already when it is applied.
-    pub(super) fn timed_at(&self) -> Time {
-        let time_ms = self.suiting_time().map_or(0, |(_, time_ms)| time_ms);
-        let late_ms = time_ms.saturating_sub(self.state.summary.time_ms);
-        self.now.saturating_sub(Duration::from_millis(late_ms))
+    /// How far log time is past that of the last applied entry.
+    pub(super) fn lateness_ms(&self) -> u64 {
+        let time_ms = self.log_clock().map_or(0, |clock| clock.time(self.now).as_millis() as u64);
+        time_ms.saturating_sub(self.state.summary.time_ms)
     }
 }

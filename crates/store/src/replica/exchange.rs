@@ -81,7 +81,7 @@ impl Replica {
                 self.handle_chunk_taken(from, transfer, next, wants)
             }
         }
-        self.hear_clock(&sender, time);
+        self.hear_clock(from, &sender, time);
         self.offer_log_to(rank, &sender, verdict);
     }
 
@@ -269,8 +269,7 @@ impl Replica {
         if self.is_epoch_saved {
             self.envelopes_sent += 1;
             self.send_times.note(self.envelopes_sent, self.now);
-            let is_timed = self.state.next_due_ms().is_some() || self.serving.awaits_expiring();
-            let time = is_timed.then(|| self.suiting_time()).flatten();
+            let time = self.clock_reading_for(&body);
             let envelope = Envelope { sender: self.standing(), addressee, body, time };
             self.outputs.push_back(Output::Send(to, envelope));
         }

@@ -7,8 +7,9 @@ use raft::eraftpb::Entry;
 
 use super::marks::is_divergent;
 use super::{Disk, Promises, Recovery, Settings};
-use crate::table::NEVER_MS;
-use crate::{Epoch, Seen, Snapshot, Value};
+use crate::state::Summary;
+use crate::table::{Item, NEVER_MS};
+use crate::{Epoch, HostClocks, Seen, Snapshot, Value};
 
 impl Snapshot {
     /// Whether these entries, which are by their indices, go on from it.
@@ -29,7 +30,9 @@ impl Recovery {
         snapshot: Option<Snapshot>,
         mut entries: BTreeMap<u64, Entry>,
     ) -> (Self, bool) {
+        let date = snapshot.as_ref().and_then(|snapshot| snapshot.date);
         let mut recovery = Self::new(settings, promises, snapshot);
+        recovery.promises.date = recovery.promises.date.or(date);
         let state = &mut recovery.state;
         let later = entries.split_off(&(state.summary.index + 1));
         // A crash can leave a snapshot from the leader beside the log that it was to replace.
@@ -69,17 +72,22 @@ impl Recovery {
         (epoch, Seen { position: epoch.position(summary.index), fingerprint })
     }
 
-    /// Every key that is still there, with the time that it has left to live. A delayed flush may
-    /// end that. A [`Value`] has no marks, so stale ones and leases are left out.
-    pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
-        let (time_ms, flush_ms) = (self.state.summary.time_ms, self.state.summary.flush_ms);
+    /// Every key that is still there `now`, with the time that it has left to live. A delayed flush
+    /// may end that. A [`Value`] has no marks, so stale ones and leases are left out.
+    ///
+    /// Data of another boot is aged by the wall clock, and data without a date is not aged.
+    pub fn into_values(self, now: HostClocks) -> impl Iterator<Item = (Vec<u8>, Value)> {
+        let Summary { time_ms, flush_ms, flush_doubt, .. } = self.state.summary;
+        let dated = self.promises.date.and_then(|date| date.log_time_at(now));
+        let time_ms = time_ms.max(dated.unwrap_or_default().as_millis() as u64);
+        let end_ms = move |item: &Item| flush_doubt.end_ms(flush_ms, item.header());
         let items = self.state.table.items().filter(|item| {
             let (marks, flags) = (item.header().marks, item.header().flags);
             !(marks.is_stale || marks.is_claimed && flags == 0 && item.as_ref().value.is_empty())
         });
-        items.filter(move |item| item.header().expires_ms > time_ms).map(move |item| {
+        items.filter(move |item| end_ms(item) > time_ms).map(move |item| {
             let (header, bytes) = (item.header(), item.as_ref().value.to_vec());
-            let ends_ms = header.expires_ms.min(flush_ms);
+            let ends_ms = end_ms(&item);
             let ttl = (ends_ms != NEVER_MS).then(|| Duration::from_millis(ends_ms - time_ms));
             (item.key().to_vec(), Value { bytes, flags: header.flags, ttl })
         })

@@ -309,7 +309,6 @@ impl Replica {
             snapshot.hashes.into_iter().for_each(|(index, hash)| log.keep_hash(index, hash));
             *self.node.mut_store() = log;
             (self.saving.clear, self.saving.bytes_since_snapshot) = (true, 0);
-            self.set_clock();
             self.notice_admission();
         }
         self.drain_library();

@@ -152,6 +152,7 @@ impl Replica {
         (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
         (self.intake, self.headroom, self.garbage) = (old.intake, old.headroom, old.garbage);
         (self.epoch_in_map, self.confirmation) = (old.epoch_in_map, old.confirmation);
+        self.clock = old.clock.for_later_epoch();
         self.let_go(old.state.table);
         self.save_epoch();
     }

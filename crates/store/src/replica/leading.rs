@@ -137,7 +137,7 @@ impl Replica {
             self.abandon_waiting();
             if self.leads() {
                 self.look_through_log();
-                self.carry_clock();
+                self.start_clock();
             }
             for peer in &mut self.peers {
                 (peer.followed_at, peer.catch_up) = (None, None);

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::admission::Incarnation;
+use super::clock::ClockReading;
 use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
@@ -21,14 +22,7 @@ pub struct Envelope {
     /// The incarnation that the body is meant for. Any other ignores it.
     pub(super) addressee: Option<Addressee>,
     pub(super) body: Body,
-    /// A log, and the log time now by a clock that suits it; see `clock`. It comes last, so that it
-    /// takes no byte in a shard where nothing expires.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "none_at_the_end")]
-    pub(super) time: Option<(LogEnd, u64)>,
-}
-
-fn none_at_the_end<'a, D: Deserializer<'a>>(rest: D) -> Result<Option<(LogEnd, u64)>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or(None))
+    pub(super) time: Option<ClockReading>,
 }
 
 /// The receiver, as the sender last heard of it.

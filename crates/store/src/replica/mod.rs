@@ -21,7 +21,7 @@
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `echoes` | how old a heartbeat or its answer can be |
 //! | `serving` | writes, read barriers, ticks and applying |
-//! | `clock` | log time, and carrying it from one leader to the next |
+//! | `clock` | log time, through changes of leader and outages |
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
 //! | `spans` | naming each leader's stretch of the log |
 //! | `doubts` | ending one at a sign that the leader is a restored image |
@@ -179,7 +179,7 @@ impl Replica {
         Self {
             node: start_library(&settings, log),
             serving: serving::Serving::default(),
-            clock: clock::Clock::new(state.summary.time_ms, now),
+            clock: clock::Clock::new(promises.date),
             settings,
             state,
             promises,
@@ -237,6 +237,7 @@ impl Replica {
     pub fn advance(&mut self, now: Time) {
         self.now = now;
         self.drain_library();
+        self.log_gap();
         self.confirm_if_all_have_answered();
         if now >= self.next_beat + doubts::PAUSE_MIN {
             self.note_pause();
@@ -251,7 +252,6 @@ impl Replica {
         self.tend_rounds();
         self.drain_library();
         self.refresh();
-        self.keep_clock();
     }
 
     fn beat(&mut self) {
@@ -296,9 +296,13 @@ impl Replica {
 
     /// The keys as of the last applied entry, once the replica has caught up.
     pub fn view(&self) -> Option<View> {
-        self.life
-            .caught_up
-            .then(|| self.state.view(self.progress().position, self.lineage(), self.timed_at()))
+        self.life.caught_up.then(|| {
+            self.state.view(
+                self.progress().position,
+                self.lineage(),
+                (self.now, self.lateness_ms()),
+            )
+        })
     }
 
     /// The epoch of its log, and the version of its roster. A new view is due when they change.
@@ -306,11 +310,11 @@ impl Replica {
         (self.promises.epoch, self.promises.roster.version)
     }
 
-    /// The position and log time of the last applied entry.
+    /// The position and request time of the last applied entry.
     pub fn progress(&self) -> Progress {
         let position = self.promises.epoch.position(self.state.summary.index);
         let fingerprint = self.state.summary.history.fingerprint();
-        Progress { position, fingerprint, time_ms: self.state.summary.time_ms }
+        Progress { position, fingerprint, time_ms: self.state.summary.request_time_ms() }
     }
 
     fn leads(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use super::admission::Incarnation;
 use super::catch_up::CatchUp;
+use super::clock::Anchor;
 use super::exchange::Letter;
 use super::forks::Verdict;
 use super::message::{LogEnd, Standing};
@@ -21,6 +22,8 @@ pub(super) struct Peer {
     /// What we make of its log, and what it makes of ours.
     pub(super) verdict: Verdict,
     pub(super) its_verdict: Verdict,
+    /// Log time, as it last told it.
+    pub(super) estimate: Option<Anchor>,
     /// It does not know our incarnation yet.
     pub(super) needs_greeting: bool,
     /// When it last answered us as its leader.

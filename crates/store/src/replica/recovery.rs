@@ -10,6 +10,7 @@ use super::log::{Log, entry_bytes};
 use super::marks::{Marks, keep_hashes};
 use super::message::LogEnd;
 use super::successors::Formers;
+use crate::date::Date;
 use crate::state::State;
 use crate::{Epoch, Roster, Snapshot};
 
@@ -61,6 +62,9 @@ pub struct Promises {
     /// The number of the latest epoch that is known to have undated entries; see `ancestry`.
     #[serde(default)]
     pub(super) undated_epoch: u16,
+    /// When they were saved; see `clock`.
+    #[serde(default)]
+    pub(super) date: Option<Date>,
 }
 
 impl Promises {

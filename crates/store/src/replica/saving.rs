@@ -220,6 +220,7 @@ impl Replica {
     fn save(&mut self, entries: Vec<Entry>) {
         let hard_state = self.node.raft.hard_state();
         self.promises.last_index = self.node.store().last();
+        self.promises.date = self.date();
         let promises = &mut self.promises;
         (promises.term, promises.vote, promises.commit) =
             (hard_state.term, hard_state.vote, hard_state.commit);
@@ -346,7 +347,12 @@ impl Replica {
 
     pub(super) fn snapshot(&self) -> Snapshot {
         let hashes = self.node.store().hashes_to_keep();
-        Snapshot { state: self.state.clone(), epoch: self.promises.epoch, hashes }
+        Snapshot {
+            state: self.state.clone(),
+            epoch: self.promises.epoch,
+            hashes,
+            date: self.date(),
+        }
     }
 }
 

@@ -5,14 +5,13 @@ use std::collections::BTreeMap;
 use raft::ReadState;
 use raft::eraftpb::Entry;
 
-use super::clock::IDLE_ADVANCE_MAX_MS;
 use super::recovery::applied_end;
 use super::rounds::Queued;
 use super::settings::PRESENCE;
 use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
-use crate::state::{Action, Applied, Command};
+use crate::state::{Action, Applied, Command, IDLE_ADVANCE_MAX_MS};
 use crate::wire::Known;
 use crate::{
     Answer, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Write, WriteRequest, decode, encode,
@@ -37,8 +36,6 @@ pub(super) struct Serving {
     writes: BTreeMap<RequestId, (Vec<u64>, usize)>,
     write_tickets: usize,
     write_bytes: usize,
-    /// Some write that may expire has been taken since none was waiting.
-    has_taken_expiring: bool,
     barriers: BTreeMap<u64, u64>,
     last_barrier: u64,
 }
@@ -46,11 +43,6 @@ pub(super) struct Serving {
 impl Serving {
     pub(super) fn allow_reads_until(&mut self, until: Time) {
         self.readable_until = self.readable_until.max(until);
-    }
-
-    /// Whether a write that is not yet applied may leave something waiting to expire.
-    pub(super) fn awaits_expiring(&self) -> bool {
-        self.has_taken_expiring && !self.writes.is_empty()
     }
 
     pub(super) fn stop_reads(&mut self) {
@@ -113,8 +105,6 @@ impl Replica {
             return self.answer(ticket, Err(refusal));
         } else {
             let writes = request.writes.len();
-            self.serving.has_taken_expiring =
-                self.serving.awaits_expiring() || request.writes.iter().any(Write::may_expire);
             let data = self.encode_entry(Action::Write(request));
             self.serving.write_bytes += data.len();
             self.serving.writes.insert(id, (vec![ticket], data.len()));
@@ -150,6 +140,7 @@ impl Replica {
         } else if !self.is_followed_within(PRESENCE) {
             Err(Refusal::NotLeader(None))
         } else if !self.life.trusted
+            || self.has_unlogged_gap()
             || self.serving.write_tickets + self.serving.barriers.len()
                 >= self.settings.limits.waiting
         {
@@ -177,10 +168,8 @@ impl Replica {
             && count < request.writes.len()
         {
             Err(Refusal::TooHeavy(count))
-        } else if request.expires_ms < self.log_time_ms() + REQUEST_LIFE_MIN_MS {
-            // On slow disks, what is applied can be too old for any request that goes by it.
-            let recent_ms = self.log_time_ms().saturating_sub(IDLE_ADVANCE_MAX_MS);
-            Err(Refusal::Expired { time_ms: recent_ms.max(self.state.summary.time_ms) })
+        } else if request.expires_ms < self.request_time_ms() + REQUEST_LIFE_MIN_MS {
+            Err(Refusal::Expired { time_ms: self.state.summary.request_time_ms() })
         } else {
             Ok(())
         }
@@ -188,9 +177,9 @@ impl Replica {
 
     /// A client is remembered until its request expires. Requests that outlive the usual get half
     /// of the table at most, or a broken client could fill it for good. A sound one sends them
-    /// after log time has gone back.
+    /// after request time has gone back.
     fn can_remember(&mut self, request: &WriteRequest) -> bool {
-        if request.expires_ms > self.log_time_ms() + REQUEST_LIFE_MS {
+        if request.expires_ms > self.request_time_ms() + REQUEST_LIFE_MS {
             return !self.is_crowded();
         }
         let results = &self.state.results;
@@ -214,7 +203,15 @@ impl Replica {
     }
 
     fn encode_entry(&mut self, action: Action) -> Vec<u8> {
-        encode(&Command { time_ms: self.log_time_ms(), action })
+        let time_ms = self.log_time_ms();
+        let skipped_ms = time_ms - self.state.summary.request_time_at_ms(time_ms);
+        encode(&Command { time_ms, action, skipped_ms })
+    }
+
+    /// As leader, the request time for an entry.
+    fn request_time_ms(&self) -> u64 {
+        let summary = &self.state.summary;
+        summary.request_time_at_ms(summary.time_ms + self.lateness_ms())
     }
 
     /// As leader, moves log time on when something depends on it and no write has.
@@ -233,15 +230,10 @@ impl Replica {
         self.rounds.note_applying(entries.len(), self.now);
         self.state.table.prefetch(commands.iter().flatten().flat_map(Command::keys));
         for (entry, command) in entries.iter().zip(commands) {
-            let is_timed_elsewhere =
-                command.is_some() && !(self.leads() && entry.term == self.term());
             let applied = self.state.run_command(entry, command);
             self.node.mut_store().applied = applied_end(&self.state);
             self.count_applied(entry);
             self.notice_admission();
-            if is_timed_elsewhere {
-                self.set_clock();
-            }
             if let Some(Applied { client, sequence, result }) = applied {
                 self.end_request((client, sequence), result);
             }

@@ -1,6 +1,7 @@
 //! The replicated state: what a shard's log amounts to.
 
 mod edits;
+mod flush;
 mod offers;
 mod operations;
 mod results;
@@ -8,8 +9,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
+use flush::FlushDoubt;
 pub(crate) use offers::Wants;
 use raft::eraftpb::Entry;
 use results::{Record, Results};
@@ -20,7 +20,7 @@ pub use snapshot::{Snapshot, SnapshotReader};
 use crate::batch::EntryRef;
 use crate::history::{History, Holds, Seen, hash_after};
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
-use crate::table::{FIRST_CAS, NEVER_MS};
+use crate::table::{FIRST_CAS, Item, NEVER_MS};
 use crate::{
     Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, Time, WriteRequest,
     decode_record,
@@ -30,7 +30,11 @@ use crate::{
 const SWEPT_PER_ENTRY_MAX: usize = 256;
 
 /// For so long after its time a value is still read. That covers a tick's way, or an election.
-const LATENESS_MAX: Duration = Duration::from_millis(100);
+const LATENESS_MAX_MS: u64 = 100;
+
+/// Requests expire by *request time*: log time, less all that is further than this past an applied
+/// entry. So a client's idea of it stays good through an idle time, and its retry through an outage.
+pub(crate) const IDLE_ADVANCE_MAX_MS: u64 = 1_000;
 
 /// An entry of the log. A new leader's first entry is empty instead.
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,6 +42,9 @@ pub(crate) struct Command {
     /// The leader's log time. Expiry is judged by this alone, so every replica agrees on it.
     pub(crate) time_ms: u64,
     pub(crate) action: Action,
+    /// How far request time is behind log time.
+    #[serde(default)]
+    pub(crate) skipped_ms: u64,
 }
 
 impl Command {
@@ -71,6 +78,10 @@ pub(crate) enum Action {
         /// The first of the entries before it that are to be pinned; see `history`.
         pins_from: u64,
     },
+    /// Says how much of an outage log time may have missed; see `replica::clock`.
+    Gap {
+        missed_ms_max: u64,
+    },
 }
 
 /// What became of a request in the log.
@@ -101,6 +112,23 @@ pub(crate) struct Summary {
     epoch_of_versions: u16,
     /// When a delayed flush takes every key.
     pub(crate) flush_ms: u64,
+    #[serde(default)]
+    pub(crate) flush_doubt: FlushDoubt,
+    /// How far request time is behind log time.
+    #[serde(default)]
+    skipped_ms: u64,
+}
+
+impl Summary {
+    /// The request time of the last entry.
+    pub(crate) fn request_time_ms(&self) -> u64 {
+        self.time_ms.saturating_sub(self.skipped_ms)
+    }
+
+    /// The request time of a new entry that has this log time.
+    pub(crate) fn request_time_at_ms(&self, time_ms: u64) -> u64 {
+        self.request_time_ms() + time_ms.saturating_sub(self.time_ms).min(IDLE_ADVANCE_MAX_MS)
+    }
 }
 
 /// The same on every replica that has applied the same entries.
@@ -119,8 +147,11 @@ pub struct View {
     history: History,
     time_ms: u64,
     flush_ms: u64,
-    /// When log time was `time_ms`, by its replica's clock. `None` if nothing in it ever goes.
-    timed_at: Option<Time>,
+    flush_doubt: FlushDoubt,
+    /// When it was made, by its replica's clock. `None` if nothing in it ever goes.
+    made_at: Option<Time>,
+    /// The log time then. After an outage or a slow commit, that is well past `time_ms`.
+    made_ms: u64,
     pub(crate) epoch: Epoch,
     pub(crate) roster_version: u32,
 }
@@ -134,20 +165,20 @@ impl View {
     /// The same, with all else that is known of the key.
     pub fn entry(&self, key: &[u8]) -> Option<EntryRef<'_>> {
         let item = self.table.get(key, self.time_ms)?;
-        let (ttl_s, marks) = (item.header().ttl_s(self.time_ms), item.header().marks);
-        Some(EntryRef { item: item.as_ref(), ttl_s, marks })
+        let ttl_s = item.header().ttl_s(self.made_ms).map(|seconds| seconds.max(1));
+        Some(EntryRef { item: item.as_ref(), ttl_s, marks: item.header().marks })
     }
 
     /// Whether `key` would have gone by now if the log had moved on. It cannot say that the
     /// key is gone either, since only the log decides that.
     #[inline]
     pub fn is_overdue(&self, key: &[u8], now: impl FnOnce() -> Time) -> bool {
-        let age = self.timed_at.and_then(|at| now().checked_sub(at + LATENESS_MAX));
-        let Some(due_by_ms) = age.map(|age| self.time_ms + age.as_millis() as u64) else {
-            return false;
-        };
-        let item = self.table.get(key, self.time_ms);
-        item.is_some_and(|item| item.header().expires_ms.min(self.flush_ms) <= due_by_ms)
+        let Some(made_at) = self.made_at else { return false };
+        let time_ms = self.made_ms + now().saturating_sub(made_at).as_millis() as u64;
+        let due_by_ms = time_ms.saturating_sub(LATENESS_MAX_MS);
+        let is_due =
+            |item: &Item| self.flush_doubt.end_ms(self.flush_ms, item.header()) <= due_by_ms;
+        due_by_ms > self.time_ms && self.table.get(key, self.time_ms).is_some_and(is_due)
     }
 
     /// Whether it is `earlier` with some writes. Then dropping that one frees only what those
@@ -194,6 +225,8 @@ impl State {
             last_cas: FIRST_CAS,
             epoch_of_versions: Epoch::FIRST.number,
             flush_ms: NEVER_MS,
+            flush_doubt: FlushDoubt::default(),
+            skipped_ms: 0,
         };
         Self { summary, results: Results::default(), table }
     }
@@ -202,12 +235,24 @@ impl State {
         &self,
         position: u64,
         (epoch, roster_version): (Epoch, u32),
-        at: Time,
+        (now, lateness_ms): (Time, u64),
     ) -> View {
         let (table, time_ms) = (self.table.clone(), self.summary.time_ms);
         let history = self.summary.history.clone();
-        let (flush_ms, timed_at) = (self.summary.flush_ms, self.next_due_ms().map(|_| at));
-        View { table, position, history, time_ms, flush_ms, timed_at, epoch, roster_version }
+        let Summary { flush_ms, flush_doubt, .. } = self.summary;
+        let (made_at, made_ms) = (self.next_due_ms().map(|_| now), time_ms + lateness_ms);
+        View {
+            table,
+            position,
+            history,
+            time_ms,
+            flush_ms,
+            flush_doubt,
+            made_at,
+            made_ms,
+            epoch,
+            roster_version,
+        }
     }
 
     /// The log time at which something next expires or is flushed.
@@ -232,13 +277,17 @@ impl State {
         self.summary.hash = hash_after(self.summary.hash, entry);
         let opens_span = command.as_ref().is_none_or(|it| matches!(it.action, Action::Open { .. }));
         self.summary.history.push(entry.index, self.summary.hash, opens_span);
-        let Command { time_ms, action } = command?;
+        let Command { time_ms, action, skipped_ms } = command?;
+        let request_time_ms =
+            self.summary.request_time_ms().max(time_ms.saturating_sub(skipped_ms));
         self.summary.time_ms = self.summary.time_ms.max(time_ms);
+        self.summary.skipped_ms = self.summary.time_ms - request_time_ms;
         self.flush_if_due();
-        self.results.forget_expired(self.summary.time_ms);
+        self.results.forget_expired(request_time_ms);
         self.table.sweep(self.summary.time_ms, SWEPT_PER_ENTRY_MAX);
         match action {
             Action::Tick => {}
+            Action::Gap { missed_ms_max } => self.note_gap(missed_ms_max),
             Action::Admit(admissions) => {
                 self.summary.admitted.add(entry.index, admissions);
                 for rank in (0..REPLICAS_MAX).filter(|&rank| admissions[rank].is_some()) {
@@ -271,7 +320,7 @@ impl State {
 
     /// The result of a request that must not run (again), or `None` if it may.
     pub(crate) fn settled(&self, request: &WriteRequest) -> Option<Result<Vec<Reply>, Refusal>> {
-        let time_ms = self.summary.time_ms;
+        let time_ms = self.summary.request_time_ms();
         match self.results.get(request.client) {
             Some(last) if last.sequence == request.sequence => Some(Ok(last.replies.clone())),
             Some(last) if last.sequence > request.sequence => Some(Err(Refusal::Invalid)),

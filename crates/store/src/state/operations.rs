@@ -46,7 +46,7 @@ impl State {
         let old = self.table.get(key, self.summary.time_ms).cloned();
         match (change, old) {
             (Change::FlushAll(delay), _) => {
-                self.summary.flush_ms = self.after(Some(*delay));
+                self.set_flush(self.after(Some(*delay)));
                 self.flush_if_due();
                 Reply::Flushed
             }
@@ -84,13 +84,6 @@ impl State {
                 self.table.put(&old.with_header(header));
                 Reply::Touched
             }
-        }
-    }
-
-    pub(super) fn flush_if_due(&mut self) {
-        if self.summary.flush_ms <= self.summary.time_ms {
-            self.summary.flush_ms = NEVER_MS;
-            self.table.flush();
         }
     }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::offers::{Next, Offers, Remains, Wants};
 use super::results::Record;
 use super::{State, Summary};
+use crate::date::Date;
 use crate::history::Hashes;
 use crate::table::{Fingerprint, Header, Item, Items};
 use crate::{Epoch, Malformed, Table, decode_record, encode};
@@ -22,6 +23,8 @@ pub struct Snapshot {
     pub(crate) epoch: Epoch,
     /// Of the log that it replaces, where an absent replica may have stopped.
     pub(crate) hashes: Hashes,
+    /// When it was taken, for an export that has no log beside it.
+    pub(crate) date: Option<Date>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +50,7 @@ enum Piece<'a> {
         epoch: Epoch,
         hashes: Hashes,
     },
+    Date(Date),
 }
 
 impl Snapshot {
@@ -55,7 +59,7 @@ impl Snapshot {
     pub fn first(table: Table, epoch: Epoch) -> Self {
         let mut state = State::new(table);
         (state.summary.index, state.summary.term) = (1, 1);
-        Self { state, epoch, hashes: Hashes::new() }
+        Self { state, epoch, hashes: Hashes::new(), date: None }
     }
 
     /// About how much its chunks hold.
@@ -81,11 +85,12 @@ pub(crate) struct Chunks {
 }
 
 impl Chunks {
-    pub(crate) fn new(Snapshot { state, epoch, hashes }: Snapshot) -> Self {
+    pub(crate) fn new(Snapshot { state, epoch, hashes, date }: Snapshot) -> Self {
         let State { summary, results, table } = state;
         let start = encode(&Piece::Start { summary: &encode(&summary), epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
-        let head = Box::new(std::iter::once(start).chain(records));
+        let date = date.map(|date| encode(&Piece::Date(date)));
+        let head = Box::new(std::iter::once(start).chain(date).chain(records));
         Self { head, items: table.items(), offers: Offers::default(), pieces: Some(0) }
     }
 
@@ -137,7 +142,7 @@ impl SnapshotReader {
     /// `seed` is for [`Table::new`].
     pub fn new(seed: u64) -> Self {
         let (state, epoch) = (State::new(Table::new(seed)), Epoch::default());
-        let snapshot = Snapshot { state, epoch, hashes: Hashes::new() };
+        let snapshot = Snapshot { state, epoch, hashes: Hashes::new(), date: None };
         Self { snapshot, pieces: 0, remains: None }
     }
 
@@ -195,6 +200,7 @@ impl SnapshotReader {
                     state.summary = *summary;
                     (self.snapshot.epoch, self.snapshot.hashes) = (epoch, hashes);
                 }
+                (Piece::Date(date), 1..) => self.snapshot.date = Some(date),
                 (Piece::Record(record), 1..) => state.results.insert(record),
                 (Piece::Item(header, body), 1..) => {
                     let item = Item::from_parts(header, body).ok_or(Malformed)?;

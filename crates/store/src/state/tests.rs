@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::*;
 use crate::{Change, Claim, Edit, Marks, VALUE_BYTES_MAX, Value, Write, encode};
 
@@ -9,7 +11,7 @@ fn two_keys() -> Table {
 }
 
 fn apply(state: &mut State, time_ms: u64, action: Action) -> Option<Result<Vec<Reply>, Refusal>> {
-    let data = encode(&Command { time_ms, action }).into();
+    let data = encode(&Command { time_ms, action, skipped_ms: 0 }).into();
     let entry = Entry { index: state.summary.index + 1, term: 1, data, ..Entry::default() };
     state.apply(&entry).unwrap().map(|applied| applied.result)
 }
@@ -23,7 +25,7 @@ fn run(state: &mut State, key: &str, change: Change) -> Reply {
 
 fn get(state: &State, key: &str) -> Option<String> {
     state
-        .view(0, (Epoch::FIRST, 0), Time::ZERO)
+        .view(0, (Epoch::FIRST, 0), (Time::ZERO, 0))
         .get(key.as_bytes())
         .map(|item| String::from_utf8(item.value.to_vec()).unwrap())
 }
@@ -105,7 +107,7 @@ fn edits_keep_their_conditions_and_their_marks() {
 }
 
 fn describe(state: &State, key: &str) -> String {
-    let view = state.view(0, (Epoch::FIRST, 0), Time::ZERO);
+    let view = state.view(0, (Epoch::FIRST, 0), (Time::ZERO, 0));
     let Some(entry) = view.entry(key.as_bytes()) else { return "absent".into() };
     let Marks { is_stale, is_claimed } = entry.marks;
     let marks = [is_stale.then(|| "stale".into()), is_claimed.then(|| "claimed".into())];
@@ -115,7 +117,12 @@ fn describe(state: &State, key: &str) -> String {
 
 fn through_snapshot(state: &State) -> State {
     let (snapshot, mut reader) = (
-        Snapshot { state: state.clone(), epoch: crate::Epoch::FIRST, hashes: Vec::new() },
+        Snapshot {
+            state: state.clone(),
+            epoch: crate::Epoch::FIRST,
+            hashes: Vec::new(),
+            date: None,
+        },
         SnapshotReader::new(2),
     );
     snapshot.into_chunks().find_map(|chunk| reader.push(&chunk).unwrap()).unwrap().state
@@ -160,7 +167,7 @@ fn expiry_and_delayed_flushes_follow_log_time() {
 fn a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue() {
     let state = &mut State::new(two_keys());
     let overdue = |state: &State, age_ms: u64| {
-        let view = state.view(0, (Epoch::FIRST, 0), Time::from_millis(7000));
+        let view = state.view(0, (Epoch::FIRST, 0), (Time::from_millis(7000), 0));
         let now = || Time::from_millis(7000 + age_ms);
         ["k", "old", "absent"].map(|key| view.is_overdue(key.as_bytes(), now))
     };
@@ -196,7 +203,9 @@ fn a_snapshot_keeps_keys_and_results_and_notices_a_missing_chunk() {
         run(&mut state, &format!("k{number}"), Change::Set(value(&"v".repeat(50), None)));
     }
     let chunks: Vec<_> =
-        Snapshot { state, epoch: crate::Epoch::FIRST, hashes: Vec::new() }.into_chunks().collect();
+        Snapshot { state, epoch: crate::Epoch::FIRST, hashes: Vec::new(), date: None }
+            .into_chunks()
+            .collect();
     let read = |skipped| {
         let mut reader = SnapshotReader::new(2);
         let mut kept = chunks.iter().enumerate().filter(|(number, _)| Some(*number) != skipped);
@@ -247,7 +256,8 @@ fn an_export_gives_no_key_more_time_than_a_delayed_flush_leaves() {
     snapshot.state = state;
     let promises = crate::Save::beside_first(&snapshot).promises;
     let (export, _) = crate::Recovery::salvage(settings, Some(promises), Some(snapshot), [].into());
-    let mut left = Vec::from_iter(export.into_values().map(|(_, value)| value.ttl));
+    let clocks = crate::HostClocks { boot: 1, monotonic: Time::ZERO, wall: Duration::ZERO };
+    let mut left = Vec::from_iter(export.into_values(clocks).map(|(_, value)| value.ttl));
     left.sort_unstable();
     assert_eq!(left, [50, 150, 150].map(|ms| Some(Duration::from_millis(ms))));
 }

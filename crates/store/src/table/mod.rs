@@ -80,6 +80,13 @@ impl Table {
         *self = Self::new(self.seed());
     }
 
+    /// The same, but for the items with a later version than `cas`. It looks at every item.
+    pub(crate) fn flush_up_to(&mut self, cas: u64) {
+        let spared = self.items().filter(|item| item.header().cas > cas);
+        self.flush();
+        spared.for_each(|item| self.put(&item));
+    }
+
     /// Frees up to `items_max` expired items. Readers cannot tell which, so replicas need not
     /// agree.
     pub(crate) fn sweep(&mut self, time_ms: u64, items_max: usize) {

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use oncue_store::{
-    Epoch, Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, Table, Time,
-    View, decode, encode,
+    Epoch, HostClocks, Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot,
+    Table, Time, View, decode, encode,
 };
 use rand::prelude::*;
 
@@ -46,6 +46,10 @@ pub(crate) struct Server {
     pub(crate) process: Option<Process>,
     pub(crate) disk: Disk,
     pub(crate) clock_offset: Duration,
+    /// A start without a proof follows a reboot, which gives the monotonic clock a new origin.
+    boot: u64,
+    /// The wall clock is this far ahead of the world's. Without one, it saves no dates.
+    pub(crate) wall_offset: Option<Duration>,
     pub(crate) paused_until: Time,
     pub(crate) disk_hangs_until: Time,
     pub(crate) fails_snapshots: bool,
@@ -69,6 +73,9 @@ impl Server {
             process: None,
             disk,
             clock_offset,
+            boot: 0,
+            // No two machines' wall clocks agree.
+            wall_offset: Some(Duration::from_secs(1_800_000_000 + 977 * rank as u64)),
             paused_until,
             disk_hangs_until,
             fails_snapshots: false,
@@ -92,7 +99,10 @@ impl Server {
     }
 
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
-        self.clock_offset = Duration::from_micros(random.random_range(0..1 << 40));
+        let boot = random.random_range(0..1 << 40);
+        if !self.has_proof {
+            (self.boot, self.clock_offset) = (boot, Duration::from_micros(boot));
+        }
         let mut table = Table::new(random.random());
         (0..crate::clients::KEYS).for_each(|key| table.insert(&[key as u8], b"").unwrap());
         let settings = Settings {
@@ -110,7 +120,21 @@ impl Server {
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
         let (inbox, unflushed) = Default::default();
         self.process = Some(Process { replica, inbox, unflushed, unsaved_snapshot: None });
+        self.jump_wall_clock(0, now);
         self.take_map(self.map);
+    }
+
+    pub(crate) fn clocks(&self, now: Time) -> Option<HostClocks> {
+        let (monotonic, wall) = (now + self.clock_offset, now + self.wall_offset?);
+        Some(HostClocks { boot: self.boot, monotonic, wall })
+    }
+
+    pub(crate) fn jump_wall_clock(&mut self, by_ms: i64, now: Time) {
+        let jump = |offset: Duration| (offset.as_millis() as u64).saturating_add_signed(by_ms);
+        self.wall_offset = self.wall_offset.map(jump).map(Duration::from_millis);
+        if let Some((clocks, process)) = self.clocks(now).zip(self.process.as_mut()) {
+            process.replica.handle_host_clocks(clocks);
+        }
     }
 
     /// The file is in place, and the replica has yet to hear of that. A crash must follow.

@@ -104,9 +104,10 @@ impl Export {
         export.gaps.is_empty().then(|| export.shards[0].end())
     }
 
-    /// Every key that is still there.
+    /// Every key that is still there, with the time that it has left now.
     pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
-        self.shards.into_iter().flat_map(Recovery::into_values)
+        let now = crate::server::wall_clock::read();
+        self.shards.into_iter().flat_map(move |shard| shard.into_values(now))
     }
 
     fn read_folder(&mut self, folder: &Path) -> Result<Vec<Shard>, Error> {
