@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use oncue_store::{Entry, Promises, Recovery, Save, Settings, SnapshotReader};
+use oncue_store::{Entry, Promises, Recovery, Save, Settings, Snapshot, SnapshotReader};
 use rand::prelude::*;
 
 #[derive(Clone, Default)]
@@ -52,10 +52,13 @@ impl Disk {
         }
     }
 
+    pub(crate) fn read_snapshot(&self, seed: u64) -> Option<Snapshot> {
+        let mut reader = SnapshotReader::new(seed);
+        self.snapshot.iter().flatten().filter_map(|chunk| reader.push(chunk).unwrap()).last()
+    }
+
     pub(crate) fn recover(&self, settings: Settings) -> Recovery {
-        let mut reader = SnapshotReader::new(settings.initial.seed());
-        let snapshot =
-            self.snapshot.iter().flatten().filter_map(|chunk| reader.push(chunk).unwrap()).last();
+        let snapshot = self.read_snapshot(settings.initial.seed());
         let mut recovery = Recovery::new(settings, self.promises, snapshot);
         self.entries.values().for_each(|entry| recovery.push(entry.clone()));
         if self.visibly_damaged {

@@ -47,9 +47,11 @@ pub(crate) struct Server {
     pub(crate) disk: Disk,
     pub(crate) clock_offset: Duration,
     /// A start without a proof follows a reboot, which gives the monotonic clock a new origin.
-    boot: u64,
-    /// The wall clock is this far ahead of the world's. Without one, it saves no dates.
-    pub(crate) wall_offset: Option<Duration>,
+    pub(crate) boot: u64,
+    /// The wall clock is this far ahead of the world's.
+    pub(crate) wall_offset: Duration,
+    /// If not, its replica saves no dates.
+    pub(crate) tells_clocks: bool,
     pub(crate) paused_until: Time,
     pub(crate) disk_hangs_until: Time,
     pub(crate) fails_snapshots: bool,
@@ -75,7 +77,8 @@ impl Server {
             clock_offset,
             boot: 0,
             // No two machines' wall clocks agree.
-            wall_offset: Some(Duration::from_secs(1_800_000_000 + 977 * rank as u64)),
+            wall_offset: Duration::from_secs(1_800_000_000 + 977 * rank as u64),
+            tells_clocks: true,
             paused_until,
             disk_hangs_until,
             fails_snapshots: false,
@@ -105,14 +108,7 @@ impl Server {
         }
         let mut table = Table::new(random.random());
         (0..crate::clients::KEYS).for_each(|key| table.insert(&[key as u8], b"").unwrap());
-        let settings = Settings {
-            rank: self.rank,
-            replicas: self.replicas,
-            member: self.member,
-            roster: self.map.0,
-            initial: table,
-            limits: LIMITS,
-        };
+        let settings = self.settings(table);
         if !std::mem::take(&mut self.has_proof) {
             self.disk.lose_proof();
         }
@@ -120,19 +116,29 @@ impl Server {
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
         let (inbox, unflushed) = Default::default();
         self.process = Some(Process { replica, inbox, unflushed, unsaved_snapshot: None });
-        self.jump_wall_clock(0, now);
+        self.tell_clocks(now);
         self.take_map(self.map);
     }
 
-    pub(crate) fn clocks(&self, now: Time) -> Option<HostClocks> {
-        let (monotonic, wall) = (now + self.clock_offset, now + self.wall_offset?);
-        Some(HostClocks { boot: self.boot, monotonic, wall })
+    pub(crate) fn settings(&self, initial: Table) -> Settings {
+        let Self { rank, replicas, member, .. } = *self;
+        Settings { rank, replicas, member, roster: self.map.0, initial, limits: LIMITS }
+    }
+
+    pub(crate) fn clocks(&self, now: Time) -> HostClocks {
+        let (monotonic, wall) = (now + self.clock_offset, now + self.wall_offset);
+        HostClocks { boot: self.boot, monotonic, wall }
     }
 
     pub(crate) fn jump_wall_clock(&mut self, by_ms: i64, now: Time) {
-        let jump = |offset: Duration| (offset.as_millis() as u64).saturating_add_signed(by_ms);
-        self.wall_offset = self.wall_offset.map(jump).map(Duration::from_millis);
-        if let Some((clocks, process)) = self.clocks(now).zip(self.process.as_mut()) {
+        let offset_ms = (self.wall_offset.as_millis() as u64).saturating_add_signed(by_ms);
+        self.wall_offset = Duration::from_millis(offset_ms);
+        self.tell_clocks(now);
+    }
+
+    fn tell_clocks(&mut self, now: Time) {
+        let clocks = self.clocks(now);
+        if let Some(process) = self.process.as_mut().filter(|_| self.tells_clocks) {
             process.replica.handle_host_clocks(clocks);
         }
     }
