@@ -14,13 +14,12 @@
 
 use std::time::Duration;
 
-use raft::GetEntriesContext;
 use serde::{Deserialize, Serialize};
 
 use super::message::{Body, Kind, RaftMessage, Standing};
 use super::{Replica, raft_id};
 use crate::date::Date;
-use crate::state::{Action, Command};
+use crate::state::Action;
 use crate::{HostClocks, Time};
 
 /// Estimates that are this close differ by messages' delays, and not by a wall clock's jump.
@@ -255,11 +254,8 @@ impl Replica {
     }
 
     fn last_logged_ms(&self) -> u64 {
-        let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
-        let entries = self.node.raft.raft_log.entries(first, None, context);
-        let entries = entries.expect("entries are kept until they are applied");
-        let commands = entries.iter().filter_map(|entry| Command::of(entry).ok()?);
-        commands.map(|command| command.time_ms).fold(self.state.summary.time_ms, u64::max)
+        let times_ms = self.unapplied_commands().map(|(_, command)| command.time_ms);
+        times_ms.fold(self.state.summary.time_ms, u64::max)
     }
 
     /// Whether, as leader, it has yet to log how far behind its clock may be.

@@ -94,7 +94,7 @@ use self::peer::Peer;
 use self::recovery_election::RecoveryElection;
 use self::settings::{BEAT, next_multiple};
 use crate::state::{Action, Command, State};
-use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View, decode};
+use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
 
 const GARBAGE_MAX: usize = 4;
 /// An append holds more only if it is a single entry.
@@ -332,10 +332,14 @@ impl Replica {
 
     /// The entries that are in the log and not yet applied, with their indices.
     fn unapplied_actions(&self) -> impl Iterator<Item = (u64, Action)> {
+        self.unapplied_commands().map(|(index, command)| (index, command.action))
+    }
+
+    fn unapplied_commands(&self) -> impl Iterator<Item = (u64, Command)> {
         let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
         let entries = self.node.raft.raft_log.entries(first, None, context);
         let entries = entries.expect("entries are kept until they are applied").into_iter();
-        entries.filter_map(|entry| Some((entry.index, decode::<Command>(&entry.data).ok()?.action)))
+        entries.filter_map(|entry| Some((entry.index, Command::of(&entry).ok()??)))
     }
 
     /// Finds the moves and admissions that are not yet applied. A leader does so before it sends

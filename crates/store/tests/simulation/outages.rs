@@ -26,6 +26,12 @@ enum Outage {
     PowerCutThatEmptiesADisk(usize),
 }
 
+impl Outage {
+    fn leaves_two_dates(self) -> bool {
+        matches!(self, Self::PowerCutOfAPair | Self::PowerCutThatEmptiesADisk(_))
+    }
+}
+
 const OUTAGES: [Outage; 6] = [
     Outage::Kill,
     Outage::PowerCut,
@@ -41,6 +47,8 @@ struct Trial {
     /// Each key, and when it is due to go.
     keys: Vec<(String, Time)>,
     flush_at: Option<Time>,
+    /// Keys that were saved before the flush was due, but when it may have seemed to be.
+    may_be_spared: Vec<String>,
     /// The replicas may have had no way to tell how long an outage was.
     may_be_late: bool,
 }
@@ -49,7 +57,13 @@ impl Trial {
     fn new(mut world: World) -> Self {
         (world.clients.reading, world.clients.writing) = (false, false);
         world.run_ms(100);
-        Self { world, keys: Vec::new(), flush_at: None, may_be_late: false }
+        Self {
+            world,
+            keys: Vec::new(),
+            flush_at: None,
+            may_be_spared: Vec::new(),
+            may_be_late: false,
+        }
     }
 
     fn ranks(&self) -> std::ops::Range<usize> {
@@ -96,6 +110,9 @@ impl Trial {
         while !self.ranks().all(|rank| has_it(&self.world, rank)) {
             assert!(self.world.now < first_at + 15 * SECOND, "{key} never reaches them all");
             self.run_ms(1);
+        }
+        if self.may_be_late && flush_at.is_some() && ttl.is_none() {
+            self.may_be_spared.push(key.clone());
         }
         self.keys.push((key, due_at.unwrap_or(Time::MAX)));
     }
@@ -151,8 +168,11 @@ impl Trial {
         let last_at = self.keys.iter().map(|(_, at)| *at).filter(|&at| at != Time::MAX).max();
         self.run_ms(last_at.unwrap_or_default().saturating_sub(self.world.now).as_millis() as u64);
         let lingers = |trial: &Self| {
-            let is_left =
-                |(key, at): &(String, Time)| *at != Time::MAX && is_read(&trial.world, 0, key);
+            let is_left = |(key, at): &(String, Time)| {
+                *at != Time::MAX
+                    && !trial.may_be_spared.contains(key)
+                    && is_read(&trial.world, 0, key)
+            };
             trial.keys.iter().any(is_left)
         };
         let give_up_at = self.world.now * 2;
@@ -171,7 +191,8 @@ fn come_through(outage: Outage, is_flush_due: bool, mishap: impl Fn(&mut Trial))
     trial.flush(if is_flush_due { 4 * SECOND } else { 12 * SECOND });
     mishap(&mut trial);
     trial.suffer(outage, 6_000);
-    if is_flush_due || !trial.may_be_late {
+    // If one of two dates is wrong, a flush that is still to come may spare this key.
+    if is_flush_due || !outage.leaves_two_dates() {
         trial.save(None);
     }
     trial.finish();
@@ -192,11 +213,9 @@ fn one_wall_clock_that_jumps_takes_no_key_early_and_has_no_later_write_flushed()
             (0..3).flat_map(|rank| [DAY_MS, 3_000, -4_000, -DAY_MS].map(|it| (rank, it)))
         {
             println!("{outage:?}, with a jump of {by_ms} ms at {rank}");
-            let has_two_dates =
-                matches!(outage, Outage::PowerCutOfAPair | Outage::PowerCutThatEmptiesADisk(_));
             let jump = |trial: &mut Trial| {
                 trial.jump(rank, by_ms);
-                trial.may_be_late = has_two_dates && by_ms < 0;
+                trial.may_be_late = outage.leaves_two_dates() && by_ms < 0;
             };
             come_through(outage, true, jump);
             come_through(outage, false, jump);
@@ -381,7 +400,7 @@ pub(crate) fn run(seed: u64) -> [u64; 3] {
                 trial.jump(jumper, if random.random() { size_ms } else { -size_ms });
                 jumps += 1;
             }
-            trial.may_be_late |= matches!(outage, Outage::PowerCutThatEmptiesADisk(_));
+            trial.may_be_late |= outage.leaves_two_dates();
             reboots += u64::from(!matches!(outage, Outage::Kill));
             trial.suffer(outage, random.random_range(0..3_000));
         }
