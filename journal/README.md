@@ -35,6 +35,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
+- [log-time](log-time.md): expiry that counts an outage, and trusts no single wall clock.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.
 - [founding](founding.md): telling a new cluster from one whose disks are not mounted.
 - [joining-an-epoch](joining-an-epoch.md): ordering logs across epochs, and giving up no copy before its replacement is whole.

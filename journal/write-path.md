@@ -15,7 +15,7 @@ more than in 2.
 **Forgetting a client** is safe only when none of its old requests can still run, so each carries an expiry in log time. We
 first planned for clients to run the log's clock forward on their own. Then a client can be ahead of the log after a power cut,
 and an expiry that is too far off can never be taken back. Now a client counts only from committed times that it has heard, and
-log time stands still when nothing depends on it.
+the time that requests go by [stands still](log-time.md#requests-keep-a-time-of-their-own) while a shard is idle or down.
 
 **A wrong guess.** We thought that a stale log time would cost only one refusal. Behind a dead leader it cost the write: one attempt
 timed out, the next was refused as expired, and a request that may have run cannot be given a new expiry. With one server of three

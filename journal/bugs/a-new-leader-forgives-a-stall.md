@@ -16,7 +16,7 @@ A first version passed a time on only for the sender's own log. A leader that re
 It also sent the time in every shard. Those bytes were enough to fail one seed of the simulator's `a_hot_key_hurts_no_other_service`, with 99.86% of calls in time where 99.9% must be.
 
 What is left is an outage after which no running replica has heard of the log's last entry, as when all three restart. Log time then goes on from that entry, so a stall just before counts as part of the outage.
-Only a wall clock could say how old the entry is, and expiry must not depend on one. The time of a shorter log will not do: we tried that, and a value went early.
+Only a wall clock could say how old the entry is, and expiry must not depend on one. The time of a shorter log will not do: we tried that, and a value went early. [Dates on disk](../log-time.md) have since replaced this fix, and count such an outage too.
 
 A tester who attacked that found that the append of a shard's only expiring value had no time, so a leader's death within 40 ms forgave it a whole outage. The time is now sent from when such a write is taken:
 `a_shards_only_expiring_value_is_not_forgiven_an_outage_that_begins_as_it_is_saved`. A third found that a new leader still held its clock back until it had applied that value:
