@@ -1,7 +1,7 @@
 //! Log time: the clock by which values expire. It runs through idle times and outages.
 //!
 //! Each term has one clock, which its leader sets when it is elected, and which then runs with that
-//! machine's monotonic clock. Envelopes carry readings of it, so every replica keeps a copy running.
+//! machine's monotonic clock. Envelopes carry readings of it, so each replica runs a copy.
 //! Each save has a [`Date`], from which the copy is made again after a restart.
 //!
 //! A value would go early if log time gained on the clock that timed its entry. A copy is never
@@ -196,8 +196,8 @@ impl Replica {
         Some(ClockReading { term, time_us: self.clock.estimate(self.now)?.as_micros() as u64 })
     }
 
-    /// Takes a peer's reading, after the entries that came with it. It counts from now, since a time
-    /// of arrival may rest on the wall clock.
+    /// Takes a peer's reading, after the entries that came with it. It counts from now, since a
+    /// time of arrival may rest on the wall clock.
     pub(super) fn hear_clock(&mut self, from: usize, sender: &Standing, it: Option<ClockReading>) {
         let Some(ClockReading { term, time_us }) = it else { return };
         let heard = Anchor { time: Duration::from_micros(time_us), at: self.now };

@@ -33,7 +33,7 @@ const SWEPT_PER_ENTRY_MAX: usize = 256;
 const LATENESS_MAX_MS: u64 = 100;
 
 /// Requests expire by *request time*: log time, less all that is further than this past an applied
-/// entry. So a client's idea of it stays good through an idle time, and its retry through an outage.
+/// entry. So a client's idea of it stays good while idle, and its retry through an outage.
 pub(crate) const IDLE_ADVANCE_MAX_MS: u64 = 1_000;
 
 /// An entry of the log. A new leader's first entry is empty instead.
