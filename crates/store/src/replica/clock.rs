@@ -263,12 +263,13 @@ impl Replica {
         self.gap().is_some()
     }
 
+    /// Comes before any message is sent, so that whoever hears of the commit gets the clock too.
     pub(super) fn log_gap(&mut self) {
         let Some(gap @ Gap { term, clock, missed_max, index }) = self.gap() else { return };
         let missed_ms_max = missed_max.as_micros().div_ceil(1_000).try_into().unwrap_or(u64::MAX);
         if index.is_none() && self.propose(Action::Gap { missed_ms_max }) {
             self.clock.gap = Some(Gap { index: Some(self.log_end().index), ..gap });
-        } else if index.is_some_and(|index| index <= self.state.summary.index) {
+        } else if index.is_some_and(|index| index <= self.node.raft.raft_log.committed) {
             self.clock.gap = None;
             self.clock.set(term, clock);
         }

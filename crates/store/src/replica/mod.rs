@@ -237,7 +237,6 @@ impl Replica {
     pub fn advance(&mut self, now: Time) {
         self.now = now;
         self.drain_library();
-        self.log_gap();
         self.confirm_if_all_have_answered();
         if now >= self.next_beat + doubts::PAUSE_MIN {
             self.note_pause();

@@ -175,6 +175,7 @@ impl Replica {
     /// its messages and saves.
     pub(super) fn pass_on_decisions(&mut self) {
         self.notice_role();
+        self.log_gap();
         self.mark_progress();
         self.last_hashed = None;
         while self.node.has_ready() || self.saving.needed {
