@@ -21,7 +21,7 @@
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `echoes` | how old a heartbeat or its answer can be |
 //! | `serving` | writes, read barriers, ticks and applying |
-//! | `clock` | log time, and carrying it from one leader to the next |
+//! | `clock` | log time, through changes of leader and outages |
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
 //! | `spans` | naming each leader's stretch of the log |
 //! | `doubts` | ending one at a sign that the leader is a restored image |
@@ -94,7 +94,7 @@ use self::peer::Peer;
 use self::recovery_election::RecoveryElection;
 use self::settings::{BEAT, next_multiple};
 use crate::state::{Action, Command, State};
-use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View, decode};
+use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
 
 const GARBAGE_MAX: usize = 4;
 /// An append holds more only if it is a single entry.
@@ -180,7 +180,7 @@ impl Replica {
         Self {
             node: start_library(&settings, log),
             serving: serving::Serving::default(),
-            clock: clock::Clock::new(state.summary.time_ms, now),
+            clock: clock::Clock::new(promises.date),
             settings,
             state,
             promises,
@@ -253,7 +253,6 @@ impl Replica {
         self.tend_rounds();
         self.drain_library();
         self.refresh();
-        self.keep_clock();
     }
 
     fn beat(&mut self) {
@@ -299,9 +298,13 @@ impl Replica {
 
     /// The keys as of the last applied entry, once the replica has caught up.
     pub fn view(&self) -> Option<View> {
-        self.life
-            .caught_up
-            .then(|| self.state.view(self.progress().position, self.lineage(), self.timed_at()))
+        self.life.caught_up.then(|| {
+            self.state.view(
+                self.progress().position,
+                self.lineage(),
+                (self.now, self.lateness_ms()),
+            )
+        })
     }
 
     /// The epoch of its log, and the version of its roster. A new view is due when they change.
@@ -309,11 +312,11 @@ impl Replica {
         (self.promises.epoch, self.promises.roster.version)
     }
 
-    /// The position and log time of the last applied entry.
+    /// The position and request time of the last applied entry.
     pub fn progress(&self) -> Progress {
         let position = self.promises.epoch.position(self.state.summary.index);
         let fingerprint = self.state.summary.history.fingerprint();
-        Progress { position, fingerprint, time_ms: self.state.summary.time_ms }
+        Progress { position, fingerprint, time_ms: self.state.summary.request_time_ms() }
     }
 
     fn leads(&self) -> bool {
@@ -331,10 +334,14 @@ impl Replica {
 
     /// The entries that are in the log and not yet applied, with their indices.
     fn unapplied_actions(&self) -> impl Iterator<Item = (u64, Action)> {
+        self.unapplied_commands().map(|(index, command)| (index, command.action))
+    }
+
+    fn unapplied_commands(&self) -> impl Iterator<Item = (u64, Command)> {
         let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
         let entries = self.node.raft.raft_log.entries(first, None, context);
         let entries = entries.expect("entries are kept until they are applied").into_iter();
-        entries.filter_map(|entry| Some((entry.index, decode::<Command>(&entry.data).ok()?.action)))
+        entries.filter_map(|entry| Some((entry.index, Command::of(&entry).ok()??)))
     }
 
     /// Finds the moves and admissions that are not yet applied. A leader does so before it sends

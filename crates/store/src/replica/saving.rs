@@ -176,6 +176,7 @@ impl Replica {
     /// its messages and saves.
     pub(super) fn pass_on_decisions(&mut self) {
         self.notice_role();
+        self.log_gap();
         self.mark_progress();
         self.last_hashed = None;
         while self.node.has_ready() || self.saving.needed {
@@ -221,6 +222,7 @@ impl Replica {
     fn save(&mut self, entries: Vec<Entry>) {
         let hard_state = self.node.raft.hard_state();
         self.promises.last_index = self.node.store().last();
+        self.promises.date = self.date();
         let promises = &mut self.promises;
         (promises.term, promises.vote, promises.commit) =
             (hard_state.term, hard_state.vote, hard_state.commit);
@@ -350,7 +352,12 @@ impl Replica {
 
     pub(super) fn snapshot(&self) -> Snapshot {
         let hashes = self.node.store().hashes_to_keep();
-        Snapshot { state: self.state.clone(), epoch: self.promises.epoch, hashes }
+        Snapshot {
+            state: self.state.clone(),
+            epoch: self.promises.epoch,
+            hashes,
+            date: self.date(),
+        }
     }
 }
 
