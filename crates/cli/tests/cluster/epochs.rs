@@ -9,7 +9,8 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::{self, SIGKILL, SIGTERM};
-use oncue_cache::ShardMap;
+use oncue_cache::{MoveEntry, ServerEntry, ServerState, ShardMap};
+use oncue_fleet::MapSource;
 use oncue_rig::DiskState::{self, Empty, Kept, Old};
 use oncue_rig::{Disk, Process, Scratch};
 use oncue_testing::wait_until;
@@ -286,6 +287,33 @@ fn writes_after_a_trust_survive_although_the_servers_read_a_copy_of_the_map() {
     story.save("later", "second");
     ShardMap::load(Path::new(&story.cluster.map)).unwrap().save(Path::new(&copy)).unwrap();
     (0..3).for_each(|server| story.await_ready(server));
+    story.assert_all_are_read();
+}
+
+/// s0 is moving to s3, which is filled and waits for s2. Then s0 and s1 lose their disks.
+#[test]
+fn trust_copies_the_writes_that_only_an_incoming_replica_has() {
+    let mut story = Story::begin("first");
+    story.stop(2, SIGKILL);
+    let address = (story.cluster.nodes.servers[0].udp.ip(), 7503).into();
+    let source = MapSource::open(Path::new(&story.cluster.map), None).unwrap();
+    let ask_for_move = |map: &mut ShardMap| {
+        map.servers.push(ServerEntry::new("s3", address));
+        map.servers[0].state = ServerState::Draining;
+        map.caches[0].moves.insert(0, MoveEntry { rank: 0, to: 3, is_called_off: false });
+        Ok(())
+    };
+    source.edit(ask_for_move).unwrap();
+    let _incoming = crate::fleet::serve(&story.cluster, 3);
+    story.save("later", "second");
+    wait_until("s3 has every key", || {
+        let status = story.run("shard status --timeout-ms 200").stdout;
+        String::from_utf8_lossy(&status).contains("on s3: not ready, 40 keys")
+    });
+    (0..2).for_each(|server| story.stop(server, SIGKILL));
+    (0..2).for_each(|server| story.restart(server, Empty));
+    story.restart(2, Kept);
+    story.trust_one_of(&[2]);
     story.assert_all_are_read();
 }
 

@@ -21,7 +21,7 @@ fn entry(cluster: &Cluster, number: u16) -> String {
     format!("s{number}={}:{}", cluster.nodes.servers[0].udp.ip(), 7500 + number)
 }
 
-fn serve(cluster: &Cluster, number: u16) -> Process {
+pub(crate) fn serve(cluster: &Cluster, number: u16) -> Process {
     launch(cluster, number).spawn().unwrap()
 }
 

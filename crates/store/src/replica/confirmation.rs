@@ -14,8 +14,8 @@
 //! It is not enough for a peer to have heard the previous life end. Both may have, and one could
 //! then vouch for the next start, and the other for the restored image. So a peer vouches if:
 //!
-//! - The previous life saved that this was the [`OnlyPeer`] that it heard, and the peer has heard no
-//!   other life since. The other peer then never vouches.
+//! - The previous life saved that this was the [`OnlyPeer`] that it heard, and the peer has heard
+//!   no other life since. The other peer then never vouches.
 //! - Or else, it heard the same disk, or a third replica with current marks, within
 //!   [`RESTORE_TIME_MIN`].
 //!
