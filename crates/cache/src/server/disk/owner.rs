@@ -66,7 +66,7 @@ pub(super) fn read(folder: &Path) -> Option<Vec<u8>> {
     (xxh3_64(identity) == u64::from_le_bytes(checksum)).then(|| identity.into())
 }
 
-/// Writes the file if it says anything else. A full disk must not stop a start, so this cannot fail.
+/// Writes the file if it says anything else. A full disk must not stop a start, so it never fails.
 pub(super) fn keep(folder: &Path, owner: &Identity) {
     let (path, owner) = (folder.join(OWNER_FILE), owner.to_bytes());
     match read(folder) {
