@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
-use oncue_store::{Disk, Epoch, Latest, NewEpoch, Roster, decode, encode};
+use oncue_store::{
+    Checkpoint, Disk, Epoch, Latest, NewEpoch, ReportReceipt, Roster, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{BEGIN_EPOCH, COMPARE, REACH, RESERVE, STATUS, call_error, undecodable};
@@ -202,7 +204,51 @@ pub async fn compare(
     server: &ServerEntry,
     shards: &[(u64, Latest)],
 ) -> Outcome<Vec<(u64, Latest)>> {
-    let request = encode(&((cluster, &server.name), shards));
+    let shards = shards.iter().map(|&(shard_id, latest)| (shard_id, latest.into())).collect();
+    let outcome = exchange(client, cluster, server, &Exchange { shards, receipt: None }).await;
+    outcome.and_then(|it| Ok(it.news.iter().map(|(id, record)| (*id, record.latest)).collect()))
+}
+
+/// How far a server knows a shard to have come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ShardRecord {
+    pub(crate) latest: Latest,
+    /// The last entry that it has recorded, if it is outside the shard.
+    pub(crate) committed: Option<Checkpoint>,
+}
+
+impl From<Latest> for ShardRecord {
+    fn from(latest: Latest) -> Self {
+        Self { latest, committed: None }
+    }
+}
+
+/// What the server that begins an [`exchange`] says.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Exchange {
+    /// By shard id.
+    pub(crate) shards: Vec<(u64, ShardRecord)>,
+    /// A recorder asks for a report by handing back the receipt of the last one.
+    pub(crate) receipt: Option<ReportReceipt>,
+}
+
+/// The answer to an [`Exchange`]. Both of its lists are by shard id.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Exchanged {
+    /// The records that are news to the caller.
+    pub(crate) news: Vec<(u64, ShardRecord)>,
+    /// A receipt, and the last entry of each ready replica whose log continues the caller's record.
+    pub(crate) report: Option<(ReportReceipt, Vec<(u64, Checkpoint)>)>,
+}
+
+/// [`compare`], with the entries that stewards record too.
+pub(crate) async fn exchange(
+    client: &Client,
+    cluster: &str,
+    server: &ServerEntry,
+    request: &Exchange,
+) -> Outcome<Exchanged> {
+    let request = encode(&((cluster, &server.name), request));
     let outcome = call(client, server.address, COMPARE, &request).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }

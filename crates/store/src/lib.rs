@@ -9,6 +9,7 @@
 //! `docs/store.md` states the promises and the restart rule.
 
 pub mod batch;
+mod checkpoint;
 mod codec;
 mod edit;
 mod engine;
@@ -26,6 +27,7 @@ pub mod wire;
 mod write;
 mod writer;
 
+pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};

@@ -2,6 +2,7 @@
 
 mod moves;
 mod server;
+mod stewards;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

@@ -5,12 +5,17 @@ use std::collections::VecDeque;
 use std::iter::once;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures_channel::oneshot;
 use oncue::{Buffer, Times};
 use oncue_store::gate::Visit;
 use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
-use oncue_store::{Answer, Conditions, Refusal, Replica, Surroundings, Time, WriteRequest, decode};
+use oncue_store::{
+    Answer, Conditions, NewEpoch, Refusal, Replica, ReplicaChanged, Surroundings, Time,
+    WriteRequest, decode,
+};
 use zerocopy::FromBytes;
 
 use super::ServerConfig;
@@ -195,6 +200,9 @@ impl Engine {
             Input::Latest { slot, latest } => {
                 self.replicas.with_replica(slot, |replica| replica.hear_of(latest));
             }
+            Input::Recorded { slot, recorded, is_restored } => {
+                self.replicas.with_replica(slot, |it| it.hear_of_record(recorded, is_restored));
+            }
             Input::Doubt { slot, span } => {
                 self.replicas.with_replica(slot, |replica| replica.doubt_span(span));
             }
@@ -206,17 +214,27 @@ impl Engine {
                 });
             }
             Input::NewEpoch { slot, order, is_chosen, answer } => {
-                self.replicas.with_replica(slot, |replica| {
-                    let result = match is_chosen {
-                        true => replica.begin_epoch(order, now),
-                        false => replica.await_epoch(order),
-                    };
-                    // The operator looks next, and would act on a status from before the order.
-                    self.shared.slots[slot].status.store(Some(Arc::new(replica.status(now))));
-                    answer.send(result)
-                });
+                self.take_epoch(slot, (order, is_chosen), answer, now)
             }
         }
+    }
+
+    fn take_epoch(
+        &mut self,
+        slot: usize,
+        (order, is_chosen): (NewEpoch, bool),
+        answer: oneshot::Sender<Poll<Result<(), ReplicaChanged>>>,
+        now: Time,
+    ) {
+        self.replicas.with_replica(slot, |replica| {
+            let result = match is_chosen {
+                true => replica.begin_epoch(order, now),
+                false => replica.await_epoch(order),
+            };
+            // The operator looks next, and would act on a status from before the order.
+            self.shared.slots[slot].status.store(Some(Arc::new(replica.status(now))));
+            answer.send(result)
+        });
     }
 
     fn read_request(&mut self, payload: &[u8]) -> Result<WriteRequest, Refusal> {

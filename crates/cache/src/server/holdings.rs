@@ -141,6 +141,7 @@ impl Keeper {
         let wanted = holdings(map, &config.name, &shared);
         let change = self.disk.plan(&config.name, map, &shared.slots, &wanted)?;
         shared.directory.store(Arc::new(slot::directory(map)));
+        shared.map.store(Arc::new(map.clone()));
         for cache in &map.caches {
             for shard in 0..cache.shards.len() {
                 if let Some(slot) = shared.find(map.shard_id(cache, shard)) {

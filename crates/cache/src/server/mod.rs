@@ -26,7 +26,8 @@
 //! | `scrubber`, `pruner` | finding and mending damage on the disk; deleting needless copies |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
-//! | `witness` | learning from other servers, and telling them, that a shard has moved on |
+//! | `exchange`, `witness` | learning from others, and telling them, that a shard has moved on |
+//! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
 //! | `status`, `turned_away` | what an operator is told |
 
 mod answers;
@@ -36,6 +37,7 @@ mod config;
 pub(crate) mod disk;
 mod driver;
 mod engine;
+mod exchange;
 mod fatal;
 mod holdings;
 mod housekeeper;
@@ -44,6 +46,8 @@ mod interleavings;
 mod links;
 mod outlets;
 mod pruner;
+mod recorder;
+mod records;
 mod reservation;
 mod scrubber;
 mod services;
@@ -122,6 +126,7 @@ impl Server {
         disk.carry_out(change)?;
         disk.keep_owner(&config);
         disk.remove_drafts()?;
+        shared.records.store(Arc::new(disk.read_records()));
         let (order, orders) = mpsc::channel();
         load_all(&disk, &shared, &held, &order)?;
         if !config.allows_huge_pages {
@@ -163,6 +168,7 @@ impl Server {
             threads: Vec::new(),
         };
         let (watcher, keeper) = (Arc::clone(&shared), Arc::clone(&server.keeper));
+        server.start_recorder(Arc::clone(&tidier.disk))?;
         server.spawn("store-engine", move || shared.driver.run(engine, || shared.is_stopping()))?;
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
@@ -172,6 +178,13 @@ impl Server {
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
         server.spawn("store-roll-call", move || witness::call_roll(&asker, &client, wait))?;
         Ok(server)
+    }
+
+    fn start_recorder(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
+        let (shared, client) = (Arc::clone(&self.shared), self.client.clone());
+        self.spawn("store-recorder", move || recorder::make_rounds(&shared, &client))?;
+        let shared = Arc::clone(&self.shared);
+        self.spawn("store-records", move || recorder::keep_saving(&shared, &disk))
     }
 
     fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {

@@ -17,7 +17,7 @@ use super::answers::{self, Waiter};
 use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::turned_away::Bound;
-use super::{ReadHook, status, witness};
+use super::{ReadHook, exchange, status};
 use crate::admin;
 use crate::wire::{
     BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, STATUS, STORE_SERVICE, add_notice,
@@ -86,7 +86,7 @@ pub(super) fn store_service(
         })
         .handle(COMPARE, move |_, request| {
             let theirs = addressed_here(&for_witness, &request)?;
-            Ok(encode(&witness::compare(&for_witness, theirs)?).into())
+            Ok(encode(&exchange::answer(&for_witness, theirs)?).into())
         })
         .handle(RESERVE, move |_, request| {
             let mut reservation = for_stops.reservation.lock();
@@ -123,7 +123,7 @@ fn times_of(context: &Context) -> (Time, Time) {
 /// Reads a request that starts with the cluster and the server that it is meant for.
 fn addressed_here<T: DeserializeOwned>(shared: &Shared, request: &[u8]) -> Result<T, Failure> {
     let (meant, body): ((&str, &str), T) = decode(request).map_err(malformed)?;
-    if meant == (&shared.cluster, &shared.name) { Ok(body) } else { Err(witness::stranger()) }
+    if meant == (&shared.cluster, &shared.name) { Ok(body) } else { Err(exchange::stranger()) }
 }
 
 /// The read path: no lock, no allocation, and no write to memory that another core reads.

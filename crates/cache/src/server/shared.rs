@@ -10,7 +10,7 @@ use crossbeam_queue::ArrayQueue;
 use futures_channel::oneshot;
 use oncue::{Buffer, Failure, Times};
 use oncue_store::wire::Addressed;
-use oncue_store::{Latest, NewEpoch, ReplicaChanged, Time};
+use oncue_store::{Checkpoint, Latest, NewEpoch, Receipts, ReplicaChanged, Time};
 use parking_lot::Mutex;
 
 use super::ScrubStats;
@@ -18,6 +18,7 @@ use super::answers::Waiter;
 use super::disk::Verdict;
 use super::driver::Driver;
 use super::engine::Engine;
+use super::records::Records;
 use super::reservation::Reservation;
 use super::slot::{Directory, Slot, directory};
 use super::turned_away::{Bound, TurnedAway};
@@ -54,6 +55,12 @@ pub(super) enum Input {
         slot: usize,
         latest: Latest,
     },
+    /// A steward has recorded an entry that the replica is not known to have.
+    Recorded {
+        slot: usize,
+        recorded: Checkpoint,
+        is_restored: bool,
+    },
     /// A reader has seen an entry of this span that the replica lacks.
     Doubt {
         slot: usize,
@@ -89,6 +96,12 @@ pub(super) struct Shared {
     pub(super) slots: Vec<Slot>,
     by_id: BTreeMap<u64, usize>,
     pub(super) directory: ArcSwap<Directory>,
+    /// The last map that the server has followed.
+    pub(super) map: ArcSwap<ShardMap>,
+    /// Of other servers' shards, as of the recorder's last round.
+    pub(super) records: ArcSwap<Records>,
+    /// Of the reports that this process has made to recorders.
+    pub(super) receipts: Mutex<Receipts>,
     pub(super) stopping: AtomicBool,
     pub(super) is_handing_over: AtomicBool,
     pub(super) reservation: Mutex<Reservation>,
@@ -122,6 +135,9 @@ impl Shared {
             by_id: slots.iter().enumerate().map(|(index, slot)| (slot.id, index)).collect(),
             slots,
             directory: ArcSwap::from_pointee(directory(map)),
+            map: ArcSwap::from_pointee(map.clone()),
+            records: ArcSwap::default(),
+            receipts: Receipts::new(crate::unique::unique()).into(),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),
             reservation: Mutex::default(),

@@ -22,6 +22,9 @@ const UNFOUNDED_MAP: &str = "this server's map is a copy from before the foundin
 const CHOSEN: &str = "it was chosen to begin an epoch, and waits for the other replicas to follow; \
     start them, and see what they wait for. To choose again, restart this server";
 
+const NEEDS_ETCD: &str = "the shard may have moved away, and only etcd can tell; bring etcd back, \
+    and if it has lost the map, run `oncue cluster use-etcd` on the latest copy";
+
 const DISK_FULL: &str =
     "a disk is full or does not respond; delete keys, or free space on the shard's servers";
 
@@ -151,9 +154,7 @@ fn explain(
         _ if shared.is_map_in_doubt.load(Ordering::Relaxed)
             && (problem.needs_operator() || *problem == Problem::WaitingForMap) =>
         {
-            "the shard may have moved away, and only etcd can tell; bring etcd back, and if it has \
-             lost the map, run `oncue cluster use-etcd` on the latest copy"
-                .into()
+            NEEDS_ETCD.into()
         }
         Problem::WaitingForMap => explain_wait_for_map(shared),
         Problem::WaitingFor(ranks) => format!(
@@ -187,9 +188,15 @@ fn explain(
             names(ranks)
         ),
         Problem::Diverged => format!(
-            "its log differs from another replica's, since old disks or images went on by \
-             themselves, and both may have saved writes; choose either log with {trust}, which \
-             sets the other aside for `oncue shard export`"
+            "its log differs from another replica's, or from the one that the stewards recorded, \
+             since old disks or images went on by themselves, and both may have saved writes; \
+             start all its servers, and choose either log with {trust}, which sets the other aside \
+             for `oncue shard export`"
+        ),
+        Problem::BehindRecord => format!(
+            "the stewards recorded saved writes that none of its running replicas has, so their \
+             disks or images are old copies; start a replica that has them, put a later disk back, \
+             or accept the loss with {trust}"
         ),
         Problem::DiskFull => DISK_FULL.into(),
         Problem::SnapshotsBehind => SNAPSHOTS_BEHIND.into(),

@@ -1,9 +1,5 @@
-//! The one exchange by which servers learn that a shard has moved on: each side takes what is news
-//! to it of the other's rosters and epochs.
-//!
-//! Even the map's home may have been set back. But a roster or an epoch is a fact, so one witness
-//! is enough. A server that starts begins the exchange with every other, and a steward begins it
-//! with any server that it finds behind.
+//! The roll call: a server that starts makes the `exchange` with the others, to learn whether its
+//! shards have moved on without it.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -12,44 +8,14 @@ use std::time::Duration;
 
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
-use oncue::{Client, Failure};
-use oncue_store::Latest;
+use oncue::Client;
 
+use super::exchange;
 use super::shared::{Input, Shared};
 use crate::{ServerEntry, ServerState, admin};
 
 const CALL_TIME: Duration = Duration::from_millis(200);
 const PAUSE: Duration = Duration::from_millis(50);
-
-/// Gives the replicas what is news to them, and returns what is news to the other side. Both lists
-/// are by the shard's id.
-pub(super) fn compare(
-    shared: &Shared,
-    theirs: Vec<(u64, Latest)>,
-) -> Result<Vec<(u64, Latest)>, Failure> {
-    let is_foreign = |&(shard_id, latest): &(u64, Latest)| {
-        let own = shared.find(shard_id).map(|slot| shared.slots[slot].latest());
-        own.is_some_and(|own| own.epoch.is_foreign_to(latest.epoch))
-    };
-    if theirs.iter().any(is_foreign) {
-        return Err(stranger());
-    }
-    let mut news = Vec::new();
-    for (shard_id, latest) in theirs {
-        let Some(slot) = shared.find(shard_id) else { continue };
-        let own = shared.slots[slot].latest();
-        if latest.is_news_to(own) {
-            shared.submit(Input::Latest { slot, latest })?;
-        }
-        news.extend(own.is_news_to(latest).then_some((shard_id, own)));
-    }
-    Ok(news)
-}
-
-/// The answer to one who means another server, cluster or founding. It takes that for silence.
-pub(super) fn stranger() -> Failure {
-    Failure::Error("this is not the server that your map means; check that map's addresses".into())
-}
 
 /// Blocks until it is over, or the server stops.
 ///
@@ -100,11 +66,12 @@ impl Roll {
         let is_silent =
             |it: &&ServerEntry| it.name != shared.name && !self.answered.contains(&it.id());
         let mut silent: Vec<_> = directory.values().filter(is_silent).collect();
-        let own: Vec<_> = shared.held_slots().map(|slot| (slot.id, slot.latest())).collect();
-        let calls = silent.iter().map(|it| admin::compare(client, &shared.cluster, it, &own));
+        let own = exchange::own(shared);
+        let calls = silent.iter().map(|it| admin::exchange(client, &shared.cluster, it, &own));
         let mut answers = block_on(join_all(calls)).into_iter().map(|it| it.into_result().ok());
         silent.retain(|server| {
-            let is_heard = answers.next().flatten().is_some_and(|it| compare(shared, it).is_ok());
+            let is_heard =
+                answers.next().flatten().is_some_and(|it| exchange::take(shared, &it.news).is_ok());
             self.answered.extend(is_heard.then(|| server.id()));
             !is_heard
         });

@@ -30,7 +30,6 @@ pub use survey::Survey;
 use self::survey::Ages;
 use crate::{Error, MapSource};
 
-const STEWARDS: usize = 3;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MOVING_INTERVAL: Duration = Duration::from_millis(250);
 /// This often a steward asks etcd even with nothing to change, to notice that it has lost the map.
@@ -41,22 +40,9 @@ const SET_BACK_PATIENCE: Duration = Duration::from_secs(30);
 /// For this long after it has seen that the others read its file, a steward may change it.
 const SHARING_TRUST: Duration = Duration::from_secs(5);
 
-/// The servers that act as stewards: the first that hold shards, in different domains if there are
-/// enough. One that is drained or gone passes the duty on, so draining gets past three dead
-/// stewards.
+/// The servers that act as [stewards](ShardMap::stewards).
 pub fn stewards(map: &ShardMap) -> Vec<usize> {
-    let counts = map.replica_counts();
-    let mut chosen = Vec::new();
-    for (must_be_apart, must_stay) in [(true, true), (false, true), (false, false)] {
-        for server in (0..counts.len()).filter(|&server| counts[server] > 0) {
-            let is_fit = (!must_be_apart || clashes(map, server, chosen.iter().copied()) == 0)
-                && (!must_stay || map.servers[server].state.takes_shards());
-            if chosen.len() < STEWARDS && !chosen.contains(&server) && is_fit {
-                chosen.push(server);
-            }
-        }
-    }
-    chosen
+    map.stewards()
 }
 
 /// Starts the threads with which the server `name` acts whenever it is a steward. They last as long

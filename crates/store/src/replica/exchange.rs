@@ -36,6 +36,7 @@ impl Replica {
         }
         // What the sender knows of the shard comes first, whoever it is and whoever it addresses.
         self.hear_of_epoch(sender.epoch);
+        self.take_record_from(&sender);
         let (rank, verdict) = (from, self.heed_offers(from, &sender, self.judge(from, &sender)));
         self.merge_marks(from, &sender, verdict);
         self.stop_if_succeeded(&sender);
@@ -321,6 +322,7 @@ impl Replica {
             span_in_doubt: self.span_in_doubt(),
             replaced_at: self.state.summary.admitted.replaced_at,
             marks: self.promises.marks,
+            lacked_record: self.lacked_record(),
             formers: self.formers(),
             handing: self.handing(),
         }

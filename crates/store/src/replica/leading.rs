@@ -90,6 +90,7 @@ impl Replica {
         (self.life.trusted || self.may_campaign_as_newcomer())
             && self.confirmation.is_given
             && !self.leads()
+            && !self.ends_before_record()
             && self.node.raft.raft_log.applied == self.state.summary.index
     }
 

@@ -106,6 +106,8 @@ pub(super) struct Standing {
     /// By rank, the last of its applied entries that admitted another disk.
     pub(super) replaced_at: [u64; REPLICAS_MAX],
     pub(super) marks: Marks,
+    /// An entry that a steward has recorded as committed, and that it has not applied.
+    pub(super) lacked_record: Option<crate::Checkpoint>,
     pub(super) formers: [Formers; 2],
     pub(super) handing: Handing,
 }

@@ -12,6 +12,7 @@
 //! | `tail` | not taking a suspect's uncommitted entries on their terms alone |
 //! | `forks` | finding out that two logs differ |
 //! | `offers` | the same, where no hash is left to tell by |
+//! | `record` | holding the log against what a steward remembers of it |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
@@ -51,6 +52,7 @@ mod moving;
 mod offers;
 mod outgoing;
 mod peer;
+mod record;
 mod recovery;
 mod recovery_election;
 mod rounds;
@@ -242,6 +244,7 @@ impl Replica {
         self.tend_rounds();
         self.drain_library();
         self.refresh();
+        self.heed_record();
         self.keep_clock();
     }
 

@@ -84,6 +84,7 @@ impl Replica {
             || !self.is_in_current_epoch()
             || self.lacks_admission()
             || self.has_diverged()
+            || self.ends_before_record()
             || attendance.len() < self.recovery_votes_needed()
             || !(is_safe || is_forced)
         {

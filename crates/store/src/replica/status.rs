@@ -81,8 +81,11 @@ pub enum Problem {
     /// The disks of the replicas of these ranks are empty, damaged or old, so saved writes may be
     /// gone.
     DisksLost(Vec<usize>),
-    /// Its log differs from another replica's, since a pair went back and ran as a second shard.
+    /// Its log differs from another replica's, or from a steward's record, since a pair went back
+    /// and ran as a second shard.
     Diverged,
+    /// A steward has recorded a committed entry that none of the replicas it hears has.
+    BehindRecord,
     /// Writes are refused, because too many disks are full or hang.
     DiskFull,
     /// Its disk takes no more writes until its snapshots have caught up with them.
@@ -97,6 +100,7 @@ impl Problem {
         use Problem::{DisksLost, Diverged, MapLacksEpoch, WaitingFor, WaitingForEpoch};
         matches!(self, WaitingFor(_) | DisksLost(_) | Diverged | WaitingForEpoch | MapLacksEpoch)
             || matches!(self, Self::Unconfirmed(_) | Self::ForeignMap | Self::WaitingForNewcomer(_))
+            || *self == Self::BehindRecord
     }
 }
 
@@ -180,6 +184,8 @@ impl Replica {
             } else {
                 Problem::Unconfirmed(silent)
             })
+        } else if self.do_all_lack_record() {
+            Some(Problem::BehindRecord)
         } else if self.are_snapshots_behind() {
             Some(Problem::SnapshotsBehind)
         } else if !ready && self.is_shard_too_large() {

@@ -8,6 +8,7 @@
 //! spare        holds blocks back, for when the disk has no others
 //! last.toml    the last map used: for a start without etcd, or an operator who has lost the map
 //! confirmed    empty, and there if etcd has confirmed that map
+//! records      on a steward: how far other servers' shards have come
 //! damaged/     the logs and snapshots that were found corrupt; see `export`
 //! set-aside/   a folder like this one for each replica that gave up its data; see `export`
 //! ```
@@ -30,6 +31,7 @@ mod log;
 mod owner;
 mod proof;
 mod purge;
+mod records;
 mod rescue;
 mod room;
 mod salvage;

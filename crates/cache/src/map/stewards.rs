@@ -1,0 +1,44 @@
+//! Which servers watch over the others.
+
+use super::ShardMap;
+
+const STEWARDS: usize = 3;
+
+impl ShardMap {
+    /// The servers that act as stewards: the first that hold shards, in different domains if there
+    /// are enough. One that is drained or gone passes the duty on, so draining gets past three dead
+    /// stewards.
+    pub fn stewards(&self) -> Vec<usize> {
+        let counts = self.replica_counts();
+        let mut chosen: Vec<usize> = Vec::new();
+        for (must_be_apart, must_stay) in [(true, true), (false, true), (false, false)] {
+            for (index, server) in self.servers.iter().enumerate() {
+                if chosen.len() == STEWARDS {
+                    return chosen;
+                }
+                let is_apart =
+                    chosen.iter().all(|&it| !self.servers[it].shares_domain_with(server));
+                let is_fit =
+                    (!must_be_apart || is_apart) && (!must_stay || server.state.takes_shards());
+                if counts[index] > 0 && !chosen.contains(&index) && is_fit {
+                    chosen.push(index);
+                }
+            }
+        }
+        chosen
+    }
+
+    /// The server that records the shards which these `stewards` hold themselves: the first other
+    /// one that takes shards.
+    pub(crate) fn deputy(&self, stewards: &[usize]) -> Option<usize> {
+        let mut others = (0..self.servers.len()).filter(|index| !stewards.contains(index));
+        others.find(|&index| self.servers[index].state.takes_shards())
+    }
+
+    /// The servers that record how far shards have come: the stewards, and then their deputy.
+    pub fn recorders(&self) -> Vec<usize> {
+        let mut recorders = self.stewards();
+        recorders.extend(self.deputy(&recorders));
+        recorders
+    }
+}

@@ -1,0 +1,81 @@
+//! The one exchange by which servers learn that a shard has moved on: each side takes what is news
+//! to it of the other's rosters, epochs and recorded entries.
+//!
+//! Even the map's home may have been set back. But each of those is a fact, so one server's word is
+//! enough. A server that starts begins the exchange (`witness`), and so does a steward (`recorder`).
+
+use oncue::Failure;
+use oncue_store::Checkpoint;
+
+use super::shared::{Input, Shared};
+use crate::admin::{Exchange, Exchanged, ShardRecord};
+
+/// What a server that starts says of the shards that it holds.
+pub(super) fn own(shared: &Shared) -> Exchange {
+    let shards = shared.held_slots().map(|slot| (slot.id, slot.latest().into())).collect();
+    Exchange { shards, receipt: None }
+}
+
+/// Gives the replicas what is news to them, and returns what is news to the caller.
+pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Failure> {
+    let Exchange { shards, receipt } = request;
+    let is_restored = receipt.is_some_and(|it| shared.receipts.lock().shows_restore(it));
+    let reached = check(shared, &shards, is_restored)?;
+    let records = shared.records.load();
+    let news = shards.iter().filter_map(|&(shard_id, theirs)| {
+        let slot = &shared.slots[shared.find(shard_id)?];
+        let own = records.of_shard(shard_id, slot.latest(), slot.is_held());
+        let is_news = own.latest.is_news_to(theirs.latest) || own.committed > theirs.committed;
+        is_news.then_some((shard_id, own))
+    });
+    let report = receipt.map(|last| (shared.receipts.lock().issue(last, &reached), reached));
+    Ok(Exchanged { news: news.collect(), report })
+}
+
+/// Gives the replicas the news that another server has answered with.
+pub(super) fn take(shared: &Shared, news: &[(u64, ShardRecord)]) -> Result<(), Failure> {
+    check(shared, news, false).map(drop)
+}
+
+/// Returns the last entry of each replica that is ready, and whose log continues the record. Such a
+/// replica is not disturbed. The engine is told of any other record, and judges it.
+fn check(
+    shared: &Shared,
+    theirs: &[(u64, ShardRecord)],
+    is_restored: bool,
+) -> Result<Vec<(u64, Checkpoint)>, Failure> {
+    let is_foreign = |(shard_id, record): &(u64, ShardRecord)| {
+        let own = shared.find(*shard_id).map(|slot| shared.slots[slot].latest());
+        own.is_some_and(|own| own.epoch.is_foreign_to(record.latest.epoch))
+    };
+    if theirs.iter().any(is_foreign) {
+        return Err(stranger());
+    }
+    let mut reached = Vec::new();
+    for &(shard_id, ShardRecord { latest, committed }) in theirs {
+        let Some(index) = shared.find(shard_id) else { continue };
+        let slot = &shared.slots[index];
+        if latest.is_news_to(slot.latest()) {
+            shared.submit(Input::Latest { slot: index, latest })?;
+        }
+        // In this order: a view is published before the time that allows it to be read.
+        let (is_readable, view) = (slot.is_readable(), slot.view.load());
+        let view = view.as_ref().filter(|_| is_readable);
+        match (
+            view.filter(|it| committed.is_none_or(|at| it.continues(at, is_restored))),
+            committed,
+        ) {
+            (Some(view), _) => reached.push((shard_id, view.checkpoint())),
+            (None, Some(recorded)) => {
+                shared.submit(Input::Recorded { slot: index, recorded, is_restored })?
+            }
+            (None, None) => {}
+        }
+    }
+    Ok(reached)
+}
+
+/// The answer to one who means another server, cluster or founding. It takes that for silence.
+pub(super) fn stranger() -> Failure {
+    Failure::Error("this is not the server that your map means; check that map's addresses".into())
+}

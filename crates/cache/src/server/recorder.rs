@@ -1,0 +1,121 @@
+//! A steward's rounds: it shows each server the records of its shards, and records how far those
+//! have come since. The stewards' deputy does the same for the shards that stewards hold. On every
+//! other server both threads only sleep.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread::park_timeout;
+use std::time::{Duration, Instant};
+
+use futures_lite::future::{block_on, poll_once};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use oncue::Client;
+use oncue_store::Latest;
+
+use super::disk::Disk;
+use super::records::Records;
+use super::shared::Shared;
+use crate::admin::{self, Exchange};
+use crate::{ServerEntry, ShardMap};
+
+/// A pair that has gone back stops within two seconds, even if one call to it is lost.
+const ROUND: Duration = Duration::from_millis(800);
+const CALL_TIME: Duration = Duration::from_millis(200);
+/// The file is written whole, so a large one is written less often than once a round.
+const SAVED_BYTES_PER_SECOND: f64 = 256e3;
+
+/// A server, and those of its shards that this one records: their ids, and what the map says.
+type Charge = (ServerEntry, Vec<(u64, Latest)>);
+
+/// Blocks until the server stops. The calls are spread over the round, so they make no burst, and
+/// none waits for another.
+pub(super) fn make_rounds(shared: &Shared, client: &Client) {
+    let client = &client.with_timeout(CALL_TIME);
+    let mut records = Records::clone(&shared.records.load());
+    let mut map = shared.map.load_full();
+    let mut duty = charges(&map, &shared.name);
+    let mut calls = FuturesUnordered::new();
+    while !shared.is_stopping() {
+        let started_at = Instant::now();
+        if !Arc::ptr_eq(&map, &shared.map.load()) {
+            map = shared.map.load_full();
+            duty = charges(&map, &shared.name);
+        }
+        for ((server, shards), count) in duty.iter().zip(1..) {
+            let record = |&(id, latest)| (id, records.of_shard(id, latest, false));
+            let receipt = Some(records.receipt_of(server.id()));
+            let request = Exchange { shards: shards.iter().map(record).collect(), receipt };
+            let server = server.clone();
+            calls.push(async move {
+                let answer = admin::exchange(client, &shared.cluster, &server, &request).await;
+                Some((server.id(), answer.into_result().ok()?.report?))
+            });
+            // The first look sends the call, and the second finds the answers that came meanwhile.
+            for until in [started_at, started_at + ROUND * count / duty.len() as u32] {
+                rest(shared, until);
+                while let Some(Some(report)) = block_on(poll_once(calls.next())) {
+                    if let Some((server, (receipt, logs))) = report {
+                        records.take(server, receipt, &logs);
+                    }
+                }
+            }
+        }
+        if !duty.is_empty() && records != **shared.records.load() {
+            shared.records.store(Arc::new(records.clone()));
+        }
+        rest(shared, started_at + ROUND);
+    }
+}
+
+/// Blocks until the server stops. It has a thread of its own, so a slow disk delays no round.
+pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
+    let (mut saved, mut pause, mut has_failed) = (shared.records.load_full(), ROUND, false);
+    while !shared.is_stopping() {
+        rest(shared, Instant::now() + std::mem::replace(&mut pause, ROUND / 4));
+        let records = shared.records.load_full();
+        if Arc::ptr_eq(&records, &saved) {
+            continue;
+        }
+        match disk.save_records(&records) {
+            Ok(bytes) => {
+                (saved, has_failed) = (records, false);
+                pause = pause.max(Duration::from_secs_f64(bytes as f64 / SAVED_BYTES_PER_SECOND));
+            }
+            Err(error) if !std::mem::replace(&mut has_failed, true) => {
+                tracing::warn!(
+                    "cannot save its records of other shards, and keeps trying: {error}"
+                );
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+fn rest(shared: &Shared, until: Instant) {
+    while !shared.is_stopping() && Instant::now() < until {
+        park_timeout(until.saturating_duration_since(Instant::now()));
+    }
+}
+
+/// What the server `name` records. It leaves out the shards that it holds itself.
+fn charges(map: &ShardMap, name: &str) -> Vec<Charge> {
+    let stewards = map.stewards();
+    let Ok(own) = map.server_index(name) else { return Vec::new() };
+    let is_steward = stewards.contains(&own);
+    if !is_steward && map.deputy(&stewards) != Some(own) {
+        return Vec::new();
+    }
+    let mut by_server = BTreeMap::<usize, Vec<_>>::new();
+    for cache in &map.caches {
+        for (shard, members) in cache.shards.iter().enumerate() {
+            let holders = members.iter().chain(cache.moves.get(&shard).map(|entry| &entry.to));
+            let is_covered = is_steward || holders.clone().any(|it| stewards.contains(it));
+            if is_covered && holders.clone().all(|&it| it != own) {
+                let known = (map.shard_id(cache, shard), map.latest(cache, shard));
+                holders.for_each(|&server| by_server.entry(server).or_default().push(known));
+            }
+        }
+    }
+    by_server.into_iter().map(|(server, shards)| (map.servers[server].clone(), shards)).collect()
+}
