@@ -15,7 +15,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body::{Body, Frame};
 use hyper::body::Incoming;
 use oncue::Unanswered;
-use oncue_tonic::{Channel, PASSED_ON_KEY, WholeBody};
+use oncue_tonic::{Channel, WholeBody};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
@@ -172,9 +172,7 @@ impl Client {
         self.channel.clone().call(request).await.map_err(without_catalogue)
     }
 
-    fn charge_for(&self, mut response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
-        response.headers_mut().remove(PASSED_ON_KEY);
-        response.body_mut().trailers.remove(PASSED_ON_KEY);
+    fn charge_for(&self, response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
         let charge = Charge::new(&self.account);
         if !charge.add_to_response(bytes_in(&response)) {
             return Err(Status::internal(
