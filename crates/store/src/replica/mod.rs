@@ -149,6 +149,8 @@ pub struct Replica {
     last_span: Option<spans::Opened>,
     /// The last one in which a client has seen what this log lacks.
     doubted_span: u32,
+    /// An entry that a steward has recorded as committed, and that it has not applied.
+    lacked_record: Option<crate::Checkpoint>,
     /// An entry that is not in the `Log` yet, and the hash of the log up to it.
     last_hashed: Option<(LogEnd, u64)>,
     saving: saving::Saving,
@@ -198,6 +200,7 @@ impl Replica {
             rounds: rounds::Rounds::default(),
             last_span: None,
             doubted_span: 0,
+            lacked_record: promises.lacked_record,
             last_hashed: None,
             saving,
             transfers: transfer::Transfers::default(),

@@ -29,11 +29,7 @@ impl Replica {
             && summary.admitted.replaced_at[self.settings.rank] <= recorded.index;
         match self.holds_recorded(recorded) {
             Holds::NotYet if Some(recorded) > self.lacked_record() => {
-                self.promises.lacked_record = Some(recorded);
-                // A follower that is only a little behind need not use its disk for this.
-                if self.do_all_lack_record() {
-                    self.save_promises();
-                }
+                self.lacked_record = Some(recorded);
                 self.heed_record();
             }
             Holds::NotYet => {}
@@ -61,24 +57,26 @@ impl Replica {
                 }
                 if self.do_all_lack_record() {
                     self.serving.stop_reads();
+                    self.save_record(recorded);
                 }
             }
-            _ => self.promises.lacked_record = None,
+            _ => (self.lacked_record, self.promises.lacked_record) = (None, None),
         }
     }
 
     /// The latest recorded entry of its epoch that it has not applied.
     pub(super) fn lacked_record(&self) -> Option<Checkpoint> {
-        self.promises.lacked_record.filter(|it| it.epoch == self.promises.epoch)
+        self.lacked_record.filter(|it| it.epoch == self.promises.epoch)
     }
 
     pub(super) fn ends_before_record(&self) -> bool {
         self.lacked_record().is_some_and(|it| self.log_end().index < it.index)
     }
 
-    /// Whether its own log, and that of each peer that it hears, ends before the recorded entry.
+    /// Whether its own log, and that of each peer that it hears, ends before the recorded entry. A
+    /// follower leaves that to its leader, whose latest entries may still be on their way.
     pub(super) fn do_all_lack_record(&self) -> bool {
-        self.lacked_record().is_some_and(|recorded| {
+        self.lacked_record().filter(|_| !self.is_following()).is_some_and(|recorded| {
             self.attendance().iter().all(|(_, it)| it.log_end.index < recorded.index)
         })
     }
@@ -88,8 +86,16 @@ impl Replica {
     }
 
     fn stop_for_record(&mut self, recorded: Checkpoint) {
-        (self.promises.has_forked, self.promises.lacked_record) = (true, Some(recorded));
+        (self.promises.has_forked, self.lacked_record) = (true, Some(recorded));
+        self.promises.lacked_record = Some(recorded);
         self.save_promises();
         self.stop_if_old();
+    }
+
+    /// So that the stop outlasts a restart at which no steward answers.
+    fn save_record(&mut self, recorded: Checkpoint) {
+        if self.promises.lacked_record.replace(recorded) != Some(recorded) {
+            self.save_promises();
+        }
     }
 }

@@ -58,7 +58,7 @@ pub struct Promises {
     pub(super) awaited_epoch: Epoch,
     /// A replica that is catching up needs the log after this index. It is only a hint.
     pub(super) log_kept_after: Option<u64>,
-    /// An entry that a steward has recorded as committed, and that it has not applied.
+    /// It has stopped for lack of this entry, which a steward has recorded as committed.
     #[serde(default)]
     pub(super) lacked_record: Option<crate::Checkpoint>,
 }

@@ -29,7 +29,7 @@ fn vouches(world: &mut World, end: Seen) -> bool {
     Get { request, others: &[], key: b"" }.may_read(&world.replica(0).view().unwrap())
 }
 
-fn without_the_third() -> World {
+pub(crate) fn without_the_third() -> World {
     let mut world = long_past(0);
     world.kill(2);
     write_entries(&mut world, FAR);
@@ -234,23 +234,6 @@ fn restored_images_whose_clocks_are_soon_put_right_answer_no_position_that_they_
 }
 
 #[test]
-#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
-fn restored_images_whose_clocks_are_put_right_answer_no_position_that_they_cannot_check() {
-    let watched = seen(&mut long_past(0), 0);
-    let (lost, mut world) = lose_entries(without_the_third, 3);
-    write_entries(&mut world, FORGOTTEN);
-    let recent = seen(&mut world, 0);
-    world.replica(0).handle_clock_step();
-    world.run_ms(100);
-    assert_eq!(held_by_pair(&mut world, lost), [Holds::Forgotten; 2]);
-    assert_eq!([watched, recent].map(|it| held_by_pair(&mut world, it)), [[Holds::Yes; 2]; 2]);
-    world.start(2);
-    world.settle();
-    assert_eq!(world.replica(2).view().unwrap().holds(lost), Holds::Forgotten);
-    assert_eq!(world.servers[2].disk.set_aside, 0);
-}
-
-#[test]
 fn restored_images_are_not_followed_by_a_straggler_that_stopped_well_after_the_fork() {
     let mut world = restore_pair_beside_a_straggler(0, [1_024, FORGOTTEN + 1_024]);
     world.run_ms(2_000);
@@ -277,14 +260,6 @@ fn a_sound_leavers_copy_is_vouched_for_long_after_its_move() {
     world.run_until("it is ready", |world| world.status(newcomer).unwrap().ready);
     write_entries(&mut world, FORGOTTEN);
     assert!(vouches(&mut world, end));
-}
-
-#[test]
-#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
-fn restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten() {
-    let (lost, mut world) = lose_entries(without_the_third, 3);
-    write_entries(&mut world, FORGOTTEN);
-    assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
 }
 
 #[test]
@@ -320,22 +295,18 @@ fn expect_the_third_to_keep_its_log(mut real: World, mut world: World) {
 }
 
 /// Only the dead one could say that it has made no offer.
-#[test]
-#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
-fn a_restored_image_whose_fellow_is_dead_is_not_followed() {
+pub(crate) fn restore_and_lose_one() -> (World, World) {
     let [mut real, mut world] = [(); 2].map(|()| far_ahead_of_the_third());
     write_entries(&mut real, 30);
     send_the_third_a_snapshot(&mut real);
     world.random = SeedableRng::seed_from_u64(!0);
     write_entries(&mut world, FORGOTTEN);
     world.kill(1);
-    expect_the_third_to_keep_its_log(real, world);
+    (real, world)
 }
 
 /// The offer is in the images, and explains what the third has had since.
-#[test]
-#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
-fn restored_images_from_the_midst_of_a_catch_up_are_not_followed() {
+pub(crate) fn restore_in_the_midst_of_a_catch_up() -> (World, World) {
     let [mut real, mut world] = [(); 2].map(|()| {
         let mut world = far_ahead_of_the_third();
         // It is heard, and so is offered the log, but nothing has reached it yet.
@@ -355,5 +326,19 @@ fn restored_images_from_the_midst_of_a_catch_up_are_not_followed() {
         world.replica(0).handle_clock_step();
     }
     write_entries(&mut world, FORGOTTEN);
+    (real, world)
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+fn with_nobody_outside_a_restored_image_whose_fellow_is_dead_is_not_followed() {
+    let (real, world) = restore_and_lose_one();
+    expect_the_third_to_keep_its_log(real, world);
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+fn with_nobody_outside_images_from_the_midst_of_a_catch_up_are_not_followed() {
+    let (real, world) = restore_in_the_midst_of_a_catch_up();
     expect_the_third_to_keep_its_log(real, world);
 }

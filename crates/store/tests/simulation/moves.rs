@@ -12,6 +12,7 @@ use rand::prelude::*;
 
 use crate::disk::Disk;
 use crate::server::{Map, Server};
+use crate::steward::Steward;
 use crate::world::World;
 
 /// Beyond this many, a replaced server is gone for good.
@@ -190,8 +191,12 @@ pub(crate) fn run(seed: u64) -> [u64; 3] {
 }
 
 pub(crate) fn run_with_proofs(seed: u64, proof_odds: f64) -> [u64; 3] {
+    run_beside(Vec::new(), seed, proof_odds)
+}
+
+pub(crate) fn run_beside(stewards: Vec<Steward>, seed: u64, proof_odds: f64) -> [u64; 3] {
     let mut world = World::new(seed, 3);
-    world.proof_odds = proof_odds;
+    (world.stewards, world.proof_odds) = (stewards, proof_odds);
     let mut mover = Mover::new(&world);
     let gap_ms_max = [10, 40, 150][seed as usize % 3];
     while world.now.as_secs() < 12 {

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use oncue_store::{
-    Epoch, Limits, Member, Move, Output, Replica, Roster, Save, Settings, Snapshot, Table, Time,
-    View, decode, encode,
+    Epoch, Limits, Member, Move, Output, Receipts, Replica, Roster, Save, Settings, Snapshot,
+    Table, Time, View, decode, encode,
 };
 use rand::prelude::*;
 
@@ -27,6 +27,7 @@ pub(crate) type Map = (Roster, Option<Move>);
 
 pub(crate) struct Process {
     pub(crate) replica: Replica,
+    pub(crate) receipts: Receipts,
     /// Each with the time of its arrival.
     inbox: VecDeque<(Packet, Time)>,
     unflushed: VecDeque<Save>,
@@ -109,7 +110,9 @@ impl Server {
         let replica =
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
         let (inbox, unflushed) = Default::default();
-        self.process = Some(Process { replica, inbox, unflushed, unsaved_snapshot: None });
+        let receipts = Receipts::new(self.clock_offset.as_micros() as u64);
+        self.process =
+            Some(Process { replica, receipts, inbox, unflushed, unsaved_snapshot: None });
         self.take_map(self.map);
     }
 

@@ -9,6 +9,7 @@ use crate::clients::Clients;
 use crate::disk::Disk;
 use crate::network::{Network, Packet};
 use crate::server::Server;
+use crate::steward::Steward;
 
 pub(crate) struct World {
     pub(crate) now: Time,
@@ -16,6 +17,8 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) servers: Vec<Server>,
     pub(crate) clients: Clients,
+    /// Those that can reach the shard.
+    pub(crate) stewards: Vec<Steward>,
     /// The one in the map.
     pub(crate) roster: Roster,
     /// The share of crashes that end only the process, so that the next can prove its disk current.
@@ -50,6 +53,7 @@ impl World {
             network,
             servers,
             clients,
+            stewards: Vec::new(),
             roster,
             proof_odds: 0.0,
             nonce,
@@ -63,6 +67,7 @@ impl World {
     pub(crate) fn start(&mut self, rank: usize) {
         if self.servers[rank].process.is_none() {
             self.servers[rank].start(self.now, &mut self.random);
+            self.stewards.iter().for_each(|it| it.tell(&mut self.servers[rank], false));
         }
     }
 
@@ -135,6 +140,7 @@ impl World {
                     }
                 }
             }
+            self.stewards.iter_mut().for_each(|it| it.step(&mut self.servers, self.now));
             for server in &mut self.servers {
                 server.step(self.now, &mut self.network, &mut self.random);
             }
