@@ -2,6 +2,8 @@
 //!
 //! A shard may refuse calls here, but a saved write must never read as wrong or missing.
 
+mod recorded;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,146 @@
+//! Pairs that go back in time unknown to their third, beside a server that has recorded the shard.
+//!
+//! With one shard, its three servers are the stewards, and s3 is their deputy.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use oncue_cache::ShardMap;
+use oncue_rig::DiskState::{self, Kept, Old};
+use oncue_testing::wait_until;
+
+use super::Story;
+use crate::support::{is_frozen, signal};
+
+const ONE_SHARD: [&str; 4] = ["--shards", "1", "--servers", "4"];
+const BEHIND: &str = "the stewards recorded saved writes that none of its running replicas has";
+
+impl Story {
+    /// Keeps saving until this server has a record on its disk from after the first of the writes.
+    fn save_until_recorded_by(&mut self, server: usize, value: &str) {
+        let file = self.disk(server).path().join("records");
+        self.save("k", value);
+        let late_enough = SystemTime::now() + Duration::from_millis(1_200);
+        wait_until("it is recorded", || {
+            self.save("k", value);
+            fs::metadata(&file).is_ok_and(|it| it.modified().unwrap() > late_enough)
+        });
+    }
+
+    fn status(&self) -> String {
+        String::from_utf8(self.run("shard status --timeout-ms 500").stdout).unwrap()
+    }
+
+    /// Stops every server, copies each disk, and starts them all again.
+    fn back_up(&mut self) {
+        let servers = 0..self.pids.len();
+        servers.clone().for_each(|server| self.stop(server, SIGKILL));
+        servers.clone().for_each(|server| self.disk(server).keep_copy().unwrap());
+        servers.clone().for_each(|server| self.restart(server, Kept));
+        servers.for_each(|server| self.await_ready(server));
+    }
+
+    fn freeze_and_copy(&self, server: usize) {
+        let pid = self.pids[server].unwrap();
+        signal(pid, SIGSTOP);
+        wait_until("it is frozen", || is_frozen(pid));
+        self.disk(server).keep_copy().unwrap();
+    }
+
+    /// Gives the map a new version, in which s0 and s1 listen so many ports after their first ones.
+    fn shift_pair(&self, ports: u16) {
+        let path = Path::new(&self.cluster.map);
+        let mut map = ShardMap::load(path).unwrap();
+        for (entry, first) in map.servers.iter_mut().zip(&self.cluster.nodes.servers).take(2) {
+            entry.address.set_port(first.udp.port() + ports);
+        }
+        map.version += 1;
+        map.save(path).unwrap();
+    }
+}
+
+/// The power fails for the deputy too, so only its disk remembers.
+#[test]
+fn two_old_disks_give_no_answer_although_the_third_knows_no_better() {
+    let mut story = Story::begin_with(&ONE_SHARD, "first");
+    story.stop(2, SIGKILL);
+    (0..2).for_each(|server| story.freeze_and_copy(server));
+    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+    story.save_until_recorded_by(3, "second");
+    (0..4).for_each(|server| story.stop(server, SIGKILL));
+    let (disk, true_disk) = (story.disk(1), story.folder.path().join("true"));
+    fs::rename(disk.path(), &true_disk).unwrap();
+    (0..4).for_each(|server| story.reboot(server, if server < 2 { Old } else { Kept }));
+    story.assert_stands_still();
+    wait_until("all say why", || story.status().matches(BEHIND).count() == 3);
+
+    story.stop(1, SIGTERM);
+    fs::remove_dir_all(disk.path()).and_then(|()| fs::rename(true_disk, disk.path())).unwrap();
+    story.reboot(1, Kept);
+    story.assert_all_are_read();
+}
+
+/// The frozen processes wake as restored images of their memory would: they never stopped.
+#[test]
+fn a_running_pair_that_has_lost_recorded_writes_stops_and_keeps_its_log() {
+    let mut story = Story::begin_with(&ONE_SHARD, "first");
+    (0..2).for_each(|server| story.freeze_and_copy(server));
+    story.stop(2, SIGKILL);
+    story.shift_pair(50);
+    story.restart(2, Kept);
+    let successors = [0, 1].map(|server| {
+        let mut entry = story.cluster.nodes.servers[server].clone();
+        for word in &mut entry.command {
+            if Path::new(word) == entry.data_dir {
+                word.push_str(".old");
+            } else if *word == entry.http.to_string() {
+                *word = format!("{}:{}", entry.http.ip(), entry.http.port() + 50);
+            }
+        }
+        story.cluster.reboot(&entry)
+    });
+    story.save_until_recorded_by(3, "second");
+    drop(successors);
+    story.stop(2, SIGKILL);
+    story.shift_pair(0);
+
+    let woke_at = Instant::now();
+    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+    (0..2).for_each(|server| story.await_page(server, "the stewards recorded"));
+    println!("the pair stopped after {:?}", woke_at.elapsed());
+    assert_eq!(story.status().matches("oncue shard trust default/0").count(), 2);
+    story.assert_stands_still();
+
+    story.restart(2, Kept);
+    story.trust_one_of(&[2]);
+    story.assert_all_are_read();
+    story.await_ready(0);
+}
+
+/// Backs the whole cluster up, saves more, and then restores the shard's three disks.
+fn restore_from_backups(deputys_disk: DiskState) -> Story {
+    let mut story = Story::begin_with(&ONE_SHARD, "first");
+    story.save_until_recorded_by(3, "backed-up");
+    story.back_up();
+    let backed_up = story.saved.clone();
+    story.save_until_recorded_by(3, "lost");
+    (0..4).for_each(|server| story.stop(server, SIGKILL));
+    (0..4).for_each(|server| story.reboot(server, if server < 3 { Old } else { deputys_disk }));
+    story.saved = backed_up;
+    story
+}
+
+#[test]
+fn a_cluster_that_is_restored_whole_goes_on_by_itself() {
+    restore_from_backups(Old).assert_all_are_read();
+}
+
+#[test]
+fn three_old_disks_stop_until_one_is_trusted() {
+    let story = restore_from_backups(Kept);
+    (0..3).for_each(|server| story.await_page(server, BEHIND));
+    story.trust_one_of(&[0, 1, 2]);
+    story.assert_all_are_read();
+}
