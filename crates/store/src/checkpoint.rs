@@ -19,26 +19,36 @@ const RECEIPTS_KEPT: usize = 4096;
 pub struct Checkpoint {
     /// The epoch of the log.
     pub epoch: Epoch,
+    /// The version of the latest roster that the log's replica knew.
+    pub roster_version: u32,
     /// The entry's index.
     pub index: u64,
     #[serde(with = "postcard::fixint::le")]
     pub(crate) fingerprint: u64,
 }
 
+impl Checkpoint {
+    /// As [`Replica::lineage`](crate::Replica::lineage).
+    pub(crate) fn lineage(self) -> (Epoch, u32) {
+        (self.epoch, self.roster_version)
+    }
+}
+
 impl View {
     /// Its last entry.
     pub fn checkpoint(&self) -> Checkpoint {
         let Seen { position, fingerprint } = self.seen();
-        Checkpoint { epoch: self.epoch, index: position - self.epoch.position(0), fingerprint }
+        let Self { epoch, roster_version, .. } = *self;
+        Checkpoint { epoch, roster_version, index: position - epoch.position(0), fingerprint }
     }
 
     /// Whether its own checkpoint may take the place of the `recorded` one: its log has that entry,
-    /// or an operator has given that entry's log up. A server that [is
+    /// or it has a later epoch or roster. A server that [is
     /// restored](Receipts::shows_restore) must remember the very entry.
     pub fn continues(&self, recorded: Checkpoint, is_restored: bool) -> bool {
-        let Checkpoint { epoch, index, fingerprint } = recorded;
-        if epoch != self.epoch {
-            return epoch < self.epoch || epoch.is_foreign_to(self.epoch);
+        let Checkpoint { epoch, index, fingerprint, .. } = recorded;
+        if recorded.lineage() != (self.epoch, self.roster_version) {
+            return recorded < self.checkpoint() || epoch.is_foreign_to(self.epoch);
         }
         let seen = Seen { position: epoch.position(index), fingerprint };
         !matches!(self.holds(seen), Holds::Never | Holds::NotYet)
@@ -106,7 +116,7 @@ mod tests {
     use super::*;
 
     fn report(index: u64) -> [(u64, Checkpoint); 1] {
-        [(7, Checkpoint { epoch: Epoch::FIRST, index, fingerprint: index })]
+        [(7, Checkpoint { epoch: Epoch::FIRST, roster_version: 0, index, fingerprint: index })]
     }
 
     #[test]

@@ -83,7 +83,7 @@ fn a_client_follows_the_map_when_all_its_servers_are_gone() {
     read_and_write(&session);
 }
 
-/// There is no steward here, so they have to ask.
+/// No steward looks for stragglers here, so they have to ask.
 #[test]
 fn former_servers_with_the_first_map_learn_from_the_others_that_their_shard_has_left() {
     let (mut cluster, session) = cluster();
@@ -143,7 +143,10 @@ fn a_second_shards_copy_outlives_every_scrub() {
     // The true log grows longer than the second shard's.
     cluster.stop_all();
     cluster.configure = |config| config.scrub_interval = Duration::from_millis(10);
-    cluster.start_all();
+    cluster.start_stopped();
+    // The other cache's shard never moved, so all its disks went back. The deputy knows that.
+    cluster.await_problem(0, "the stewards recorded");
+    wait_until("the true shard is ready", || (3..6).all(|it| cluster.server(it).is_ready()));
     (0..20).for_each(|_| read_and_write(&cluster.session()));
     let passes = || cluster.server(0).scrub_stats().passes;
     let before = passes();

@@ -6,7 +6,9 @@
 //!
 //! Until it has applied the entry, a replica puts the record on every envelope. So a candidate
 //! hears of it before it counts that replica's vote, and a steward need reach only one of a pair.
-//! A record of another epoch says nothing of this log.
+//!
+//! A record of another epoch says nothing of this log. Nor does one of an earlier roster, since it
+//! may be of a second shard that former servers have made.
 
 use raft::StateRole;
 
@@ -19,7 +21,8 @@ impl Replica {
     /// restored](crate::Receipts::shows_restore), a log that can no longer be checked against that
     /// very entry stops too.
     pub fn hear_of_record(&mut self, recorded: Checkpoint, is_restored: bool) {
-        if recorded.epoch != self.promises.epoch || self.promises.has_forked {
+        let is_void = recorded.epoch != self.promises.epoch || recorded.lineage() < self.lineage();
+        if is_void || self.promises.has_forked {
             return;
         }
         let summary = &self.state.summary;

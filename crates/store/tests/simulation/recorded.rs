@@ -11,6 +11,7 @@ use crate::fingerprints::{
     restore_and_lose_one, restore_in_the_midst_of_a_catch_up, without_the_third,
 };
 use crate::forks::{FORGOTTEN, long_past, write_entries};
+use crate::moves::Mover;
 use crate::rollbacks::{PAIR, go_on_from_copies, mislead_pair, put_back};
 use crate::scenarios::{leader, problem};
 use crate::steward::Steward;
@@ -216,6 +217,23 @@ fn one_restored_image_is_filled_again_whenever_a_steward_shows_it_up() {
         world.run_ms(1_000);
         world.check();
     }
+}
+
+#[test]
+fn a_record_of_a_second_shard_on_former_servers_does_not_stop_the_true_one() {
+    let (steward, _) = lose_three_entries(|| long_past(0));
+    let mut world = long_past(0);
+    let mut mover = Mover::new(&world);
+    for rank in 0..3 {
+        mover.begin(&mut world, rank);
+        mover.tell_all(&mut world);
+        mover.await_settled(&mut world);
+        world.settle();
+    }
+    (world.stewards, world.clients.writing) = (vec![steward], true);
+    world.run_ms(1_000);
+    world.check();
+    assert_eq!(world.stewards[0].record.unwrap().roster_version, 3);
 }
 
 #[test]
