@@ -27,14 +27,14 @@ type Failure = (ServerEntry, Unanswered);
 pub(crate) enum Command {
     /// Prints a line for each replica, and fails if any has a problem.
     Status(Cluster),
-    /// Lets a stopped shard go on from one server's replica. The other replicas set their data
-    /// aside, so writes that only they had are lost to the shard. Without --force, it says which.
+    /// Lets a stopped shard go on from one server's replica. Writes that only other replicas had
+    /// are set aside, and lost to the shard. Without --force, it says which.
     Trust {
         /// The shard, as `status` names it.
         #[arg(value_name = "CACHE/NUMBER", value_parser = parse_shard)]
         shard: (String, usize),
-        /// The server to trust: the one whose log ends at the highest epoch, term and index. The
-        /// epoch does not count for one that was being filled. If another is better, it says so.
+        /// The server to trust: the one whose log ends at the highest term, and then index. If
+        /// another is better, it says so.
         #[arg(long, value_name = "NAME")]
         server: String,
         /// Accepts the loss.
@@ -43,7 +43,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         cluster: Cluster,
     },
-    /// Prints the keys in any copy that a server keeps, as memcached `set` commands. Sent to a
+    /// Prints the keys in any copy that a server keeps, as memcached commands. Sent to a
     /// gateway, they overwrite whatever those keys hold now, so pick the ones that you want. If the
     /// copy is damaged, it prints what it can read, and fails.
     Export {
@@ -52,6 +52,9 @@ pub(crate) enum Command {
         /// The cache to print, if the copy has several.
         #[arg(long, value_name = "NAME")]
         cache: Option<String>,
+        /// The server's --memory-dir, which shows whether its folder is an old copy.
+        #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
+        memory_dir: PathBuf,
     },
     /// Deletes a copy that a server has kept. It may be the last one of some saved writes.
     Discard {
@@ -101,7 +104,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let choice = epochs::choose(&map, &survey, (&cache, shard), &server)?;
             trust(&source, &host.client(), choice, force)
         }
-        Command::Export { path, cache } => super::export::run(&path, cache.as_deref()),
+        Command::Export { path, cache, memory_dir } => {
+            super::export::run(&path, cache.as_deref(), &memory_dir)
+        }
         Command::Discard { path, force } => super::export::discard(&path, force),
     }
 }
@@ -230,14 +235,19 @@ fn status(map: &ShardMap, Findings { mut replicas, missing, failures }: Findings
 fn trust(source: &MapSource, client: &Client, choice: epochs::Choice, force: bool) -> Result<()> {
     let ReplicaStatus { cache, shard, server, keys, log_end: (term, index), .. } = &choice.replica;
     let holders = String::from_iter(choice.silent.iter().map(|name| format!("{name} or on ")));
-    let fuller = choice.others.iter().filter(|other| other.keys > *keys);
-    let warning =
-        String::from_iter(fuller.map(|it| {
-            format!("{} has more keys, {}, and they are set aside. ", it.server, it.keys)
-        }));
+    let warning = String::from_iter(choice.rivals().map(|it| {
+        format!(
+            "{} has {} keys, and may have saved writes that {server} lacks; they are set aside. ",
+            it.server, it.keys
+        )
+    }));
+    let copied = String::from_iter(choice.donor.iter().map(|it| {
+        format!(" It first copies the entries up to index {} from {}.", it.log_end.1, it.server)
+    }));
     let loss = format!(
         "{warning}{server} has {keys} keys of {cache}/{shard}, and a log that ends at term {term} index \
-         {index}. Any write that was saved after that, on {holders}a disk that was lost, is given up"
+         {index}.{copied} Any write that was saved after that, on {holders}a disk that was lost, is \
+         given up"
     );
     ensure!(force, "{loss}. Nothing was changed; add --force to accept that");
     let done = format!("{cache}/{shard} goes on from the replica on {server}");
