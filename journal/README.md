@@ -42,6 +42,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
+- [stewards-record](stewards-record.md): servers outside a shard that remember how far it has come.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.

@@ -15,7 +15,9 @@ Or the images were taken in the midst of its catch-up, so that they have the off
 
 **Cause.** The pair remembers nothing of the entries by which the two logs differ there, and nothing told it that those were worth keeping.
 
-**Fix.** None can be whole: [the promises](../../docs/promises.md#what-no-replica-can-tell) have the argument. Three attempts stay, and cover all but this:
+**Fix.** [The stewards' record](../stewards-record.md) stops the pair, in all four cases below, if a server outside the shard has seen any of the lost entries. The rest of this page is about a shard with nobody outside.
+
+There no fix can be whole: [the promises](../../docs/promises.md#what-no-replica-can-tell) have the argument. Three attempts stay, and cover all but this:
 [fingerprints](restored-images-pass-within-their-span.md), [offers](a-third-follows-images-that-forgot-their-fork.md) and [doubts](restored-images-ignore-the-signs-of-a-restore.md).
 
 A fourth was made in `332d70d`, and [taken back](a-clock-step-refuses-sound-clients.md): after a step of the wall clock, refusing what was written without a follower and can no longer be checked.
@@ -29,7 +31,7 @@ These were weighed, and not made:
 
 A host that its hypervisor tells of the restore exits, and none of this arises.
 
-**Test.** All four are expected to fail.
+**Test.** All four pass beside a steward, in `tests/simulation/recorded.rs`. Without one, the first two cannot pass, and are a stated limit. The last two are not shown to be beyond a fix, so each has a twin, `with_nobody_outside_*`, that is expected to fail.
 - `restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten`. No fix can succeed. With no sign, the pair takes the very steps of a sound one, and a state of bounded size cannot tell every old position of its log from every other.
 - `restored_images_whose_clocks_are_put_right_answer_no_position_that_they_cannot_check`. `332d70d` passed it, and was taken back. No other attempt can do better: the step comes after the hashes are gone, and a sound pair whose clocks are set is then in the same state. Whatever refuses this client refuses that pair's.
 - `a_restored_image_whose_fellow_is_dead_is_not_followed`. Letting a leader judge without its fellow's word failed: the model in `tests/restart_model/offers.rs` shows a sound third accused, and the survivor here no longer leads.

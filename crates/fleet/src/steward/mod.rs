@@ -2,7 +2,8 @@
 //!
 //! Three servers do this, each by itself. They need no election and keep nothing: every step is one
 //! atomic change to the map, and any of them can take the next. Their work grows with the number of
-//! servers, and not with the calls that those serve.
+//! servers, and not with the calls that those serve. Their records of how far each shard has come
+//! are the work of `oncue_cache::Server`.
 
 mod cuts;
 mod health;

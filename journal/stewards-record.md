@@ -1,0 +1,45 @@
+# Somebody outside a shard remembers how far it got
+
+**Problem.** Two restored images of memory, two old disks, a replaced pair and an overruled pair [all gave wrong answers](bugs/only-a-shards-own-replicas-remember-it.md) while the third replica was away or knew no better.
+Three replicas [cannot close that](../docs/promises.md#what-no-replica-can-tell) by themselves. But a fleet has other servers.
+
+## Options
+
+Only the last was built. The others were given up on the reasons here, so they have no figures.
+
+| option | why not |
+|---|---|
+| A pair serves only under a lease from etcd or a fourth server. | It would also bound a pair that nobody reaches. But one dead replica and one dead outsider would stop a sound shard. |
+| The stewards read positions from the status reports that they already collect. | A steward would overwrite its record with a fork's position before anybody had held that fork against it. Those reports are also collected only where shards can move, and only in programs that start a steward. |
+| A leader judges a record after a round of heartbeats, as for a linearizable read. | It was meant to tell a deposed leader from a pair that has gone back. That turned out to be needless; see the rule. |
+| Each shard is recorded by a few servers that its id picks. | No server's work would grow with the fleet, which is worth having beyond about 10,000 servers. But recorders would change with every change of the servers, and forget each time. |
+| **Each steward shows every server its records, and takes the positions that continue them in the answer.** | |
+
+## The rule
+
+A replica whose log ends before a recorded entry does not lead or campaign. In a sound shard Raft would never elect it, and a leader in that state has been deposed already.
+So the rule takes nothing from a sound shard, and nobody has to decide whether a short log is late or lost. If every log is short, the shard has stopped by itself.
+It stops before any election, so no log is touched, and putting one disk back is enough.
+
+A replica that has applied another entry there stops as if it had met the other log. A record is a committed entry, so two logs have then saved different writes.
+
+A replica that lacks a recorded entry puts the record on its messages. That took the place of checks on votes and on heartbeats: a candidate hears of it before it counts the vote.
+
+A sound replica is checked against its published view, in the handler. The engine hears only of records that the view lacks.
+
+**Receipts.** A log remembers each of its last 32,768 entries, and before that one in 1,024. A busy shard writes that many between two calls, and a steward may be away for longer.
+A record from just after a fork then passes. So a server numbers its reports and remembers their digests, and the steward hands the last receipt back.
+A process that never made that report is a restored image, and there a record that cannot be checked exactly stops the replica. No sound process can meet that condition, which is what [a step of the clock](bugs/a-clock-step-refuses-sound-clients.md) lacked.
+Keeping a hash for each quarter second of log time was weighed instead. It changes the replicated state, and still misses a fork within the same quarter second.
+
+## Wrong guesses
+
+- **That a steward may record its own shards.** It may be one of a replaced pair, and would then stop the true third replica, which the rule about admissions lets go on. So it leaves those to the deputy, and three servers record nothing. This was found by reasoning.
+- **That any committed entry of the epoch may be held against any replica.** Former servers that had made a second shard recorded each other while they were given the maps of the moves. That record stopped the true shard in 8 of 12 runs of `a_second_shards_copy_outlives_every_scrub`.
+  A record now has its roster's version, and one of an earlier roster judges nobody.
+- **That a follower can tell when all lack the entry.** A fresh record can overtake the leader's append, and the follower would refuse reads for an instant and flush for nothing. A review found that. A follower now leaves it to its leader.
+- **That the record would replace pins, offers and doubts.** Those are all that a cluster of three has, so they stay.
+
+## What is left
+
+A pair that no recorder reaches goes on. So does one that lost only what came after the last record. A new steward knows nothing from before its first round, and a record from before a shard's last move is void.
