@@ -2,7 +2,7 @@
 //! to it of the other's rosters, epochs and recorded entries.
 //!
 //! Even the map's home may have been set back. But each of those is a fact, so one server's word is
-//! enough. A server that starts begins the exchange (`witness`), and so does a steward (`recorder`).
+//! enough. A server that starts begins the exchange, and so does a steward in each round.
 
 use oncue::Failure;
 use oncue_store::Checkpoint;

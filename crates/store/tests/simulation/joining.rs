@@ -7,6 +7,7 @@ use crate::disk::Disk;
 use crate::faults::{Faults, heal};
 use crate::moves::Mover;
 use crate::scenarios::{leader, problem};
+use crate::steward::Steward;
 use crate::world::World;
 
 /// Stops the present epoch, and begins another from the most advanced log that runs.
@@ -137,8 +138,12 @@ fn the_last_writes_of_a_leaver_are_copied_only_once_an_epoch_is_awaited() {
 /// Random faults, while an operator keeps trusting the best log of any two good disks. Returns how
 /// many epochs were begun, how many copies set aside, and how many writes saved.
 pub(crate) fn run(seed: u64) -> [u64; 3] {
+    run_beside(Vec::new(), seed)
+}
+
+pub(crate) fn run_beside(stewards: Vec<Steward>, seed: u64) -> [u64; 3] {
     let (mut world, mut faults, mut epochs) = (World::new(seed, 3), Faults::default(), 0);
-    world.proof_odds = 0.5;
+    (world.stewards, world.proof_odds) = (stewards, 0.5);
     while world.now.as_secs() < 8 {
         faults.strike(&mut world);
         let is_good = |&rank: &usize| world.status(rank).is_some() && faults.bad_disk != Some(rank);
