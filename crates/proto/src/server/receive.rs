@@ -5,13 +5,22 @@ use super::request::{Answered, Request, Stage};
 use super::session::Lookup;
 use crate::credit::{Class, Clearance};
 use crate::message::Piece;
-use crate::wire::{self, Announce, Direction, Frame, Kind, Reason};
+use crate::wire::{self, Announce, Direction, Frame, Header, Kind, Reason, is_version_query};
 use crate::{Arrival, Time};
 
 impl Server {
     pub(super) fn receive(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) -> Option<()> {
         let (header, frames) = wire::open(datagram, Direction::ToServer)?;
         let lanes = self.link.lanes() as u8;
+        if !self.settings.versions.contains(header.version) {
+            if !is_version_query(datagram) {
+                let version = self.settings.versions.nearest_to(header.version);
+                let from = (&Header { version, ..header }, arrival);
+                self.counters.unanswered +=
+                    u64::from(!self.sessions.reset(from, lanes, &mut self.random));
+            }
+            return None;
+        }
         let session = match self.sessions.look_up(now, (&header, arrival), lanes, &mut self.random)
         {
             Lookup::Found(session) => session,
@@ -44,6 +53,18 @@ impl Server {
                         // A write waits for this answer.
                         self.sessions.ready.join(session);
                     }
+                }
+                Frame::MaxDatagram { bytes } => {
+                    self.sessions[session].mtu.note_asked(header.number, bytes)
+                }
+                // A session's version is that of its first answer, for good.
+                Frame::MaxVersion { version } if self.sessions[session].header.number == 0 => {
+                    self.sessions[session].header.version =
+                        self.settings.versions.nearest_to(version);
+                }
+                Frame::MtuProbe { round } => {
+                    self.sessions[session].mtu.note_probe(round, datagram.len());
+                    self.answer_in_spare_time(now, session);
                 }
                 _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
             }
@@ -196,6 +217,10 @@ impl Server {
     /// A pong lets its caller send more, so a lane that is behind sends none.
     fn pong(&mut self, now: Time, session: usize, echo: u16) {
         self.sessions[session].owes_pong = Some(echo);
+        self.answer_in_spare_time(now, session);
+    }
+
+    fn answer_in_spare_time(&mut self, now: Time, session: usize) {
         self.sessions.unhurried.join(session);
         self.spare_time_at = now;
     }
