@@ -9,6 +9,7 @@
 //! `docs/store.md` states the promises and the restart rule.
 
 pub mod batch;
+mod checkpoint;
 mod codec;
 mod date;
 mod edit;
@@ -27,6 +28,7 @@ pub mod wire;
 mod write;
 mod writer;
 
+pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
 pub use date::HostClocks;
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};

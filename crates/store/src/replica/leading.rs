@@ -95,6 +95,7 @@ impl Replica {
             && self.confirmation.is_given
             && self.may_support(self.log_end())
             && !self.leads()
+            && !self.ends_before_record()
             && self.node.raft.raft_log.applied == self.state.summary.index
     }
 
