@@ -49,7 +49,10 @@ pub use client::{
     Batch, Cache, Entry, Found, Item, Portion, Position, Quota, ReadSink, Reader, Session,
 };
 pub use error::Error;
-pub use map::{CacheEntry, EtcdEntry, MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
+pub use map::{
+    CacheEntry, EtcdEntry, MapChange, MoveEntry, Replicas, RosterEntry, ServerEntry, ServerState,
+    ShardMap, ShardTable, SparseShardTable,
+};
 pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest,
     Marks, NewEpoch, REPLICAS_MAX, Reply, Roster, Table, Ttl, VALUE_BYTES_MAX, Value, Write,

@@ -124,7 +124,7 @@ pub fn choose(
 ) -> Result<Choice, Error> {
     let decline = |why: String| Err(invalid(format!("{name}/{shard} {why}; nothing was changed")));
     let cache = map.cache(name)?;
-    let Some(replicas) = cache.shards.get(shard).map(Vec::len) else {
+    let Some(replicas) = cache.shards.get(shard).map(|servers| servers.len()) else {
         return decline(format!("does not exist; use one from 0 to {}", cache.shards.len() - 1));
     };
     map.server_index(server)?;
@@ -572,7 +572,7 @@ mod tests {
                 (roster.version, roster.members[2]) = (1, map.wish(&map.caches[0], 0).unwrap().to);
             }
             choose(&map, &survey, ("a", 0), trusted).unwrap().record(&mut map).unwrap();
-            assert_eq!(map.caches[0].shards[0], [0, 1, 3], "{trusted}");
+            assert_eq!(map.caches[0].shards[0][..], [0, 1, 3], "{trusted}");
         }
     }
 }

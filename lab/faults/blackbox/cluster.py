@@ -180,8 +180,8 @@ class Cluster:
         """Only a steward that has run since before the loss can mend it. If none has restarted, one must."""
         def is_mended():
             get = f"ip netns exec {self.gateways[0].netns} etcdctl --endpoints {self.etcd.url} get --print-value-only"
-            stored = subprocess.run([*get.split(), lost["etcd"]["key"]], capture_output=True, text=True).stdout
-            return tomllib.loads(stored).get("version", 0) >= lost["version"]
+            stored = subprocess.run([*get.split(), lost["etcd"]["key"]], capture_output=True).stdout
+            return json.loads(stored.partition(b"\n")[0] or "{}").get("version", 0) >= lost["version"]
 
         try:
             wait_for("a steward mends etcd", is_mended, MEND_SECONDS)

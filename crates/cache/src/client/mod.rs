@@ -24,6 +24,7 @@ use std::time::Duration;
 pub use batch::{Batch, Entry, Portion};
 use oncue::{TIMEOUT_MAX, Time};
 pub use page::Found;
+use parking_lot::Mutex;
 pub use position::Position;
 pub use quota::Quota;
 pub use read::{Item, ReadSink, Reader};
@@ -43,6 +44,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_millis(22);
 pub struct Cache {
     methods: Methods,
     shards: Arc<[ShardPlace]>,
+    /// The last map that it took, so that it need look only at what the next one changes.
+    map: Arc<Mutex<ShardMap>>,
     gates: Arc<Gates>,
     /// Those of linearizable reads. They take less time than writes, so are judged apart.
     barrier_gates: Arc<Gates>,
@@ -76,6 +79,7 @@ impl Cache {
         Ok(Self {
             methods: Methods::of(name),
             shards: (0..cache.shards.len()).map(place).collect(),
+            map: Arc::new(map.clone().into()),
             gates: Arc::default(),
             barrier_gates: Arc::default(),
             timeouts: None,
@@ -85,7 +89,8 @@ impl Cache {
     /// Takes a later map, for all its sessions. They also learn of moves and epochs from the
     /// servers, but only from those that they reach.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
-        map.check()?;
+        let mut before = self.map.lock();
+        map.check_since(Some(&before))?;
         let (name, count) = (self.methods.service, self.shards.len());
         let cache = map.cache(name)?;
         if cache.shards.len() != count || map.shard_id(cache, 0) != self.shards[0].id {
@@ -94,16 +99,18 @@ impl Cache {
                 "{name} has its cluster and {count} shards; {advice}"
             )));
         }
-        let mut places = self.shards.iter().enumerate();
-        if places.any(|(shard, place)| place.known().is_foreign_to(cache.epoch(shard))) {
+        let changed = map.changed_shards(cache, &before);
+        let places = changed.iter().map(|&shard| (shard, &self.shards[shard]));
+        if places.clone().any(|(shard, place)| place.known().is_foreign_to(cache.epoch(shard))) {
             return Err(Error::Invalid(format!(
                 "this map is of another founding of {name}; if the cluster was wiped and founded \
                  again, restart this process"
             )));
         }
-        for (shard, place) in self.shards.iter().enumerate() {
+        for (shard, place) in places {
             place.follow(cache.epoch(shard), Whereabouts::of(map, cache, shard));
         }
+        *before = map.clone();
         Ok(())
     }
 

@@ -1,30 +1,37 @@
 //! Which servers hold which shards.
 
+mod change;
+mod check;
 mod moves;
 mod server;
+mod tables;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
 use oncue_store::{Epoch, REPLICAS_MAX, encode};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::change::MapChange;
 pub use self::moves::{MoveEntry, RosterEntry};
 pub use self::server::{ServerEntry, ServerState};
+pub use self::tables::{ShardTable, SparseShardTable};
 use crate::Error;
 use crate::unique::unique;
-use crate::wire::STORE_SERVICE;
 pub use oncue_etcd::EtcdEntry;
 
 /// Which servers hold which shards of which caches.
 ///
 /// By hand, addresses may be changed, and servers and caches added. Shards are moved with `oncue
 /// cluster`: a server refuses a map that simply puts its data elsewhere.
+///
+/// A clone shares the tables of shards, so its cost grows only with the number of servers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ShardMap {
     /// The cluster's identity, which is drawn at random with its first map. It is on every disk and
     /// in every shard's id, so the disks, servers and clients of two clusters never mix.
@@ -51,23 +58,25 @@ pub struct ShardMap {
     pub caches: Vec<CacheEntry>,
 }
 
+/// The servers of one shard, by rank, as indices into the map's servers.
+pub type Replicas = SmallVec<[usize; REPLICAS_MAX]>;
+
 /// One cache: a space of keys, and a service of the same name on each of its servers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct CacheEntry {
     /// Its name.
     pub name: String,
     /// For each shard, its replicas as indices into `servers`. The first leads whenever it is
     /// healthy. With fewer than three, a shard stops when any of them does.
-    pub shards: Vec<Vec<usize>>,
+    pub shards: ShardTable<Replicas>,
     /// For each shard, the latest epoch that it was given, as a number, a nonce and a founding. It
     /// is empty until the cache is founded. Never write one by hand: servers give up data on its
     /// word.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub epochs: Vec<Epoch>,
+    #[serde(default, skip_serializing_if = "ShardTable::is_empty")]
+    pub epochs: ShardTable<Epoch>,
     /// For each shard that has ever been asked to move.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub rosters: BTreeMap<usize, RosterEntry>,
+    #[serde(default, skip_serializing_if = "SparseShardTable::is_empty")]
+    pub rosters: SparseShardTable<RosterEntry>,
     /// By shard.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub moves: BTreeMap<usize, MoveEntry>,
@@ -85,11 +94,12 @@ impl ShardMap {
     /// apart.
     pub fn spread(servers: Vec<ServerEntry>, caches: &[&str], shards_per_cache: usize) -> Self {
         let shards = server::spread(&servers, shards_per_cache, REPLICAS_MAX);
+        let shards = ShardTable::from_iter(shards.into_iter().map(Replicas::from_iter));
         let cache = |name: &&str| CacheEntry {
             name: name.to_string(),
             shards: shards.clone(),
-            epochs: Vec::new(),
-            rosters: BTreeMap::new(),
+            epochs: ShardTable::default(),
+            rosters: SparseShardTable::default(),
             moves: BTreeMap::new(),
         };
         let caches = caches.iter().map(cache).collect();
@@ -100,7 +110,15 @@ impl ShardMap {
     /// Reads and checks TOML. `origin` names it in an error.
     pub fn parse(text: &str, origin: impl std::fmt::Display) -> Result<Self, Error> {
         let not_a_map = |error| Error::Invalid(format!("{origin} is not a shard map: {error}"));
-        let map: Self = toml::from_str(text).map_err(not_a_map)?;
+        // The types pass over fields that a later release has stored in etcd. People write files,
+        // so there such a field is more likely a slip.
+        let mut unknown = None;
+        let read = |input| serde_ignored::deserialize(input, |it| unknown = Some(it.to_string()));
+        let map = toml::Deserializer::parse(text).and_then(read);
+        let map: Self = map.map_err(|error| not_a_map(error.to_string()))?;
+        if let Some(field) = unknown {
+            return Err(not_a_map(format!("unknown field `{field}`; correct it or remove it")));
+        }
         map.check().map(|()| map)
     }
 
@@ -119,6 +137,13 @@ impl ShardMap {
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let text = self.to_toml()?;
         oncue_files::replace(path, |file| file.write_all(text.as_bytes())).map_err(Error::at(path))
+    }
+
+    /// How long a thread that keeps a file up to date rests after a save that took this long. While
+    /// the map changes fast it then skips versions, and uses little of a core.
+    #[doc(hidden)]
+    pub fn rest_after_saving(time: Duration) -> Duration {
+        (time * 20).min(Duration::from_secs(1))
     }
 
     /// The cache of this name.
@@ -142,51 +167,12 @@ impl ShardMap {
     /// a later version of the other.
     pub fn is_foreign_to(&self, other: &Self) -> bool {
         let differs = |cache: &CacheEntry| {
-            let theirs = other.cache(&cache.name).map_or(&[][..], |cache| &cache.epochs);
-            cache.epochs.iter().zip(theirs).any(|(own, theirs)| own.is_foreign_to(*theirs))
+            other.cache(&cache.name).is_ok_and(|theirs| {
+                let mut shards = cache.epochs.differences(&theirs.epochs);
+                shards.any(|shard| cache.epoch(shard).is_foreign_to(theirs.epoch(shard)))
+            })
         };
         self.cluster != other.cluster || self.caches.iter().any(differs)
-    }
-
-    pub(crate) fn check(&self) -> Result<(), Error> {
-        let check = || {
-            distinct("server name", self.servers.iter().map(|server| &server.name))?;
-            distinct("hash of a server name", self.servers.iter().map(ServerEntry::id))?;
-            distinct("address", self.servers.iter().map(|server| server.address))?;
-            distinct("cache name", self.caches.iter().map(|cache| &cache.name))?;
-            self.caches.iter().try_for_each(|cache| self.check_cache(cache))
-        };
-        check().map_err(|problem| Error::Invalid(format!("in the shard map, {problem}")))
-    }
-
-    fn check_cache(&self, cache: &CacheEntry) -> Result<(), String> {
-        let CacheEntry { name, shards, rosters, moves, .. } = cache;
-        if name.is_empty() || name == STORE_SERVICE {
-            return Err(format!("a cache cannot be called {name:?}; rename it"));
-        }
-        if shards.is_empty() {
-            return Err(format!("{name} has no shards; give it at least one"));
-        }
-        let servers = self.servers.len();
-        for (shard, replicas) in shards.iter().enumerate() {
-            let valid: BTreeSet<_> = replicas.iter().filter(|&&server| server < servers).collect();
-            if valid.len() != replicas.len() || !(1..=REPLICAS_MAX).contains(&replicas.len()) {
-                return Err(format!(
-                    "shard {shard} of {name} is on {replicas:?}; \
-                     give 1 to {REPLICAS_MAX} different server indices under {servers}"
-                ));
-            }
-        }
-        let is_full = |shard: &usize| shards.get(*shard).is_some_and(|it| it.len() == REPLICAS_MAX);
-        let is_sound = |(shard, entry): (&usize, &MoveEntry)| {
-            entry.rank < REPLICAS_MAX && entry.to < servers && !shards[*shard].contains(&entry.to)
-        };
-        if !rosters.keys().chain(moves.keys()).all(is_full) || !moves.iter().all(is_sound) {
-            return Err(format!(
-                "the rosters or moves of {name} are wrong; undo your edit of them"
-            ));
-        }
-        Ok(())
     }
 }
 
@@ -208,19 +194,10 @@ fn find<'a>(
     })
 }
 
-fn distinct<T: Ord + std::fmt::Display>(
-    what: &str,
-    mut values: impl Iterator<Item = T>,
-) -> Result<(), String> {
-    let mut seen = BTreeSet::new();
-    match values.find_map(|value| seen.replace(value)) {
-        Some(value) => Err(format!("the {what} {value} is used twice; change one")),
-        None => Ok(()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     fn map(servers: u16) -> ShardMap {
@@ -269,11 +246,18 @@ mod tests {
     }
 
     #[test]
+    fn a_misspelt_field_in_a_file_is_named() {
+        let text = map(3).to_toml().unwrap().replace("name = \"s1\"", "name = 's1'\ndomian = 'a'");
+        let error = ShardMap::parse(&text, "it").unwrap_err().to_string();
+        assert!(error.contains("unknown field `servers.1.domian`"), "{error}");
+    }
+
+    #[test]
     fn mistakes_are_named() {
         type Mistake = fn(&mut ShardMap);
         let mistakes: [(Mistake, &str); 4] = [
-            (|map| map.caches[0].shards[1] = vec![0, 0, 1], "shard 1 of a"),
-            (|map| map.caches[1].shards[2] = vec![3], "shard 2 of b"),
+            (|map| map.caches[0].shards[1] = [0, 0, 1].into(), "shard 1 of a"),
+            (|map| map.caches[1].shards[2] = vec![3].into(), "shard 2 of b"),
             (|map| map.servers[1].name = "s0".into(), "s0 is used twice"),
             (|map| map.caches[0].name = "store".into(), "rename it"),
         ];

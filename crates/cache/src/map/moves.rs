@@ -3,12 +3,11 @@
 use oncue_store::{Epoch, Latest, Member, Move, REPLICAS_MAX, Roster};
 use serde::{Deserialize, Serialize};
 
-use super::{CacheEntry, ServerEntry, ShardMap};
+use super::{CacheEntry, Replicas, ServerEntry, ShardMap};
 
 /// What a shard's roster adds to its list of servers. Never write one by hand: servers give up
 /// their data on its word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct RosterEntry {
     /// How many of the shard's moves have been settled.
     pub version: u32,
@@ -25,7 +24,6 @@ fn is_none(epoch: &Epoch) -> bool {
 
 /// A move that has been asked for, and is not settled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct MoveEntry {
     /// Which of the shard's replicas.
     pub rank: usize,
@@ -63,7 +61,7 @@ impl ShardMap {
     /// nothing if the roster names a server that the map does not have.
     pub fn record(&mut self, cache: usize, shard: usize, roster: Roster) {
         let index = |member: &Member| self.servers.iter().position(|it| it.id() == member.server);
-        let servers: Option<Vec<_>> = roster.members.iter().map(index).collect();
+        let servers: Option<Replicas> = roster.members.iter().map(index).collect();
         let is_later = roster.version > self.roster(&self.caches[cache], shard).version;
         let Some(servers) = servers.filter(|_| is_later) else { return };
         let (cache, since) = (&mut self.caches[cache], roster.members.map(|member| member.since));
@@ -89,11 +87,24 @@ impl ShardMap {
         if self.replica_counts()[index] > 0 {
             return None;
         }
+        self.remove_servers(&[index]).pop()
+    }
+
+    /// Takes out the servers with these indices, and renumbers the others.
+    pub(super) fn remove_servers(&mut self, indices: &[usize]) -> Vec<ServerEntry> {
+        if indices.is_empty() {
+            return Vec::new();
+        }
+        let (mut new_indices, mut removed) = (Vec::new(), Vec::new());
+        for (index, server) in std::mem::take(&mut self.servers).into_iter().enumerate() {
+            new_indices.push(self.servers.len());
+            if indices.contains(&index) { &mut removed } else { &mut self.servers }.push(server);
+        }
         for cache in &mut self.caches {
             let newcomers = cache.moves.values_mut().map(|entry| &mut entry.to);
-            let later = cache.shards.iter_mut().flatten().chain(newcomers);
-            later.filter(|server| **server > index).for_each(|server| *server -= 1);
+            let all = cache.shards.iter_mut().flatten().chain(newcomers);
+            all.for_each(|server| *server = new_indices[*server]);
         }
-        Some(self.servers.remove(index))
+        removed
     }
 }

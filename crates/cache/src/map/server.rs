@@ -7,7 +7,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// One server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ServerEntry {
     /// Its identity, which its data folder is bound to.
     pub name: String,
@@ -72,6 +71,11 @@ impl ServerEntry {
     /// What rosters call it.
     pub fn id(&self) -> u32 {
         xxh3_64(self.name.as_bytes()) as u32
+    }
+
+    /// All that a route to it depends on.
+    pub(super) fn place(&self) -> (&str, SocketAddr) {
+        (&self.name, self.address)
     }
 
     /// Whether one failure may take both.

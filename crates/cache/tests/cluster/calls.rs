@@ -225,7 +225,7 @@ fn mistakes_get_errors_that_say_what_to_change() {
     assert!(session.observe(&"other@0:5".parse().unwrap()).is_err());
 
     let mut other_map = cluster.map.clone();
-    other_map.caches[0].shards.push(vec![0]);
+    other_map.caches[0].shards.push(vec![0].into());
     let misled = cluster.session_of(Cache::new(&other_map, "test").unwrap());
     assert!(
         block_on(misled.get(b"k"))

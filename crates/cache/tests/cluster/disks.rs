@@ -126,7 +126,9 @@ fn two_empty_disks_wait_for_an_operator() {
     cluster.await_ready();
     check_round(&cluster, &session, 1);
     assert!(
-        insist(|| admin::status(&client, address)).iter().any(|status| status.keys == KEYS.into())
+        insist(|| admin::status(&client, address))
+            .iter()
+            .any(|status| status.keys == u64::from(KEYS))
     );
 }
 

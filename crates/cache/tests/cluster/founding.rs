@@ -118,8 +118,11 @@ fn outrank_a_leftover(mut cluster: Cluster, map: &ShardMap, version: u32) {
 #[test]
 fn servers_are_restarted_one_by_one_for_a_new_cache_and_then_it_is_founded() {
     let mut cluster = Cluster::new(3, 1);
-    let more =
-        CacheEntry { name: "more".into(), epochs: Vec::new(), ..cluster.map.caches[0].clone() };
+    let more = CacheEntry {
+        name: "more".into(),
+        epochs: Default::default(),
+        ..cluster.map.caches[0].clone()
+    };
     cluster.map.caches.push(more);
     cluster.publish();
     for server in 0..3 {

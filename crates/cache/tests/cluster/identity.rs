@@ -37,14 +37,14 @@ fn refuse_only_that_client(mislead: fn(&mut CacheEntry, Epoch)) {
 #[test]
 fn a_client_with_the_highest_epoch_is_refused_and_stops_no_shard() {
     refuse_only_that_client(|cache, epoch| {
-        cache.epochs = vec![Epoch { number: u16::MAX, ..epoch }]
+        cache.epochs = vec![Epoch { number: u16::MAX, ..epoch }].into()
     });
 }
 
 #[test]
 fn a_client_with_another_epoch_of_the_same_number_is_refused() {
     refuse_only_that_client(|cache, epoch| {
-        cache.epochs = vec![Epoch { nonce: epoch.nonce % 1000 + 1, ..epoch }];
+        cache.epochs = vec![Epoch { nonce: epoch.nonce % 1000 + 1, ..epoch }].into();
     });
 }
 
@@ -58,7 +58,7 @@ fn a_client_with_a_later_roster_is_refused() {
 #[test]
 fn a_client_of_another_founding_is_refused() {
     refuse_only_that_client(|cache, epoch| {
-        cache.epochs = vec![Epoch { founding: epoch.founding % 1000 + 1, ..epoch }];
+        cache.epochs = vec![Epoch { founding: epoch.founding % 1000 + 1, ..epoch }].into();
     });
 }
 

@@ -55,7 +55,9 @@ fn a_client_with_the_first_map_follows_a_shard_off_all_its_servers() {
     let never_called = cluster.session();
     (0..3).for_each(|rank| make_move(&mut cluster, rank, 3 + rank));
     assert!((0..6).all(|server| holds_it(&cluster, server) == (server >= 3)));
-    assert!((0..6).all(|server| folders_set_aside(&cluster, server).len() == (server < 3).into()));
+    assert!(
+        (0..6).all(|server| folders_set_aside(&cluster, server).len() == usize::from(server < 3))
+    );
     read_and_write(&never_called);
     write(&session, Write::set("key", "value"));
 }

@@ -18,7 +18,7 @@ fn one_who_is_told_no_does_not_undo_the_yes_that_another_was_told() {
         }
         // This map also gives s0 a shard that cannot spare it.
         let map = cluster.map.clone();
-        cluster.map.caches[1].shards[0] = vec![0];
+        cluster.map.caches[1].shards[0] = vec![0].into();
         assert!(!cluster.reasons_not_to_stop(0).is_empty());
         cluster.map = map;
         let has_passed = cluster.reasons_not_to_stop(1).is_empty();

@@ -531,7 +531,7 @@ fn a_start_on_an_empty_disk_does_not_hide_that_the_next_one_is_old() {
 fn a_map_from_before_the_founding_founds_nothing_again_without_force() {
     let mut story = Story::begin("saved");
     let mut unfounded = ShardMap::load(Path::new(&story.cluster.map)).unwrap();
-    (unfounded.caches[0].epochs, unfounded.version) = (Vec::new(), 1);
+    (unfounded.caches[0].epochs, unfounded.version) = (Default::default(), 1);
     (0..3).for_each(|server| story.stop(server, SIGKILL));
     (0..3).for_each(|server| story.reboot(server, Empty));
     let path = story.folder.path().join("copy.toml");

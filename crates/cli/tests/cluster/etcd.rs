@@ -20,7 +20,7 @@ fn open(etcd: &SecureEtcd, flags: &str) -> MapSource {
     MapSource::open(&etcd.path("map.toml"), None).unwrap()
 }
 
-fn set_repair(source: &MapSource, seconds: u32) -> Result<(), Error> {
+pub(crate) fn set_repair(source: &MapSource, seconds: u32) -> Result<(), Error> {
     let change = |map: &mut ShardMap| {
         map.repair_after_seconds = Some(seconds);
         Ok(())
@@ -125,7 +125,7 @@ fn a_follower_outlasts_a_restart_of_etcd_and_the_deletion_of_its_key() {
 }
 
 /// An etcd without TLS, and its URL.
-fn plain_etcd(folder: &std::path::Path) -> (Process, String) {
+pub(crate) fn plain_etcd(folder: &std::path::Path) -> (Process, String) {
     let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
     let (launch, url) = oncue_rig::etcd(ip.into(), folder);
     (launch.log_to(folder.with_extension("log")).spawn().unwrap(), url)

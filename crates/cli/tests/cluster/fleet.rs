@@ -99,8 +99,13 @@ fn an_add_that_waits_for_a_new_cache_names_each_step_that_is_left() {
     await_line(&cluster, "s3 _ - drained 0 0");
     let mut map = oncue_cache::ShardMap::load(Path::new(&cluster.map)).unwrap();
     // So many that the newcomer's share cannot be made up of the other cache's alone.
-    let shards = vec![vec![0, 1, 2]; 6];
-    let more = CacheEntry { name: "more".into(), shards, epochs: vec![], ..map.caches[0].clone() };
+    let shards = vec![[0, 1, 2].into(); 6].into();
+    let more = CacheEntry {
+        name: "more".into(),
+        shards,
+        epochs: Default::default(),
+        ..map.caches[0].clone()
+    };
     map.caches.push(more);
     map.version += 1;
     map.save(Path::new(&cluster.map)).unwrap();
@@ -130,7 +135,11 @@ fn a_server_that_started_from_a_map_without_a_cache_takes_it_up_by_itself() {
     let mut map = oncue_cache::ShardMap::load(Path::new(&cluster.map)).unwrap();
     let copy = folder.path().join("copy.toml");
     map.save(&copy).unwrap();
-    map.caches.push(CacheEntry { name: "more".into(), epochs: vec![], ..map.caches[0].clone() });
+    map.caches.push(CacheEntry {
+        name: "more".into(),
+        epochs: Default::default(),
+        ..map.caches[0].clone()
+    });
     map.version += 1;
     map.save(Path::new(&cluster.map)).unwrap();
     cluster.nodes.servers.iter().for_each(|server| kill(server.pid));

@@ -63,7 +63,7 @@ fn a_server_of_another_cluster_name_or_founding_is_silent_and_stops_nothing() {
     of_name.servers[3].name = "s9".into();
     of_founding.caches[0].epochs[0] = Epoch { number: 7, nonce: 1, founding: !epoch.founding };
     for map in [&mut of_cluster, &mut of_founding] {
-        map.caches[0].shards[0] = vec![3, 1, 2];
+        map.caches[0].shards[0] = [3, 1, 2].into();
         let roster = RosterEntry { version: 4, since: [4, 0, 0], ..RosterEntry::default() };
         map.caches[0].rosters.insert(0, roster);
     }

@@ -21,6 +21,7 @@ mod secret;
 mod secure_etcd;
 mod services;
 mod shard;
+mod stored_map;
 mod support;
 mod up;
 mod upgrade;

@@ -75,6 +75,7 @@ impl SecureEtcd {
             &format!("user add oncue:{PASSWORD}"),
             "role add oncue",
             "role grant-permission oncue readwrite /oncue/map",
+            "role grant-permission oncue readwrite --prefix /oncue/map/data/",
             "user grant-role oncue oncue",
             "auth enable",
         ] {
@@ -88,19 +89,24 @@ impl SecureEtcd {
         self.folder.path().join(name)
     }
 
-    fn run(&self, program: &str, words: &str) -> Output {
+    fn command(&self, program: &str, words: &str) -> Command {
         let mut command = Command::new(program);
-        command.args(words.split_whitespace()).current_dir(&self.folder).output().unwrap()
+        command.args(words.split_whitespace()).current_dir(&self.folder);
+        command
     }
 
     pub(crate) fn administer(&self, words: &str) -> Output {
+        self.etcdctl(words).output().unwrap()
+    }
+
+    pub(crate) fn etcdctl(&self, words: &str) -> Command {
         let login = "--cacert ca.pem --cert root.pem --key root.key";
-        self.run("etcdctl", &format!("--endpoints {} {login} {words}", self.url))
+        self.command("etcdctl", &format!("--endpoints {} {login} {words}", self.url))
     }
 
     /// Runs in etcd's folder.
     pub(crate) fn oncue(&self, words: &str) -> Output {
-        self.run(ONCUE, words)
+        self.command(ONCUE, words).output().unwrap()
     }
 
     pub(crate) fn use_etcd(&self, flags: &str) -> Output {

@@ -1,11 +1,14 @@
-//! Changing a map's file in one step.
+//! Reading a map's file, and changing it in one step.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use oncue_cache::ShardMap;
 use oncue_files::Turn;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Error, invalid};
 
@@ -35,25 +38,54 @@ pub(super) fn check_reaches(in_file: &ShardMap, seen_version: u64) -> Result<(),
     )))
 }
 
-/// Replaces the map at `path` with what `change` makes of it, and returns that.
-pub(super) fn swap(
-    path: &Path,
-    mut change: impl FnMut(&ShardMap) -> Result<ShardMap, Error>,
-) -> Result<ShardMap, Error> {
-    let in_file = |cause| oncue_cache::Error::File { path: path.into(), cause };
-    let (started, mut patience) = (Instant::now(), PATIENCE);
-    while started.elapsed() < TIME_MAX {
-        // Most changes change nothing, and need not disturb the other writers.
-        let before = ShardMap::load(path)?;
-        if change(&before)? == before {
-            return Ok(before);
-        }
-        let turn = Turn::begin(path, patience, started + TIME_MAX).map_err(in_file)?;
-        let after = change(&ShardMap::load(path)?)?;
-        if turn.finish(after.to_toml()?.as_bytes()).map_err(in_file)? {
-            return Ok(after);
-        }
-        patience += PATIENCE;
+/// A map's file.
+pub(super) struct MapFile {
+    pub(super) path: PathBuf,
+    /// The hash of the text that it last had, and that map. A large one is slow to parse.
+    last: Mutex<Option<(u128, ShardMap)>>,
+}
+
+impl MapFile {
+    pub(super) fn new(path: &Path) -> Self {
+        Self { path: path.into(), last: Mutex::default() }
     }
-    Err(invalid(format!("others keep changing {}; try again", path.display())))
+
+    pub(super) fn load(&self) -> Result<ShardMap, Error> {
+        let text = fs::read_to_string(&self.path).map_err(|cause| self.error(cause))?;
+        let (hash, mut last) = (xxh3_128(text.as_bytes()), self.last.lock());
+        let map = match last.take_if(|(last_hash, _)| *last_hash == hash) {
+            Some((_, map)) => map,
+            None => ShardMap::parse(&text, self.path.display())?,
+        };
+        Ok(last.insert((hash, map)).1.clone())
+    }
+
+    /// Replaces the map with what `change` makes of it, and returns that.
+    pub(super) fn swap(
+        &self,
+        mut change: impl FnMut(&ShardMap) -> Result<ShardMap, Error>,
+    ) -> Result<ShardMap, Error> {
+        let in_file = |cause| self.error(cause);
+        let (started, mut patience) = (Instant::now(), PATIENCE);
+        while started.elapsed() < TIME_MAX {
+            // Most changes change nothing, and need not disturb the other writers.
+            let before = self.load()?;
+            if change(&before)? == before {
+                return Ok(before);
+            }
+            let turn = Turn::begin(&self.path, patience, started + TIME_MAX).map_err(in_file)?;
+            let after = change(&self.load()?)?;
+            let text = after.to_toml()?;
+            if turn.finish(text.as_bytes()).map_err(in_file)? {
+                *self.last.lock() = Some((xxh3_128(text.as_bytes()), after.clone()));
+                return Ok(after);
+            }
+            patience += PATIENCE;
+        }
+        Err(invalid(format!("others keep changing {}; try again", self.path.display())))
+    }
+
+    fn error(&self, cause: io::Error) -> oncue_cache::Error {
+        oncue_cache::Error::File { path: self.path.clone(), cause }
+    }
 }

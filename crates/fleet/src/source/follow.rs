@@ -1,8 +1,9 @@
 //! Keeping up with the map.
 
 use std::fs;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use oncue_cache::ShardMap;
 
@@ -19,6 +20,8 @@ struct Follower<Take> {
     take: Take,
     taken_version: Option<u64>,
     is_troubled: bool,
+    /// Wakes the thread that copies a map from etcd to the file.
+    copier: Option<SyncSender<()>>,
 }
 
 impl MapSource {
@@ -30,8 +33,14 @@ impl MapSource {
         take: impl FnMut(&ShardMap) -> Result<(), oncue_cache::Error> + Send + 'static,
     ) -> Result<(), Error> {
         let source = self.clone();
-        let mut follower =
-            Follower { source: source.clone(), take, taken_version: None, is_troubled: false };
+        let copier = self.0.etcd.as_ref().map(|_| self.start_copier()).transpose()?;
+        let mut follower = Follower {
+            source: source.clone(),
+            take,
+            taken_version: None,
+            is_troubled: false,
+            copier,
+        };
         crate::spawn("map-follower", move || {
             loop {
                 let Err(error) = match &source.0.etcd {
@@ -45,6 +54,18 @@ impl MapSource {
             }
         })
     }
+
+    fn start_copier(&self) -> Result<SyncSender<()>, Error> {
+        let (source, (waker, wakings)) = (self.clone(), sync_channel(1));
+        crate::spawn("map-copier", move || {
+            for () in wakings {
+                let started = Instant::now();
+                source.keep_copy();
+                sleep(ShardMap::rest_after_saving(started.elapsed()));
+            }
+        })?;
+        Ok(waker)
+    }
 }
 
 impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
@@ -56,20 +77,19 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
             (self.take)(&map)?;
             tracing::info!("using version {} of the shard map", map.version);
             self.taken_version = Some(map.version);
-            if map.etcd.is_some() {
-                self.source.keep_copy();
-            }
+            // If the copier has been woken already, it will take this version too.
+            self.copier.iter().for_each(|copier| _ = copier.try_send(()));
         }
         self.is_troubled = false;
         Ok(())
     }
 
     fn follow_file(&mut self) -> Result<std::convert::Infallible, Error> {
-        let path = self.source.0.path.clone();
+        let path = self.source.0.file.path.clone();
         let stamp = || (fs::metadata(&path).ok().map(|it| it.len()), file::mark(&path));
         loop {
             let (seen, version) = (stamp(), self.source.version());
-            *self.source.0.file.lock() = seen.1;
+            *self.source.0.file_mark.lock() = seen.1;
             self.source.refresh()?;
             self.hand_over()?;
             if let Err(error) = self.source.check_not_set_back(version) {
@@ -85,15 +105,11 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
         // Each watch starts from a new reading. Another etcd may have taken the address during the
         // last, without a word, and a revision of the one before would mean nothing to it.
         loop {
-            let stored = etcd.get()?;
-            self.source.learn_stored(&stored)?;
+            let stored = self.source.ask(etcd)?;
             self.hand_over()?;
-            let mut result = Ok(());
-            etcd.watch(stored.seen_at, |stored| {
-                result = self.source.learn_stored(&stored).and_then(|_| self.hand_over());
-                result.is_ok()
+            etcd.watch(stored, |stored| {
+                self.source.learn_stored(stored).and_then(|()| self.hand_over())
             })?;
-            result?;
         }
     }
 }

@@ -23,11 +23,6 @@ pub(super) fn check_kin(found: &ShardMap, own: &ShardMap) -> Result<(), Error> {
     Err(invalid(format!("the map's place holds {problem}")))
 }
 
-/// The way to etcd is each machine's own, and does not count.
-pub(super) fn is_same(one: &ShardMap, other: &ShardMap) -> bool {
-    *one == ShardMap { etcd: one.etcd.clone(), ..other.clone() }
-}
-
 /// Fails unless `own` can take the place of `stored` and set no shard or server back.
 pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result<(), Error> {
     let Some(stored) = stored else { return Ok(()) };
@@ -132,7 +127,7 @@ mod tests {
     /// One shard on the first three of four servers, after these changes.
     fn map(version: u64, changes: &[Change]) -> ShardMap {
         let mut map = ShardMap::spread((0..4).map(server).collect(), &["a"], 1);
-        map.caches[0].epochs = vec![Epoch { number: 2, nonce: 1, founding: 1 }];
+        map.caches[0].epochs = vec![Epoch { number: 2, nonce: 1, founding: 1 }].into();
         changes.iter().for_each(|change| change(&mut map));
         ShardMap { version, ..map }
     }

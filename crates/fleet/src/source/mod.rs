@@ -1,5 +1,6 @@
 //! Where the map lives.
 
+#[cfg_attr(not(feature = "etcd"), path = "no_etcd.rs")]
 mod etcd;
 mod file;
 mod follow;
@@ -7,7 +8,7 @@ mod lineage;
 #[cfg(test)]
 mod tests;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -15,9 +16,8 @@ use oncue_cache::{EtcdEntry, MapHook, MapSeen, ShardMap};
 use parking_lot::Mutex;
 
 use self::etcd::{Etcd, Stored};
-use self::lineage::{
-    check_follows, check_kin, check_unedited, count_relocations, describe_lag, is_same,
-};
+use self::file::MapFile;
+use self::lineage::{check_follows, check_kin, check_unedited, count_relocations, describe_lag};
 use crate::{Error, invalid};
 
 /// Beyond this many lost races, somebody is writing the map without pause.
@@ -30,44 +30,45 @@ const SWAPS_MAX: usize = 20;
 pub struct MapSource(Arc<Inner>);
 
 struct Inner {
-    path: PathBuf,
+    file: MapFile,
     etcd: Option<Etcd>,
     latest: Mutex<Arc<ShardMap>>,
     is_confirmed: AtomicBool,
     /// What etcd lacked when it last answered.
     lag: Mutex<Option<String>>,
     /// As of the follower's last look.
-    file: Mutex<Option<file::Mark>>,
+    file_mark: Mutex<Option<file::Mark>>,
 }
 
 impl MapSource {
     /// Reads the file. If the map lives in etcd, it takes the latest of that, `other_copy` and what
     /// etcd has. etcd need not be up.
     pub fn open(path: &Path, other_copy: Option<&Path>) -> Result<Self, Error> {
-        let source = Self::of(path, ShardMap::load(path)?)?;
+        let file = MapFile::new(path);
+        let source = Self::of(file.load()?, file)?;
         if let Some(etcd) = &source.0.etcd {
             if let Some(map) = other_copy.and_then(|path| ShardMap::load(path).ok()) {
                 // The server names the folder that it came from, if that is another cluster's.
-                drop(source.learn(map));
+                drop(source.learn_copy(map));
             }
-            if let Err(error) = etcd.get().and_then(|stored| source.learn_stored(&stored)) {
+            if let Err(error) = source.ask(etcd) {
                 tracing::warn!("going on with version {} of the map: {error}", source.version());
             }
         }
         Ok(source)
     }
 
-    fn of(path: &Path, map: ShardMap) -> Result<Self, Error> {
+    fn of(map: ShardMap, file: MapFile) -> Result<Self, Error> {
         let etcd = map.etcd.clone().map(Etcd::new).transpose()?;
         let (latest, is_confirmed) = (Mutex::new(Arc::new(map)), etcd.is_none().into());
-        let file = Mutex::new(etcd.is_none().then(|| file::mark(path)).flatten());
+        let file_mark = Mutex::new(etcd.is_none().then(|| file::mark(&file.path)).flatten());
         Ok(Self(Arc::new(Inner {
-            path: path.into(),
+            file,
             etcd,
             latest,
             is_confirmed,
             lag: Mutex::default(),
-            file,
+            file_mark,
         })))
     }
 
@@ -75,10 +76,11 @@ impl MapSource {
     /// must be this cluster's, and the later of the two is kept. It fails, and changes neither, if
     /// that would lose an edit of the file, or undo what etcd has of the shards and servers.
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
-        let own = ShardMap { etcd: Some(entry), ..ShardMap::load(path)? };
-        let source = Self::of(path, own.clone())?;
+        let file = MapFile::new(path);
+        let own = ShardMap { etcd: Some(entry), ..file.load()? };
+        let source = Self::of(own.clone(), file)?;
         let stored = source.edit_in_etcd(check_follows, |latest| check_unedited(&own, latest))?;
-        file::swap(path, |kept| {
+        source.0.file.swap(|kept| {
             if kept.version > stored.version || kept.is_foreign_to(&stored) {
                 return Err(invalid(format!(
                     "{} has just changed; run this again",
@@ -113,7 +115,7 @@ impl MapSource {
     }
 
     pub(crate) fn seen(&self) -> MapSeen {
-        MapSeen { version: self.version(), file: *self.0.file.lock() }
+        MapSeen { version: self.version(), file: *self.0.file_mark.lock() }
     }
 
     /// Fails if the map's file is behind a version that somebody had read before this call. They
@@ -121,7 +123,7 @@ impl MapSource {
     pub fn check_not_set_back(&self, seen_version: u64) -> Result<(), Error> {
         match self.0.etcd {
             Some(_) => Ok(()),
-            None => file::check_reaches(&ShardMap::load(&self.0.path)?, seen_version),
+            None => file::check_reaches(&self.0.file.load()?, seen_version),
         }
     }
 
@@ -133,35 +135,41 @@ impl MapSource {
     pub fn refresh(&self) -> Result<Arc<ShardMap>, Error> {
         match &self.0.etcd {
             Some(etcd) => {
-                self.learn_stored(&etcd.get()?)?;
+                self.ask(etcd)?;
                 self.keep_copy();
             }
-            None => self.learn(ShardMap::load(&self.0.path)?)?,
+            None => self.learn_copy(self.0.file.load()?)?,
         }
         Ok(self.latest())
     }
 
-    /// The way to etcd is each machine's own, and is not part of what is stored there.
-    fn learn(&self, map: ShardMap) -> Result<(), Error> {
+    /// The way to etcd stays as it was when this source was opened, whatever a file says.
+    fn learn_copy(&self, map: ShardMap) -> Result<(), Error> {
+        let etcd = self.0.etcd.as_ref().map(|etcd| etcd.entry().clone());
+        self.learn(&Arc::new(ShardMap { etcd, ..map }))
+    }
+
+    fn learn(&self, map: &Arc<ShardMap>) -> Result<(), Error> {
         let mut latest = self.0.latest.lock();
-        check_kin(&map, &latest)?;
+        check_kin(map, &latest)?;
         if map.version > latest.version {
-            let etcd = self.0.etcd.as_ref().map(|etcd| etcd.entry().clone());
-            *latest = Arc::new(ShardMap { etcd, ..map });
+            *latest = Arc::clone(map);
         }
         Ok(())
     }
 
-    /// Returns the map in etcd.
-    fn learn_stored(&self, stored: &Stored) -> Result<Option<ShardMap>, Error> {
-        let map =
-            stored.text.as_ref().map(|text| ShardMap::parse(text, "etcd's key")).transpose()?;
-        map.iter().try_for_each(|map| self.learn(map.clone()))?;
+    fn ask(&self, etcd: &Etcd) -> Result<Stored, Error> {
+        let stored = etcd.get(&self.latest())?;
+        self.learn_stored(&stored).map(|()| stored)
+    }
+
+    fn learn_stored(&self, stored: &Stored) -> Result<(), Error> {
+        stored.map().into_iter().try_for_each(|map| self.learn(map))?;
         let own = self.latest();
-        let agrees = map.as_ref().is_some_and(|map| is_same(map, &own));
+        let agrees = stored.map() == Some(&own);
         self.0.is_confirmed.fetch_or(agrees, Ordering::Release);
-        *self.0.lag.lock() = (!agrees).then(|| describe_lag(map.as_ref(), &own));
-        Ok(map)
+        *self.0.lag.lock() = (!agrees).then(|| describe_lag(stored.map().map(Arc::as_ref), &own));
+        Ok(())
     }
 
     /// Changes the map in one step, and raises its version unless `change` leaves it as it was.
@@ -179,7 +187,7 @@ impl MapSource {
             self.keep_copy();
         } else {
             let seen = self.latest();
-            self.learn(file::swap(&self.0.path, |before| {
+            self.learn_copy(self.0.file.swap(|before| {
                 check_kin(before, &seen)?;
                 file::check_reaches(before, seen.version)?;
                 if before.etcd.is_some() {
@@ -201,21 +209,21 @@ impl MapSource {
     ) -> Result<Arc<ShardMap>, Error> {
         let etcd = self.0.etcd.as_ref().expect("the map lives in etcd");
         for _ in 0..SWAPS_MAX {
-            let stored = etcd.get()?;
-            let (in_etcd, before) = (self.learn_stored(&stored)?, self.latest());
+            let stored = self.ask(etcd)?;
+            let (in_etcd, before) = (stored.map().map(Arc::as_ref), self.latest());
             if !self.is_confirmed() {
-                check_copy(&before, in_etcd.as_ref())?;
+                check_copy(&before, in_etcd)?;
             }
             let mut counted =
-                |map: &mut ShardMap| change(map).map(|()| count_relocations(map, in_etcd.as_ref()));
-            let mut after = ShardMap { etcd: None, ..changed(&before, &mut counted)? };
+                |map: &mut ShardMap| change(map).map(|()| count_relocations(map, in_etcd));
+            let mut after = changed(&before, &mut counted)?;
             // An etcd that was set back can reach this version by other changes. Those who follow
             // it take only a higher one.
-            let tied = in_etcd.filter(|map| map.version == after.version);
-            let is_stored = tied.as_ref() == Some(&after);
-            after.version += u64::from(tied.is_some() && !is_stored);
-            if is_stored || etcd.swap(&stored, &after.to_toml()?)? {
-                self.learn(after)?;
+            let is_tied = in_etcd.is_some_and(|it| it.version == after.version && *it != after);
+            after.version += u64::from(is_tied);
+            let after = Arc::new(after);
+            if etcd.swap(&stored, &after)? {
+                self.learn(&after)?;
                 return Ok(self.latest());
             }
         }
@@ -225,7 +233,7 @@ impl MapSource {
     /// A copy that cannot be kept only makes a start without etcd use an older one.
     fn keep_copy(&self) {
         let latest = self.latest();
-        let result = file::swap(&self.0.path, |kept| {
+        let result = self.0.file.swap(|kept| {
             let is_behind = kept.version < latest.version && kept.etcd == latest.etcd;
             Ok(if is_behind && !kept.is_foreign_to(&latest) { &latest } else { kept }.clone())
         });

@@ -13,7 +13,7 @@ use crate::{Error, MapSource};
 fn founded(nonce: u32) -> ShardMap {
     let server = ServerEntry::new("s0", ([10, 0, 0, 1], 1).into());
     let mut map = ShardMap { cluster: "own".into(), ..ShardMap::spread(vec![server], &["a"], 1) };
-    map.caches[0].epochs = Vec::from_iter(Epoch::default().next(nonce));
+    map.caches[0].epochs = Epoch::default().next(nonce).into_iter().collect();
     map
 }
 

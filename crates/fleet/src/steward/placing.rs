@@ -3,7 +3,9 @@
 
 use std::cmp::Reverse;
 
-use oncue_cache::{CacheEntry, MoveEntry, REPLICAS_MAX, ReplicaStatus, ServerState, ShardMap};
+use oncue_cache::{
+    CacheEntry, MoveEntry, REPLICAS_MAX, ReplicaStatus, Replicas, ServerState, ShardMap, ShardTable,
+};
 
 use super::memory::Memory;
 use super::plan::Deed;
@@ -31,7 +33,7 @@ struct Placer<'a> {
     survey: &'a Survey,
     deeds: &'a mut Vec<Deed>,
     /// By cache and shard, its servers once the moves under way are done.
-    shards: Vec<Vec<Vec<usize>>>,
+    shards: Vec<ShardTable<Replicas>>,
     /// For each server, its replicas of each rank by then.
     loads: Vec<[usize; REPLICAS_MAX]>,
     incoming: Vec<usize>,

@@ -53,11 +53,11 @@ impl RunningCluster {
         let map = ShardMap::load(map_path)?;
         let is_shaped = file.is_some_and(|file| file.servers.iter().any(|it| it.netns.is_some()));
         let placement = Placement { servers: map.servers.len() };
-        let ring: Vec<_> =
-            (0..placement.servers).map(|shard| placement.replicas(shard).to_vec()).collect();
+        let ring = (0..placement.servers).map(|shard| placement.replicas(shard).to_vec());
+        let shards = map.caches.iter().take(1).flat_map(|cache| &cache.shards);
         ensure!(
             placement.servers >= REPLICAS
-                && map.caches.first().is_some_and(|cache| cache.shards.starts_with(&ring)),
+                && shards.take(placement.servers).map(|it| it.to_vec()).eq(ring),
             "--cluster needs {REPLICAS} or more servers, with shard s of the first cache on \
              servers s, s + 1 and s + 2, as `oncue up` and `oncue config map` place them"
         );

@@ -156,7 +156,7 @@ impl Cluster {
     /// The cache for reads that only `server` can answer, wherever the shards go.
     pub(crate) fn cache_on(&self, server: usize) -> Cache {
         let mut map = self.map.clone();
-        map.caches[0].shards.fill(vec![server]);
+        map.caches[0].shards.iter_mut().for_each(|servers| *servers = vec![server].into());
         Cache::new(&map, CACHE).unwrap()
     }
 

@@ -1,21 +1,99 @@
-//! One key in etcd.
+//! The map in etcd: a snapshot in pieces and the changes since, behind one head.
+//!
+//! ```text
+//! KEY                          the head: the version, its snapshot, and the last change
+//! KEY/data/tag                 a hash of the head, to ask whether that has changed
+//! KEY/data/changes/VERSION     the change from that version to the next
+//! KEY/data/snapshots/ID/PIECE  the whole map, as of some version
+//! ```
+//!
+//! A version exists once a transaction has replaced the head. Followers watch only the head, so
+//! they are sent each change and no snapshot. `journal/map-in-etcd.md` has the reasons.
 
-#[cfg(feature = "etcd")]
-mod client;
+mod format;
+mod history;
+mod keys;
+mod read;
+mod write;
 
-#[cfg(not(feature = "etcd"))]
-#[path = "absent.rs"]
-mod client;
+use std::sync::Arc;
 
-pub(super) use client::Etcd;
+use oncue_cache::{EtcdEntry, ShardMap};
+use oncue_etcd::api::{self, Compare, CompareOp, Txn, TxnResponse};
+use parking_lot::Mutex;
 
-/// The key at one moment.
+use self::format::{Head, Version};
+use self::keys::Keys;
+use crate::{Error, invalid};
+
+pub(super) struct Etcd {
+    client: oncue_etcd::Etcd,
+    keys: Keys,
+    /// What etcd last showed. It only spares fetching that again.
+    known: Mutex<Stored>,
+}
+
+/// What etcd held at one moment.
+#[derive(Clone, Default)]
 pub(super) struct Stored {
-    /// `None` if the key does not exist.
-    pub(super) text: Option<String>,
-    /// The revision at which it was last written, or zero.
-    #[cfg(feature = "etcd")]
+    /// `None` if the head's key does not exist.
+    version: Option<Version>,
+    /// The head and its hash. `None` also if that key holds a whole map, which awaits conversion.
+    head: Option<(Head, String)>,
+    /// The tag did not match the head, so somebody has deleted keys that the head relies on.
+    lacks_data: bool,
+    /// The revision at which the head's key was last written, or zero.
     written_at: i64,
     /// A revision at which it was still so.
-    pub(super) seen_at: i64,
+    seen_at: i64,
+}
+
+impl Stored {
+    pub(super) fn map(&self) -> Option<&Arc<ShardMap>> {
+        self.version.as_ref().map(|version| &version.map)
+    }
+
+    /// The head, if a change can be added to what it names.
+    fn sound_head(&self) -> Option<&(Head, String)> {
+        self.head.as_ref().filter(|_| !self.lacks_data)
+    }
+}
+
+impl Etcd {
+    /// Checks the settings. It does not connect yet.
+    pub(super) fn new(entry: EtcdEntry) -> Result<Self, Error> {
+        let keys = Keys { head: entry.key.clone() };
+        let client = oncue_etcd::Etcd::new(entry).map_err(|error| invalid(error.to_string()))?;
+        Ok(Self { client, keys, known: Mutex::default() })
+    }
+
+    pub(super) fn entry(&self) -> &EtcdEntry {
+        self.client.entry()
+    }
+
+    /// The conditions under which the head is still the one that was written at this revision. An
+    /// etcd that was restored can reach a revision twice, so the tag must match too.
+    fn is_unchanged(&self, written_at: i64, head: Option<&(Head, String)>) -> Vec<Compare> {
+        let revision = Compare::mod_revision(&*self.keys.head, CompareOp::Equal, written_at);
+        let tag = head.map(|(_, tag)| Compare::value(self.keys.tag(), CompareOp::Equal, &**tag));
+        [revision].into_iter().chain(tag).collect()
+    }
+
+    fn transact(&self, txn: &Txn) -> Result<TxnResponse, Error> {
+        self.call(async |mut client| client.txn(txn.clone()).await)
+    }
+
+    fn call<Answer>(
+        &self,
+        request: impl AsyncFn(api::Client) -> Result<Answer, api::Error>,
+    ) -> Result<Answer, Error> {
+        self.client.call(request).map_err(|error| match error.to_string() {
+            text if text.contains("permission denied") => Error::Etcd(format!(
+                "{text}. The map needs its key, {key}, and the keys under that: `etcdctl role \
+                 grant-permission ROLE readwrite --prefix {key}/data/`, or `read` for a client",
+                key = self.keys.head
+            )),
+            text => Error::Etcd(text),
+        })
+    }
 }

@@ -106,6 +106,6 @@ fn a_shard_goes_on_when_a_stayer_dies_while_its_newcomer_is_filled() {
     });
     trial.cluster.reboot(stayer, Kept);
     trial.await_rest();
-    assert_eq!(trial.cluster.map.caches[0].shards[0], [0, 1, newcomer]);
+    assert_eq!(trial.cluster.map.caches[0].shards[0][..], [0, 1, newcomer]);
     trial.finish();
 }

@@ -1,0 +1,135 @@
+//! Storing the next version of the map.
+//!
+//! A snapshot's pieces are written first, where no reader looks, and one transaction then does the
+//! rest. So a writer may die at any step. Every step requires that the head is unchanged, and only
+//! a transaction that changes the head deletes pieces. So a head never names a missing piece, and
+//! what a dead or beaten writer has left goes with the next change.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use oncue_cache::ShardMap;
+use oncue_etcd::api::{Compare, CompareOp, DeleteOptions, Txn, TxnOp};
+
+use super::format::{FORMAT, Head, Snapshot, Version, hash};
+use super::history::History;
+use super::{Etcd, Stored};
+use crate::Error;
+
+/// etcd refuses a request of over 1.5 MiB, and holds up its other users while it takes a large one.
+const PIECE_BYTES: usize = 256 << 10;
+/// A larger change is stored only as a snapshot.
+pub(super) const CHANGE_BYTES_MAX: usize = 128 << 10;
+/// A snapshot is due after this many versions. The changes since the one before it are kept too, so
+/// a follower that is this far behind never needs a snapshot.
+const SNAPSHOT_VERSIONS: u64 = 128;
+
+impl Etcd {
+    /// Makes etcd hold `map`, unless it has changed since `before`. Returns whether it holds it.
+    pub(in crate::source) fn swap(
+        &self,
+        before: &Stored,
+        map: &Arc<ShardMap>,
+    ) -> Result<bool, Error> {
+        let head = before.sound_head().map(|(head, _)| head);
+        let (mut history, ended) = history_after(before);
+        if head.is_some() && before.map() == Some(map) && ended.is_none() {
+            return Ok(true);
+        }
+        before.head.iter().try_for_each(|(head, _)| head.check_writable())?;
+        map.check()?;
+        ended.inspect(|period| self.compact(period.since_revision));
+
+        let next = Version::of(map);
+        let earlier = before.version.as_ref().filter(|it| it.map.version < map.version);
+        let change = earlier.map(|it| (it.map.version, it.change_to(&next)));
+        let change = change.filter(|(_, bytes)| bytes.len() <= CHANGE_BYTES_MAX);
+        // The snapshot from which changes lead to the next version.
+        let base = head.filter(|it| change.is_some() || it.digest == next.digest);
+        let base = base.map(|head| &head.snapshot);
+
+        let mut conditions = self.is_unchanged(before.written_at, before.sound_head());
+        let (mut puts, mut deletions) = (Vec::new(), Vec::new());
+        let snapshot = match base {
+            Some(base) if map.version < base.version + SNAPSHOT_VERSIONS => base.clone(),
+            _ => {
+                let bytes = next.to_snapshot();
+                let Some(snapshot) = self.put_snapshot(map.version, &bytes, &mut conditions)?
+                else {
+                    return Ok(false);
+                };
+                history.written_bytes += bytes.len() as u64;
+                deletions.push(self.keys.changes(0..base.map_or(u64::MAX, |it| it.version)));
+                snapshot
+            }
+        };
+        deletions.extend(self.keys.other_snapshots(&snapshot.id));
+        if let (Some(_), Some((from, bytes))) = (base, &change) {
+            puts.push((self.keys.change(*from), bytes.clone()));
+        }
+
+        let change = change.map(|(_, bytes)| bytes).unwrap_or_default();
+        let (read_format, write_format, digest) = (FORMAT, FORMAT, next.digest);
+        let mut head =
+            Head { read_format, write_format, version: map.version, digest, snapshot, history };
+        head.history.written_bytes += (head.to_value(&change).len() + change.len()) as u64;
+        let value = head.to_value(&change);
+        puts.extend([(self.keys.tag(), hash(&value).into()), (self.keys.head.clone(), value)]);
+
+        let puts = puts.into_iter().map(|(key, value)| TxnOp::put(key, value, None));
+        let steps = Vec::from_iter(deletions.into_iter().map(delete).chain(puts));
+        Ok(self.transact(&Txn::new().when(conditions).and_then(steps))?.succeeded())
+    }
+
+    /// Returns `None` as soon as the conditions fail. It adds one, that the first piece is still
+    /// there: a head that is absent may have been written and deleted meanwhile.
+    fn put_snapshot(
+        &self,
+        version: u64,
+        bytes: &[u8],
+        conditions: &mut Vec<Compare>,
+    ) -> Result<Option<Snapshot>, Error> {
+        let (id, pieces) = (hash(bytes), bytes.len().div_ceil(PIECE_BYTES));
+        for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+            let key = self.keys.piece(&id, number);
+            let put = TxnOp::put(&*key, piece, None);
+            if !self.transact(&Txn::new().when(conditions.clone()).and_then([put]))?.succeeded() {
+                return Ok(None);
+            }
+            conditions.extend((number == 0).then(|| Compare::version(key, CompareOp::Greater, 0)));
+        }
+        Ok(Some(Snapshot { version, id, pieces }))
+    }
+
+    /// A change of the map matters more, so a failure is only logged.
+    fn compact(&self, revision: i64) {
+        let result =
+            self.client.call(async |mut client| match client.compact(revision, None).await {
+                Err(error) if error.to_string().contains("has been compacted") => Ok(()),
+                result => result.map(drop),
+            });
+        if let Err(error) = result {
+            tracing::warn!(
+                "cannot compact etcd's history ({error}); if that repeats, run etcd with \
+                 --auto-compaction-retention"
+            );
+        }
+    }
+}
+
+/// The period that the next head is in, and the one that ends with it, if any does.
+fn history_after(before: &Stored) -> (History, Option<History>) {
+    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let fresh = History::begin(before.seen_at, unix_seconds);
+    // Keys that were copied from another etcd name its revisions.
+    let current = before.head.as_ref().map(|(head, _)| head.history);
+    match current.filter(|it| it.since_revision < before.written_at) {
+        Some(current) if !current.gives_way_to(fresh) => (current, None),
+        ended => (fresh, ended),
+    }
+}
+
+fn delete(keys: Range<String>) -> TxnOp {
+    TxnOp::delete(keys.start, Some(DeleteOptions::new().with_range(keys.end)))
+}

@@ -1,0 +1,48 @@
+//! Takes the place of the `etcd` module in a build without that feature. No client can be made.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use oncue_cache::{EtcdEntry, ShardMap};
+
+use crate::{Error, invalid};
+
+pub(super) struct Etcd {
+    never: Infallible,
+}
+
+pub(super) struct Stored {
+    never: Infallible,
+}
+
+impl Stored {
+    pub(super) fn map(&self) -> Option<&Arc<ShardMap>> {
+        match self.never {}
+    }
+}
+
+impl Etcd {
+    pub(super) fn new(_: EtcdEntry) -> Result<Self, Error> {
+        Err(invalid("the map lives in etcd; build oncue-fleet with its `etcd` feature".into()))
+    }
+
+    pub(super) fn entry(&self) -> &EtcdEntry {
+        match self.never {}
+    }
+
+    pub(super) fn get(&self, _: &Arc<ShardMap>) -> Result<Stored, Error> {
+        match self.never {}
+    }
+
+    pub(super) fn swap(&self, _: &Stored, _: &Arc<ShardMap>) -> Result<bool, Error> {
+        match self.never {}
+    }
+
+    pub(super) fn watch(
+        &self,
+        _: Stored,
+        _: impl FnMut(&Stored) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        match self.never {}
+    }
+}
