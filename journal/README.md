@@ -48,6 +48,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
+- [map-in-etcd](map-in-etcd.md): a map for 1,000 servers, as a snapshot and changes.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
 - [names](names.md): finding services, hundreds of replicas, and when to believe that a host is gone.
 - [mistakes](mistakes.md): a wrong secret, a long deadline and a debug build, and how each says what it is.

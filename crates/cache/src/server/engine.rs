@@ -20,6 +20,7 @@ use super::holdings::{Holding, Order};
 use super::links::Links;
 use super::outlets::{Outlets, Queues};
 use super::shared::{Input, Shared};
+use super::slot::Slot;
 use super::turned_away::Bound;
 use super::wall_clock::WallClock;
 use super::workers::{Finished, Retired};
@@ -100,11 +101,11 @@ impl Engine {
                     replica.set_map_in_doubt(self.is_map_in_doubt);
                     replica.set_witnesses_awaited(self.awaits_witnesses);
                     self.outlets.publish(slot, Some(&replica), now);
-                    self.shared.slots[slot].rank.store(rank as u8, Ordering::Relaxed);
-                    self.replicas.join(slot, (self.shared.slots[slot].id, rank), *replica);
+                    self.shared.slot(slot).rank.store(rank as u8, Ordering::Relaxed);
+                    self.replicas.join(slot, (self.shared.slot(slot).id, rank), *replica);
                 }
                 Order::Leave { slot, done } => {
-                    self.shared.slots[slot].rank.store(NO_RANK, Ordering::Relaxed);
+                    self.shared.slot(slot).rank.store(NO_RANK, Ordering::Relaxed);
                     self.outlets.farewells.insert(slot, done);
                     self.outlets
                         .free(self.replicas.leave(slot).map(|it| Retired::Replica(it.into())));
@@ -154,7 +155,7 @@ impl Engine {
                 self.staged.truncate(STAGED_MAX - 1);
                 self.staged.push_front(payload);
             }
-            Input::Write { slot, answer, .. } if self.shared.slots[slot].awaits_founded_map() => {
+            Input::Write { slot, answer, .. } if self.awaits_founded_map(slot) => {
                 answer.answer(Answer::Refused(Refusal::Overloaded))
             }
             Input::Write { slot, header, payload, arrived_at, deadline, answer } => {
@@ -212,11 +213,15 @@ impl Engine {
                         false => replica.await_epoch(order),
                     };
                     // The operator looks next, and would act on a status from before the order.
-                    self.shared.slots[slot].status.store(Some(Arc::new(replica.status(now))));
+                    self.shared.slot(slot).status.store(Some(Arc::new(replica.status(now))));
                     answer.send(result)
                 });
             }
         }
+    }
+
+    fn awaits_founded_map(&self, slot: usize) -> bool {
+        self.shared.with_slot(slot, Slot::awaits_founded_map) == Some(true)
     }
 
     fn read_request(&mut self, payload: &[u8]) -> Result<WriteRequest, Refusal> {

@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, Settings, Table};
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 
-use super::ServerConfig;
 use super::disk::Disk;
 use super::fatal::exit;
+use super::map_saver::{MapSaver, Unsaved};
 use super::shared::Shared;
-use super::slot::{self, Slot};
+use super::slot;
 use crate::unique::unique;
-use crate::{Error, ShardMap};
+use crate::wire::Methods;
+use crate::{CacheEntry, Error, ShardMap};
 
 const REVIVAL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -22,6 +24,9 @@ const REVIVAL_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub(super) struct Holding {
     pub(super) slot: usize,
+    pub(super) shard_id: u64,
+    pub(super) cache: &'static str,
+    pub(super) shard: usize,
     pub(super) rank: usize,
     pub(super) member: Member,
     replicas: usize,
@@ -36,6 +41,11 @@ impl Holding {
     pub(super) fn inform(&self, replica: &mut Replica) {
         replica.handle_epoch(self.epoch);
         replica.handle_map(self.roster, self.wish);
+    }
+
+    /// A server that leaves a shard and comes back has another replica of it.
+    fn key(&self) -> (usize, u32) {
+        (self.slot, self.member.since)
     }
 
     /// Whether the server has a part in the shard, or is about to.
@@ -65,57 +75,68 @@ pub(super) enum Order {
     EndDoubt,
 }
 
-/// A cache that was added since the server started has no slots, and is left out.
-pub(super) fn holdings(map: &ShardMap, server: &str, shared: &Shared) -> Vec<Holding> {
-    let Ok(index) = map.server_index(server) else { return Vec::new() };
-    let mut holdings = Vec::new();
-    for cache in &map.caches {
-        for (shard, servers) in cache.shards.iter().enumerate() {
-            let coming = cache.moves.get(&shard).filter(|entry| entry.to == index);
-            let held = servers.iter().position(|&other| other == index);
-            let Some(rank) = held.or(coming.map(|entry| entry.rank)) else { continue };
-            let Some(slot) = shared.find(map.shard_id(cache, shard)) else { continue };
-            let (roster, wish) = (map.roster(cache, shard), map.wish(cache, shard));
-            let member = wish.filter(|_| held.is_none()).map_or(roster.members[rank], |it| it.to);
-            let (replicas, epoch) = (servers.len(), cache.epoch(shard));
-            let limits = Limits::default();
-            holdings.push(Holding { slot, rank, member, replicas, limits, roster, wish, epoch });
-        }
-    }
+/// Each shard of the map.
+pub(super) fn all_shards(map: &ShardMap) -> impl Iterator<Item = (&CacheEntry, usize)> {
+    map.caches.iter().flat_map(|cache| (0..cache.shards.len()).map(move |shard| (cache, shard)))
+}
+
+/// What the map gives to this server, of these shards. A cache that was added since the server
+/// started is left out.
+pub(super) fn holdings<'a>(
+    map: &ShardMap,
+    shards: impl Iterator<Item = (&'a CacheEntry, usize)>,
+    shared: &Shared,
+) -> Vec<Holding> {
+    let Ok(index) = map.server_index(&shared.name) else { return Vec::new() };
+    let holding = |(cache, shard): (&CacheEntry, usize)| {
+        let servers = &cache.shards[shard];
+        let coming = cache.moves.get(&shard).filter(|entry| entry.to == index);
+        let held = servers.iter().position(|&other| other == index);
+        let rank = held.or(coming.map(|entry| entry.rank))?;
+        let (shard_id, roster, wish) =
+            (map.shard_id(cache, shard), map.roster(cache, shard), map.wish(cache, shard));
+        Some(Holding {
+            slot: shared.find(shard_id)?,
+            shard_id,
+            cache: Methods::of(&cache.name).service,
+            shard,
+            rank,
+            member: wish.filter(|_| held.is_none()).map_or(roster.members[rank], |it| it.to),
+            replicas: servers.len(),
+            limits: Limits::default(),
+            roster,
+            wish,
+            epoch: cache.epoch(shard),
+        })
+    };
+    let holdings = Vec::from_iter(shards.filter_map(holding));
     let limits = Limits::shared_by(holdings.len());
     holdings.into_iter().map(|holding| Holding { limits, ..holding }).collect()
 }
 
 /// Whether the map has this server in a founded shard of a cache that it did not start with.
-fn lacks_a_cache(map: &ShardMap, server: &str, shared: &Shared) -> bool {
-    let Ok(index) = map.server_index(server) else { return false };
-    map.caches.iter().any(|cache| {
-        cache.shards.iter().enumerate().any(|(shard, servers)| {
-            let is_owed = servers.contains(&index) && cache.epoch(shard).number > 0;
-            is_owed && shared.find(map.shard_id(cache, shard)).is_none()
-        })
+fn lacks_a_cache(map: &ShardMap, shared: &Shared) -> bool {
+    let Ok(index) = map.server_index(&shared.name) else { return false };
+    let mut added = map.caches.iter().filter(|cache| shared.find(map.shard_id(cache, 0)).is_none());
+    added.any(|cache| {
+        let mut shards = cache.shards.iter().zip(&cache.epochs);
+        shards.any(|(servers, epoch)| servers.contains(&index) && epoch.number > 0)
     })
 }
 
 /// Reads a replica from the disk, which may have nothing of it.
-fn load(disk: &Disk, slot: &Slot, holding: Holding) -> Result<Order, Error> {
-    let Holding { rank, replicas, member, roster, limits, .. } = holding;
+fn load(disk: &Disk, holding: Holding) -> Result<Order, Error> {
+    let Holding { shard_id, rank, replicas, member, roster, limits, .. } = holding;
     let initial = Table::new(rand::random());
     let settings = Settings { rank, replicas, member, roster, initial, limits };
-    let replica = Replica::new(disk.recover(slot.id, settings)?, unique(), crate::now());
+    let replica = Replica::new(disk.recover(shard_id, settings)?, unique(), crate::now());
     Ok(Order::Join(holding, Box::new(replica)))
 }
 
 /// Reads all the replicas of a start at once.
-pub(super) fn load_all(
-    disk: &Disk,
-    shared: &Shared,
-    held: &[Holding],
-    order: &Sender<Order>,
-) -> Result<(), Error> {
+pub(super) fn load_all(disk: &Disk, held: &[Holding], order: &Sender<Order>) -> Result<(), Error> {
     std::thread::scope(|scope| {
-        let load = |holding: Holding| load(disk, &shared.slots[holding.slot], holding);
-        let loading: Vec<_> = held.iter().map(|&it| scope.spawn(move || load(it))).collect();
+        let loading: Vec<_> = held.iter().map(|&it| scope.spawn(move || load(disk, it))).collect();
         loading.into_iter().try_for_each(|thread| {
             let loaded = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             loaded.map(|join| drop(order.send(join)))
@@ -128,80 +149,98 @@ pub(super) struct Keeper {
     pub(super) shared: Arc<Shared>,
     pub(super) disk: Arc<Disk>,
     pub(super) orders: Sender<Order>,
-    /// What the engine runs.
+    pub(super) saver: Arc<MapSaver>,
+    /// What [`Shared::map`] gives to this server.
+    pub(super) wanted: Vec<Holding>,
+    /// What the engine runs. After an error that may be less.
     pub(super) held: Vec<Holding>,
-    /// The map in use, while the folder has no copy of it, and whether etcd has confirmed it.
-    pub(super) unkept: Option<(ShardMap, bool)>,
 }
 
 impl Keeper {
     /// After an error it may be called again, with this map or a later one.
-    pub(super) fn follow(&mut self, config: &ServerConfig, map: &ShardMap) -> Result<(), Error> {
-        let shared = Arc::clone(&self.shared);
-        let wanted = holdings(map, &config.name, &shared);
-        let change = self.disk.plan(&config.name, map, &shared.slots, &wanted)?;
-        shared.directory.store(Arc::new(slot::directory(map)));
-        for cache in &map.caches {
-            for shard in 0..cache.shards.len() {
-                if let Some(slot) = shared.find(map.shard_id(cache, shard)) {
-                    shared.slots[slot].in_map.store(Arc::new(map.latest(cache, shard)));
-                }
-            }
+    pub(super) fn follow(&mut self, map: &ShardMap) -> Result<(), Error> {
+        let (shared, before) = (Arc::clone(&self.shared), self.shared.map.load_full());
+        map.check_since(Some(&before))?;
+        let wanted = self.holdings_in(map, &before);
+        let unsaved = self.saver.unsaved();
+        let last_change = unsaved.as_ref().map(|it| &it.change);
+        let change = self.disk.plan(&shared.name, map, &wanted, last_change)?;
+        if map.servers != before.servers {
+            shared.directory.store(Arc::new(slot::directory(map)));
         }
-        let is_in = |list: &[Holding], one: &Holding| {
-            list.iter().any(|other| (other.slot, other.member) == (one.slot, one.member))
-        };
-        let (done, all_done) = mpsc::channel();
-        // One that is placed anew may be the same member, and starts again.
-        let leaves = |held: &mut Holding| {
-            !is_in(&wanted, held) || change.departures.contains(&shared.slots[held.slot].id)
-        };
-        for Holding { slot, .. } in self.held.extract_if(.., leaves) {
-            drop(self.orders.send(Order::Leave { slot, done: done.clone() }));
+        let map = Arc::new(map.clone());
+        shared.map.store(Arc::clone(&map));
+        self.wanted = wanted;
+        let coming = self.release_departing(&change.departures);
+
+        let needs_restart = lacks_a_cache(&map, &shared);
+        let is_urgent = needs_restart
+            || !(coming.is_empty() && change.departures.is_empty())
+            || shared.is_map_in_doubt.load(Ordering::Acquire);
+        let unsaved = Unsaved { map, is_confirmed: true, change };
+        match is_urgent {
+            true => self.saver.save_now(unsaved)?,
+            false => self.saver.save_soon(unsaved),
         }
-        let (staying, coming): (Vec<_>, Vec<_>) =
-            wanted.into_iter().partition(|holding| is_in(&self.held, holding));
-        self.held.clone_from(&staying);
-        self.order(Order::Heed(staying));
-        drop(done);
-        // Nothing is ever sent: this waits until every sender is dropped.
-        let _ = all_done.recv();
-        // A copy that the start had no room for holds nothing up.
-        self.unkept = match self.disk.keep_map(map, true) {
-            Ok(()) => None,
-            Err(error) if self.disk.has_carried_out(&change) => {
-                tracing::warn!("cannot keep a copy of the map, and will keep trying: {error}");
-                Some((map.clone(), true))
-            }
-            Err(error) => return Err(error),
-        };
-        self.disk.carry_out(change)?;
         for holding in coming {
-            self.order(load(&self.disk, &shared.slots[holding.slot], holding)?);
+            self.order(load(&self.disk, holding)?);
             self.held.push(holding);
         }
-        shared.needs_restart.store(lacks_a_cache(map, &config.name, &shared), Ordering::Release);
+        shared.needs_restart.store(needs_restart, Ordering::Release);
         self.order(Order::EndDoubt);
         Ok(())
     }
 
-    /// It cannot be left to the next [`Keeper::follow`], since none comes while etcd is down.
-    fn retry_copy(&mut self) {
-        self.unkept.take_if(|(map, is_confirmed)| self.disk.keep_map(map, *is_confirmed).is_ok());
+    /// It looks only at the shards that the server had, and at those that have changed.
+    fn holdings_in(&self, map: &ShardMap, before: &ShardMap) -> Vec<Holding> {
+        let shards = map.caches.iter().flat_map(|cache| {
+            let mut shards = map.changed_shards(cache, before);
+            shards
+                .extend(self.wanted.iter().filter(|it| it.cache == cache.name).map(|it| it.shard));
+            shards.into_iter().map(move |shard| (cache, shard))
+        });
+        holdings(map, shards, &self.shared)
+    }
+
+    /// Tells the replicas that stay what the map says, and stops the others. Returns those that are
+    /// wanted and do not run.
+    fn release_departing(&mut self, departures: &[u64]) -> Vec<Holding> {
+        let members = |list: &[Holding]| FxHashSet::from_iter(list.iter().map(Holding::key));
+        let wanted = members(&self.wanted);
+        // One that is placed anew may be the same member, and starts again.
+        let leaves =
+            |it: &mut Holding| !wanted.contains(&it.key()) || departures.contains(&it.shard_id);
+        let leaving = Vec::from_iter(self.held.extract_if(.., leaves));
+        self.shared.keep_slots(self.wanted.iter().chain(&leaving).map(|it| it.slot));
+        let (done, all_done) = mpsc::channel();
+        for &Holding { slot, .. } in &leaving {
+            drop(self.orders.send(Order::Leave { slot, done: done.clone() }));
+        }
+        let held = members(&self.held);
+        let (staying, coming) = self.wanted.iter().partition(|it| held.contains(&it.key()));
+        self.held = staying;
+        self.order(Order::Heed(self.held.clone()));
+        drop(done);
+        // Nothing is ever sent: this waits until every sender is dropped.
+        let _ = all_done.recv();
+        if !leaving.is_empty() {
+            self.shared.keep_slots(self.wanted.iter().map(|it| it.slot));
+        }
+        coming
     }
 
     /// Starts each replica that has panicked again from the disk. To its shard that is a process
     /// that has restarted with its proof.
     pub(super) fn revive(&self) -> Result<(), Error> {
         for &holding in &self.held {
-            let slot = &self.shared.slots[holding.slot];
+            let slot = self.shared.slot(holding.slot);
             if slot.is_held() && slot.status.load().is_none() {
                 tracing::error!("{}/{} has panicked, and is loaded again", slot.cache, slot.shard);
                 let (done, all_done) = mpsc::channel();
                 self.order(Order::Leave { slot: holding.slot, done });
                 let _ = all_done.recv();
                 if !self.shared.is_stopping() {
-                    self.order(load(&self.disk, slot, holding)?);
+                    self.order(load(&self.disk, holding)?);
                 }
             }
         }
@@ -215,14 +254,13 @@ impl Keeper {
     }
 }
 
-/// The thread that does [`Keeper::revive`] and [`Keeper::retry_copy`]. A server that cannot load a
-/// replica would not have started, so it does not go on either.
+/// The thread that does [`Keeper::revive`]. A server that cannot load a replica would not have
+/// started, so it does not go on either.
 pub(super) fn watch_for_panics(shared: &Shared, keeper: &Mutex<Keeper>) {
     while !shared.is_stopping() {
         if let Err(error) = keeper.lock().revive() {
             exit(&format!("cannot load a replica that has panicked ({error})"));
         }
-        keeper.lock().retry_copy();
         std::thread::park_timeout(REVIVAL_INTERVAL);
     }
 }
@@ -234,7 +272,7 @@ mod tests {
     use oncue_testing::wait_until;
 
     use super::*;
-    use crate::{Cache, Server, ServerEntry, Write};
+    use crate::{Cache, Server, ServerConfig, ServerEntry, Write};
 
     #[test]
     fn a_replica_that_panics_starts_again_from_its_disk() {

@@ -104,7 +104,7 @@ impl Housekeeper {
             (asked.first_index, asked.times) = (first_index, 0);
         }
         let slot = self.shared.find(shard_id);
-        if slot.is_some_and(|it| self.shared.slots[it].is_saving_snapshot.load(Ordering::Relaxed)) {
+        if slot.is_some_and(|it| self.shared.slot(it).is_saving_snapshot.load(Ordering::Relaxed)) {
             asked.busy_at = now;
         } else if is_new || now >= asked.busy_at + ASKING_INTERVAL {
             (asked.times, asked.busy_at) = (asked.times.saturating_add(1), now);

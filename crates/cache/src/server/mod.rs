@@ -16,7 +16,7 @@
 //! | module | its job |
 //! |---|---|
 //! | `services` | the handlers, on the polling cores |
-//! | `shared`, `slot` | the engine's inbox, and what it publishes of each shard |
+//! | `shared`, `slot`, `slots` | the engine's inbox, and what it publishes of each shard |
 //! | `driver` | which thread takes the engine's next turn |
 //! | `engine`, `resident` | one turn of all the replicas, and of each |
 //! | `answers` | waking the handlers that wait for the engine |
@@ -26,6 +26,7 @@
 //! | `scrubber`, `pruner` | finding and mending damage on the disk; deleting needless copies |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
+//! | `map_saver` | keeping the data folder's copy of the map |
 //! | `witness` | learning from other servers, and telling them, that a shard has moved on |
 //! | `status`, `turned_away` | what an operator is told |
 
@@ -42,6 +43,7 @@ mod housekeeper;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod links;
+mod map_saver;
 mod outlets;
 mod pruner;
 mod reservation;
@@ -49,6 +51,7 @@ mod scrubber;
 mod services;
 mod shared;
 mod slot;
+mod slots;
 mod status;
 mod turned_away;
 mod wall_clock;
@@ -72,9 +75,10 @@ pub use scrubber::ScrubStats;
 
 use self::disk::Disk;
 use self::engine::Engine;
-use self::holdings::{Keeper, holdings, load_all};
+use self::holdings::{Keeper, all_shards, holdings, load_all};
 use self::housekeeper::Housekeeper;
 use self::links::Links;
+use self::map_saver::{MapSaver, Unsaved};
 use self::outlets::Queues;
 use self::scrubber::Scrubber;
 use self::shared::Shared;
@@ -108,22 +112,22 @@ impl Server {
         config.map.check()?;
         let own_server = config.map.servers[config.map.server_index(&config.name)?].id();
         let shared = Shared::new(&config.map, &config.name);
-        let held = holdings(&config.map, &config.name, &shared);
+        let held = holdings(&config.map, all_shards(&config.map), &shared);
+        shared.keep_slots(held.iter().map(|holding| holding.slot));
         for peer in &config.map.servers {
             if held.iter().any(|holding| holding.involves(peer.id())) {
                 client.shard(&[peer.address])?;
             }
         }
         let disk = Arc::new(Disk::open(&config)?);
-        let change = disk.plan(&config.name, &config.map, &shared.slots, &held)?;
+        let change = disk.plan(&config.name, &config.map, &held, None)?;
         let had_kept_map = disk.has_last_map_from_etcd();
-        let is_kept = disk.keep_map_if_room(&config.map, had_kept_map, &change)?;
-        let unkept = (!is_kept).then(|| (config.map.clone(), had_kept_map));
-        disk.carry_out(change)?;
+        let first = Unsaved { map: shared.map.load_full(), is_confirmed: had_kept_map, change };
+        let saver = Arc::new(MapSaver::start_with(Arc::clone(&disk), first)?);
         disk.keep_owner();
         disk.remove_drafts()?;
         let (order, orders) = mpsc::channel();
-        load_all(&disk, &shared, &held, &order)?;
+        load_all(&disk, &held, &order)?;
         if !config.allows_huge_pages {
             turn_huge_pages_off();
         }
@@ -148,8 +152,9 @@ impl Server {
             shared: Arc::clone(&shared),
             disk: Arc::clone(&disk),
             orders: order,
+            saver: Arc::clone(&saver),
+            wanted: held.clone(),
             held,
-            unkept,
         };
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
         let [flusher, snapshotter, tidier] = [worker.clone(), worker.clone(), worker];
@@ -169,6 +174,8 @@ impl Server {
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
         server.spawn("store-space", move || housekeeper.run())?;
         server.spawn("store-revive", move || holdings::watch_for_panics(&watcher, &keeper))?;
+        let shared = Arc::clone(&server.shared);
+        server.spawn("store-map", move || saver.run(&shared))?;
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
         server.spawn("store-roll-call", move || witness::call_roll(&asker, &client, wait))?;
         Ok(server)
@@ -193,15 +200,15 @@ impl Server {
     }
 
     /// Takes a later map: takes up the replicas that are moving here, and sets aside those that
-    /// have moved away. It blocks while it uses the disk. A new cache, or a new address of its own,
-    /// needs a restart. After an error it goes on as it was, and may be called again.
+    /// have moved away. Only then does it wait for the disk: otherwise the [kept map](Self::kept_map)
+    /// follows within about a second. A new cache, or a new address of its own, needs a restart.
+    /// After an error it goes on as it was, and may be called again.
     ///
     /// If the map lives in etcd, `map` must be one that etcd has confirmed in this life of the
     /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server takes
     /// part in no recovery election.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
-        map.check()?;
-        exit_on_panic("following the map", || self.keeper.lock().follow(&self.config, map))
+        exit_on_panic("following the map", || self.keeper.lock().follow(map))
     }
 
     /// Where a server keeps the last map that it used.
@@ -228,13 +235,15 @@ impl Server {
     pub fn is_ready(&self) -> bool {
         // A cache that is added can be founded only once all its servers have restarted.
         let is_founded = |slot: &Slot| slot.latest().epoch.number > 0;
-        let is_cluster_new = self.shared.slots.iter().all(|it| it.in_map.load().epoch.number == 0);
+        let map = self.shared.map.load();
+        let caches = self.shared.caches().iter().filter_map(|(_, name)| map.cache(name).ok());
+        let is_cluster_new = caches.flat_map(|cache| &cache.epochs).all(|epoch| epoch.number == 0);
         let awaited = self.shared.held_slots().filter(|slot| is_cluster_new || is_founded(slot));
         let mut members = awaited.filter(|slot| status::is_member(slot));
         !self.may_lack_replicas()
             && !self.needs_restart()
             && self.has_disk_room()
-            && members.all(|slot| status::is_ready(&self.shared, slot))
+            && members.all(|slot| status::is_ready(&self.shared, &slot))
     }
 
     /// Whether the map that it [follows](Self::follow) counts on it for a cache that the one it
@@ -251,7 +260,7 @@ impl Server {
     /// Whether it waits for etcd, and has reason to think that its copy of the map is old.
     pub fn may_lack_replicas(&self) -> bool {
         self.shared.is_map_in_doubt.load(Ordering::Acquire)
-            && (!self.had_kept_map || self.shared.held_slots().any(status::is_ruled_out))
+            && (!self.had_kept_map || self.shared.held_slots().any(|it| status::is_ruled_out(&it)))
     }
 
     /// Gives the lead of its shards to other servers for good, as a server should before it stops.

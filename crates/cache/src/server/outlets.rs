@@ -16,6 +16,7 @@ use super::answers::{Ushers, Waiter};
 use super::holdings::Order;
 use super::links::Links;
 use super::shared::Shared;
+use super::slot::Slot;
 use super::turned_away::Bound;
 use super::workers::{Finished, Retired};
 
@@ -32,8 +33,8 @@ pub(super) struct Queues {
 }
 
 /// What has been published of one replica.
-#[derive(Default)]
 struct Published {
+    slot: Arc<Slot>,
     /// The position and the lineage of its view.
     shown: Option<(u64, (Epoch, u32))>,
     status_at: Time,
@@ -105,7 +106,12 @@ impl Surroundings for Outlets {
     }
 
     fn publish(&mut self, index: usize, replica: Option<&Replica>, now: Time) {
-        let slot = &self.shared.slots[index];
+        let published = self.published.entry(index).or_insert_with(|| Published {
+            slot: self.shared.slot(index),
+            shown: None,
+            status_at: Time::ZERO,
+        });
+        let slot = &published.slot;
         let room_bytes = replica.and_then(Replica::room_in_line_bytes).unwrap_or(usize::MAX);
         if slot.room_in_line_bytes.load(Ordering::Relaxed) != room_bytes {
             slot.room_in_line_bytes.store(room_bytes, Ordering::Relaxed);
@@ -114,9 +120,10 @@ impl Surroundings for Outlets {
             slot.readable_until_ns.store(0, Ordering::Release);
             slot.leader.store(NO_RANK, Ordering::Relaxed);
             slot.status.store(None);
-            return self.free_table_of(slot.view.swap(None));
+            let view = slot.view.swap(None);
+            return self.free_table_of(view);
         };
-        let (published, mut retired) = (self.published.entry(index).or_default(), None);
+        let mut retired = None;
         let shown = Some((replica.progress().position, replica.lineage()));
         if published.shown != shown
             && let Some(view) = replica.view()
@@ -144,7 +151,7 @@ impl Surroundings for Outlets {
     }
 
     fn save_snapshot(&mut self, slot: usize, snapshot: Box<Snapshot>) {
-        self.shared.slots[slot].is_saving_snapshot.store(true, Ordering::Relaxed);
+        self.shared.slot(slot).is_saving_snapshot.store(true, Ordering::Relaxed);
         drop(self.queues.snapshots.send((slot, snapshot)));
     }
 

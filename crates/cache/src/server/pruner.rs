@@ -24,8 +24,8 @@ pub(super) fn prune(shared: &Shared, disk: &Disk, client: &Client) {
     let client = client.with_timeout(CALL_TIME);
     let copies = disk.copies_of_leavers().into_iter();
     for (path, shard_id) in copies.take_while(|_| !shared.is_stopping()) {
-        let Some(slot) = shared.find(shard_id).map(|slot| &shared.slots[slot]) else { continue };
-        if Export::end_of(&path).is_some_and(|end| is_held_by_all(shared, slot, end, &client)) {
+        let Some(slot) = shared.find(shard_id).map(|slot| shared.slot(slot)) else { continue };
+        if Export::end_of(&path).is_some_and(|end| is_held_by_all(shared, &slot, end, &client)) {
             let shown = path.display();
             match std::fs::remove_dir_all(&path) {
                 Ok(()) => tracing::info!("its shard has all of {shown}, so that is deleted"),

@@ -80,7 +80,7 @@ impl Scrubber {
     /// damaged ones, and so that it is small, since no flush is made while it is copied.
     fn mend_log(&self) -> io::Result<()> {
         for (slot, shard_id) in self.held() {
-            let applied = self.shared.slots[slot].status.load().as_ref().map_or(0, |it| it.applied);
+            let applied = self.shared.slot(slot).status.load().as_ref().map_or(0, |it| it.applied);
             let first = || self.disk.log.first_index(shard_id);
             self.save_snapshot(slot, || first().is_none_or(|first| first > applied))?;
         }
@@ -92,7 +92,7 @@ impl Scrubber {
         // The engine is gone only when the server is stopping.
         drop(self.orders.send(Order::SaveSnapshot { slot }));
         self.shared.wake_engine();
-        while !is_done() && self.shared.slots[slot].is_readable() {
+        while !is_done() && self.shared.slot(slot).is_readable() {
             self.sleep(POLL_INTERVAL)?;
         }
         Ok(())
@@ -100,8 +100,7 @@ impl Scrubber {
 
     /// Each replica's slot, and its shard's id.
     fn held(&self) -> impl Iterator<Item = (usize, u64)> {
-        let slots = self.shared.slots.iter().enumerate();
-        slots.filter(|(_, slot)| slot.is_held()).map(|(index, slot)| (index, slot.id))
+        self.shared.held_slots().map(|slot| (slot.index, slot.id))
     }
 
     /// Fails if the server stops first. Not with `Interrupted`, which readers take as "try again".

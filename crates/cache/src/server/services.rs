@@ -30,7 +30,7 @@ const STAGED_BYTES_MAX: usize = 4096;
 pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<ReadHook>) -> Service {
     let methods = Methods::of(cache);
     let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
-    let first_slot = shared.slots.iter().take_while(|slot| slot.cache != cache).count();
+    let &(first_slot, _) = shared.caches().iter().find(|it| it.1 == cache).expect("the map has it");
     let [for_batch, for_large] = [(); 2].map(|()| {
         let (shared, hook) = (Arc::clone(shared), hook.clone());
         move |context: &Context, request: &[u8]| {
@@ -46,7 +46,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         .handle_async(methods.write, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
             ask_engine(&for_write, payload, &|slot, header, payload, answer| {
-                if !for_write.slots[slot].admits(payload.len()) {
+                if for_write.with_slot(slot, |it| it.admits(payload.len())) == Some(false) {
                     for_write.turned_away.add(Bound::Shed, 1);
                     return Err(Refusal::Shed);
                 }
@@ -170,9 +170,20 @@ fn read(
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
     let index = first_slot + request.shard.get() as usize;
-    let slot = shared.slots.get(index);
-    let slot = slot.filter(|slot| slot.id == request.shard_id.get()).ok_or_else(not_here)?;
+    let answer = shared.with_slot(index, |slot| read_slot(shared, slot, (get, keys), respond));
+    answer.unwrap_or_else(|| Err(not_here()))
+}
 
+#[inline]
+fn read_slot(
+    shared: &Shared,
+    slot: &Slot,
+    (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
+    respond: impl FnOnce(&Slot, &View) -> Buffer,
+) -> Result<Buffer, Failure> {
+    if slot.id != request.shard_id.get() {
+        return Err(not_here());
+    }
     // In this order: a view is published before the time that allows it to be read.
     let (readable, view) = (slot.is_readable(), slot.view.load());
     let is_overdue = |view: &View| matches!(keys, [key] if view.is_overdue(key, crate::now));
@@ -181,7 +192,7 @@ fn read(
     let Some(view) = view.filter(|_| holds == Holds::Yes) else {
         if holds != Holds::NotYet {
             if let Some(span) = view.and_then(|view| get.doubted_span(view)) {
-                pass_on_doubt(shared, index, span);
+                pass_on_doubt(shared, slot, span);
             }
             return Err(other_history());
         }
@@ -203,8 +214,8 @@ fn read(
 
 /// Or the reader would be answered once the replica has forgotten that entry.
 #[cold]
-fn pass_on_doubt(shared: &Shared, slot: usize, span: u32) {
-    let last = &shared.slots[slot].doubted_span;
+fn pass_on_doubt(shared: &Shared, slot: &Slot, span: u32) {
+    let (last, slot) = (&slot.doubted_span, slot.index);
     if last.load(Ordering::Relaxed) != span && shared.submit(Input::Doubt { slot, span }).is_ok() {
         last.store(span, Ordering::Relaxed);
     }
@@ -234,8 +245,9 @@ fn ask_engine(
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
     let submitted = header.and_then(|header| {
         let slot = shared.find(header.shard_id.get());
-        let slot =
-            slot.filter(|&slot| !shared.slots[slot].was_never_here()).ok_or_else(not_here)?;
+        let may_be_here =
+            |&slot: &usize| shared.with_slot(slot, Slot::was_never_here) == Some(false);
+        let slot = slot.filter(may_be_here).ok_or_else(not_here)?;
         match input(slot, header, payload, waiter) {
             Ok(input) => shared.submit(input).map(|()| (slot, header.known, None)),
             Err(refusal) => Ok((slot, header.known, Some(refusal))),
@@ -253,9 +265,9 @@ fn ask_engine(
         }
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
-            response.extend(whereabouts(&shared, &shared.slots[slot], known));
+            response.extend(whereabouts(&shared, &shared.slot(slot), known));
         } else if matches!(answer, Answer::Done(..)) && known.founding == 0 {
-            response.extend(encode(&shared.slots[slot].latest().epoch.founding));
+            response.extend(encode(&shared.slot(slot).latest().epoch.founding));
         }
         add_notice(&mut response, notice);
         Ok(response.into())
@@ -264,7 +276,7 @@ fn ask_engine(
 
 async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {
     let (shard_id, order, is_chosen) = decode(&request).map_err(malformed)?;
-    let slot = shared.find(shard_id).filter(|&slot| shared.slots[slot].is_held());
+    let slot = shared.find(shard_id).filter(|&slot| shared.slot(slot).is_held());
     let (answer, receiver) = oneshot::channel();
     shared.submit(Input::NewEpoch {
         slot: slot.ok_or_else(not_here)?,

@@ -1,6 +1,5 @@
 //! What a server's threads and the host's cores share. A core never waits for any of it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::Poll;
@@ -19,7 +18,8 @@ use super::disk::Verdict;
 use super::driver::Driver;
 use super::engine::Engine;
 use super::reservation::Reservation;
-use super::slot::{Directory, Slot, directory};
+use super::slot::{Directory, directory};
+use super::slots::Slots;
 use super::turned_away::{Bound, TurnedAway};
 use crate::ShardMap;
 
@@ -28,7 +28,7 @@ const INBOX_BYTES_MAX: usize = 64 << 20;
 /// A fuller inbox is left to the engine's own thread.
 const VISITED_BYTES_MAX: usize = 32 << 10;
 
-/// What the host's cores hand to the engine. A slot is an index into [`Shared::slots`].
+/// What the host's cores hand to the engine. A slot is an index for [`Shared::slot`].
 pub(super) enum Input {
     Frame {
         payload: Buffer,
@@ -85,9 +85,9 @@ impl Input {
 pub(super) struct Shared {
     pub(super) cluster: String,
     pub(super) name: String,
-    /// For every shard of the map, in its order. So they stay put as replicas come and go.
-    pub(super) slots: Vec<Slot>,
-    by_id: BTreeMap<u64, usize>,
+    pub(super) slots: Slots,
+    /// The last map that the server has followed.
+    pub(super) map: ArcSwap<ShardMap>,
     pub(super) directory: ArcSwap<Directory>,
     pub(super) stopping: AtomicBool,
     pub(super) is_handing_over: AtomicBool,
@@ -112,15 +112,11 @@ pub(super) struct Shared {
 
 impl Shared {
     pub(super) fn new(map: &ShardMap, name: &str) -> Arc<Self> {
-        let mut slots = Vec::new();
-        for cache in &map.caches {
-            slots.extend((0..cache.shards.len()).map(|shard| Slot::new(map, cache, shard, name)));
-        }
         Arc::new(Self {
             cluster: map.cluster.clone(),
             name: name.into(),
-            by_id: slots.iter().enumerate().map(|(index, slot)| (slot.id, index)).collect(),
-            slots,
+            slots: Slots::new(map),
+            map: ArcSwap::from_pointee(map.clone()),
             directory: ArcSwap::from_pointee(directory(map)),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),
@@ -137,14 +133,6 @@ impl Shared {
             inbox: ArrayQueue::new(INBOX_INPUTS_MAX),
             inbox_bytes: AtomicUsize::new(0),
         })
-    }
-
-    pub(super) fn find(&self, shard_id: u64) -> Option<usize> {
-        self.by_id.get(&shard_id).copied()
-    }
-
-    pub(super) fn held_slots(&self) -> impl Iterator<Item = &Slot> {
-        self.slots.iter().filter(|slot| slot.is_held())
     }
 
     pub(super) fn is_stopping(&self) -> bool {

@@ -1,4 +1,4 @@
-//! What the host's cores know of each shard in the map, whether or not this server holds it.
+//! What the host's cores know of a shard.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use crossbeam_utils::CachePadded;
 use oncue_store::wire::NO_RANK;
 use oncue_store::{Epoch, Latest, Roster, Status, View, WRITE_WEIGHT_BYTES};
 
-use crate::wire::{Methods, Whereabouts};
+use crate::wire::Whereabouts;
 use crate::{CacheEntry, ServerEntry, ShardMap};
 
 /// The map's servers, by the ids that rosters use.
@@ -21,9 +21,12 @@ pub(super) fn directory(map: &ShardMap) -> Directory {
 
 /// One shard, and this server's replica of it as the engine last published that.
 pub(super) struct Slot {
+    pub(super) index: usize,
     pub(super) id: u64,
     pub(super) cache: &'static str,
     pub(super) shard: usize,
+    /// How many shards its cache has.
+    shards: usize,
     pub(super) replicas: usize,
     /// The map put it on other servers when this one started, and that map is the only one.
     is_foreign: bool,
@@ -46,14 +49,23 @@ pub(super) struct Slot {
 }
 
 impl Slot {
-    pub(super) fn new(map: &ShardMap, cache: &CacheEntry, shard: usize, server: &str) -> Self {
+    /// `map` is the one that the server started with.
+    pub(super) fn new(
+        index: usize,
+        map: &ShardMap,
+        (cache, name): (&CacheEntry, &'static str),
+        shard: usize,
+        server: &str,
+    ) -> Self {
         let newcomer = cache.moves.get(&shard).map(|entry| &entry.to);
         let mut holders = cache.shards[shard].iter().chain(newcomer);
         Self {
             is_foreign: map.etcd.is_none() && holders.all(|&it| map.servers[it].name != server),
+            index,
             id: map.shard_id(cache, shard),
-            cache: Methods::of(&cache.name).service,
+            cache: name,
             shard,
+            shards: cache.shards.len(),
             replicas: cache.shards[shard].len(),
             in_map: ArcSwap::from_pointee(map.latest(cache, shard)),
             rank: AtomicU8::new(NO_RANK),
@@ -65,6 +77,16 @@ impl Slot {
             is_saving_snapshot: AtomicBool::new(false),
             chunks_written: AtomicU64::new(0),
             status: ArcSwapOption::empty(),
+        }
+    }
+
+    /// Takes what a later map says of the shard, if it has this shard.
+    pub(super) fn follow(&self, map: &ShardMap) {
+        let cache = map.cache(self.cache).ok().filter(|it| it.shards.len() == self.shards);
+        if let Some(latest) = cache.map(|cache| map.latest(cache, self.shard))
+            && latest != **self.in_map.load()
+        {
+            self.in_map.store(Arc::new(latest));
         }
     }
 

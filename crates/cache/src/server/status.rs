@@ -29,13 +29,13 @@ const SNAPSHOTS_BEHIND: &str = "its snapshots are behind, and its disk takes no 
     catch up; if that is often so, write less, or give it a faster disk or more CPU";
 
 pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
-    let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, slot)).collect();
+    let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, &slot)).collect();
     statuses.sort_by(|one, other| (&one.cache, one.shard).cmp(&(&other.cache, other.shard)));
     statuses
 }
 
 pub(super) fn nameplate(shared: &Shared, map_seen: Option<MapSeen>) -> Nameplate {
-    let first_shards = shared.slots.iter().filter(|slot| slot.shard == 0);
+    let first_shards = shared.caches().iter().map(|&(first, _)| shared.slot(first));
     let epochs = first_shards.map(|slot| (slot.cache.into(), slot.latest().epoch)).collect();
     Nameplate { cluster: shared.cluster.clone(), server: shared.name.clone(), epochs, map_seen }
 }

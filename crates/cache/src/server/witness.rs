@@ -28,7 +28,7 @@ pub(super) fn compare(
     theirs: Vec<(u64, Latest)>,
 ) -> Result<Vec<(u64, Latest)>, Failure> {
     let is_foreign = |&(shard_id, latest): &(u64, Latest)| {
-        let own = shared.find(shard_id).map(|slot| shared.slots[slot].latest());
+        let own = shared.find(shard_id).map(|slot| shared.slot(slot).latest());
         own.is_some_and(|own| own.epoch.is_foreign_to(latest.epoch))
     };
     if theirs.iter().any(is_foreign) {
@@ -37,7 +37,7 @@ pub(super) fn compare(
     let mut news = Vec::new();
     for (shard_id, latest) in theirs {
         let Some(slot) = shared.find(shard_id) else { continue };
-        let own = shared.slots[slot].latest();
+        let own = shared.slot(slot).latest();
         if latest.is_news_to(own) {
             shared.submit(Input::Latest { slot, latest })?;
         }

@@ -67,7 +67,7 @@ impl Worker {
                 bytes += entry_bytes(&more);
                 saves.extend(more);
             }
-            let by_id = saves.iter().map(|(slot, save)| (self.shared.slots[*slot].id, save));
+            let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))
                 || !self.insist(|| self.disk.log.write(by_id.clone()))
@@ -107,9 +107,9 @@ impl Worker {
     /// It keeps its share of a crowded CPU, since writes and catching up both wait for it.
     pub(super) fn write_snapshots(self, queue: &Receiver<(usize, Box<Snapshot>)>) {
         while let Ok((slot, snapshot)) = queue.recv() {
-            let Slot { id, chunks_written, is_saving_snapshot, .. } = &self.shared.slots[slot];
+            let Slot { id, chunks_written, is_saving_snapshot, .. } = &*self.shared.slot(slot);
             let is_urgent = || {
-                self.shared.disk_verdict.load().is_urgent || !self.shared.slots[slot].is_readable()
+                self.shared.disk_verdict.load().is_urgent || !self.shared.slot(slot).is_readable()
             };
             let working_since = Cell::new(Instant::now());
             let is_called_off = || {

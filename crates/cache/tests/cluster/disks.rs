@@ -302,3 +302,24 @@ fn imported_keys_reach_an_empty_disk_like_any_others_and_can_be_deleted() {
     cluster.start_all();
     assert_eq!(get(&cluster.session_at(0, &session), "k"), None);
 }
+
+/// A folder in the copy's place keeps it from being written.
+#[test]
+fn a_map_that_is_not_yet_saved_holds_up_no_later_one_and_no_restart() {
+    let mut cluster = Cluster::new(1, 1);
+    let (saved, copy) = (cluster.map.clone(), oncue_cache::Server::kept_map(&cluster.folder(0)));
+    let has = |map: &_| oncue_cache::ShardMap::load(&copy).is_ok_and(|kept| kept == *map);
+    wait_until("it has saved the first", || has(&saved));
+    std::fs::remove_file(&copy).unwrap();
+    std::fs::create_dir(&copy).unwrap();
+    cluster.publish();
+    let refusal = cluster.server(0).follow(&saved).unwrap_err().to_string();
+    assert!(refusal.contains("has been used with version"), "{refusal}");
+
+    cluster.stop_process(0);
+    std::fs::remove_dir(&copy).unwrap();
+    cluster.map = saved;
+    cluster.start_all();
+    cluster.publish();
+    wait_until("it saves the next", || has(&cluster.map));
+}

@@ -4,13 +4,12 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use oncue_store::{Member, Roster, decode, decode_record, encode};
+use oncue_store::{Epoch, Member, Roster, decode, decode_record, encode};
 use serde::{Deserialize, Serialize};
 
 use super::MAP_FILE;
 use super::format::{self, FORMAT};
-use crate::server::holdings::Holding;
-use crate::server::slot::Slot;
+use crate::server::holdings::{Holding, all_shards};
 use crate::{Error, ServerConfig, ShardMap};
 
 /// Checks that a folder is in a format that this release reads.
@@ -75,9 +74,8 @@ struct ReplicaIdentity {
 }
 
 impl Identity {
-    pub(super) fn new(server: &str, map: &ShardMap, slots: &[Slot], holdings: &[Holding]) -> Self {
-        let identify = |&Holding { slot, rank, member, roster, .. }: &Holding| {
-            let Slot { id: shard_id, cache, shard, .. } = slots[slot];
+    pub(super) fn new(server: &str, map: &ShardMap, holdings: &[Holding]) -> Self {
+        let identify = |&Holding { shard_id, cache, shard, rank, member, roster, .. }: &Holding| {
             ReplicaIdentity { shard_id, cache: cache.into(), shard, rank, member, roster }
         };
         let replicas = holdings.iter().map(identify).collect();
@@ -110,6 +108,18 @@ impl Identity {
             _ => Err("was written by another release; run that one".into()),
         };
         departures.map_err(|problem| Error::Invalid(format!("{} {problem}", folder.display())))
+    }
+
+    /// The id of each shard that the folder holds or is about to, with its epoch in the map.
+    pub(super) fn epochs(&self, saved: Option<&[u8]>, map: &ShardMap) -> BTreeMap<u64, Epoch> {
+        let Some(Ok(saved)) = saved.map(decode_record::<Self>) else {
+            // An imported folder has no identity yet, and may hold any shard.
+            let in_map = |(cache, shard)| (map.shard_id(cache, shard), cache.epoch(shard));
+            return all_shards(map).map(in_map).collect();
+        };
+        let in_map =
+            |it: &ReplicaIdentity| Some((it.shard_id, map.cache(&it.cache).ok()?.epoch(it.shard)));
+        self.replicas.iter().chain(&saved.replicas).filter_map(in_map).collect()
     }
 
     fn departures_since(

@@ -47,7 +47,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use oncue_store::{Promises, Recovery, Settings, Snapshot};
+use oncue_store::{Epoch, Promises, Recovery, Settings, Snapshot};
 
 pub(super) use self::budget::{Sizes, Verdict};
 pub use self::export::{Export, read_set_aside};
@@ -60,7 +60,6 @@ pub(super) use self::purge::COPIES;
 use self::stamp::Stamp;
 use super::ServerConfig;
 use super::holdings::Holding;
-use super::slot::Slot;
 use super::status::OTHER_FOUNDING;
 use crate::{Error, ShardMap};
 
@@ -89,6 +88,8 @@ pub(super) struct Disk {
     /// The shards that should have a snapshot on the disk.
     with_snapshots: parking_lot::Mutex<BTreeSet<u64>>,
     log_was_damaged: bool,
+    /// What [`MAP_FILE`] holds, if that is a map. A large one is slow to parse.
+    kept_map: parking_lot::Mutex<Option<ShardMap>>,
     setting_aside: parking_lot::Mutex<()>,
     /// The folder itself, locked. It is the last field, so it is held until the log is closed.
     lock: File,
@@ -147,6 +148,7 @@ impl Disk {
         Ok(Self {
             log,
             is_proved,
+            kept_map: ShardMap::load(&folder.join(MAP_FILE)).ok().into(),
             folder,
             owner,
             reserve_bytes,
@@ -164,29 +166,28 @@ impl Disk {
         self.stamp.lock().save(self.log.flushes())
     }
 
-    /// Checks that the folder may be used with `map`, and changes nothing.
+    /// Checks that the folder may be used with `map`, and changes nothing. An earlier change that
+    /// is `unsaved` counts as carried out.
     pub(super) fn plan(
         &self,
         server: &str,
         map: &ShardMap,
-        slots: &[Slot],
         holdings: &[Holding],
+        unsaved: Option<&Change>,
     ) -> Result<Change, Error> {
-        let identity = Identity::new(server, map, slots, holdings);
+        let identity = Identity::new(server, map, holdings);
         let is_blank = |shard_id| {
             self.log.promises(shard_id).is_none_or(|promises| promises.epoch().number == 0)
                 && self.log.first_index(shard_id).is_none()
                 && !self.snapshot_path(shard_id).exists()
         };
-        let saved = self.log.identity();
+        let saved = unsaved.map(|it| it.identity.to_bytes()).or_else(|| self.log.identity());
         let departures = identity.check(saved.as_deref(), map, &self.folder, is_blank)?;
-        // Every shard is looked at, since the map of another founding could also send one away.
-        let is_foreign = |slot: &Slot| {
-            let in_map = map.cache(slot.cache).map(|cache| cache.epoch(slot.shard));
-            let promises = self.log.promises(slot.id).unwrap_or_default();
-            in_map.is_ok_and(|epoch| epoch.is_foreign_to(promises.epoch()))
+        // Those that leave count too, since the map of another founding could also send one away.
+        let is_foreign = |(shard_id, epoch): (u64, Epoch)| {
+            epoch.is_foreign_to(self.log.promises(shard_id).unwrap_or_default().epoch())
         };
-        if slots.iter().any(is_foreign) {
+        if identity.epochs(saved.as_deref(), map).into_iter().any(is_foreign) {
             return Err(Error::Invalid(format!("in {}, {OTHER_FOUNDING}", self.folder.display())));
         }
         Ok(Change { identity, departures })
@@ -195,7 +196,7 @@ impl Disk {
     /// Whether the kept map came from etcd, and the disk has provably not gone back since. It is
     /// then the last that this server used.
     pub(super) fn has_last_map_from_etcd(&self) -> bool {
-        let has_copy = ShardMap::load(&self.folder.join(MAP_FILE)).is_ok();
+        let has_copy = self.kept_map.lock().is_some();
         self.is_proved && has_copy && self.folder.join(CONFIRMED_FILE).exists()
     }
 
@@ -207,8 +208,10 @@ impl Disk {
         if !is_from_etcd && mark.exists() {
             fs::remove_file(&mark).map_err(Error::at(&mark))?;
         }
-        if !ShardMap::load(&copy).is_ok_and(|kept| kept == *map) {
+        let mut kept = self.kept_map.lock();
+        if kept.as_ref() != Some(map) {
             map.save(&copy)?;
+            *kept = Some(map.clone());
         }
         if is_from_etcd && !mark.exists() {
             // Without it, the next start only waits for etcd before it says that it is ready.
@@ -249,8 +252,8 @@ impl Disk {
 
     /// No departing replica may be running. A crash between two steps leaves the rest for the next
     /// start.
-    pub(super) fn carry_out(&self, change: Change) -> Result<(), Error> {
-        for shard_id in change.departures {
+    pub(super) fn carry_out(&self, change: &Change) -> Result<(), Error> {
+        for &shard_id in &change.departures {
             let path = self.snapshot_path(shard_id);
             if path.exists() || self.log.first_index(shard_id).is_some() {
                 self.set_replica_aside(shard_id, true).map_err(Error::at(&self.folder))?;

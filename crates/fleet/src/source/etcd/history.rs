@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A period ends once the map's writers have stored this much, which takes some 20,000 changes.
+/// A period ends once the map's writers have stored this much, which takes thousands of changes.
 const PERIOD_BYTES: u64 = 32 << 20;
 /// The names of services fill etcd too, and nobody counts their bytes. So a period also ends after
 /// this time, if it has had this many revisions. A wrong clock therefore cannot end one by itself.

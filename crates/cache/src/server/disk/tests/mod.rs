@@ -399,7 +399,7 @@ fn a_log_of_another_format_is_left_alone_though_its_stamp_is_lost() {
 }
 
 fn identity_of(server: &str) -> Vec<u8> {
-    Identity::new(server, &map(), &[], &[]).to_bytes()
+    Identity::new(server, &map(), &[]).to_bytes()
 }
 
 #[test]
@@ -590,8 +590,8 @@ fn a_leavers_snapshot_does_not_come_back_after_a_power_cut() {
     let _mount = Mount::new(&image, folder.0.path());
     let (disk, snapshot) = (folder.open(), Snapshot::first(Table::new(0), Epoch::FIRST));
     snapshots::write(&disk.snapshot_path(SHARD), SHARD, snapshot, || false).unwrap();
-    let identity = Identity::new("s0", &map(), &[], &[]);
-    disk.carry_out(Change { identity, departures: vec![SHARD] }).unwrap();
+    let identity = Identity::new("s0", &map(), &[]);
+    disk.carry_out(&Change { identity, departures: vec![SHARD] }).unwrap();
     fs::copy(image, &copy).unwrap();
     let _mount = Mount::new(&copy, after_cut.0.path());
     let disk = after_cut.open();

@@ -1,0 +1,142 @@
+//! Finding a shard's slot. The server keeps slots only for the shards that it holds.
+//!
+//! Every shard of the map that the server started with has an index, which never changes. So an
+//! input that waits for the engine while replicas come and go cannot reach another shard's replica.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+
+use super::shared::Shared;
+use super::slot::Slot;
+use crate::ShardMap;
+use crate::wire::Methods;
+
+pub(super) struct Slots {
+    first_map: ShardMap,
+    /// For each cache of that map, the index of its first shard, and its name.
+    caches: Vec<(usize, &'static str)>,
+    /// By the shard's id, which is a hash, and is all that a write or a peer names it by.
+    indices: FxHashMap<u64, usize>,
+    /// By index.
+    kept: ArcSwap<FxHashMap<usize, Arc<Slot>>>,
+}
+
+impl Slots {
+    pub(super) fn new(map: &ShardMap) -> Self {
+        let (mut caches, mut ids) = (Vec::new(), Vec::new());
+        for cache in &map.caches {
+            caches.push((ids.len(), Methods::of(&cache.name).service));
+            ids.extend((0..cache.shards.len()).map(|shard| map.shard_id(cache, shard)));
+        }
+        let indices = ids.into_iter().zip(0..).collect();
+        Self { first_map: map.clone(), caches, indices, kept: ArcSwap::default() }
+    }
+}
+
+impl Shared {
+    /// The index of a shard.
+    pub(super) fn find(&self, shard_id: u64) -> Option<usize> {
+        self.slots.indices.get(&shard_id).copied()
+    }
+
+    /// For each cache that the server started with, the index of its first shard, and its name.
+    pub(super) fn caches(&self) -> &[(usize, &'static str)] {
+        &self.slots.caches
+    }
+
+    /// The slot of any shard. If the server does not hold the shard, one is made from the map for
+    /// this caller alone, so nothing that is stored in it lasts.
+    pub(super) fn slot(&self, index: usize) -> Arc<Slot> {
+        let kept = self.slots.kept.load().get(&index).cloned();
+        kept.unwrap_or_else(|| self.make_slot(index).expect("a shard has this index"))
+    }
+
+    /// The same for the path of a call, since it writes to no memory that cores share. It returns
+    /// `None` if no shard has this index.
+    #[inline]
+    pub(super) fn with_slot<T>(&self, index: usize, work: impl FnOnce(&Slot) -> T) -> Option<T> {
+        let kept = self.slots.kept.load();
+        let made;
+        Some(work(match kept.get(&index) {
+            Some(slot) => slot,
+            None => {
+                made = self.make_slot(index)?;
+                &made
+            }
+        }))
+    }
+
+    /// In the map's order.
+    pub(super) fn held_slots(&self) -> impl Iterator<Item = Arc<Slot>> + use<> {
+        let kept = self.slots.kept.load();
+        kept.values().filter(|slot| slot.is_held()).cloned().sorted_by_key(|slot| slot.index)
+    }
+
+    /// Keeps the slots with these indices and no others, and gives each what the map now says.
+    pub(super) fn keep_slots(&self, indices: impl Iterator<Item = usize>) {
+        let map = self.map.load();
+        let keep = |index| {
+            let slot = self.slot(index);
+            slot.follow(&map);
+            (index, slot)
+        };
+        self.slots.kept.store(Arc::new(indices.map(keep).collect()));
+    }
+
+    #[cold]
+    fn make_slot(&self, index: usize) -> Option<Arc<Slot>> {
+        let Slots { first_map, caches, .. } = &self.slots;
+        let (&(first, name), cache) =
+            caches.iter().zip(&first_map.caches).rfind(|it| it.0.0 <= index)?;
+        let shard = Some(index - first).filter(|&shard| shard < cache.shards.len())?;
+        let slot = Slot::new(index, first_map, (cache, name), shard, &self.name);
+        slot.follow(&self.map.load());
+        Some(Arc::new(slot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue::{Config, Host};
+    use oncue_testing::wait_until;
+
+    use super::*;
+    use crate::{MoveEntry, Server, ServerConfig, ServerEntry};
+
+    #[test]
+    fn a_server_keeps_slots_only_for_its_own_shards_and_still_knows_of_the_others() {
+        let (folder, memory) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let hosts = [(); 6].map(|()| Host::bind(Config::new(([127, 0, 0, 1], 0).into())).unwrap());
+        let entry = |number: usize| ServerEntry::new(format!("s{number}"), hosts[number].address());
+        let mut map = ShardMap::spread((0..6).map(entry).collect(), &["a", "b"], 6);
+        let config = ServerConfig::new(map.clone(), "s0", folder.path().join("s0"));
+        let config = ServerConfig { memory_dir: memory.path().into(), ..config };
+        let [own, ..] = hosts;
+        let host = own.start().unwrap();
+        let server = Server::start(config, host.client()).unwrap();
+        let kept = || Vec::from_iter(server.shared.slots.kept.load().keys().copied().sorted());
+        assert_eq!(kept(), [0, 4, 5, 6, 10, 11]);
+
+        map.caches[1].moves.insert(1, MoveEntry { rank: 0, to: 0, is_called_off: false });
+        let mut roster = map.roster(&map.caches[0], 0);
+        roster.version = 1;
+        (roster.members[0].server, roster.members[0].since) = (map.servers[3].id(), 1);
+        map.record(0, 0, roster);
+        server.follow(&map).unwrap();
+        assert_eq!(kept(), [4, 5, 6, 7, 10, 11]);
+        wait_until("it runs those", || server.shared.held_slots().map(|it| it.index).eq(kept()));
+
+        map.caches[1].rosters.entry(2).or_default().version = 7;
+        server.follow(&map).unwrap();
+        let roster_of = |cache: usize, shard| {
+            let index = server.shared.find(map.shard_id(&map.caches[cache], shard));
+            server.shared.slot(index.unwrap()).roster()
+        };
+        assert_eq!((roster_of(0, 0), roster_of(1, 2).version), (roster, 7));
+        assert!(server.shared.with_slot(12, |_| ()).is_none());
+    }
+}

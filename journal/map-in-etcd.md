@@ -1,0 +1,59 @@
+# The map of a large fleet
+
+## The problem
+
+`67ca83f` kept the map as TOML in one key. With 1,000 servers and four caches that is 1.9 MB, and etcd refuses a request of over 1.5 MiB.
+With one cache, each change sent the servers 530 MB, and so did each renewal of their watches, every 30 s. Nothing compacted etcd, so about 3,200 changes filled it.
+With four caches a change cost a server 347 ms of CPU and a gateway 177. They parsed the map three times or more, and a server rewrote a slot for each of the fleet's 40,000 shards.
+
+The aim is under 5 KB and 2 ms for each follower, with no ceiling below 10,000 servers. The options below were weighed on paper, and only the chosen ones were built.
+
+## What etcd holds
+
+| option | verdict |
+|---|---|
+| Compress the one key | It moves the ceiling, and every follower is still sent everything. |
+| A key for each shard | etcd allows 128 operations in a transaction, so bootstrapping, or a batch of moves, would not be atomic. |
+| Snapshot and changes, with a watch on the prefix | Every follower would be sent every snapshot. |
+| The same, with a watch on a head that holds only a version | Each change would cost etcd a read from every follower. |
+| **The same, with the last change inside the head** | Chosen. One event brings the whole change. It is written twice, once for those who catch up later. |
+| Keep small maps in the one key, as before | An etcd role of `67ca83f` would go on working, until a repair made the map too large. A refusal at the upgrade is the kinder failure. |
+
+**Versions are named by a hash of their contents.** An etcd that is restored can reach a number twice, and a change that is applied to the wrong map would make one that nobody wrote.
+So each change names the hashes that it leads from and to. Only writers, and processes that start, compute one. Random names would do for a running follower,
+but then a process that starts could not tell that its file is current, and a power cut would have the whole fleet fetch the snapshot.
+The rules about old maps see a whole map, as they did before, and were not changed.
+
+**An idle follower must still notice an etcd that has silently been replaced.** It asks in one transaction whether the head's revision and a tag, the hash of the head, are as it knows them.
+The revision alone can be reached twice. Comparing the head's value would send the last change back to etcd every 30 s.
+
+**The values are JSON, and gzip above 1 KB.** postcard cannot pass over a new field. Protocol buffers would need a second set of types, which every new field would have to be added to.
+A change carries the map without its servers and rows, so new settings need no code. A release that passes over a field would erase it with its next change, so the head says which format it takes to write, as well as to read.
+Such a release also leaves the field out of its own files. Once it is upgraded, its copy therefore differs from etcd's at the same version, so store a new field only when every process knows it.
+
+**Conversion is an ordinary write** of a snapshot, which a steward makes at its first check of etcd. Readers never convert, or a new `oncue cluster status` would cut off a fleet that is still running the old release.
+
+## Compaction
+
+etcd compacts all keys or none. Leaving it to the operator is what filled etcd. Compacting every five minutes, as Kubernetes does, takes history from etcd's other users for no need of ours.
+So a period ends after 32 MiB of our own writes, and the period before it is then compacted. Names write to etcd too, so a period also ends after a week, if it has 100,000 revisions.
+
+## In memory
+
+Cloning the map took an allocation for each shard. Changing it in place would avoid that only while nobody else holds it, and the stewards, the threads that write files and the polling cores all do.
+Handing followers a list of changes would alter `MapSource::follow`, which every user calls.
+So the rows are in chunks of 64 that clones share. Each follower keeps the last map that it took, and finds the differences by comparing pointers. That also works when it skips versions.
+Persistent vectors from a library lack `Vec`'s methods, which would have broken more programs.
+
+Removing a server renumbers the others in every row. The change only names the server, but a follower copies all the rows. So a row holds its three servers inline.
+The list of servers is still a plain `Vec`, so a change costs time in proportion to the servers, and not to the shards.
+
+**A server keeps slots only for the shards that it holds.** For any other it makes a slot from the map when it is asked. Reusing indices would have kept the lookup an array access,
+but an input that waited for the engine could then reach another shard's replica. A call now takes one more `ArcSwap` load and a hash lookup, and a write no longer searches a tree of all the fleet's shards.
+An index from ids to shards remains, since a write names its shard only by its id.
+
+## Files
+
+Two threads rewrite the map's file and `last.toml`. After each save they rest for twenty times as long as it took, up to a second.
+The folder's record of the map's version must never be ahead of `last.toml`, or a restart without etcd would refuse the only map that it has. So the same thread writes both, in that order.
+A change that brings or takes a replica still waits for both, since an earlier map would then not fit the folder.
