@@ -6,14 +6,14 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use oncue_cache::ShardMap;
+use oncue_etcd::Backoff;
 
 use super::etcd::Etcd;
 use super::{MapSource, file};
 use crate::Error;
 
 const FILE_POLL: Duration = Duration::from_millis(250);
-/// On average. It varies, so that a fleet does not return to etcd all at once.
-const RETRY_WAIT: Duration = Duration::from_secs(1);
+const FILE_RETRY: Duration = Duration::from_secs(1);
 
 struct Follower<Take> {
     source: MapSource,
@@ -42,15 +42,16 @@ impl MapSource {
             copier,
         };
         crate::spawn("map-follower", move || {
+            let mut backoff = Backoff::default();
             loop {
-                let Err(error) = match &source.0.etcd {
-                    Some(etcd) => follower.follow_etcd(etcd),
-                    None => follower.follow_file(),
+                let (Err(error), wait) = match &source.0.etcd {
+                    Some(etcd) => (follower.follow_etcd(etcd, &mut backoff), backoff.next_wait()),
+                    None => (follower.follow_file(), FILE_RETRY),
                 };
                 if !std::mem::replace(&mut follower.is_troubled, true) {
                     tracing::warn!("cannot follow the shard map, and will keep trying: {error}");
                 }
-                sleep(RETRY_WAIT.mul_f64(rand::random_range(0.5..1.5)));
+                sleep(wait);
             }
         })
     }
@@ -101,7 +102,11 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
         }
     }
 
-    fn follow_etcd(&mut self, etcd: &Etcd) -> Result<std::convert::Infallible, Error> {
+    fn follow_etcd(
+        &mut self,
+        etcd: &Etcd,
+        backoff: &mut Backoff,
+    ) -> Result<std::convert::Infallible, Error> {
         // Each watch starts from a new reading. Another etcd may have taken the address during the
         // last, without a word, and a revision of the one before would mean nothing to it.
         loop {
@@ -110,6 +115,8 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
             etcd.watch(stored, |stored| {
                 self.source.learn_stored(stored).and_then(|()| self.hand_over())
             })?;
+            // Not before, since an etcd that is overloaded may answer a read and drop the watch.
+            backoff.reset();
         }
     }
 }
