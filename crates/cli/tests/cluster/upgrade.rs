@@ -133,7 +133,7 @@ fn a_cluster_of_format_11_finishes_its_move() {
     assert!(released.text("map.toml").contains("[caches.moves.0]"));
     released.check_upgrade(|cluster| {
         let map = || ShardMap::load(Path::new(&cluster.map)).unwrap();
-        wait_until("the shard has moved", || map().caches[0].shards[0] == [3, 1, 2]);
+        wait_until("the shard has moved", || map().caches[0].shards[0][..] == [3, 1, 2]);
     });
 }
 
