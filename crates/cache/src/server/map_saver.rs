@@ -2,7 +2,8 @@
 //!
 //! Writing a large map takes far longer than following a change of it, so a thread does that. After
 //! a crash the server may then start with a slightly earlier map, as if it had never been sent the
-//! last ones. That would not do once a replica has come or gone, so those changes wait for the disk.
+//! last ones. That would not do once a replica has come or gone, so such a change is saved
+//! at once.
 
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};

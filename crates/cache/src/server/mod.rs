@@ -33,6 +33,7 @@
 mod answers;
 #[cfg(test)]
 pub(crate) mod children;
+mod commit_watch;
 mod config;
 pub(crate) mod disk;
 mod driver;
@@ -200,9 +201,9 @@ impl Server {
     }
 
     /// Takes a later map: takes up the replicas that are moving here, and sets aside those that
-    /// have moved away. Only then does it wait for the disk: otherwise the [kept map](Self::kept_map)
-    /// follows within about a second. A new cache, or a new address of its own, needs a restart.
-    /// After an error it goes on as it was, and may be called again.
+    /// have moved away. Only then does it wait for the disk. Otherwise the
+    /// [kept map](Self::kept_map) follows within about a second. A new cache, or a new address of
+    /// its own, needs a restart. After an error it goes on as it was, and may be called again.
     ///
     /// If the map lives in etcd, `map` must be one that etcd has confirmed in this life of the
     /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server takes
@@ -243,6 +244,7 @@ impl Server {
         !self.may_lack_replicas()
             && !self.needs_restart()
             && self.has_disk_room()
+            && self.stalled_shards().next().is_none()
             && members.all(|slot| status::is_ready(&self.shared, &slot))
     }
 

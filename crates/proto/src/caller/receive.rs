@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::attempt::Attempt;
+use super::path_mtu::Verdict;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
@@ -17,6 +18,9 @@ const LARGE_RESPONSE_BYTES: usize = 64 << 10;
 impl<T> Caller<T> {
     pub(super) fn receive(&mut self, now: Time, datagram: &[u8]) -> Option<()> {
         let (header, mut frames) = wire::open(datagram, Direction::ToCaller)?;
+        if !self.settings.versions.contains(header.version) {
+            return None;
+        }
         // Our incarnation is a nonce: whoever echoes it has heard from this very session.
         let key = self.sessions.find(header.caller).filter(|_| header.server != 0)?;
         let session = &mut self.sessions[key];
@@ -24,6 +28,7 @@ impl<T> Caller<T> {
             // Anything else answers a first contact, and may be a recording from an earlier life.
             frames.find(|(frame, _)| *frame == Frame::Reset {})?;
             session.route.note_heard();
+            session.route.version.store(header.version, Relaxed);
             self.on_reset(now, key);
             return Some(());
         }
@@ -34,6 +39,8 @@ impl<T> Caller<T> {
         (session.heard_at, session.unanswered_grant_at) = (now, Time::NEVER);
         session.route.note_heard();
         if !session.is_bound() {
+            session.header.version = header.version;
+            session.route.version.store(header.version, Relaxed);
             session.route.lanes.store(header.own_lane.max(1), Relaxed);
             self.bind(key, header.server);
         }
@@ -42,11 +49,17 @@ impl<T> Caller<T> {
                 self.on_reset(now, key);
                 return Some(());
             }
-            self.on_session_frame(now, key, frame);
+            self.on_session_frame(now, key, frame, datagram.len());
             let attempts = &self.sessions[key].attempts;
             if let Some(attempt) = frame.attempt().and_then(|number| attempts.get(number)) {
                 self.on_frame(now, attempt, frame, bytes);
             }
+        }
+        let session = &mut self.sessions[key];
+        let lost = session.lost();
+        session.mtu.note_lost(now, lost);
+        if session.mtu.owes_probe(now) {
+            self.sessions.ready.join(key);
         }
         self.release_parked(now, key);
         self.release_throttled(now, key);
@@ -54,7 +67,7 @@ impl<T> Caller<T> {
     }
 
     /// Takes what a frame says of the server and the path, even if its attempt has been given up.
-    fn on_session_frame(&mut self, now: Time, key: usize, frame: Frame) {
+    fn on_session_frame(&mut self, now: Time, key: usize, frame: Frame, datagram_bytes: usize) {
         let session = &mut self.sessions[key];
         session.newest_heard = session.newest_heard.max(frame.attempt().unwrap_or(0));
         match frame {
@@ -64,6 +77,13 @@ impl<T> Caller<T> {
                 session.route.note_cutoffs(now, service, Cutoffs { calls, partial_pages })
             }
             Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),
+            Frame::MaxDatagram { bytes } => session.mtu.limit_to(bytes),
+            Frame::Lost { datagrams } => session.lost_on_the_way_out = datagrams,
+            Frame::MtuEcho { round } => {
+                let lost = session.lost();
+                let verdict = session.mtu.on_echo(now, round, datagram_bytes, lost);
+                self.on_mtu_verdict(now, key, verdict);
+            }
             // The server still holds memory for it, so the word of its end may have been lost.
             Frame::Reply { attempt, .. } | Frame::Grant { attempt, .. }
                 if session.attempts.get(attempt).is_none() =>
@@ -80,6 +100,26 @@ impl<T> Caller<T> {
             && report != Report::NONE
         {
             self.sessions.measure(key, now.since_stamp(report.echo));
+        }
+    }
+
+    #[cold]
+    fn on_mtu_verdict(&mut self, now: Time, key: usize, verdict: Verdict) {
+        let session = &mut self.sessions[key];
+        match verdict {
+            Verdict::Nothing => {}
+            Verdict::Lowered => {
+                // A slow method's attempts would not ask for what they have lost until much later.
+                let is_under_way = |it: &Attempt| it.was_announced && !it.bar.is_down();
+                let keys = session.attempts.keys().filter(|&it| is_under_way(&self.attempts[it]));
+                Vec::from_iter(keys).into_iter().for_each(|attempt| self.probe(now, attempt));
+            }
+            Verdict::Settled => {
+                session.route.datagram_bytes.store(session.mtu.bytes(), Relaxed);
+                // A lower size is reported with a send.
+                session.owes_word |= session.mtu.has_failed();
+                self.sessions.ready.join(key);
+            }
         }
     }
 
