@@ -15,6 +15,7 @@
 //! | `tail` | not taking a suspect's uncommitted entries on their terms alone |
 //! | `forks` | finding out that two logs differ |
 //! | `offers` | the same, where no hash is left to tell by |
+//! | `record` | holding the log against what a steward remembers of it |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
@@ -57,6 +58,7 @@ mod moving;
 mod offers;
 mod outgoing;
 mod peer;
+mod record;
 mod recovery;
 mod recovery_election;
 mod rounds;
@@ -155,6 +157,8 @@ pub struct Replica {
     last_span: Option<spans::Opened>,
     /// The last one in which a client has seen what this log lacks.
     doubted_span: u32,
+    /// An entry that a steward has recorded as committed, and that it has not applied.
+    lacked_record: Option<crate::Checkpoint>,
     /// An entry that is not in the `Log` yet, and the hash of the log up to it.
     last_hashed: Option<(LogEnd, u64)>,
     saving: saving::Saving,
@@ -205,6 +209,7 @@ impl Replica {
             rounds: rounds::Rounds::default(),
             last_span: None,
             doubted_span: 0,
+            lacked_record: promises.lacked_record,
             last_hashed: None,
             saving,
             transfers: transfer::Transfers::default(),
@@ -251,6 +256,7 @@ impl Replica {
         self.tend_rounds();
         self.drain_library();
         self.refresh();
+        self.heed_record();
         self.keep_clock();
     }
 
