@@ -80,7 +80,7 @@ pub use scrubber::ScrubStats;
 
 use self::disk::Disk;
 use self::engine::Engine;
-use self::holdings::{Keeper, all_shards, holdings, load_all};
+use self::holdings::{Holding, Keeper, all_shards, holdings, load_all};
 use self::housekeeper::Housekeeper;
 use self::links::Links;
 use self::map_saver::{MapSaver, Unsaved};
@@ -119,11 +119,7 @@ impl Server {
         let shared = Shared::new(&config.map, &config.name);
         let held = holdings(&config.map, all_shards(&config.map), &shared);
         shared.keep_slots(held.iter().map(|holding| holding.slot));
-        for peer in &config.map.servers {
-            if held.iter().any(|holding| holding.involves(peer.id())) {
-                client.shard(&[peer.address])?;
-            }
-        }
+        check_routes(&config.map, &held, &client)?;
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &held, None)?;
         let had_kept_map = disk.has_last_map_from_etcd();
@@ -324,6 +320,16 @@ impl Drop for Server {
         }
         while self.shared.take_input().is_some() {}
     }
+}
+
+/// Fails if the host cannot call a server that it shares a shard with.
+fn check_routes(map: &ShardMap, held: &[Holding], client: &Client) -> Result<(), Error> {
+    for peer in &map.servers {
+        if held.iter().any(|holding| holding.involves(peer.id())) {
+            client.shard(&[peer.address])?;
+        }
+    }
+    Ok(())
 }
 
 fn turn_huge_pages_off() {
