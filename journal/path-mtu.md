@@ -23,7 +23,8 @@ Those without a commit were judged on paper.
 | Ask about loss whenever an attempt is overdue (`e90926d`) | One call in 256 is overdue on a sound path. The extra 72 bytes broke `a_hopeless_request_costs_the_link_no_more_than_its_prefix`. |
 | Ask at an attempt's second silence, or at a first one after a known loss (`5e362a0`) | 7 of 1,500 lasting runs of the swarm missed a deadline of 20 ms on a small path. A method that has been slow is overdue only twice in its time. |
 | Ask as soon as a loss is known, or at a second silence | 3 of 1,500 missed. When all that a call sends is too large, no loss is reported. |
-| **The same, and at the first silence of a slow method** | Chosen. None of 3,000 missed. |
+| The same, and at the first silence of a slow method | None of 3,000 missed, but seed 72 did after another change. A check that had found nothing put the next one off for a second, and repeated grants kept the attempt from a second silence. |
+| **The same, and sooner if an attempt is overdue after a known loss** | Chosen. |
 
 ## The design
 
@@ -32,9 +33,13 @@ Those without a commit were judged on paper.
 - **The route's MTU is only where a session starts.** It is read when a shard is made, which is on no call's path, and it serves both datapaths.
 - **Only a difference counts.** A round counts against a size only if a small probe, sent just after the large one, came back. So an outage proves nothing, and random loss must strike the large probe eight times running.
   By arithmetic that happens to 2 trials in a million at 10% loss, and to 5 in 1,000 at 30%. The next trial is of the full size, so such a mistake mostly lasts one round trip.
+- **Congestion can pass for a small path**, since a buffer that is nearly full still has room for small packets. At first such a session kept its small size for 5 s, and logged a warning.
+  Now it tries again after 100 ms, and reports only what lasts.
 - **A probe has a send to itself.** A veth passes a segmented send whole, whatever its MTU, so a probe inside one would prove nothing.
 - **Echoes are the clock.** There is no timer to keep for each session, and a large probe is sent only in answer to an echo. A server that has nothing else to tell a caller echoes only in its spare time.
 - **A sound path pays nothing** but five bytes on first contact, and a few comparisons for each datagram.
+  In single simulated runs on 8 servers, 0.1 s of `peak.toml` made 341 probes beside 480,900 calls, and answered all of them, as `67ca83f` did.
+  0.2 s of `overload.toml` made 289 beside 413,100, and answered 269,360 where `67ca83f` answered 268,698. The time that a call takes on real cores was not measured.
 
 `IP_RECVERR` makes Linux report what its own queue drops. It also makes every ICMP error fail the socket's next call, whichever peer that is for, and queues a report that takes room from arriving datagrams.
 So a failed call empties that queue and is made again. Each datagram for a dead peer's closed port now costs about three more system calls.

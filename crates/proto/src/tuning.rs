@@ -157,6 +157,10 @@ pub(crate) const MTU_STEP_BYTES: u16 = 16;
 /// How often a session that is in use tries a larger size, while it is under the configured one.
 pub(crate) const MTU_RAISE_EVERY: Duration = Duration::from_secs(5);
 
+/// After a size has failed, those gaps begin at this and double. A queue that is nearly full also
+/// drops only large packets, and mostly not for this long.
+pub(crate) const MTU_FIRST_RAISE_AFTER: Duration = Duration::from_millis(100);
+
 /// The gaps between the checks of a path that loses datagrams double up to this.
 pub(crate) const MTU_CHECK_GAP_MAX: Duration = Duration::from_secs(1);
 

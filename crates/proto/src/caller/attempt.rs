@@ -244,6 +244,10 @@ impl<T> Caller<T> {
         // A first silence is mostly a late answer, but a slow method has no time for a second.
         if attempt.rounds > 1 || attempt.timeout - attempt.path >= PING_EVERY {
             session.note_stall(now);
+        }
+        let lost = session.lost();
+        session.mtu.note_overdue(now, lost);
+        if session.owes_a_lone_datagram(now) {
             self.sessions.ready.join(attempt.session);
         }
         attempt.rounds

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::tuning::{
-    MTU_CHECK_GAP_MAX, MTU_RAISE_EVERY, MTU_ROUNDS_TO_LOWER, MTU_ROUNDS_TO_RULE_OUT,
-    MTU_STEP_BYTES, MTU_URGENT_CHECK_GAP_MAX, PING_EVERY,
+    MTU_CHECK_GAP_MAX, MTU_FIRST_RAISE_AFTER, MTU_RAISE_EVERY, MTU_ROUNDS_TO_LOWER,
+    MTU_ROUNDS_TO_RULE_OUT, MTU_STEP_BYTES, MTU_URGENT_CHECK_GAP_MAX, PING_EVERY,
 };
 use crate::wire::DATAGRAM_BYTES_MIN;
 
@@ -33,8 +33,11 @@ pub(super) struct PathMtu {
     lost: u32,
     checked_at: Time,
     is_check_open: bool,
+    /// Whether the last check found a loss.
+    is_lossy: bool,
     check_gap: Duration,
     raise_at: Time,
+    raise_gap: Duration,
     /// The size that failed, until the outcome of the search has been reported.
     failed_bytes: Option<u16>,
 }
@@ -69,8 +72,10 @@ impl PathMtu {
             lost: 0,
             checked_at: Time::ZERO,
             is_check_open: false,
+            is_lossy: false,
             check_gap: Duration::ZERO,
             raise_at: now + MTU_RAISE_EVERY,
+            raise_gap: MTU_RAISE_EVERY,
             failed_bytes: None,
         };
         this.rest();
@@ -91,14 +96,16 @@ impl PathMtu {
         self.probe_at <= now
     }
 
-    /// Whether a size has failed since [`take_is_lowered`](Self::take_is_lowered) last judged one.
-    pub(super) fn has_failed(&self) -> bool {
+    /// Whether a size has failed, and a second search has been made since.
+    pub(super) fn has_outcome(&self) -> bool {
         self.failed_bytes.is_some()
+            && self.trial.is_none()
+            && self.raise_gap > MTU_FIRST_RAISE_AFTER
     }
 
-    /// True once for each search that has ended under the size that it began with.
+    /// True once for each such outcome that is still under the size which failed.
     pub(super) fn take_is_lowered(&mut self) -> bool {
-        self.failed_bytes.take_if(|_| self.trial.is_none()).is_some_and(|it| self.bytes < it)
+        self.has_outcome() && Some(self.bytes) < self.failed_bytes.take()
     }
 
     /// Takes the server's own limit.
@@ -111,6 +118,14 @@ impl PathMtu {
     /// An attempt has stayed overdue. If all that it sends or draws is large, no loss is reported.
     pub(super) fn note_stall(&mut self, now: Time) {
         self.check(now, MTU_URGENT_CHECK_GAP_MAX);
+    }
+
+    /// An attempt is overdue, and this many datagrams are known to have been `lost` in all. Grants
+    /// count as its progress, so it may never [stall](Self::note_stall).
+    pub(super) fn note_overdue(&mut self, now: Time, lost: u32) {
+        if lost != self.lost {
+            self.check(now, if self.is_lossy { MTU_URGENT_CHECK_GAP_MAX } else { PING_EVERY });
+        }
     }
 
     /// A datagram has come, and this many are known to have been `lost` in all.
@@ -136,7 +151,7 @@ impl PathMtu {
                 return (self.round, Some(trial.bytes));
             }
             Some(_) => self.probe_at = now + PING_EVERY,
-            None if self.bytes < self.bytes_max => self.probe_at = now + MTU_RAISE_EVERY,
+            None if self.bytes < self.bytes_max => self.probe_at = now + self.raise_gap,
             None => self.probe_at = Time::NEVER,
         }
         (self.round, None)
@@ -150,6 +165,9 @@ impl PathMtu {
         (self.round, self.is_check_open) = (round.wrapping_add(1), false);
         let has_lost_more = std::mem::replace(&mut self.lost, lost) != lost;
         let (was_searching, before) = (self.is_searching(), self.bytes);
+        if !was_searching {
+            self.is_lossy = has_lost_more;
+        }
         self.trial = match self.trial {
             None if has_lost_more => self.confirm().or_else(|| self.raise(now)),
             None => self.raise(now),
@@ -180,12 +198,12 @@ impl PathMtu {
     }
 
     fn fail(&mut self, now: Time, trial: Trial) -> Option<Trial> {
-        self.raise_at = now + MTU_RAISE_EVERY;
         if trial.bytes > self.bytes {
             return self.bisect(Some(trial.bytes));
         }
         self.failed_bytes = self.failed_bytes.max(Some(self.bytes));
         (self.bytes, self.check_gap) = (DATAGRAM_BYTES_MIN, Duration::ZERO);
+        (self.raise_at, self.raise_gap) = (now + MTU_FIRST_RAISE_AFTER, MTU_FIRST_RAISE_AFTER);
         self.bisect(None)
     }
 
@@ -206,7 +224,8 @@ impl PathMtu {
     /// A small path mostly stays so, and then this costs one round.
     fn raise(&mut self, now: Time) -> Option<Trial> {
         (self.bytes < self.bytes_max && self.raise_at <= now).then(|| {
-            self.raise_at = now + MTU_RAISE_EVERY;
+            self.raise_gap = MTU_RAISE_EVERY.min(2 * self.raise_gap);
+            self.raise_at = now + self.raise_gap;
             Trial::new(self.bytes_max.min(self.bytes + MTU_STEP_BYTES), 1, None)
         })
     }

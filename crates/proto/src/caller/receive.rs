@@ -117,7 +117,7 @@ impl<T> Caller<T> {
             Verdict::Settled => {
                 session.route.datagram_bytes.store(session.mtu.bytes(), Relaxed);
                 // A lower size is reported with a send.
-                session.owes_word |= session.mtu.has_failed();
+                session.owes_word |= session.mtu.has_outcome();
                 self.sessions.ready.join(key);
             }
         }

@@ -50,6 +50,8 @@ fn a_first_call_on_a_small_path_is_answered_in_time_whichever_way_it_is_small() 
                 world.run_for(2 * TIMEOUT);
                 assert!(world.is_answered(call), "{path_mtus:?}");
                 assert!((real - 16..=real).contains(&mtu_in_use(&mut world)), "{path_mtus:?}");
+                world.run_for(Duration::from_millis(100));
+                mtu_in_use(&mut world);
                 assert_eq!(world.counters().mtu_reductions, 1);
                 world.assert_drains();
             }
@@ -102,7 +104,8 @@ fn messages_under_way_go_on_when_their_path_shrinks() {
 fn a_path_that_heals_gets_large_packets_again_and_one_that_stays_small_costs_few_probes() {
     let mut world = world(1, 9000);
     world.path_mtus = [1400; 2];
-    keep_calling(&mut world, Duration::from_secs(1));
+    // By then the gaps between probes have their full length.
+    keep_calling(&mut world, Duration::from_secs(7));
     let before = world.counters();
     keep_calling(&mut world, Duration::from_secs(60));
     assert!(world.counters().mtu_probes - before.mtu_probes <= 36);
@@ -121,13 +124,29 @@ fn ordinary_loss_and_outages_are_not_taken_for_a_small_path() {
         let mut world = world(seed, 1500);
         let loss = [0.01, 0.03, 0.1][seed as usize % 3];
         world.weather = Weather { loss, duplicate: loss, delay: loss / 2.0, decline: 0.0 };
+        world.recording = Some(Vec::new());
         for is_down in [false, true, false, true, false] {
             world.is_down = is_down;
             keep_calling(&mut world, Duration::from_millis(if is_down { 300 } else { 3000 }));
         }
         assert!(world.counters().mtu_probes > 0);
         assert_eq!(world.counters().mtu_reductions, 0);
+        // Each probe begins with the size in use.
+        let probes = world.recording.iter().flatten().filter(|it| it[1] == 1 && it[44] == 128);
+        assert!(probes.map(|it| u16::from_le_bytes([it[47], it[48]])).all(|bytes| bytes == 1472));
     }
+}
+
+/// A switch's buffer that is nearly full has room only for small packets.
+#[test]
+fn congestion_that_drops_only_large_packets_is_soon_forgotten_and_not_reported() {
+    let mut world = world(1, 1500);
+    world.warm_up();
+    world.path_mtus = [600, ANY];
+    keep_calling(&mut world, Duration::from_millis(50));
+    world.path_mtus = [ANY; 2];
+    keep_calling(&mut world, Duration::from_millis(70));
+    assert_eq!((mtu_in_use(&mut world), world.counters().mtu_reductions), (1500, 0));
 }
 
 #[test]
