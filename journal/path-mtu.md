@@ -24,7 +24,7 @@ Those without a commit were judged on paper.
 | Ask at an attempt's second silence, or at a first one after a known loss (`5e362a0`) | 7 of 1,500 lasting runs of the swarm missed a deadline of 20 ms on a small path. A method that has been slow is overdue only twice in its time. |
 | Ask as soon as a loss is known, or at a second silence | 3 of 1,500 missed. When all that a call sends is too large, no loss is reported. |
 | The same, and at the first silence of a slow method | None of 3,000 missed, but seed 72 did after another change. A check that had found nothing put the next one off for a second, and repeated grants kept the attempt from a second silence. |
-| **The same, and sooner if an attempt is overdue after a known loss** | Chosen. |
+| **The same, and sooner if an attempt is overdue after a known loss** | Chosen. None of 6,000 missed. |
 
 ## The design
 
