@@ -1,0 +1,96 @@
+//! Checks the rule by which a shard starts although some servers are absent, in every state that a
+//! small fleet can reach with old maps, old and empty disks and a restored etcd. It shows that each
+//! weaker rule lets a shard's former servers answer. `--nocapture` prints the sizes of the searches.
+//!
+//! The model is of the rule in `oncue-cache`'s `roll_call`, not of the code. The shard's own log is
+//! `restart_model`'s subject.
+
+mod fleet;
+
+use fleet::{Bounds, Fleet, GAIN, MOVES, Rule, SAFETY};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const FIVE: Bounds = Bounds { moves: 2, others: &[], added: 0, old_disks: 0, is_upgraded: false };
+const FOUR_THAT_GROW: Bounds = Bounds { moves: 3, added: 2, ..FIVE };
+const SIX: Bounds = Bounds { moves: 3, ..FIVE };
+const SIX_THAT_GROW: Bounds = Bounds { others: &[1, 1], added: 1, ..FIVE };
+const SEVEN: Bounds = Bounds { others: &[1, 1], old_disks: 1, ..FIVE };
+/// The smallest fleet in which both of the shard's new servers may be absent.
+const TWENTY: Bounds = Bounds { others: &[2, 13], old_disks: 12, ..FIVE };
+/// The smallest in which all three may be.
+const THIRTY: Bounds = Bounds { moves: 3, others: &[24], old_disks: 1, ..FIVE };
+const THOUSAND: Bounds = Bounds { others: &[98, 897], old_disks: 100, ..FIVE };
+const UPGRADED: Bounds = Bounds { is_upgraded: true, others: &[2, 13], old_disks: 2, ..FIVE };
+
+fn search(rule: Rule, bounds: Bounds) -> impl Checker<Fleet> {
+    let builder = Fleet { rule, bounds }.checker().finish_when(HasDiscoveries::AnyFailures);
+    let checker = builder.spawn_bfs().join();
+    println!("{rule:?} within {bounds:?}: {} states", checker.unique_state_count());
+    checker
+}
+
+fn assert_fails(rule: Rule, bounds: Bounds) {
+    let path = search(rule, bounds).assert_any_discovery(SAFETY);
+    println!("{rule:?} fails after {:?}", path.into_actions());
+}
+
+#[test]
+fn a_small_cluster_starts_safely_without_one_server() {
+    for bounds in [FIVE, SIX, SIX_THAT_GROW, SEVEN] {
+        search(Rule::Shipped, bounds).assert_properties();
+    }
+}
+
+#[test]
+fn a_fleet_starts_safely_without_the_very_servers_that_a_shard_has_moved_to() {
+    for bounds in [TWENTY, THIRTY] {
+        search(Rule::Shipped, bounds).assert_properties();
+    }
+}
+
+#[test]
+fn a_thousand_servers_start_safely_without_a_hundred() {
+    search(Rule::Shipped, THOUSAND).assert_properties();
+}
+
+#[test]
+fn an_upgraded_fleet_starts_safely() {
+    for bounds in [UPGRADED, Bounds { is_upgraded: true, ..SIX }] {
+        search(Rule::Shipped, bounds).assert_properties();
+    }
+}
+
+#[test]
+fn four_servers_wait_for_the_fourth() {
+    let checker = search(Rule::Shipped, FOUR_THAT_GROW);
+    checker.assert_no_discovery(SAFETY);
+    checker.assert_no_discovery(GAIN);
+    checker.assert_any_discovery(MOVES);
+}
+
+/// Each fails within bounds in which the shipped rule is checked.
+#[test]
+fn each_weaker_rule_lets_former_servers_answer() {
+    assert_fails(Rule::BelievesEtcd, FIVE);
+    assert_fails(Rule::MovesAtOnce, TWENTY);
+    assert_fails(Rule::MovesAtOnce, SIX_THAT_GROW);
+    assert_fails(Rule::AwaitsOnlyTheRequest, TWENTY);
+    assert_fails(Rule::CountsAnyCopy, FIVE);
+    assert_fails(Rule::StaysCompleteWhenSetBack, TWENTY);
+    assert_fails(Rule::AgreesDespiteReplica, UPGRADED);
+    assert_fails(Rule::CompletesWithoutAll, TWENTY);
+    assert_fails(Rule::TrustsUpgradedFolders, UPGRADED);
+    assert_fails(Rule::NeedsNoOutsider, FOUR_THAT_GROW);
+    assert_fails(Rule::PassesOverAnyNumber, SIX);
+    assert_fails(Rule::PassesOverNewcomer, FIVE);
+}
+
+/// If every server that answers is as it was before the moves, nothing tells this from a power cut
+/// at that time. So these are the limits of any rule that does without a server.
+#[test]
+fn the_rule_fails_if_all_that_answer_have_gone_back_or_missed_the_moves() {
+    for bounds in [FIVE, SEVEN, TWENTY] {
+        assert_fails(Rule::Shipped, Bounds { old_disks: bounds.old_disks + 1, ..bounds });
+    }
+    assert_fails(Rule::Shipped, Bounds { others: &[1], ..FOUR_THAT_GROW });
+}
