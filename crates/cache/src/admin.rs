@@ -10,6 +10,7 @@ use oncue_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::server::roll_call;
 use crate::wire::{BEGIN_EPOCH, COMPARE, REACH, RESERVE, STATUS, call_error, undecodable};
 use crate::{ServerEntry, ShardMap};
 
@@ -115,6 +116,8 @@ pub struct Capacity {
     pub is_stopping: bool,
     /// Somebody has just [asked whether it can stop](reserve), and may be about to stop it.
     pub is_reserved: bool,
+    /// The [digest](ShardMap::digest) of the copy of the map in its data folder.
+    pub saved_map_digest: Option<u64>,
 }
 
 /// The map that a server has last read, whether or not it could use it.
@@ -205,7 +208,8 @@ pub async fn compare(
     shards: &[(u64, Latest)],
 ) -> Outcome<Vec<(u64, Latest)>> {
     let shards = shards.iter().map(|&(shard_id, latest)| (shard_id, latest.into())).collect();
-    let outcome = exchange(client, cluster, server, &Exchange { shards, receipt: None }).await;
+    let outcome =
+        exchange(client, cluster, server, &Exchange { shards, ..Exchange::default() }).await;
     outcome.and_then(|it| Ok(it.news.iter().map(|(id, record)| (*id, record.latest)).collect()))
 }
 
@@ -224,12 +228,13 @@ impl From<Latest> for ShardRecord {
 }
 
 /// What the server that begins an [`exchange`] says.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Exchange {
     /// By shard id.
     pub(crate) shards: Vec<(u64, ShardRecord)>,
     /// A recorder asks for a report by handing back the receipt of the last one.
     pub(crate) receipt: Option<ReportReceipt>,
+    pub(crate) roll_call: Option<roll_call::Question>,
 }
 
 /// The answer to an [`Exchange`]. Both of its lists are by shard id.
@@ -239,6 +244,7 @@ pub(crate) struct Exchanged {
     pub(crate) news: Vec<(u64, ShardRecord)>,
     /// A receipt, and the last entry of each ready replica whose log continues the caller's record.
     pub(crate) report: Option<(ReportReceipt, Vec<(u64, Checkpoint)>)>,
+    pub(crate) roll_call: Option<roll_call::Answer>,
 }
 
 /// [`compare`], with the entries that stewards record too.

@@ -1,5 +1,6 @@
 //! Which servers hold which shards.
 
+mod evidence;
 mod moves;
 mod server;
 mod stewards;

@@ -24,6 +24,7 @@ use super::driver::Driven;
 use super::holdings::{Holding, Order};
 use super::links::Links;
 use super::outlets::{Outlets, Queues};
+use super::roll_call::Clearance;
 use super::shared::{Input, Shared};
 use super::turned_away::Bound;
 use super::wall_clock::WallClock;
@@ -39,9 +40,8 @@ pub(super) struct Engine {
     replicas: oncue_store::Engine<Waiter>,
     outlets: Outlets,
     memory_limit_bytes: u64,
-    /// Until the roll call is over, the replicas hold no recovery election.
-    is_map_in_doubt: bool,
-    awaits_witnesses: bool,
+    /// Until the roll call has cleared its shard, a replica holds no recovery election.
+    clearance: Clearance,
     /// The ends of requests whose writes are about to come.
     staged: VecDeque<Buffer>,
     /// A write that has waited longer for the engine goes back to wait at its sender.
@@ -86,8 +86,7 @@ impl Engine {
             shared,
             replicas,
             memory_limit_bytes,
-            is_map_in_doubt: true,
-            awaits_witnesses: true,
+            clearance: Clearance::default(),
             staged,
             wait_max,
             waits: Times::default(),
@@ -102,8 +101,7 @@ impl Engine {
             match order {
                 Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
                     holding.inform(&mut replica);
-                    replica.set_map_in_doubt(self.is_map_in_doubt);
-                    replica.set_witnesses_awaited(self.awaits_witnesses);
+                    self.clearance.inform(self.shared.slots[slot].id, &mut replica);
                     self.outlets.publish(slot, Some(&replica), now);
                     self.shared.slots[slot].rank.store(rank as u8, Ordering::Relaxed);
                     self.replicas.join(slot, (self.shared.slots[slot].id, rank), *replica);
@@ -206,12 +204,12 @@ impl Engine {
             Input::Doubt { slot, span } => {
                 self.replicas.with_replica(slot, |replica| replica.doubt_span(span));
             }
-            Input::EndRollCall { is_by_copy } => {
-                (self.is_map_in_doubt, self.awaits_witnesses) = (is_by_copy, false);
-                self.replicas.with_replicas(|replica| {
-                    replica.set_map_in_doubt(is_by_copy);
-                    replica.set_witnesses_awaited(false);
-                });
+            Input::Clear(clearance) => {
+                let held = self.shared.held_slots().map(|slot| slot.id);
+                for (id, slot) in held.filter_map(|id| Some((id, self.shared.find(id)?))) {
+                    self.replicas.with_replica(slot, |replica| clearance.inform(id, replica));
+                }
+                self.clearance = clearance;
             }
             Input::NewEpoch { slot, order, is_chosen, answer } => {
                 self.take_epoch(slot, (order, is_chosen), answer, now)

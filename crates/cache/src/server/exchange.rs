@@ -2,7 +2,7 @@
 //! to it of the other's rosters, epochs and recorded entries.
 //!
 //! Even the map's home may have been set back. But each of those is a fact, so one server's word is
-//! enough. A server that starts begins the exchange (`witness`), and so does a steward (`recorder`).
+//! enough. A server that starts begins the exchange (`roll_call`), and so does a steward (`recorder`).
 
 use oncue::Failure;
 use oncue_store::Checkpoint;
@@ -13,12 +13,13 @@ use crate::admin::{Exchange, Exchanged, ShardRecord};
 /// What a server that starts says of the shards that it holds.
 pub(super) fn own(shared: &Shared) -> Exchange {
     let shards = shared.held_slots().map(|slot| (slot.id, slot.latest().into())).collect();
-    Exchange { shards, receipt: None }
+    Exchange { shards, ..Exchange::default() }
 }
 
 /// Gives the replicas what is news to them, and returns what is news to the caller.
 pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Failure> {
-    let Exchange { shards, receipt } = request;
+    let Exchange { shards, receipt, roll_call } = request;
+    let roll_call = roll_call.map(|question| question.answer(shared));
     let is_restored = receipt.is_some_and(|it| shared.receipts.lock().shows_restore(it));
     let reached = check(shared, &shards, is_restored)?;
     let records = shared.records.load();
@@ -29,7 +30,7 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
         is_news.then_some((shard_id, own))
     });
     let report = receipt.map(|last| (shared.receipts.lock().issue(last, &reached), reached));
-    Ok(Exchanged { news: news.collect(), report })
+    Ok(Exchanged { news: news.collect(), report, roll_call: roll_call.map(|answer| answer()) })
 }
 
 /// Gives the replicas the news that another server has answered with.

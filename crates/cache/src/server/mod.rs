@@ -26,7 +26,7 @@
 //! | `scrubber`, `pruner` | finding and mending damage on the disk; deleting needless copies |
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
-//! | `exchange`, `witness` | learning from others, and telling them, that a shard has moved on |
+//! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
 //! | `status`, `turned_away` | what an operator is told |
 
@@ -49,6 +49,7 @@ mod pruner;
 mod recorder;
 mod records;
 mod reservation;
+pub(crate) mod roll_call;
 mod scrubber;
 mod services;
 mod shared;
@@ -56,7 +57,6 @@ mod slot;
 mod status;
 mod turned_away;
 mod wall_clock;
-mod witness;
 mod workers;
 
 use std::path::{Path, PathBuf};
@@ -148,7 +148,6 @@ impl Server {
             client: client.clone(),
         };
         let scrub_interval = config.scrub_interval;
-        let (asker, wait) = (Arc::clone(&shared), config.steward_wait);
         let keeper = Keeper {
             shared: Arc::clone(&shared),
             disk: Arc::clone(&disk),
@@ -169,6 +168,7 @@ impl Server {
         };
         let (watcher, keeper) = (Arc::clone(&shared), Arc::clone(&server.keeper));
         server.start_recorder(Arc::clone(&tidier.disk))?;
+        server.start_roll_call(Arc::clone(&tidier.disk))?;
         server.spawn("store-engine", move || shared.driver.run(engine, || shared.is_stopping()))?;
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
@@ -176,8 +176,13 @@ impl Server {
         server.spawn("store-space", move || housekeeper.run())?;
         server.spawn("store-revive", move || holdings::watch_for_panics(&watcher, &keeper))?;
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
-        server.spawn("store-roll-call", move || witness::call_roll(&asker, &client, wait))?;
         Ok(server)
+    }
+
+    fn start_roll_call(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
+        let (shared, client) = (Arc::clone(&self.shared), self.client.clone());
+        let wait = self.config.steward_wait;
+        self.spawn("store-roll-call", move || roll_call::run(&shared, &disk, &client, wait))
     }
 
     fn start_recorder(&mut self, disk: Arc<Disk>) -> Result<(), Error> {

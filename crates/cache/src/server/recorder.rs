@@ -45,7 +45,8 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
         for ((server, shards), count) in duty.iter().zip(1..) {
             let record = |&(id, latest)| (id, records.of_shard(id, latest, false));
             let receipt = Some(records.receipt_of(server.id()));
-            let request = Exchange { shards: shards.iter().map(record).collect(), receipt };
+            let request =
+                Exchange { shards: shards.iter().map(record).collect(), receipt, roll_call: None };
             let server = server.clone();
             calls.push(async move {
                 let answer = admin::exchange(client, &shared.cluster, &server, &request).await;

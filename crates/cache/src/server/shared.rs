@@ -20,6 +20,7 @@ use super::driver::Driver;
 use super::engine::Engine;
 use super::records::Records;
 use super::reservation::Reservation;
+use super::roll_call::{Clearance, RollCall};
 use super::slot::{Directory, Slot, directory};
 use super::turned_away::{Bound, TurnedAway};
 use crate::ShardMap;
@@ -66,10 +67,7 @@ pub(super) enum Input {
         slot: usize,
         span: u32,
     },
-    EndRollCall {
-        /// etcd has not confirmed the map that named them.
-        is_by_copy: bool,
-    },
+    Clear(Clearance),
     NewEpoch {
         slot: usize,
         order: NewEpoch,
@@ -109,8 +107,7 @@ pub(super) struct Shared {
     pub(super) is_map_in_doubt: AtomicBool,
     /// The map gives it replicas for which it has no slots.
     pub(super) needs_restart: AtomicBool,
-    /// The servers whose answers the roll call waits for.
-    pub(super) silent_witnesses: Mutex<Vec<String>>,
+    pub(super) roll_call: RollCall,
     pub(super) disk_verdict: ArcSwap<Verdict>,
     /// From when the log counts as blocked, unless the write that is under way ends first.
     pub(super) log_blocked_from_ns: AtomicU64,
@@ -143,7 +140,7 @@ impl Shared {
             reservation: Mutex::default(),
             is_map_in_doubt: AtomicBool::new(map.etcd.is_some()),
             needs_restart: AtomicBool::new(false),
-            silent_witnesses: Mutex::default(),
+            roll_call: RollCall::default(),
             disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),
             driver: Driver::new(),

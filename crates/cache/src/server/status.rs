@@ -31,6 +31,9 @@ const DISK_FULL: &str =
 const SNAPSHOTS_BEHIND: &str = "its snapshots are behind, and its disk takes no writes until they \
     catch up; if that is often so, write less, or give it a faster disk or more CPU";
 
+/// A problem names no more silent servers than this.
+const NAMES_MAX: usize = 8;
+
 pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
     let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, slot)).collect();
     statuses.sort_by(|one, other| (&one.cache, one.shard).cmp(&(&other.cache, other.shard)));
@@ -49,6 +52,7 @@ pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
         has_disk_room: shared.disk_verdict.load().has_room && !shared.is_log_blocked(),
         is_stopping: shared.is_handing_over.load(Ordering::Relaxed),
         is_reserved: shared.reservation.lock().holds(oncue::now()),
+        saved_map_digest: shared.roll_call.saved_digest(),
     }
 }
 
@@ -116,12 +120,16 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
 }
 
 fn explain_wait_for_map(shared: &Shared) -> String {
-    let what_next = match &shared.silent_witnesses.lock()[..] {
+    let what_next = match &shared.roll_call.silent.lock()[..] {
         [] => "if that takes over five seconds, see what the others wait for".into(),
         silent @ [first, ..] => format!(
             "they wait for an answer from {}; start each, or if one is dead for good, run \
              `oncue cluster drain {first} --no-wait --map FILE`",
-            silent.join(" and ")
+            match silent.split_at_checked(NAMES_MAX) {
+                Some((some, more @ [_, ..])) =>
+                    format!("{} and {} more", some.join(", "), more.len()),
+                _ => silent.join(" and "),
+            }
         ),
     };
     format!("its servers are making sure that the shard has not moved away; {what_next}")

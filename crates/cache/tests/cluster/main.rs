@@ -9,6 +9,7 @@ mod harness;
 mod histories;
 mod identity;
 mod moves;
+mod power_cuts;
 mod reads;
 mod space;
 mod stopping;

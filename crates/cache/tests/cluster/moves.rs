@@ -118,6 +118,8 @@ fn servers_that_have_all_just_started_wait_for_witnesses_that_are_silent() {
         };
         // Longer than the five seconds after which a draining server is given up.
         expect_to_wait(&cluster, 7, "drain s");
+        // With an empty disk, s4 cannot speak for s5.
+        cluster.empty(4);
         cluster.try_start(4).unwrap();
         expect_to_wait(&cluster, 2, "an answer from s5;");
         cluster.map.servers[5].state = ServerState::Draining;

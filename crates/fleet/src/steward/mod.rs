@@ -9,6 +9,7 @@ mod health;
 mod memory;
 mod placing;
 mod plan;
+mod saved_moves;
 mod sharing;
 mod survey;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use oncue::Client;
 use oncue_cache::{ServerState, ShardMap, exit_on_panic};
 pub use placing::{clashes, replicas_without_room};
 pub use plan::is_braked;
+pub use saved_moves::unsaved_map;
 pub use sharing::unshared_file;
 pub use survey::Survey;
 

@@ -46,13 +46,14 @@ pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deed
     // Shards that are a replica short go first.
     leaving.sort_by_key(|&seat| placer.is_ready(seat, placer.holder(seat)));
     for seat in leaving {
-        if let Some(to) = placer.is_movable(seat).then(|| placer.refuge(seat, ages)).flatten() {
+        if let Some(to) = placer.is_movable(seat, ages).then(|| placer.refuge(seat, ages)).flatten()
+        {
             placer.start(seat, to);
         }
     }
     for server in 0..placer.map.servers.len() {
         if placer.map.servers[server].state == ServerState::Filling {
-            placer.fill(server);
+            placer.fill(server, ages);
         }
     }
 }
@@ -156,8 +157,9 @@ impl<'a> Placer<'a> {
         self.survey.replica(name, cache, seat.shard).is_some_and(|it| it.ready)
     }
 
-    fn is_movable(&self, seat: Seat) -> bool {
+    fn is_movable(&self, seat: Seat, ages: &Ages) -> bool {
         !self.map.caches[seat.cache].moves.contains_key(&seat.shard)
+            && ages.saved_moves.may_move(&self.map.caches[seat.cache], seat.shard)
             && self.stayers(seat).all(|server| self.is_ready(seat, server))
     }
 
@@ -209,7 +211,7 @@ impl<'a> Placer<'a> {
     }
 
     /// Takes replicas from the fullest servers, and any that it would part from their own domain.
-    fn fill(&mut self, server: usize) {
+    fn fill(&mut self, server: usize, ages: &Ages) {
         loop {
             let gain = |&seat: &Seat| {
                 let holder = self.holder(seat);
@@ -224,7 +226,7 @@ impl<'a> Placer<'a> {
                 (is_better && !self.servers(seat).contains(&server)).then_some((key, seat))
             };
             let wanted: Vec<_> = self.seats().iter().filter_map(gain).collect();
-            let ready = wanted.iter().filter(|(_, seat)| self.is_movable(*seat));
+            let ready = wanted.iter().filter(|(_, seat)| self.is_movable(*seat, ages));
             match ready.max_by_key(|(key, _)| *key) {
                 Some(&(_, seat)) if self.can_receive_now(server) => self.start(seat, server),
                 None if wanted.is_empty()

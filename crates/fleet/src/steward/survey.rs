@@ -13,6 +13,7 @@ use oncue_cache::{
 
 use super::health::CatchUps;
 use super::plan::MOVE_PATIENCE;
+use super::saved_moves::SavedMoves;
 
 /// A server that is busy refuses at once, so it is asked again.
 const ATTEMPTS: usize = 2;
@@ -134,6 +135,7 @@ pub(super) struct Ages {
     /// For how long each server has been silent, or unready and making no progress.
     stalls: BTreeMap<String, Duration>,
     catch_ups: CatchUps,
+    pub(super) saved_moves: SavedMoves,
     moves: BTreeMap<MoveKey, Duration>,
     /// By newcomer, and then by cache and shard, when a move to it was last seen to be stuck.
     failures: BTreeMap<String, BTreeMap<(String, usize), Instant>>,
@@ -170,6 +172,7 @@ impl Ages {
         });
         self.moves = aged(&self.moves, stuck, step);
         self.note_failures(map, now);
+        self.saved_moves.update(map, survey);
     }
 
     /// Well before a move is overdue, since another steward may be the one to call it off.

@@ -8,6 +8,7 @@ use oncue_cache::{Capacity, Disk, ReplicaStatus, ServerEntry, ServerState, Shard
 use super::health::shards_that_need;
 use super::placing::{MOVES_TO_A_SERVER_MAX, replicas_without_room};
 use super::plan::{self, MOVE_PATIENCE};
+use super::saved_moves::unsaved_map;
 use super::survey::{Ages, Survey};
 use super::{IDLE_INTERVAL, Steward};
 use crate::{MapSource, edits};
@@ -18,6 +19,7 @@ const CAPACITY: Capacity = Capacity {
     has_disk_room: true,
     is_stopping: false,
     is_reserved: false,
+    saved_map_digest: None,
 };
 
 struct Fleet {
@@ -119,7 +121,12 @@ impl Fleet {
             }
         }
         survey.servers.retain(|name, _| !self.hidden.contains(name));
-        survey.capacities.extend(survey.servers.keys().map(|it| (it.clone(), self.capacity(it))));
+        let digest = map.digest();
+        for name in survey.servers.keys() {
+            let mut capacity = self.capacity(name);
+            capacity.saved_map_digest.get_or_insert(digest);
+            survey.capacities.insert(name.clone(), capacity);
+        }
         survey
     }
 
@@ -541,4 +548,26 @@ fn a_steward_asks_for_moves_only_in_a_file_that_most_servers_read() {
         assert_eq!(ShardMap::load(&path).unwrap() != fleet.map, asks, "{readers} of {heard}");
         assert_eq!(super::unshared_file(&fleet.map, &survey).is_some(), readers == 2);
     }
+}
+
+#[test]
+fn a_shard_moves_again_only_once_all_but_a_few_servers_have_saved_its_last_move() {
+    let mut fleet = Fleet::new(12, 4);
+    let stuck = Capacity { saved_map_digest: Some(fleet.map.digest()), ..CAPACITY };
+    fleet.capacities.extend(["s10", "s11"].map(|name| (name.into(), stuck)));
+    for name in ["s0", "s1"] {
+        edits::drain(&mut fleet.map, name).unwrap();
+    }
+    for _each_of_two_stewards in 0..2 {
+        fleet.ages = Ages::default();
+        fleet.run(30);
+        let rosters = fleet.map.caches.iter().flat_map(|cache| cache.rosters.values());
+        assert_eq!(rosters.map(|roster| roster.version).max(), Some(1));
+    }
+    let trouble = unsaved_map(&fleet.map, &fleet.survey()).unwrap();
+    assert!(trouble.contains("s10, s11"), "{trouble}");
+    fleet.capacities.remove("s10");
+    fleet.run(30);
+    assert_eq!(fleet.held_by("s0") + fleet.held_by("s1"), 0);
+    assert_eq!(unsaved_map(&fleet.map, &fleet.survey()), None);
 }

@@ -8,6 +8,7 @@
 //! spare        holds blocks back, for when the disk has no others
 //! last.toml    the last map used: for a start without etcd, or an operator who has lost the map
 //! confirmed    empty, and there if etcd has confirmed that map
+//! complete     empty, and there if that map can speak for absent servers; see `completeness`
 //! records      on a steward: how far other servers' shards have come
 //! damaged/     the logs and snapshots that were found corrupt; see `export`
 //! set-aside/   a folder like this one for each replica that gave up its data; see `export`
@@ -18,6 +19,7 @@
 
 mod batches;
 mod budget;
+mod completeness;
 mod device;
 mod export;
 mod floor;
@@ -52,6 +54,7 @@ use std::time::{Duration, Instant, SystemTime};
 use oncue_store::{Promises, Recovery, Settings, Snapshot};
 
 pub(super) use self::budget::{Sizes, Verdict};
+pub(super) use self::completeness::SavedMap;
 pub use self::export::{Export, read_set_aside};
 use self::identity::Identity;
 pub use self::import::import;
@@ -91,6 +94,7 @@ pub(super) struct Disk {
     with_snapshots: parking_lot::Mutex<BTreeSet<u64>>,
     log_was_damaged: bool,
     setting_aside: parking_lot::Mutex<()>,
+    saved_map: parking_lot::Mutex<SavedMap>,
     /// The folder itself, locked. It is the last field, so it is held until the log is closed.
     lock: File,
 }
@@ -152,6 +156,7 @@ impl Disk {
             with_snapshots: Default::default(),
             log_was_damaged,
             setting_aside: ().into(),
+            saved_map: Default::default(),
             lock,
         })
     }
@@ -205,9 +210,7 @@ impl Disk {
         if !is_from_etcd && mark.exists() {
             fs::remove_file(&mark).map_err(Error::at(&mark))?;
         }
-        if !ShardMap::load(&copy).is_ok_and(|kept| kept == *map) {
-            map.save(&copy)?;
-        }
+        self.replace_map(ShardMap::load(&copy).ok().as_ref(), map)?;
         if is_from_etcd && !mark.exists() {
             // Without it, the next start only waits for etcd before it says that it is ready.
             let _ = oncue_files::replace(&mark, |_| Ok(()));

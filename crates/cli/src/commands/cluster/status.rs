@@ -59,6 +59,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(super::check_not_set_back(&source, &survey).err().map(|it| it.to_string()));
     lines.extend(steward::unshared_file(&map, &survey));
     lines.extend(steward::replicas_without_room(&map, &survey));
+    lines.extend(steward::unsaved_map(&map, &survey));
     lines.extend(steward::unfinished_caches(&map, &survey));
     let (mut count, mut short) = (0, 0);
     for cache in &map.caches {

@@ -1,0 +1,54 @@
+//! Whether the folder's copy of the map can speak for servers that are absent.
+//!
+//! A copy is *complete* once every active server has been heard to know no more, and for as long as
+//! nothing in it is lost or replaced by something earlier. An empty file records that. A folder
+//! that is new, or comes from a release whose stewards did not wait for the copies, lacks it.
+
+use std::{fs, io};
+
+use super::{Disk, MAP_FILE};
+use crate::{Error, ShardMap};
+
+const COMPLETE_FILE: &str = "complete";
+
+/// What is known of the folder's copy of the map.
+#[derive(Clone, Copy, Default)]
+pub(in crate::server) struct SavedMap {
+    /// `None` while the copy is being replaced, and after that has failed.
+    pub(in crate::server) digest: Option<u64>,
+    pub(in crate::server) is_complete: bool,
+}
+
+impl Disk {
+    pub(in crate::server) fn saved_map(&self) -> SavedMap {
+        *self.saved_map.lock()
+    }
+
+    /// Puts `map` in the place of the copy, which was `kept` if it could be read.
+    pub(super) fn replace_map(&self, kept: Option<&ShardMap>, map: &ShardMap) -> Result<(), Error> {
+        let path = self.folder.join(COMPLETE_FILE);
+        let forgets = kept.is_none_or(|kept| map.is_behind(kept));
+        // With no digest, nothing is marked meanwhile.
+        self.saved_map.lock().digest = None;
+        let was_complete = path.exists();
+        self.saved_map.lock().is_complete = was_complete && !forgets;
+        if was_complete && forgets {
+            fs::remove_file(&path).and_then(|()| self.lock.sync_all()).map_err(Error::at(&path))?;
+        }
+        if kept != Some(map) {
+            map.save(&self.folder.join(MAP_FILE))?;
+        }
+        self.saved_map.lock().digest = Some(map.digest());
+        Ok(())
+    }
+
+    /// Records that the copy is complete, unless it is not the one with this digest.
+    pub(in crate::server) fn mark_map_complete(&self, digest: u64) -> io::Result<()> {
+        let mut saved = self.saved_map.lock();
+        if saved.digest == Some(digest) && !saved.is_complete {
+            oncue_files::replace(&self.folder.join(COMPLETE_FILE), |_| Ok(()))?;
+            saved.is_complete = true;
+        }
+        Ok(())
+    }
+}

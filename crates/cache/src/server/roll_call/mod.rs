@@ -1,0 +1,143 @@
+//! How a server that starts makes sure that its shards have not moved away, although its disk and
+//! its map may both be old, and etcd restored. `lab/model/tests/power_cut_model` checks the rule.
+//!
+//! It needs to hear, of every active server, that this knows nothing later. It may do without a
+//! few, since a shard goes on without its former replicas only after two moves, and the stewards
+//! ask for the second only once nearly every server has saved a map that records the first. Only a
+//! server whose copy is [complete](super::disk::SavedMap) can speak for those few.
+//!
+//! `roll` has the rule, `relay` what the stewards do to save calls, and `caller` the thread.
+
+mod caller;
+mod relay;
+mod roll;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use oncue_store::{Epoch, Replica};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::caller::run;
+use self::relay::{Relay, Relayed, Ticket};
+use super::disk::SavedMap;
+use super::shared::Shared;
+use super::slot::Slot;
+use crate::ShardMap;
+
+/// The shards, by their ids, for which a roll call is over.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Cleared {
+    Only(BTreeSet<u64>),
+    All,
+}
+
+impl Default for Cleared {
+    fn default() -> Self {
+        Self::Only(BTreeSet::new())
+    }
+}
+
+impl Cleared {
+    pub(super) fn contains(&self, shard_id: u64) -> bool {
+        match self {
+            Self::Only(shards) => shards.contains(&shard_id),
+            Self::All => true,
+        }
+    }
+
+    fn add(&mut self, more: &Self) {
+        match (&mut *self, more) {
+            (Self::Only(shards), Self::Only(more)) => shards.extend(more),
+            _ => *self = Self::All,
+        }
+    }
+}
+
+/// What the roll calls of this start have shown so far.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Clearance {
+    /// By any map, if only the server's copy. A start with a proof needs no more.
+    by_copy: Cleared,
+    /// By a map that was read where it lives, as a recovery election needs.
+    confirmed: Cleared,
+}
+
+impl Clearance {
+    pub(super) fn inform(&self, shard_id: u64, replica: &mut Replica) {
+        replica.set_map_in_doubt(!self.confirmed.contains(shard_id));
+        replica.set_witnesses_awaited(!self.by_copy.contains(shard_id));
+    }
+}
+
+/// What a server says of its copy of the map.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct CopyStatus {
+    /// `None` while one of its replicas knows more, and for a moment after each change.
+    digest: Option<u64>,
+    is_complete: bool,
+}
+
+/// What a roll call adds to the servers' exchange.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Question {
+    /// Asks for what the other servers have said too.
+    ticket: Option<Ticket>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Answer {
+    copy: CopyStatus,
+    relayed: Option<Relayed>,
+}
+
+/// What the thread shares with the handlers.
+#[derive(Default)]
+pub(super) struct RollCall {
+    examined: ArcSwapOption<Examined>,
+    relay: Mutex<Relay>,
+    /// The active servers that have not answered.
+    pub(super) silent: Mutex<Vec<String>>,
+}
+
+/// The map in use and the folder's copy, when the thread last looked.
+struct Examined {
+    map: Arc<ShardMap>,
+    digest: u64,
+    saved: SavedMap,
+}
+
+impl RollCall {
+    /// The digest of the map that this server would come back with from a power cut.
+    pub(super) fn saved_digest(&self) -> Option<u64> {
+        self.examined.load().as_ref()?.saved.digest
+    }
+}
+
+impl Question {
+    /// Call this before the news for the asker is gathered, and its result afterwards. The status
+    /// must be of the very map that the news came from.
+    pub(super) fn answer(self, shared: &Shared) -> impl FnOnce() -> Answer {
+        let examined = shared.roll_call.examined.load_full();
+        move || {
+            let current = examined.filter(|it| Arc::ptr_eq(&it.map, &shared.map.load()));
+            let copy = current.map(|it| CopyStatus {
+                digest: (!shared.held_slots().any(is_ahead_of_map)).then_some(it.digest),
+                is_complete: it.saved.is_complete,
+            });
+            // A core waits for no lock, and the asker calls again.
+            let relay = |ticket| Some(shared.roll_call.relay.try_lock()?.answer(ticket));
+            Answer { copy: copy.unwrap_or_default(), relayed: self.ticket.and_then(relay) }
+        }
+    }
+}
+
+/// No map names [`Epoch::FIRST`], which is that of an imported shard.
+fn is_ahead_of_map(slot: &Slot) -> bool {
+    let (known, in_map) = (slot.latest(), slot.in_map.load());
+    known.roster != in_map.roster || known.epoch > in_map.epoch.max(Epoch::FIRST)
+}

@@ -1,0 +1,193 @@
+//! Whom a starting server calls, and which of its shards may go on with the answers that it has.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::{Cleared, CopyStatus};
+use crate::{ServerEntry, ServerState, ShardMap};
+
+/// The most servers that one round calls, besides the stewards.
+pub(super) const CALLS_MAX: usize = 16;
+/// How many of its own recent maps a server recognizes in an answer.
+const DIGESTS_MAX: usize = 256;
+
+/// Another server of the map.
+struct Other {
+    entry: ServerEntry,
+    /// Its records say more than its map, so it is called whatever a steward says of that.
+    is_recorder: bool,
+    seen: Seen,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    calls: u32,
+    /// It has told all that it knows of this server's shards.
+    has_answered: bool,
+    is_complete: bool,
+    /// Its map had no news of any shard at all.
+    agrees: bool,
+}
+
+/// A shard that this server holds or is being sent.
+struct Held {
+    id: u64,
+    members: Vec<u32>,
+    newcomer: Option<u32>,
+}
+
+#[derive(Default)]
+pub(super) struct Roll {
+    own_id: u32,
+    others: BTreeMap<u32, Other>,
+    stewards: Vec<ServerEntry>,
+    held: Vec<Held>,
+    absences_max: usize,
+    /// Of the map in use, and of those before it that it is not behind.
+    digests: VecDeque<u64>,
+}
+
+impl Other {
+    fn is_active(&self) -> bool {
+        self.entry.state.takes_shards()
+    }
+
+    fn is_silent(&self) -> bool {
+        self.is_active() && !self.seen.has_answered
+    }
+}
+
+impl Roll {
+    /// Takes the map in use. An operator ends the wait for a server by draining it.
+    pub(super) fn follow(&mut self, name: &str, map: &ShardMap, digest: u64) {
+        self.digests.truncate(DIGESTS_MAX - 1);
+        self.digests.push_front(digest);
+        let ids = Vec::from_iter(map.servers.iter().map(ServerEntry::id));
+        let own = map.server_index(name).ok();
+        self.own_id = own.map_or(0, |own| ids[own]);
+        self.held.clear();
+        for cache in &map.caches {
+            for (shard, members) in cache.shards.iter().enumerate() {
+                let newcomer = cache.moves.get(&shard).map(|entry| entry.to);
+                if own.is_some_and(|own| members.contains(&own) || newcomer == Some(own)) {
+                    self.held.push(Held {
+                        id: map.shard_id(cache, shard),
+                        members: members.iter().map(|&server| ids[server]).collect(),
+                        newcomer: newcomer.map(|server| ids[server]),
+                    });
+                }
+            }
+        }
+        let recorders = Vec::from_iter(map.recorders().into_iter().map(|server| ids[server]));
+        let other = |(entry, &id): (&ServerEntry, &u32)| {
+            let seen = self.others.get(&id).map(|it| it.seen).unwrap_or_default();
+            (id, Other { entry: entry.clone(), is_recorder: recorders.contains(&id), seen })
+        };
+        self.others =
+            map.servers.iter().zip(&ids).filter(|it| it.0.name != name).map(other).collect();
+        self.stewards = map.stewards().into_iter().map(|it| map.servers[it].clone()).collect();
+        self.absences_max = map.absences_max();
+    }
+
+    pub(super) fn stewards(&self) -> &[ServerEntry] {
+        &self.stewards
+    }
+
+    /// The servers to call, those that were called least often first. An active one is called again
+    /// while it is needed to speak for the silent and cannot, as for a moment after it starts. If
+    /// this server `needs_agreement`, each is also called until it has the same map.
+    pub(super) fn pending(&self, needs_agreement: bool) -> Vec<&ServerEntry> {
+        let is_any_silent = self.silent().next().is_some();
+        let is_pending = |it: &Other| {
+            let Seen { has_answered, is_complete, agrees, .. } = it.seen;
+            let falls_short = is_any_silent && !is_complete || needs_agreement && !agrees;
+            !has_answered || it.is_active() && falls_short
+        };
+        let mut pending = Vec::from_iter(self.others.iter().filter(|(_, it)| is_pending(it)));
+        // Each server begins at its own place, so that all do not call the same few at once.
+        pending
+            .sort_by_key(|(id, it)| (it.seen.calls, !it.is_recorder, id.wrapping_sub(self.own_id)));
+        pending.into_iter().map(|(_, it)| &it.entry).collect()
+    }
+
+    /// Takes the outcome of a call, once the replicas have been given its news.
+    pub(super) fn hear(&mut self, server: u32, answer: Option<CopyStatus>) {
+        let agrees = answer.is_some_and(|copy| self.agrees_with(copy));
+        let Some(Other { seen, .. }) = self.others.get_mut(&server) else { return };
+        seen.calls = seen.calls.saturating_add(1);
+        seen.has_answered |= answer.is_some();
+        seen.is_complete |= answer.is_some_and(|copy| copy.is_complete);
+        seen.agrees |= agrees;
+    }
+
+    /// Takes a steward's word that these servers have had this copy since the roll began. Those
+    /// with another map than this server's must be called, since they may have news.
+    pub(super) fn hear_of(&mut self, servers: &[u32], copy: CopyStatus) {
+        if !self.agrees_with(copy) {
+            return;
+        }
+        for server in servers {
+            if let Some(Other { seen, is_recorder, .. }) = self.others.get_mut(server) {
+                seen.has_answered |= !*is_recorder;
+                seen.is_complete |= copy.is_complete;
+                seen.agrees = true;
+            }
+        }
+    }
+
+    fn agrees_with(&self, copy: CopyStatus) -> bool {
+        copy.digest.is_some_and(|digest| self.has_had(digest))
+    }
+
+    pub(super) fn has_had(&self, digest: u64) -> bool {
+        self.digests.contains(&digest)
+    }
+
+    /// The active servers that have not answered.
+    pub(super) fn silent(&self) -> impl Iterator<Item = &String> {
+        self.others.values().filter(|it| it.is_silent()).map(|it| &it.entry.name)
+    }
+
+    /// Whether no active server knows more than the map in use, which makes that complete.
+    pub(super) fn is_unanimous(&self) -> bool {
+        self.others.values().all(|it| !it.is_active() || it.seen.agrees)
+    }
+
+    /// The shards that cannot have moved away unheard of, once the roll is this old.
+    ///
+    /// It lasts at least `steward_wait`, since servers that the map does not have cannot be asked,
+    /// and a steward among them calls within that time. No server is passed over before it has been
+    /// called, and has had longer than that.
+    pub(super) fn cleared(&self, age: Duration, steward_wait: Duration) -> Cleared {
+        let mut unheard = self.others.values().filter(|it| !it.seen.has_answered);
+        let is_any_expected = unheard.clone().any(|it| it.entry.state != ServerState::Gone);
+        let wait = if is_any_expected { steward_wait * 5 / 2 } else { steward_wait };
+        if age < wait || unheard.any(|it| it.seen.calls == 0) {
+            return Cleared::default();
+        }
+        if self.silent().next().is_none() {
+            return Cleared::All;
+        }
+        let (mut witnesses, mut lacking) = (BTreeSet::new(), BTreeSet::new());
+        for (id, Other { seen, .. }) in self.others.iter().filter(|(_, it)| it.is_active()) {
+            let is_witness = seen.has_answered && seen.is_complete;
+            if is_witness { &mut witnesses } else { &mut lacking }.insert(id);
+        }
+        let is_clear = |shard: &&Held| {
+            // It is the members' own disks that are in doubt, so they count neither way.
+            let outside = |servers: &BTreeSet<&u32>| {
+                servers.len() - shard.members.iter().filter(|it| servers.contains(it)).count()
+            };
+            // No map need have recorded a move that is under way.
+            let newcomer = shard.newcomer.and_then(|id| self.others.get(&id));
+            outside(&lacking) <= self.absences_max
+                && outside(&witnesses) > 0
+                && !newcomer.is_some_and(Other::is_silent)
+        };
+        Cleared::Only(self.held.iter().filter(is_clear).map(|shard| shard.id).collect())
+    }
+
+    pub(super) fn is_all_in(&self, cleared: &Cleared) -> bool {
+        self.held.iter().all(|shard| cleared.contains(shard.id))
+    }
+}

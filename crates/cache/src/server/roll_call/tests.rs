@@ -1,0 +1,148 @@
+use std::ops::Range;
+use std::time::Duration;
+
+use super::relay::{Relay, Ticket};
+use super::roll::Roll;
+use super::{Cleared, CopyStatus};
+use crate::{MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
+
+const WAIT: Duration = Duration::from_secs(2);
+const LATER: Duration = Duration::from_secs(5);
+
+/// The roll call of s0, in a ring with one shard for each server. Shard 0 is on s0, s1 and s2.
+struct Start {
+    map: ShardMap,
+    roll: Roll,
+}
+
+impl Start {
+    fn new(servers: u16) -> Self {
+        let entry = |it| ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into());
+        let map = ShardMap::spread((0..servers).map(entry).collect(), &["a"], servers.into());
+        let mut start = Self { map, roll: Roll::default() };
+        start.edit(|_| {});
+        start
+    }
+
+    fn edit(&mut self, change: impl FnOnce(&mut ShardMap)) {
+        change(&mut self.map);
+        self.roll.follow("s0", &self.map, self.map.digest());
+    }
+
+    fn copy(&self, is_complete: bool) -> CopyStatus {
+        CopyStatus { digest: Some(self.map.digest()), is_complete }
+    }
+
+    fn ids(&self, servers: Range<usize>) -> Vec<u32> {
+        self.map.servers[servers].iter().map(ServerEntry::id).collect()
+    }
+
+    /// `None` is silence, and otherwise they say whether their copies are complete.
+    fn call(&mut self, servers: Range<usize>, are_complete: Option<bool>) {
+        for server in self.ids(servers) {
+            self.roll.hear(server, are_complete.map(|it| self.copy(it)));
+        }
+    }
+
+    fn clears(&self, shard: usize) -> bool {
+        self.roll.cleared(LATER, WAIT).contains(self.map.shard_id(&self.map.caches[0], shard))
+    }
+}
+
+#[test]
+fn a_start_does_without_a_tenth_of_the_servers_or_one_of_at_least_five() {
+    for (servers, absent_max) in [(4, 0), (5, 1), (19, 1), (20, 2), (1000, 100)] {
+        let (mut start, all) = (Start::new(servers), usize::from(servers));
+        let last = all - absent_max - 1;
+        start.call(1..last, Some(true));
+        start.call(last..all, None);
+        assert!(!start.clears(0), "{servers} servers");
+        start.call(last..last + 1, Some(true));
+        assert!(start.clears(0), "{servers} servers");
+    }
+}
+
+#[test]
+fn a_server_is_passed_over_only_once_it_was_called_and_has_had_five_seconds() {
+    let mut start = Start::new(6);
+    start.call(1..5, Some(true));
+    assert!(!start.clears(0));
+    start.call(5..6, None);
+    assert_eq!(start.roll.cleared(LATER - Duration::from_millis(1), WAIT), Cleared::default());
+    assert!(start.clears(0));
+    start.call(5..6, Some(true));
+    assert_eq!(start.roll.cleared(WAIT / 2, WAIT), Cleared::default());
+    assert_eq!(start.roll.cleared(WAIT, WAIT), Cleared::All);
+}
+
+#[test]
+fn an_incomplete_copy_counts_as_an_absence_except_in_its_own_shards() {
+    let mut start = Start::new(8);
+    start.call(1..2, Some(true));
+    start.call(2..3, Some(false));
+    start.call(3..4, None);
+    start.call(4..8, Some(true));
+    assert_eq!([0, 7].map(|shard| start.clears(shard)), [true, false]);
+    assert_eq!(start.roll.pending(false).len(), 2);
+    start.call(3..4, Some(false));
+    assert!(start.clears(7));
+}
+
+#[test]
+fn only_a_moving_shard_waits_for_its_newcomer_and_a_drain_ends_that() {
+    let mut start = Start::new(8);
+    let entry = MoveEntry { rank: 2, to: 3, is_called_off: false };
+    start.edit(|map| _ = map.caches[0].moves.insert(0, entry));
+    start.call(1..3, Some(true));
+    start.call(3..4, None);
+    start.call(4..8, Some(true));
+    assert_eq!([0, 7].map(|shard| start.clears(shard)), [false, true]);
+    start.edit(|map| map.servers[3].state = ServerState::Draining);
+    assert!(start.clears(0));
+}
+
+#[test]
+fn a_steward_speaks_only_for_servers_that_have_the_same_map_and_keep_no_records() {
+    let mut start = Start::new(1000);
+    let mut later = start.map.clone();
+    later.caches[0].rosters.insert(0, RosterEntry { version: 1, ..RosterEntry::default() });
+    start.roll.hear_of(&start.ids(0..998), start.copy(true));
+    for (server, digest) in [(998, Some(later.digest())), (999, None)] {
+        let copy = CopyStatus { digest, is_complete: true };
+        start.roll.hear_of(&start.ids(server..server + 1), copy);
+    }
+    let mut pending = Vec::from_iter(start.roll.pending(true).iter().map(|it| it.name.clone()));
+    pending.sort_unstable();
+    assert_eq!(pending, ["s1", "s2", "s3", "s998", "s999"]);
+}
+
+#[test]
+fn a_copy_is_complete_only_once_every_active_server_has_agreed_with_it() {
+    let mut start = Start::new(6);
+    start.call(1..5, Some(false));
+    start.roll.hear(start.map.servers[5].id(), Some(CopyStatus::default()));
+    assert!(!start.roll.is_unanimous());
+    assert_eq!([true, false].map(|it| start.roll.pending(it).len()), [1, 0]);
+    start.call(5..6, Some(false));
+    assert!(start.roll.is_unanimous());
+}
+
+#[test]
+fn a_relay_passes_on_only_a_round_that_began_after_it_was_asked_and_each_once() {
+    let (mut relay, mut early, mut late) = (Relay::default(), Ticket::default(), Ticket::default());
+    let ask = |relay: &mut Relay, it: &mut Ticket| it.redeem(relay.answer(*it)).is_some();
+    assert_eq!(relay.begin_round(), None);
+    assert!(!ask(&mut relay, &mut early));
+    let round = relay.begin_round().unwrap();
+    assert!(!ask(&mut relay, &mut late));
+    relay.end_round(round, Vec::new());
+    assert!(ask(&mut relay, &mut early));
+    assert!(!ask(&mut relay, &mut early));
+    assert!(!ask(&mut relay, &mut late));
+
+    let mut restarted = Relay::default();
+    assert!(!ask(&mut restarted, &mut late));
+    let round = restarted.begin_round().unwrap();
+    restarted.end_round(round, Vec::new());
+    assert!(ask(&mut restarted, &mut late));
+}
