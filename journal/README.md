@@ -45,6 +45,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.
+- [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
 - [names](names.md): finding services, hundreds of replicas, and when to believe that a host is gone.

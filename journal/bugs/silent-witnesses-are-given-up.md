@@ -14,3 +14,5 @@ Three proved starts are confirmed only after it too. They call the roll by their
 
 **Cost.** A shard that needs a recovery election, or whose three processes have all restarted, waits for every active server of the map until that answers, is drained, or is found gone.
 Draining needs the map's home. Three proved restarts now wait the 2 s that a power cut does.
+
+**Later.** That cost [stopped whole fleets](one-absent-server-stops-the-fleet.md), and a start now does without a few servers.

@@ -38,8 +38,8 @@ pub struct ServerConfig {
     /// the next start can prove that the disk is current. In a container, mount one of the host's.
     pub memory_dir: PathBuf,
     /// The least time for which a shard waits after all its servers have started, while they ask
-    /// the others whether it has moved and the stewards may call. A silent server that takes shards
-    /// is waited for without limit, and one that is draining two and a half times as long as this.
+    /// the others whether it has moved and the stewards may call. A few silent servers, and any
+    /// that are draining, are waited for two and a half times as long, and more without limit.
     /// Zero is safe only where shards never move.
     pub steward_wait: Duration,
     // Off by default. Huge pages may make reads of a table that grows a little quicker, which was
