@@ -26,6 +26,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 
 - [cores-and-lanes](cores-and-lanes.md): carrying on when a core stalls.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
+- [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
 - [isolation](isolation.md): what it costs for a service to be its own process.
 - [tonic](tonic.md): generated gRPC code and tokio on a host's cores, and the same code on HTTP/2.
 
@@ -37,9 +38,12 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.
 - [founding](founding.md): telling a new cluster from one whose disks are not mounted.
+- [joining-an-epoch](joining-an-epoch.md): ordering logs across epochs, and giving up no copy before its replacement is whole.
 - [restart-model](restart-model.md): searching that rule for holes, and what the search has to assume.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
+- [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
+- [stewards-record](stewards-record.md): servers outside a shard that remember how far it has come.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.

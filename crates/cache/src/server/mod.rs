@@ -33,6 +33,7 @@
 mod answers;
 #[cfg(test)]
 pub(crate) mod children;
+mod commit_watch;
 mod config;
 pub(crate) mod disk;
 mod driver;
@@ -124,7 +125,7 @@ impl Server {
         let is_kept = disk.keep_map_if_room(&config.map, had_kept_map, &change)?;
         let unkept = (!is_kept).then(|| (config.map.clone(), had_kept_map));
         disk.carry_out(change)?;
-        disk.keep_owner(&config);
+        disk.keep_owner();
         disk.remove_drafts()?;
         shared.records.store(Arc::new(disk.read_records()));
         let (order, orders) = mpsc::channel();
@@ -252,6 +253,7 @@ impl Server {
         !self.may_lack_replicas()
             && !self.needs_restart()
             && self.has_disk_room()
+            && self.stalled_shards().next().is_none()
             && members.all(|slot| status::is_ready(&self.shared, slot))
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::Rng;
@@ -11,12 +12,15 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::Route;
+use super::path_mtu::PathMtu;
 use super::unasked::Credit;
-use crate::Time;
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
-use crate::tuning::{PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY};
+use crate::tuning::{
+    PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
+};
 use crate::wire::{Header, Incarnation, new_incarnation};
+use crate::{Settings, Time};
 
 /// Shorter than a server keeps an idle session.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -36,6 +40,8 @@ pub(super) struct Session {
     pub(super) sending: VecDeque<u64>,
     pub(super) cancels: Vec<u64>,
     pub(super) owes_ping: bool,
+    pub(super) owes_version_query: bool,
+    next_version_query_at: Time,
     /// Whether it must tell its server that it is still there, if only by its floor.
     pub(super) owes_word: bool,
     /// Whether its timer is set for that.
@@ -47,6 +53,9 @@ pub(super) struct Session {
     /// Those of its attempts that wait for credit.
     pub(super) throttled: Window,
     pub(super) seen: Seen,
+    /// How many datagrams its server has said that it missed.
+    pub(super) lost_on_the_way_out: u32,
+    pub(super) mtu: PathMtu,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
     pub(super) probation: Probation,
@@ -65,6 +74,24 @@ impl Session {
 
     pub(super) fn has_something_to_say(&self) -> bool {
         self.owes_ping || self.owes_word || !self.sending.is_empty() || !self.cancels.is_empty()
+    }
+
+    /// Those go once it has nothing else to say.
+    pub(super) fn owes_a_lone_datagram(&self, now: Time) -> bool {
+        self.mtu.owes_probe(now) || self.owes_version_query
+    }
+
+    /// The datagrams that are known to have been lost, either way, modulo 2³².
+    pub(super) fn lost(&self) -> u32 {
+        self.lost_on_the_way_out.wrapping_add(self.seen.lost())
+    }
+
+    /// An attempt has stayed overdue. Its path may be small, or its server of an old release.
+    pub(super) fn note_stall(&mut self, now: Time) {
+        self.mtu.note_stall(now);
+        if !self.route.has_answered() && now >= self.next_version_query_at {
+            (self.owes_version_query, self.next_version_query_at) = (true, now + TEND_EVERY);
+        }
     }
 
     pub(super) fn cancel(&mut self, attempt: u64) {
@@ -126,12 +153,15 @@ impl Sessions {
         now: Time,
         route: &Arc<Route>,
         (source, reply_lane): (Option<IpAddr>, u8),
+        settings: &Settings,
         random: &mut impl Rng,
     ) -> usize {
         *self.key_of_route.entry(Arc::as_ptr(route).addr()).or_insert_with(|| {
             // Sessions from different lanes arrive on different lanes.
             let lane = route.server_lane.wrapping_add(reply_lane);
-            let header = Header::first(new_incarnation(random), lane, reply_lane);
+            let mut header = Header::first(new_incarnation(random), lane, reply_lane);
+            header.version = settings.versions.nearest_to(route.version.load(Relaxed));
+            let known_bytes = route.datagram_bytes.load(Relaxed);
             let key = self.slab.insert(Session {
                 header,
                 route: Arc::clone(route),
@@ -141,6 +171,8 @@ impl Sessions {
                 sending: VecDeque::new(),
                 cancels: Vec::new(),
                 owes_ping: false,
+                owes_version_query: false,
+                next_version_query_at: Time::ZERO,
                 owes_word: false,
                 has_long_attempts: false,
                 heard_at: Time::ZERO,
@@ -148,6 +180,8 @@ impl Sessions {
                 credit: Credit::default(),
                 throttled: Window::default(),
                 seen: Seen::default(),
+                lost_on_the_way_out: 0,
+                mtu: PathMtu::new(now, known_bytes, settings.datagram_bytes(route.address)),
                 round_trip: None,
                 probation: Probation::default(),
                 granted_at: Time::ZERO,
