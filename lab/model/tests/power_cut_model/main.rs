@@ -1,6 +1,6 @@
 //! Checks the rule by which a shard starts although some servers are absent, in every state that a
 //! small fleet can reach with old maps, old and empty disks and a restored etcd. It shows that each
-//! weaker rule lets a shard's former servers answer. `--nocapture` prints the sizes of the searches.
+//! weaker rule lets a shard's former servers answer. `--nocapture` prints each search's size.
 //!
 //! The model is of the rule in `oncue-cache`'s `roll_call`, not of the code. The shard's own log is
 //! `restart_model`'s subject.
