@@ -24,7 +24,7 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let reached = check(shared, &shards, is_restored)?;
     let records = shared.records.load();
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
-        let slot = &shared.slots[shared.find(shard_id)?];
+        let slot = shared.slot(shared.find(shard_id)?);
         let own = records.of_shard(shard_id, slot.latest(), slot.is_held());
         let is_news = own.latest.is_news_to(theirs.latest) || own.committed > theirs.committed;
         is_news.then_some((shard_id, own))
@@ -46,7 +46,7 @@ fn check(
     is_restored: bool,
 ) -> Result<Vec<(u64, Checkpoint)>, Failure> {
     let is_foreign = |(shard_id, record): &(u64, ShardRecord)| {
-        let own = shared.find(*shard_id).map(|slot| shared.slots[slot].latest());
+        let own = shared.find(*shard_id).map(|slot| shared.slot(slot).latest());
         own.is_some_and(|own| own.epoch.is_foreign_to(record.latest.epoch))
     };
     if theirs.iter().any(is_foreign) {
@@ -55,7 +55,7 @@ fn check(
     let mut reached = Vec::new();
     for &(shard_id, ShardRecord { latest, committed }) in theirs {
         let Some(index) = shared.find(shard_id) else { continue };
-        let slot = &shared.slots[index];
+        let slot = shared.slot(index);
         if latest.is_news_to(slot.latest()) {
             shared.submit(Input::Latest { slot: index, latest })?;
         }

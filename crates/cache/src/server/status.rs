@@ -35,13 +35,13 @@ const SNAPSHOTS_BEHIND: &str = "its snapshots are behind, and its disk takes no 
 const NAMES_MAX: usize = 8;
 
 pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
-    let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, slot)).collect();
+    let mut statuses: Vec<_> = shared.held_slots().map(|slot| describe(shared, &slot)).collect();
     statuses.sort_by(|one, other| (&one.cache, one.shard).cmp(&(&other.cache, other.shard)));
     statuses
 }
 
 pub(super) fn nameplate(shared: &Shared, map_seen: Option<MapSeen>) -> Nameplate {
-    let first_shards = shared.slots.iter().filter(|slot| slot.shard == 0);
+    let first_shards = shared.caches().iter().map(|&(first, _)| shared.slot(first));
     let epochs = first_shards.map(|slot| (slot.cache.into(), slot.latest().epoch)).collect();
     Nameplate { cluster: shared.cluster.clone(), server: shared.name.clone(), epochs, map_seen }
 }

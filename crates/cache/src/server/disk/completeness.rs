@@ -24,10 +24,11 @@ impl Disk {
         *self.saved_map.lock()
     }
 
-    /// Puts `map` in the place of the copy, which was `kept` if it could be read.
-    pub(super) fn replace_map(&self, kept: Option<&ShardMap>, map: &ShardMap) -> Result<(), Error> {
+    /// Puts `map` in the place of the copy.
+    pub(super) fn replace_map(&self, map: &ShardMap) -> Result<(), Error> {
         let path = self.folder.join(COMPLETE_FILE);
-        let forgets = kept.is_none_or(|kept| map.is_behind(kept));
+        let mut kept = self.kept_map.lock();
+        let forgets = kept.as_ref().is_none_or(|kept| map.is_behind(kept));
         // With no digest, nothing is marked meanwhile.
         self.saved_map.lock().digest = None;
         let was_complete = path.exists();
@@ -35,8 +36,9 @@ impl Disk {
         if was_complete && forgets {
             fs::remove_file(&path).and_then(|()| self.lock.sync_all()).map_err(Error::at(&path))?;
         }
-        if kept != Some(map) {
+        if kept.as_ref() != Some(map) {
             map.save(&self.folder.join(MAP_FILE))?;
+            *kept = Some(map.clone());
         }
         self.saved_map.lock().digest = Some(map.digest());
         Ok(())
