@@ -13,8 +13,24 @@ impl ShardMap {
     /// A hash of every shard's roster, move and epoch. Two copies with the same one have no news
     /// of a shard for each other. A version does not show that, since a restored etcd reuses them.
     pub fn digest(&self) -> u64 {
-        let caches = self.caches.iter().map(|it| (&it.name, &it.rosters, &it.moves, &it.epochs));
-        xxh3_64(&encode(&Vec::from_iter(caches)))
+        let shards = |cache: &CacheEntry| {
+            (0..cache.shards.len()).fold(0, |digest, shard| digest ^ shard_digest(cache, shard))
+        };
+        self.caches.iter().fold(0, |digest, cache| digest ^ shards(cache))
+    }
+
+    /// The same, from the `digest` of the map `before`. It reads only the shards that have changed.
+    pub(crate) fn digest_since(&self, before: &Self, mut digest: u64) -> u64 {
+        let outline = |cache: &CacheEntry| (cache.name.clone(), cache.shards.len());
+        if self.caches.iter().map(outline).ne(before.caches.iter().map(outline)) {
+            return self.digest();
+        }
+        for (now, then) in self.caches.iter().zip(&before.caches) {
+            for shard in self.changed_shards(now, before) {
+                digest ^= shard_digest(now, shard) ^ shard_digest(then, shard);
+            }
+        }
+        digest
     }
 
     /// The servers that hold replicas and are to keep them.
@@ -32,13 +48,52 @@ impl ShardMap {
 
     /// Whether `other` has a later roster or epoch of any shard, whatever their versions say.
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
-        let is_ahead = |theirs: &CacheEntry| {
-            let own = self.cache(&theirs.name).ok();
-            let version = |shard| own.and_then(|it| it.rosters.get(shard)).map(|it| it.version);
-            let epoch = |shard| own.map(|it| it.epoch(shard)).unwrap_or_default();
-            theirs.rosters.iter().any(|(shard, it)| it.version > version(shard).unwrap_or(0))
-                || theirs.epochs.iter().enumerate().any(|(shard, it)| *it > epoch(shard))
+        let progress = |cache: &CacheEntry, shard| {
+            (cache.rosters.get(&shard).map_or(0, |roster| roster.version), cache.epoch(shard))
         };
-        other.caches.iter().any(is_ahead)
+        other.shards_unlike(self).any(|(cache, shard)| {
+            let own = self.cache(&cache.name).map(|it| progress(it, shard)).unwrap_or_default();
+            let (version, epoch) = progress(cache, shard);
+            version > own.0 || epoch > own.1
+        })
+    }
+
+    fn shards_unlike(&self, other: &Self) -> impl Iterator<Item = (&CacheEntry, usize)> {
+        self.caches.iter().flat_map(move |cache| {
+            self.changed_shards(cache, other).into_iter().map(move |shard| (cache, shard))
+        })
+    }
+}
+
+fn shard_digest(cache: &CacheEntry, shard: usize) -> u64 {
+    let (roster, entry) = (cache.rosters.get(&shard), cache.moves.get(&shard));
+    xxh3_64(&encode(&(&cache.name, shard, roster, entry, cache.epoch(shard))))
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue_store::Epoch;
+
+    use super::*;
+    use crate::MoveEntry;
+
+    #[test]
+    fn a_digest_follows_each_change_and_only_rosters_and_epochs_put_a_map_ahead() {
+        let entry = |it| ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into());
+        let mut map = ShardMap::spread((0..5).map(entry).collect(), &["a", "b"], 500);
+        let mut check = |is_progress: bool, change: fn(&mut ShardMap)| {
+            let before = map.clone();
+            change(&mut map);
+            assert_ne!(map.digest(), before.digest());
+            assert_eq!(map.digest_since(&before, before.digest()), map.digest());
+            assert_eq!(before.digest_since(&map, map.digest()), before.digest());
+            assert_eq!((before.is_behind(&map), map.is_behind(&before)), (is_progress, false));
+        };
+        check(true, |map| map.caches[1].epochs.resize(500, Epoch::FIRST));
+        check(false, |map| {
+            map.caches[0].moves.insert(0, MoveEntry { rank: 0, to: 3, is_called_off: false });
+        });
+        check(true, |map| map.caches[0].rosters.entry(300).or_default().version = 1);
+        check(true, |map| map.caches.push(CacheEntry { name: "c".into(), ..map.caches[1].clone() }));
     }
 }

@@ -105,7 +105,7 @@ impl Caller<'_> {
         if call.is_by_copy && !self.is_map_in_doubt() || is_new && map.is_behind(&call.map) {
             *call = self.begin();
         } else if is_new {
-            (call.digest, call.map) = (map.digest(), map);
+            (call.digest, call.map) = (map.digest_since(&call.map, call.digest), map);
             // One that is over needs nothing but the digest, however large the map.
             if call.cleared != Cleared::All || !call.is_complete {
                 call.roll.follow(&self.shared.name, &call.map, call.digest);
@@ -116,8 +116,9 @@ impl Caller<'_> {
             *call = self.begin();
         }
         call.is_saved |= saved.digest.is_some_and(|digest| call.roll.has_had(digest));
-        saved.is_complete &= call.is_saved;
-        call.is_complete = saved.is_complete;
+        call.is_complete = saved.is_complete && call.is_saved;
+        // Until it restarts, a server tells nothing of a cache that was added.
+        saved.is_complete = call.is_complete && self.shared.caches().len() >= call.map.caches.len();
         let examined = Examined { map: Arc::clone(&call.map), digest: call.digest, saved };
         self.shared.roll_call.examined.store(Some(Arc::new(examined)));
     }

@@ -137,7 +137,7 @@ impl Question {
 }
 
 /// No map names [`Epoch::FIRST`], which is that of an imported shard.
-fn is_ahead_of_map(slot: &Slot) -> bool {
+fn is_ahead_of_map(slot: Arc<Slot>) -> bool {
     let (known, in_map) = (slot.latest(), slot.in_map.load());
     known.roster != in_map.roster || known.epoch > in_map.epoch.max(Epoch::FIRST)
 }
