@@ -79,7 +79,7 @@ mod tests {
 
     #[test]
     fn a_digest_follows_each_change_and_only_rosters_and_epochs_put_a_map_ahead() {
-        let entry = |it| ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into());
+        let entry = |it: u16| ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into());
         let mut map = ShardMap::spread((0..5).map(entry).collect(), &["a", "b"], 500);
         let mut check = |is_progress: bool, change: fn(&mut ShardMap)| {
             let before = map.clone();
@@ -94,6 +94,8 @@ mod tests {
             map.caches[0].moves.insert(0, MoveEntry { rank: 0, to: 3, is_called_off: false });
         });
         check(true, |map| map.caches[0].rosters.entry(300).or_default().version = 1);
-        check(true, |map| map.caches.push(CacheEntry { name: "c".into(), ..map.caches[1].clone() }));
+        check(true, |map| {
+            map.caches.push(CacheEntry { name: "c".into(), ..map.caches[1].clone() })
+        });
     }
 }

@@ -102,7 +102,7 @@ impl Engine {
             match order {
                 Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
                     holding.inform(&mut replica);
-                    self.clearance.inform(self.shared.slots[slot].id, &mut replica);
+                    self.clearance.inform(holding.shard_id, &mut replica);
                     self.outlets.publish(slot, Some(&replica), now);
                     self.shared.slot(slot).rank.store(rank as u8, Ordering::Relaxed);
                     self.replicas.join(slot, (self.shared.slot(slot).id, rank), *replica);
@@ -206,9 +206,8 @@ impl Engine {
                 self.replicas.with_replica(slot, |replica| replica.doubt_span(span));
             }
             Input::Clear(clearance) => {
-                let held = self.shared.held_slots().map(|slot| slot.id);
-                for (id, slot) in held.filter_map(|id| Some((id, self.shared.find(id)?))) {
-                    self.replicas.with_replica(slot, |replica| clearance.inform(id, replica));
+                for slot in self.shared.held_slots() {
+                    self.replicas.with_replica(slot.index, |it| clearance.inform(slot.id, it));
                 }
                 self.clearance = clearance;
             }

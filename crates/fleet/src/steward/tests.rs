@@ -563,8 +563,8 @@ fn a_shard_moves_again_only_once_all_but_a_few_servers_have_saved_its_last_move(
     for _each_of_two_stewards in 0..2 {
         fleet.ages = Ages::default();
         fleet.run(30);
-        let rosters = fleet.map.caches.iter().flat_map(|cache| cache.rosters.values());
-        assert_eq!(rosters.map(|roster| roster.version).max(), Some(1));
+        let rosters = fleet.map.caches.iter().flat_map(|cache| cache.rosters.iter());
+        assert_eq!(rosters.map(|(_, roster)| roster.version).max(), Some(1));
     }
     let trouble = unsaved_map(&fleet.map, &fleet.survey()).unwrap();
     assert!(trouble.contains("s10, s11"), "{trouble}");
