@@ -28,7 +28,7 @@ use super::roll_call::Clearance;
 use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::turned_away::Bound;
-use super::wall_clock::WallClock;
+use super::wall_clock::{self, WallClock};
 use super::workers::{Finished, Retired};
 
 const STAGED_MAX: usize = 256;
@@ -101,6 +101,7 @@ impl Engine {
         while let Ok(order) = self.outlets.queues.orders.try_recv() {
             match order {
                 Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
+                    replica.handle_host_clocks(wall_clock::read());
                     holding.inform(&mut replica);
                     self.clearance.inform(holding.shard_id, &mut replica);
                     self.outlets.publish(slot, Some(&replica), now);
@@ -135,8 +136,8 @@ impl Engine {
     /// and refused, and no heartbeat waits behind it.
     fn take_inputs(&mut self, now: Time) {
         self.take_orders(now);
-        if self.wall_clock.has_stepped(now) {
-            self.replicas.with_replicas(Replica::handle_clock_step);
+        if let Some(step) = self.wall_clock.look(now) {
+            self.replicas.with_replicas(|replica| step.tell(replica));
         }
         while let Ok(finished) = self.outlets.queues.finished.try_recv() {
             match finished {

@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::admission::Incarnation;
+use super::clock::ClockReading;
+use super::confirmation::OnlyPeer;
 use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
@@ -21,14 +23,7 @@ pub struct Envelope {
     /// The incarnation that the body is meant for. Any other ignores it.
     pub(super) addressee: Option<Addressee>,
     pub(super) body: Body,
-    /// A log, and the log time now by a clock that suits it; see `clock`. It comes last, so that it
-    /// takes no byte in a shard where nothing expires.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "none_at_the_end")]
-    pub(super) time: Option<(LogEnd, u64)>,
-}
-
-fn none_at_the_end<'a, D: Deserializer<'a>>(rest: D) -> Result<Option<(LogEnd, u64)>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or(None))
+    pub(super) time: Option<ClockReading>,
 }
 
 /// The receiver, as the sender last heard of it.
@@ -39,6 +34,8 @@ pub(super) struct Addressee {
     pub(super) echo: u64,
     /// What the sender makes of its log.
     pub(super) verdict: Verdict,
+    /// The sender can have missed no earlier life of it; see `confirmation`.
+    pub(super) is_vouched_for: bool,
 }
 
 /// How soon an [`Envelope`] should go. Those of one urgency should stay in order.
@@ -86,6 +83,8 @@ pub(super) struct Standing {
     pub(super) awaited_newcomer: Option<u32>,
     /// This start has heard from whoever would know if the shard had gone on without it.
     pub(super) confirmed: bool,
+    /// Until it is confirmed, this is as the last confirmed life left it.
+    pub(super) only_peer: Option<OnlyPeer>,
     /// It leads, or has just heard from a leader.
     pub(super) led: bool,
     /// By rank, whether it would not count that peer, because its log names or brings in another.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `exchange` | which messages are believed, and who is sent what |
 //! | `admission` | which disks may vote, and how a restarted replica gets back in |
-//! | `confirmation` | why a pair that has just started waits for the third |
+//! | `confirmation` | who must have answered a replica that has just started |
 //! | `recovery_election` | the election by all three, when no two are trusted |
 //! | `epoch` | founding a shard, forcing a stopped one to go on, and hearing of either |
 //! | `joining` | following the chosen replica into its epoch, with no copy given up early |
@@ -22,7 +22,7 @@
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `echoes` | how old a heartbeat or its answer can be |
 //! | `serving` | writes, read barriers, ticks and applying |
-//! | `clock` | log time, and carrying it from one leader to the next |
+//! | `clock` | log time, through changes of leader and outages |
 //! | `rounds`, `window` | which writes enter the log together, and which are refused before it |
 //! | `spans` | naming each leader's stretch of the log |
 //! | `doubts` | ending one at a sign that the leader is a restored image |
@@ -96,7 +96,7 @@ use self::peer::Peer;
 use self::recovery_election::RecoveryElection;
 use self::settings::{BEAT, next_multiple};
 use crate::state::{Action, Command, State};
-use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View, decode};
+use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
 
 const GARBAGE_MAX: usize = 4;
 /// An append holds more only if it is a single entry.
@@ -146,7 +146,7 @@ pub struct Replica {
     recovery_election: RecoveryElection,
     /// Or the awaited epoch, if the map is behind that.
     epoch_in_map: Epoch,
-    is_epoch_saved: bool,
+    is_identity_saved: bool,
     /// How far it has come with the log of a leaver or a newcomer; see `last_entries`.
     copied_index: u64,
     moving: moving::Moving,
@@ -172,6 +172,7 @@ impl Replica {
     /// Starts a replica. `start_id` must be random, and drawn anew at every start.
     pub fn new(recovery: Recovery, start_id: u64, now: Time) -> Self {
         let mut recovery = recovery.finish();
+        let confirmation = confirmation::Confirmation::new(recovery.promises.disk_id.is_none());
         let disk_id = *recovery.promises.disk_id.get_or_insert(start_id);
         let outputs = recovery.repair().into_iter().map(Output::Save).collect();
         let saving = saving::Saving::new(&recovery);
@@ -183,7 +184,7 @@ impl Replica {
         Self {
             node: start_library(&settings, log),
             serving: serving::Serving::default(),
-            clock: clock::Clock::new(state.summary.time_ms, now),
+            clock: clock::Clock::new(promises.date),
             settings,
             state,
             promises,
@@ -198,11 +199,11 @@ impl Replica {
             envelopes_sent: 0,
             send_times: echoes::SendTimes::default(),
             life: Life::new(Incarnation { disk_id, start_id }, admitted),
-            confirmation: confirmation::Confirmation::default(),
+            confirmation,
             logged_admissions: Admitted::default(),
             recovery_election: RecoveryElection::default(),
             epoch_in_map: promises.awaited_epoch,
-            is_epoch_saved: true,
+            is_identity_saved: true,
             copied_index: 0,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
@@ -247,6 +248,7 @@ impl Replica {
             self.note_pause();
         }
         if now >= self.next_beat {
+            self.notice_waking();
             self.next_beat = next_multiple(now, BEAT);
             self.beat();
         }
@@ -257,7 +259,6 @@ impl Replica {
         self.drain_library();
         self.refresh();
         self.heed_record();
-        self.keep_clock();
     }
 
     fn beat(&mut self) {
@@ -269,6 +270,7 @@ impl Replica {
             self.look_through_log();
         }
         self.ask_again_for_votes();
+        self.tend_confirmation();
         self.greet_peers();
         self.ask_to_join();
         self.hold_recovery_election_if_needed();
@@ -302,9 +304,13 @@ impl Replica {
 
     /// The keys as of the last applied entry, once the replica has caught up.
     pub fn view(&self) -> Option<View> {
-        self.life
-            .caught_up
-            .then(|| self.state.view(self.progress().position, self.lineage(), self.timed_at()))
+        self.life.caught_up.then(|| {
+            self.state.view(
+                self.progress().position,
+                self.lineage(),
+                (self.now, self.lateness_ms()),
+            )
+        })
     }
 
     /// The epoch of its log, and the version of its roster. A new view is due when they change.
@@ -312,11 +318,11 @@ impl Replica {
         (self.promises.epoch, self.promises.roster.version)
     }
 
-    /// The position and log time of the last applied entry.
+    /// The position and request time of the last applied entry.
     pub fn progress(&self) -> Progress {
         let position = self.promises.epoch.position(self.state.summary.index);
         let fingerprint = self.state.summary.history.fingerprint();
-        Progress { position, fingerprint, time_ms: self.state.summary.time_ms }
+        Progress { position, fingerprint, time_ms: self.state.summary.request_time_ms() }
     }
 
     fn leads(&self) -> bool {
@@ -334,10 +340,14 @@ impl Replica {
 
     /// The entries that are in the log and not yet applied, with their indices.
     fn unapplied_actions(&self) -> impl Iterator<Item = (u64, Action)> {
+        self.unapplied_commands().map(|(index, command)| (index, command.action))
+    }
+
+    fn unapplied_commands(&self) -> impl Iterator<Item = (u64, Command)> {
         let (first, context) = (self.state.summary.index + 1, GetEntriesContext::empty(false));
         let entries = self.node.raft.raft_log.entries(first, None, context);
         let entries = entries.expect("entries are kept until they are applied").into_iter();
-        entries.filter_map(|entry| Some((entry.index, decode::<Command>(&entry.data).ok()?.action)))
+        entries.filter_map(|entry| Some((entry.index, Command::of(&entry).ok()??)))
     }
 
     /// Finds the moves and admissions that are not yet applied. A leader does so before it sends

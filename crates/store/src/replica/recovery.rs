@@ -6,10 +6,12 @@ use serde::{Deserialize, Serialize};
 use super::Settings;
 use super::admission::Incarnation;
 use super::catch_up::{ALLOWANCES_KEPT, allowance_bytes};
+use super::confirmation::OnlyPeer;
 use super::log::{Log, entry_bytes};
 use super::marks::{Marks, keep_hashes};
 use super::message::LogEnd;
 use super::successors::Formers;
+use crate::date::Date;
 use crate::state::State;
 use crate::{Epoch, Roster, Snapshot};
 
@@ -64,6 +66,15 @@ pub struct Promises {
     /// It has stopped for lack of this entry, which a steward has recorded as committed.
     #[serde(default)]
     pub(super) lacked_record: Option<crate::Checkpoint>,
+    /// When they were saved; see `clock`.
+    #[serde(default)]
+    pub(super) date: Option<Date>,
+    /// If set, no other peer may vouch for its next start.
+    #[serde(default)]
+    pub(super) only_peer: Option<OnlyPeer>,
+    /// It supports no log that ends before this; see `confirmation`.
+    #[serde(default)]
+    pub(super) log_end_min: Option<LogEnd>,
 }
 
 impl Promises {

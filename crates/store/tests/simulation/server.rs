@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use oncue_store::{
-    Epoch, Limits, Member, Move, Output, Receipts, Replica, Roster, Save, Settings, Snapshot,
-    Table, Time, View, decode, encode,
+    Epoch, HostClocks, Limits, Member, Move, Output, Receipts, Replica, Roster, Save, Settings,
+    Snapshot, Table, Time, View, decode, encode,
 };
 use rand::prelude::*;
 
@@ -47,6 +47,12 @@ pub(crate) struct Server {
     pub(crate) process: Option<Process>,
     pub(crate) disk: Disk,
     pub(crate) clock_offset: Duration,
+    /// A start without a proof follows a reboot, which gives the monotonic clock a new origin.
+    pub(crate) boot: u64,
+    /// The wall clock is this far ahead of the world's.
+    pub(crate) wall_offset: Duration,
+    /// If not, its replica saves no dates.
+    pub(crate) tells_clocks: bool,
     pub(crate) paused_until: Time,
     pub(crate) disk_hangs_until: Time,
     pub(crate) fails_snapshots: bool,
@@ -70,6 +76,10 @@ impl Server {
             process: None,
             disk,
             clock_offset,
+            boot: 0,
+            // No two machines' wall clocks agree.
+            wall_offset: Duration::from_secs(1_800_000_000 + 977 * rank as u64),
+            tells_clocks: true,
             paused_until,
             disk_hangs_until,
             fails_snapshots: false,
@@ -93,27 +103,47 @@ impl Server {
     }
 
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
-        self.clock_offset = Duration::from_micros(random.random_range(0..1 << 40));
+        let boot = random.random_range(0..1 << 40);
+        if !self.has_proof {
+            (self.boot, self.clock_offset) = (boot, Duration::from_micros(boot));
+        }
         let mut table = Table::new(random.random());
         (0..crate::clients::KEYS).for_each(|key| table.insert(&[key as u8], b"").unwrap());
-        let settings = Settings {
-            rank: self.rank,
-            replicas: self.replicas,
-            member: self.member,
-            roster: self.map.0,
-            initial: table,
-            limits: LIMITS,
-        };
+        let settings = self.settings(table);
         if !std::mem::take(&mut self.has_proof) {
             self.disk.lose_proof();
         }
         let replica =
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
         let (inbox, unflushed) = Default::default();
-        let receipts = Receipts::new(self.clock_offset.as_micros() as u64);
+        let receipts = Receipts::new(boot);
         self.process =
             Some(Process { replica, receipts, inbox, unflushed, unsaved_snapshot: None });
+        self.tell_clocks(now);
         self.take_map(self.map);
+    }
+
+    pub(crate) fn settings(&self, initial: Table) -> Settings {
+        let Self { rank, replicas, member, .. } = *self;
+        Settings { rank, replicas, member, roster: self.map.0, initial, limits: LIMITS }
+    }
+
+    pub(crate) fn clocks(&self, now: Time) -> HostClocks {
+        let (monotonic, wall) = (now + self.clock_offset, now + self.wall_offset);
+        HostClocks { boot: self.boot, monotonic, wall }
+    }
+
+    pub(crate) fn jump_wall_clock(&mut self, by_ms: i64, now: Time) {
+        let offset_ms = (self.wall_offset.as_millis() as u64).saturating_add_signed(by_ms);
+        self.wall_offset = Duration::from_millis(offset_ms);
+        self.tell_clocks(now);
+    }
+
+    fn tell_clocks(&mut self, now: Time) {
+        let clocks = self.clocks(now);
+        if let Some(process) = self.process.as_mut().filter(|_| self.tells_clocks) {
+            process.replica.handle_host_clocks(clocks);
+        }
     }
 
     /// The file is in place, and the replica has yet to hear of that. A crash must follow.
