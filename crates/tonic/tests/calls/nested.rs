@@ -94,6 +94,14 @@ async fn a_write_that_has_run_never_passes_unavailable_on_and_a_read_does() {
     std::fs::write(&file, "[services]").unwrap();
     let nobody = oncue_names::Names::open(&file).unwrap().find("nobody", &caller.client()).unwrap();
     let hostless = NotesClient::new(oncue_tonic::Channel::new(&caller.client(), &schema(), nobody));
+    for mut leaf in [connect(&caller, &refusing), hostless.clone()] {
+        assert_eq!(leaf.put(note("")).await.unwrap_err().code(), Code::Unavailable);
+        let middle = serve(move |_| {
+            let mut leaf = leaf.clone();
+            async move { tokio::spawn(async move { leaf.put(note("")).await }).await.unwrap() }
+        });
+        check_that_only_a_read_is_unavailable(&caller, &middle).await;
+    }
     for mut leaf in [connect(&caller, &refusing), connect(&caller, &failing), hostless] {
         assert_eq!(leaf.get(note("")).await.unwrap_err().code(), Code::Unavailable);
         let middle = serve(move |_| {

@@ -52,7 +52,8 @@ async fn metadata_passes_both_ways_and_through_interceptors() {
 async fn a_status_keeps_its_message_details_and_metadata() {
     let (server, caller) = (serve(fail_as_asked), caller());
     let mut notes = connect(&caller, &server);
-    for code in [Code::Unavailable, Code::Aborted, Code::ResourceExhausted] {
+    // A channel adds advice to the message of a missed deadline.
+    for code in (1..=16).map(Code::from_i32).filter(|&code| code != Code::DeadlineExceeded) {
         let mut outcomes = vec![notes.get(note([code as u8])).await];
         if code != Code::Unavailable {
             outcomes.push(notes.put(note([code as u8])).await);
